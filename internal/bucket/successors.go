@@ -34,6 +34,10 @@ func (c *chooser) takeClaims(patient uint64) []row {
 func (c *chooser) preferRevisions() {
 	unpair(c.rivals)
 	c.revised = slices.DeleteFunc(append(c.revised[:0], c.leaving...), func(r row) bool { return r.paired || r.key() != 0 })
+	for columns := c.load.Table.Columns; len(columns) > 0 && columns[len(columns)-1].Optional; {
+		columns = columns[:len(columns)-1]
+		pairWhere(c.revised, c.rivals, func(stored, sent row) bool { return c.gainsOnly(len(columns), stored, sent) && c.revises(stored, sent) })
+	}
 	for most := range mostTellingChanges + 1 {
 		pairWhere(c.revised, c.rivals, func(stored, sent row) bool { return c.changesAtMost(most, stored, sent) && c.revises(stored, sent) })
 	}
@@ -44,6 +48,13 @@ func (c *chooser) preferRevisions() {
 
 // Rows that differ in more than mostTellingChanges values are all equally unlike. That bounds the work on a crowded day.
 const mostTellingChanges = 2
+
+// gainsOnly reports whether a stored row is what a sent one would have been when the table had so many columns.
+func (c *chooser) gainsOnly(columns int, stored, sent row) bool {
+	return !slices.ContainsFunc(c.visitColumns, func(column int) bool {
+		return stored.value(column) != sent.value(column) && (column < columns || stored.value(column) != 0)
+	})
+}
 
 // changesAtMost does not count a NULL that gets a value, as in an added column.
 func (c *chooser) changesAtMost(values int, stored, sent row) bool {

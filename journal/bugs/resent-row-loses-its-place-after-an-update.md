@@ -6,8 +6,8 @@
 
 **Cause.** Only an equal row claimed a place. With the new column none was equal, so any rival passed for the revision.
 
-**Fix.** Where places are short, each leaving row without a key is paired with the rival that differs from it in the fewest columns, and those rivals come first. A NULL that gets a value is no difference: counted as one, it let a tester's other row win. Three or more differences are all alike, since a pass for each column made that tester's reload of 110,000 crowded rows take minutes. That still goes by one patient's rows alone.
+**Fix.** Where places are short, each leaving row without a key is paired with the rival that differs from it in the fewest columns, and those rivals come first. First of all comes a row that only gains values in the newest columns. Two simpler counts of such NULLs, as a difference and as none, each let a tester's other row win. Three or more differences are all alike, since a pass for each column made that tester's reload of 110,000 crowded rows take minutes. That still goes by one patient's rows alone.
 
 **Cost.** If a file corrects a crowded day, rows like the stored ones are now more likely to stay than others.
 
-**Tests.** `TestARowThatComesAgainAfterAnUpdateKeepsItsPlace`, and the bucket's twin, which has the rule too.
+**Tests.** `TestARowThatComesAgainAfterAnUpdateKeepsItsPlace`, and `TestEveryKindOfTableAgreesWithAPlainOne`, in which a row that comes again must stay.

@@ -215,14 +215,7 @@ func (h *history) stored() (copies []plainCopy) {
 }
 
 func (h *history) storedOn(of day.Day, period int) (copies []plainCopy) {
-	parts, err := h.store.state.Load().Segments(0, day.Range{First: of, Last: of})
-	if h.check(err); len(parts) == 0 {
-		return nil
-	}
-	built, err := parts[0].Build(h.store)
-	h.check(err)
-	rows, err := built.Rows(of)
-	h.check(err)
+	rows := h.store.rows(h.cluster, of)
 	for i := range rows.Patients {
 		var codes [6 + mostUpdates]int // of which NULL has -1
 		for column := range codes {

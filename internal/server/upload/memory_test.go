@@ -19,6 +19,7 @@ import (
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/segment"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/upload"
 	"ration/internal/store/segmentstore"
@@ -105,6 +106,19 @@ func (m *memoryStore) catchUp(dataset *catalog.Dataset, merges bool) (err error)
 	}
 	m.state.Store(state)
 	return err
+}
+
+// rows returns those of the first table on a day.
+func (m *memoryStore) rows(c *cluster, of day.Day) segment.Rows {
+	parts, err := m.state.Load().Segments(0, day.Range{First: of, Last: of})
+	if c.check(err); len(parts) == 0 {
+		return segment.Rows{}
+	}
+	built, err := parts[0].Build(m)
+	c.check(err)
+	rows, err := built.Rows(of)
+	c.check(err)
+	return rows
 }
 
 func (*memoryStore) BeginStep(uint32, uint64) func()                               { return func() {} }

@@ -123,17 +123,27 @@ func TestALoadLandsInNoNewDatasetOfTheSameName(t *testing.T) {
 
 func TestARowThatComesAgainAfterAnUpdateKeepsItsPlace(t *testing.T) {
 	t.Parallel()
+	const earlier, later = ", earlier: {type: boolean, nullable: true}", ", later: {type: boolean, nullable: true}"
 	for _, kind := range []string{"span: {start: began, end: ended}, rows_per_year: 1", "day: {column: date}, rows_per_day: 1"} {
-		table := `{` + kind + `, columns: {n: {type: integer, min: 0, max: 9}, began: ` + dateColumn + `, ended: ` + dateColumn + `%s}}`
-		c, of := newMembers(t, fmt.Sprintf(table, ""), "id,date,n,began,ended,later"), day.Date(2018, 1, 1)
-		var rows []string
-		for i := range 40 {
-			rows = append(rows, fmt.Sprintf("%d,%s,%d,%[2]s,2018-1%[4]d-01,%s", i%20, of, i/20, i/36, []string{"true", ""}[i/20]))
+		table := `{` + kind + `, columns: {n: {type: boolean, nullable: true}, began: ` + dateColumn + `, ended: ` + dateColumn + `%s}}`
+		c, store := newMemoryCluster(t, fmt.Sprintf(membersWith(table), ""))
+		c.header = "id,date,began,ended,n,earlier,later"
+		of := day.Date(2018, 1, 1)
+		send := func(values ...string) string {
+			var rows []string
+			for i := range 20 * len(values) {
+				rows = append(rows, fmt.Sprintf("%d,%s,%[2]s,%s", i%20, of, values[i/20]))
+			}
+			c.loaded(c.loadMembers(load.Options{MaxLossPercent: 100, AllowBadValues: true}, of, append(rows, "")...))
+			c.check(store.catchUp(c.members(), false))
+			return fmt.Sprint(store.rows(c, of).Values)
 		}
-		c.loaded(c.loadMembers(load.Options{}, of, rows[:20]...))
-		c.update(membersWith(table), ", later: {type: boolean, nullable: true}")
-		c.loaded(c.loadMembers(load.Options{MaxLossPercent: 100}, of, rows...))
-		c.equal(fmt.Sprint(c.values(c.members(), of)), fmt.Sprint(make([]int, 20)))
+		c.update(membersWith(table), earlier)
+		send("2018-10-01,,,true")
+		c.update(membersWith(table), earlier+later)
+		// The rivals end later, lack the new value, or have one in an older column.
+		withRivals := send("2018-10-01,,,true", "2018-11-01,,,true", "2018-11-01,,,", "2018-10-01,true,,true", "2018-10-01,,true,true")
+		c.equal(withRivals, send("2018-10-01,,,true"))
 	}
 }
 

@@ -154,7 +154,11 @@ func (p *plainTable) accept(l plainLoad, after []plainCopy) (dropped int, _ erro
 	if lost, strange := minus(staying, after), minus(added, coming); len(lost)+len(strange) > 0 {
 		return 0, fmt.Errorf("it lost %v, and added %v", lost, strange)
 	}
-	if evicted := minus(minus(leaving, minus(leaving, coming)), added); len(evicted) > 0 {
+	reread := slices.Clone(leaving) // as a file would bring them now
+	for i := range reread {
+		reread[i].added = p.updates
+	}
+	if evicted := minus(minus(reread, minus(reread, coming)), added); len(evicted) > 0 {
 		return 0, fmt.Errorf("%v came again, and lost their places", evicted)
 	}
 	missing := minus(coming, added)
