@@ -219,9 +219,9 @@ func (t *trial) checkReach() error {
 	case t.unreached != nil && t.unreached.IsOwn:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
 			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
-	case t.mayHaveOldKeys() && (t.Kind == bucket.Append || t.Kind == bucket.Correct && !t.request.SkipRepeats):
+	case t.mayHaveOldKeys() && (t.Kind == bucket.Append || t.Kind.GoesByKey() && !t.request.SkipRepeats):
 		return stop(apitypes.CodeUnsureRepeats, "an update changed how keys are read, so some of the file's rows may be stored under other keys; "+
-			"load their days whole with --allow-fewer. If they are further rows, give --append --repeats keep, or --correct --repeats skip")
+			"load their days whole with --allow-fewer. If they are further rows, give --append --repeats keep, or --repeats skip with --correct or --delete")
 	case t.request.SkipRepeats || !seesCounts(t.user): // see checkUnnamed
 	case t.meetsUnnamed && lacked > 0 && t.Source != "":
 		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
