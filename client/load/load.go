@@ -303,7 +303,7 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 		return commit, err
 	}
 	form, err := l.rows.IDForm(stored)
-	if err == nil && form.Form != stored.Form {
+	if settlesSign := form.Signed != stored.Signed || form.Unsigned != stored.Unsigned; err == nil && (form.Form != stored.Form || settlesSign && ticket.IsUpgraded) {
 		commit.IDForm, err = json.Marshal(form)
 	}
 	return commit, err

@@ -201,7 +201,7 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, unit) {
 		return stored, ErrFormChanged
 	}
-	if signs := &d.plan.signs; !stored.IsSettled() {
+	if signs := &d.plan.signs; !stored.Signed && !stored.Unsigned {
 		signs.settle(&next)
 	} else if (stored.Signed && signs.unsigned.Load() || stored.Unsigned && signs.signed.Load()) && !read.Signed && !read.Unsigned {
 		return stored, ErrFormChanged

@@ -3,11 +3,12 @@ package ingest
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"sync/atomic"
 )
 
 // Half of all 64-bit hashes are negative in one program and above 2⁶³ in another. Both spellings have the form
-// <number>, so a dataset's first load also settles which of the two its IDs have, if they show it.
+// <number>, so the first load that shows one of the two also settles that.
 type idSigns struct{ signed, unsigned atomic.Bool }
 
 var errTwoSigns = errors.New("and some of the dataset's IDs are 64-bit numbers with a sign while others have none, so one person " +
@@ -38,7 +39,14 @@ func (c *coder) checkSign(written []byte) error {
 	return nil
 }
 
-// settle records the one spelling that a first load showed.
+// AddsOnlySign reports whether f is an earlier IDForm that had no sign, apart from its sign.
+func (f IDForm) AddsOnlySign(earlier IDForm) bool {
+	hasOne := f.Signed != f.Unsigned
+	f.Signed, f.Unsigned = false, false
+	return hasOne && reflect.DeepEqual(f, earlier)
+}
+
+// settle records the one spelling that a file showed.
 func (s *idSigns) settle(form *IDForm) {
 	signed, unsigned := s.signed.Load(), s.unsigned.Load()
 	form.Signed, form.Unsigned = signed && !unsigned, unsigned && !signed

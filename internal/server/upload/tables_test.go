@@ -88,3 +88,14 @@ func TestAPreparationLacksNoRowThatHasWonItsPlace(t *testing.T) {
 	c.options = load.Options{Restore: load.RestorePrepare}
 	c.loaded(c.load(t.Context(), 1, false, rows...))
 }
+
+func TestAnEarlyErasureLeavesTheSignOfIDsToALaterLoad(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	_, err := load.Erase(t.Context(), c.client, "visits", c.write([]string{"4611686018427387903,,"}), load.EraseOptions{})
+	c.check(err)
+	c.useSourcesToken()
+	c.loaded(c.load(t.Context(), 1, true, "-4611686018427387903,2020-12-01,1"))
+	_, err = c.load(t.Context(), 1, true, "13835058055282163713,2020-12-01,1")
+	c.equal(strings.Contains(fmt.Sprint(err), "with a sign"), true)
+}
