@@ -37,6 +37,6 @@
 
 The first found nothing in 1,000 new histories, nor the fourth in 5,000 steps of a new seed, before it had erasures. The two between passed 150 steps of two new seeds. That took the model of spans over eight minutes on a busy machine, so CI still runs 16.
 
-The last runs the command's code, the guards, the catalog and one bucket in memory. It also checks that each stop has a reason in the manual. It found one fault, in the new `--only-unnamed`, which took a change to its own waiting row of a patient for a source's.
+The last runs the command's code, the guards, the catalog and one bucket in memory. It also checks that each stop has a reason in the manual. It found one fault, in the new `--only-unnamed`, which took a change to its own waiting row of a patient for a source's. After that it passed 100 new histories of 40 steps for each of its seven kinds. Testers found more than it did, since its rows all differ and its updates only add.
 
 **No model has** a source's token, an update of how a column is read, a load that adds a year of spans, or a limit on days that spans meet. Only single cases test those.
