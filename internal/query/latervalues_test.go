@@ -58,6 +58,8 @@ func TestAWaitingCohortIsSafeFromANewValueIfEachOfItsReadsRulesThatOut(t *testin
 	for source, want := range map[string]bool{
 		pairs + "a.code = 'a'": false, pairs + "a.code = 'a' AND b.code IN ('a', 'b') AND a.code <> b.code": false,
 		pairs + "a.code = 'a' AND b.code <> 'a'": true, pairs + "a.code = 'a' AND b.code > a.code": true, pairs + "a.code = 'a' OR b.code = 'a'": true,
+		"drugs d JOIN labs l ON l.patient_id = d.patient_id AND l.day BETWEEN d.day AND d.day + 7 WHERE d.code = 'a'": false,
+
 		pairs + "a.code = 'a' AND b.code IS DISTINCT FROM 'new'": true, pairs + "a.code IN ('a', 'new')": true,
 		known + "p.amount > 1 AND patient_id NOT IN (SELECT patient_id FROM patients WHERE code = 'a')": true,
 		known + "p.code = 'a' AND d.code = 'b'":                                                         false, known + "p.code <> 'a'": true, known + "p.code = d.code": true,

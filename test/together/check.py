@@ -192,8 +192,7 @@ class Checker:
             c.get("table") == "visits" and c["from"] <= request["to"] and request["from"] <= c["to"]
             for c in meanwhile("change")
         )
-        # Only a plain scan goes on because its WHERE rules the new facility out. That is a known issue.
-        goes_on = re.search("facility (=|IN) ", request["sql"]) and "patient_id" not in request["sql"]
+        goes_on = re.search("facility (=|IN) ", request["sql"])  # which rules the new one out
         is_affected = "gained values" in reply["text"] and "facility" in request["sql"] and not goes_on
         return is_affected and is_loaded and bool(meanwhile("update"))
 
