@@ -73,11 +73,11 @@ func (d *Dataset) IsPrepared(table int, days day.Range) bool {
 	return false
 }
 
-// UnreclaimedRemovals returns the recent loads that removed rows from some of a range's days, unless a later reclaim has some of theirs.
+// UnreclaimedRemovals returns the recent loads that removed rows from some of a range's days, unless a later reclaim has all of theirs.
 func (d *Dataset) UnreclaimedRemovals(days day.Range) (removals []*Load) {
 	for i := range d.Loads {
 		if load := &d.Loads[i]; load.Kind == bucket.Reclaim {
-			removals = slices.DeleteFunc(removals, func(earlier *Load) bool { return earlier.Days.Intersect(load.Days).Len() > 0 })
+			removals = slices.DeleteFunc(removals, func(earlier *Load) bool { return earlier.Days.Intersect(load.Days) == earlier.Days })
 		} else if load.Counts.Removed > 0 && load.Days.Intersect(days).Len() > 0 {
 			removals = append(removals, load)
 		}
