@@ -60,6 +60,9 @@ func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, 
 	}
 	if err == nil && plan.Cells > scanning.MostCells(s.Admission) {
 		err = errNeedsMemory
+		if draw.Request.Cells == 0 && plan.Cells > s.MostCellsOfAny(t.ctx) { // release 0.4.0 stated no size, so no steward is shown the job
+			err = fmt.Errorf("%w: %w", client.ErrHopeless, err)
+		}
 	}
 	if err == nil {
 		err = s.reserveMemory(t.ctx, t, plan)

@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -98,5 +100,21 @@ func TestAGiantJobThatStatedNoSizeGetsOneWhenItIsPlannedAgain(t *testing.T) {
 	job.Cells = 0
 	if f.must(replanWaiting(f.catalog.View(), job, p.dataVersion)); job.Cells != p.Cells {
 		t.Errorf("it states %d totals, and has %d", job.Cells, p.Cells)
+	}
+}
+
+func TestAChargedGiantJobThatStatedNoSizeIsGivenUpIfNoNodeIsLargeEnough(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
+	f.must(err)
+	request := p.request(f.user, "job")
+	request.Cells = 0
+	for most, isHopeless := range map[int]bool{p.Cells - 1: true, p.Cells: false} {
+		node := &Service{Config: f.nodes[1].Config}
+		node.Admission = admission.New(admission.Config{Cores: 2, Processors: 2, MemoryBytes: 4 << 30, Descriptors: 1 << 16})
+		node.MostCellsOfAny = func(context.Context) int { return most }
+		if _, err := node.prepareCharged(&client.Draw{Request: *request, Data: request.Data}, &turn{ctx: t.Context()}); errors.Is(err, client.ErrHopeless) != isHopeless {
+			t.Errorf("if a node has room for %d totals, a small one says %v", most, err)
+		}
 	}
 }
