@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"container/heap"
 	"strings"
 	"time"
 
@@ -230,6 +231,9 @@ func (l *leader) proposeEnd(key pb.Key, final pb.State, then func()) {
 		end.Obstacle = note.obstacle
 	}
 	l.propose(&pb.Command{Kind: &pb.Command_End{End: end}}, func(state.Result) {
+		if waiter := l.Waiter(key); waiter != nil {
+			heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
+		}
 		l.noteEnd(key)
 		l.announce(key)
 		then()

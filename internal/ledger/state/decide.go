@@ -157,6 +157,8 @@ func (s *Shard) end(end *pb.End) []byte {
 		return stored
 	case s.HasLostAccess(record.Job.Claim, record.Job.RevokedAt) || s.hasLapsed(record.Job):
 		return s.finishRevoked(record)
+	case end.State == pb.State_STATE_EXPIRED && s.knowsMeanings() && s.Waiter(key).ExpiryMillis > s.clockMillis:
+		return stored // what made it due has been undone
 	case s.format >= FormatV4 && record.Job.Searches == nil: // its old fingerprint may name an answer that an upgrade has mended
 	case end.State == pb.State_STATE_EXPIRED && s.reuse(record, nil):
 		return s.finish(record, pb.State_STATE_REUSED)

@@ -46,6 +46,9 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	if err != nil {
 		return err
 	}
+	if s.catalog.View().DatasetByID(dataset.ID).IsDeleted() {
+		return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, "the dataset %s was deleted during its export", export.Dataset)
+	}
 	export.Changes = changes
 	for index, state := range states {
 		if state.Err != nil {
