@@ -97,7 +97,7 @@ func inFolder[T any](ctx context.Context, f *folder, work func(openRoot) (T, err
 func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 	for {
 		_, err := inFolder(ctx, f, func(root openRoot) (any, error) {
-			return nil, write(root, draftsFolder, name, data, func(string) error { return nil })
+			return nil, write(ctx, root, draftsFolder, name, data, func(string) error { return nil })
 		})
 		if !errors.Is(err, errDraftGone) {
 			return err
@@ -109,7 +109,7 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 var errDraftGone = errors.New("a file vanished from the vault while it was being written")
 
 // write makes a draft in the folder drafts, and renames it to name if approve allows that.
-func write(root openRoot, drafts, name string, data []byte, approve func(draft string) error) error {
+func write(ctx context.Context, root openRoot, drafts, name string, data []byte, approve func(draft string) error) error {
 	if err := errors.Join(makeFolder(root, drafts), makeFolder(root, path.Dir(name))); err != nil {
 		return err
 	}
@@ -118,7 +118,10 @@ func write(root openRoot, drafts, name string, data []byte, approve func(draft s
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(data); err == nil {
+	if err = passGuard(ctx); err == nil {
+		_, err = file.Write(data)
+	}
+	if err == nil {
 		err = approve(path.Base(draft))
 	}
 	if err == nil {
@@ -174,7 +177,7 @@ func (f *folder) Swap(ctx context.Context, name string, old Tag, data []byte) (T
 			if err := compare(root, name, old); err != nil {
 				return Absent, err // a writer that cannot win disturbs nobody
 			}
-			return tagOf(data), write(root, swapDrafts(name), name, data, func(own string) error {
+			return tagOf(data), write(ctx, root, swapDrafts(name), name, data, func(own string) error {
 				isRival := func(draft fs.DirEntry) bool { return draft.Name() != own }
 				if err := deleteDrafts(root, swapDrafts(name), isRival); err != nil {
 					return err

@@ -36,6 +36,9 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) erro
 	if err := s.Put(ctx, draft, []byte(upload)); err != nil {
 		return err
 	}
+	if err := passGuard(ctx); err != nil {
+		return err
+	}
 	var parts []minio.CompletePart
 	for piece := range slices.Chunk(data, s.partBytes) {
 		sum := sha256.Sum256(piece)

@@ -37,6 +37,8 @@ type Store interface {
 	Get(ctx context.Context, name string) ([]byte, Tag, error)
 	// List yields the names that start with prefix, in any order. An error ends it.
 	List(ctx context.Context, prefix string) iter.Seq2[string, error]
+	// Stamps is List with each file's Stamp, for a prefix that is not empty. What it shows may not be durable yet.
+	Stamps(ctx context.Context, prefix string) (map[string]Stamp, error)
 	// Delete succeeds if there is no such file.
 	Delete(ctx context.Context, name string) error
 }

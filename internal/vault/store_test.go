@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"ration/internal/vault/vaulttest"
 )
@@ -61,6 +62,7 @@ func TestEveryStoreKeepsTheContract(t *testing.T) {
 			checkFiles(t, open())
 			checkSwaps(t, open(), open())
 			checkRivals(t, open)
+			checkStamps(t, open())
 		})
 	}
 }
@@ -93,6 +95,21 @@ func checkFiles(t *testing.T, store Store) {
 	for _, err = range store.List(ended, "") {
 	}
 	expect(t, "a listing that was cut short", err, context.Canceled)
+}
+
+func checkStamps(t *testing.T, store Store) {
+	stampOf := func(content string) Stamp {
+		expect(t, "writing", store.Put(t.Context(), "stamped/file", []byte(content)), nil)
+		stamps := must(store.Stamps(t.Context(), "stamped/"))
+		if stamp := stamps["stamped/file"]; len(stamps) != 1 || !stamp.MayHold(3) || stamp.MayHold(4) {
+			t.Errorf("one file of 3 bytes has the stamps %v", stamps)
+		}
+		return stamps["stamped/file"]
+	}
+	first := stampOf("one")
+	if time.Sleep(50 * time.Millisecond); first == stampOf("two") { // a file's time moves in ticks
+		t.Error("a write has left the stamp as it was")
+	}
 }
 
 func checkSwaps(t *testing.T, store, other Store) {

@@ -119,6 +119,10 @@ func TestAFileOpensOnlyWholeAndUnderItsOwnName(t *testing.T) {
 	header[len(magic)] = encryptionFormat + 1
 	expect(t, "a later release's label", read(labelName, cipherOf([]byte("secret"), labelName, header).Seal(header, onlyNonce, nil, nil)), format.ErrNewer)
 	expect(t, "a damaged format and salt", read("file", slices.Replace(slices.Clone(file), len(magic), len(magic)+2, 0xff, ^file[len(magic)+1])), ErrDamaged)
+	expect(t, "labelling", store.Put(ctx, labelName, []byte("id")), nil)
+	label, _, _ := memory.Get(ctx, labelName)
+	label[len(magic)] = encryptionFormat + 1
+	expect(t, "a label with a damaged format", read(labelName, label), ErrDamaged)
 	for i := range file {
 		changed := slices.Clone(file)
 		changed[i] ^= 2

@@ -22,7 +22,7 @@ import (
 // notReplayed has the routes, besides those for GET, that need no replay here.
 var notReplayed = map[string]string{
 	"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing",
-	"raiseReplicas":        "no change lowers them",
+	"raiseReplicas":        "it takes more nodes: see TestALateRequestRaisesNoReplicasOnceTheNodesHaveChanged",
 	"reclaimDays":          "it removes no row, and checks on arrival that no job has read the days",
 	"restartShard":         "it takes lost disks: see TestALateRequestGivesUpNoSecondLoss",
 	"abandonStrandedJobs":  "it takes lost rows: see TestALateRequestGivesUpNoSecondLoss",
@@ -216,6 +216,21 @@ func TestNoRouteUndoesAnythingIfItsRequestsArriveLate(t *testing.T) {
 		if notReplayed[route] == "" && !slices.ContainsFunc(d.copies, func(late lateCopy) bool { return late.route == route }) {
 			t.Errorf("no late %s was sent", route)
 		}
+	}
+}
+
+func TestALateRequestRaisesNoReplicasOnceTheNodesHaveChanged(t *testing.T) {
+	t.Parallel()
+	d := newDelayer(start(t, clustertest.Options{Nodes: 3, Replicas: 1}))
+	if said, err := d.run("raiseReplicas", strings.Fields("cluster replicas 3")); err == nil || len(d.copies) != 1 {
+		t.Fatalf("the command sent %d changes, and said %s", len(d.copies), said)
+	}
+	d.Run("cluster", "drain", "3")
+	d.Run("cluster", "resume", "3")
+	d.AwaitHealthy()
+	untilAvailable(t, http.StatusServiceUnavailable, func() (int, string) { return d.deliver(d.copies[0].request) })
+	if replicas := d.AwaitHealthy().Replicas; replicas != 1 {
+		t.Errorf("there are %d replicas", replicas)
 	}
 }
 

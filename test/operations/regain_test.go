@@ -57,3 +57,22 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 300, Seed: 4})
 	wantAbout(before + 900)
 }
+
+func TestKnownALostLoadIsNotRegainedWhileTheOlderFilesAreWhole(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	for id := 1; id <= 3; id++ {
+		cluster.AwaitMerged(id)
+	}
+	problems := forkCatalog(t, cluster, func() {
+		cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 300})
+	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
+	dataset, err := cluster.Admin.Dataset(t.Context(), "visits")
+	if must(t, err); dataset.Loaded[0].To != days.Last {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	if !strings.Contains(problems, "load visits") {
+		t.Fatalf("the loss was not reported: %s", problems)
+	}
+	t.Skip("KNOWN BUG: a confirmed load is undone, though a node still has its files")
+}

@@ -15,6 +15,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/server/door"
 	"ration/internal/server/httpapi"
+	"ration/internal/shipping"
 	"ration/internal/stall"
 )
 
@@ -116,30 +117,40 @@ func replicasStopped(cause error) *apitypes.Error {
 
 // Readiness fails while clients should use another node. A group without a
 // leader doesn't make it fail, because jobs on other shards still run.
-func (n *node) Readiness() (apitypes.Readiness, error) {
+func (n *node) Readiness() (apitypes.Readiness, error) { return n.readinessWith(n.host) }
+
+// replicaHealth is the part of replica.Host that readiness depends on.
+type replicaHealth interface {
+	Err() error
+	Hangs() bool
+	Leader(replica.GroupID) replica.NodeID
+	Shipping() []shipping.Status
+}
+
+func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
 	if n.stopping.Load() {
 		return apitypes.Readiness{}, errStopping
 	}
 	if err := n.catalog.Current(); err != nil {
 		return apitypes.Readiness{}, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "%v", err)
 	}
-	if err := n.host.Err(); err != nil {
+	if err := host.Err(); err != nil {
 		return apitypes.Readiness{}, replicasStopped(err)
 	}
-	if n.host.Hangs() {
+	if host.Hangs() {
 		return apitypes.Readiness{}, replicasStopped(stall.ErrHung)
 	}
 	readiness := apitypes.Readiness{Node: uint32(n.transport.Self())}
 	for group, members := range n.catalog.View().Placement {
 		for _, member := range members {
-			if member == n.transport.Self() && n.host.Leader(group) == 0 {
+			if member == n.transport.Self() && host.Leader(group) == 0 {
 				readiness.Leaderless++
 				readiness.NeedsRestore = readiness.NeedsRestore || n.isFrozen(group) && n.vault.Named()
 			}
 		}
 	}
-	for _, status := range n.host.Shipping() {
-		justElected := !status.Leading && n.vault.Named() && n.host.Leader(replica.GroupID(status.Group)) == n.transport.Self()
+	for _, status := range host.Shipping() {
+		justElected := !status.Leading && n.vault.Named() && host.Leader(replica.GroupID(status.Group)) == n.transport.Self()
 		if justElected || status.Checking {
 			readiness.Leaderless++
 		} else if status.Fenced {

@@ -106,6 +106,7 @@ type vaultLink struct {
 	route      atomic.Pointer[vaultRoute]
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
+	hasStrayRows            atomic.Bool // until the next tidying begins
 }
 
 type openedVault struct {

@@ -152,7 +152,7 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 	var dueAt, triedAt time.Time
 	return func(view *catalog.View) error {
 		isChanged := func(dataset *catalog.Dataset) bool { return dataset.OnSegments() && dataset.Storage.Changed > tidied }
-		isUrgent := n.vault.lacksRows.Load() && time.Since(triedAt) > tidyRetryInterval
+		isUrgent := (n.vault.lacksRows.Load() || n.vault.hasStrayRows.Load()) && time.Since(triedAt) > tidyRetryInterval
 		if !slices.ContainsFunc(view.AllDatasets(), isChanged) && time.Now().Before(dueAt) && !isUrgent {
 			return nil
 		}
@@ -160,6 +160,7 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 		if _, err := n.catalog.ConfirmShipped(ctx); err != nil {
 			return err
 		}
+		n.vault.hasStrayRows.Store(false)
 		err := cleaner.Clean(ctx)
 		if !view.Vault.Backfilling {
 			unfilled := n.segments.FillVault(ctx)

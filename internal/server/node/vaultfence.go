@@ -24,7 +24,7 @@ func (l *fencedLink) Put(ctx context.Context, name string, data []byte) error {
 	if err := l.checkEpoch(ctx); err != nil {
 		return err
 	}
-	return l.Link.Put(ctx, name, data)
+	return l.Link.Put(vault.Guarded(ctx, func() error { return l.checkEpoch(ctx) }), name, data)
 }
 
 func (l *fencedLink) Delete(ctx context.Context, name string) error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -53,6 +54,26 @@ func TestMachinesThatOutliveARestoreChangeNoRowsInTheVault(t *testing.T) {
 	})
 }
 
+func TestAWriteToAFolderThatIsPausedOnItsWayLeavesNothingAfterARestore(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	store, err := vault.Open(vault.Config{URL: "file://" + t.TempDir()}, vault.NewKeyring(key, key))
+	if err == nil {
+		_, err = store.Claim(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := oldMachine(store, func() { restoreElsewhere(t, store) }).Put(t.Context(), "segments/erased", nil); !errors.Is(err, errReplacedByRestore) {
+		t.Errorf("the write gave %v", err)
+	}
+	for _, prefix := range []string{"segments/", vault.Drafts} {
+		for name, err := range store.List(t.Context(), prefix) {
+			t.Errorf("the vault has %s, %v", name, err)
+		}
+	}
+}
+
+// Like S3, a Memory has no draft for a small file.
 func TestKnownAWriteThatIsPausedOnItsWayOutlivesARestore(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {

@@ -45,10 +45,15 @@ func (n *node) rowScrubber(ctx context.Context) chore {
 	return paced(func(*catalog.View) (int64, error) { return scrub.Step(ctx, scrubStepBytes) })
 }
 
-// rowLister has segmentTidier put back the files that are missing or damaged.
+// rowLister has segmentTidier put back the files that are missing or damaged, and delete those that the machines from before a restore have put back.
 func (n *node) rowLister(ctx context.Context) chore {
-	return paced(func(*catalog.View) (int64, error) {
-		lacks, err := n.segments.VaultLacksFiles(ctx)
+	watch := n.segments.NewVaultWatch()
+	return paced(func(view *catalog.View) (int64, error) {
+		lacks, err := watch.LacksFiles(ctx)
+		if watch.FoundStray && view.Restored != 0 {
+			n.vault.hasStrayRows.Store(true)
+		}
+		watch.FoundStray = false
 		if err == nil {
 			n.vault.lacksRows.Store(lacks)
 		}

@@ -118,14 +118,49 @@ func TestAFileThatTheVaultHasLostOrDamagedIsPutBack(t *testing.T) {
 			for range s.vaultFilesOf(s.ctx, c.dataset()) {
 				must(scrub.Step(s.ctx, 1))
 			}
-			if !must(s.VaultLacksFiles(s.ctx)) {
+			if !must(s.NewVaultWatch().LacksFiles(s.ctx)) {
 				c.t.Fatal("the scrub has found nothing")
 			}
 			c.must(s.FillVault(s.ctx))
 			must(scrub.Step(s.ctx, math.MaxInt64))
-			if _, lost, err := c.checkVault(); lost != nil || err != nil || must(s.VaultLacksFiles(s.ctx)) {
+			if _, lost, err := c.checkVault(); lost != nil || err != nil || must(s.NewVaultWatch().LacksFiles(s.ctx)) {
 				c.t.Errorf("the vault still lacks %v: %v", lost, err)
 			}
+		}
+	})
+}
+
+func TestAListingFindsAFileThatWasOverwrittenOrHasComeBack(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		s := c.node(1).store
+		name := those(s.vaultFilesOf(s.ctx, c.dataset()), func(file liveFile) bool { return file.isSegment })[0].vaultName()
+		sound, _, err := c.vault.Get(s.ctx, name)
+		c.must(err)
+		watch := s.NewVaultWatch()
+		c.vault.SetFault(func(operation vault.Operation, name string) (bool, error) {
+			if operation == vault.Get {
+				c.t.Errorf("%s was read though it had not changed", name)
+			}
+			return false, nil
+		})
+		must(watch.LacksFiles(s.ctx))
+		if watch.FoundStray = false; must(watch.LacksFiles(s.ctx)) || watch.FoundStray {
+			c.t.Error("a sound vault has raised an alarm")
+		}
+		c.vault.SetFault(nil)
+		for by, damaged := range map[*VaultWatch][]byte{watch: make([]byte, len(sound)), s.NewVaultWatch(): sound[1:]} {
+			if c.must(c.vault.Put(s.ctx, name, damaged)); !must(by.LacksFiles(s.ctx)) {
+				c.t.Errorf("%d wrong bytes pass for %d", len(damaged), len(sound))
+			}
+			if c.must(s.FillVault(s.ctx)); must(by.LacksFiles(s.ctx)) {
+				c.t.Error("the file was not mended")
+			}
+		}
+		c.must(c.vault.Put(s.ctx, "segments/1/checkpoint_1/"+strings.Repeat("ab", 32), []byte("erased rows")))
+		if must(watch.LacksFiles(s.ctx)); !watch.FoundStray {
+			c.t.Error("a file has come back unseen")
 		}
 	})
 }

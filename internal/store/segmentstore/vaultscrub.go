@@ -2,13 +2,11 @@ package segmentstore
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
 	"ration/internal/catalog"
-	"ration/internal/vault"
 )
 
 // A VaultScrub reads the vault's live files in turn, so that FillVault replaces those that are damaged. It is for one goroutine.
@@ -38,7 +36,7 @@ func (v *VaultScrub) Step(ctx context.Context, mostBytes int64) (readBytes int64
 		}
 	}
 	err := forEachFile(ctx, due, func(ctx context.Context, file liveFile) error {
-		if _, err := v.store.readNotingDamage(ctx, file); err != nil && !vault.IsLost(err) {
+		if err := v.store.checkInVault(ctx, file); err != nil {
 			return err
 		}
 		v.read.Store(file.vaultName(), nil)
@@ -54,23 +52,4 @@ func (v *VaultScrub) Step(ctx context.Context, mostBytes int64) (readBytes int64
 func (s *Store) vaultFilesOf(ctx context.Context, dataset *catalog.Dataset) []liveFile {
 	live, _ := s.filesForVault(ctx, dataset)
 	return slices.Concat(slices.Collect(maps.Values(live))...)
-}
-
-// VaultLacksFiles reports whether FillVault has anything to do. It changes nothing.
-func (s *Store) VaultLacksFiles(ctx context.Context) (bool, error) {
-	for _, dataset := range datasetsOf(s.view()) {
-		present, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, dataset.ID))
-		if err != nil {
-			return false, err
-		}
-		lacking := setOf(keysOf(those(s.vaultFilesOf(ctx, dataset), func(file liveFile) bool {
-			return !present[file.vaultName()] || s.isDamagedInVault(file)
-		})))
-		// A merge may have replaced some during the listing.
-		if now := s.view().DatasetByID(dataset.ID); len(lacking) > 0 && !now.IsDeleted() &&
-			slices.ContainsFunc(s.vaultFilesOf(ctx, now), func(file liveFile) bool { return lacking[file.key] }) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
