@@ -10,7 +10,7 @@ These follow [the first ones](leads-about-the-vault.md).
 | Tests of restores wait until the vault has everything. | Those with no allowance no longer do, and pass. Two with an allowance still do, since its outages may rightly forget jobs. |
 | A slow leader may lead again after another node's stall. | Left, by reading. Any node may win an election. |
 | A job on loads that a rollback lost is stranded, though the rows are regained. | Not for an answered job, since answers are stored first. That job is back in `TestARollbackOfTheCatalogLosesNoEarlierRow`, and its retry gets the same bytes. One that is unanswered at the rollback was stranded, and that is [fixed](bugs/job-on-regained-loads-is-stranded.md). |
-| Confirmed loads are not regained if the older files are whole. | True, by reading `Catalog.regain`. It is part of the known issue of unnoticed rollbacks with no vault, and the status names the lost loads. No fix was tried. |
+| Confirmed loads are not regained if the older files are whole. | True, and a known issue with its own test. [One fix was tried](failed-fixes-of-the-vault.md#regaining-loads-whose-older-files-are-whole). |
 | A snapshot from before the vault loses a reclaim, and after any change the running nodes refuse the restore. | Not run. [The earlier trials](regaining-loads.md#a-reclaim-needs-a-vault) stand, and there is still no test of it on real processes. |
 | Replacing a zone puts majorities in one zone. | The placement is sound: see `TestReplacingADeadZoneSpreadsEveryGroupAgain`. The way there was not, and is [fixed](bugs/replacement-gives-one-zone-a-majority.md). |
 | `cluster add` copies a removed node's `vault.yaml`. | [Fixed](bugs/new-node-gets-a-removed-nodes-vault.md) |

@@ -89,7 +89,9 @@ func (r Restorer) addCosts(ctx context.Context, plan *Plan, view *catalog.View, 
 			return err
 		}
 		for _, lost := range shard.WriteOffs(record.Ceilings) {
-			plan.WriteOffs = append(plan.WriteOffs, WriteOff{nameOf(view, lost.Dataset), lost.Day, lost.Cap, lost.Spent, lost.Lost})
+			if dataset := view.DatasetByID(lost.Dataset); dataset == nil || !dataset.IsDeleted() { // another may have its name by now
+				plan.WriteOffs = append(plan.WriteOffs, WriteOff{nameOf(view, lost.Dataset), lost.Day, lost.Cap, lost.Spent, lost.Lost})
+			}
 		}
 		for _, dataset := range shard.FoldedByRestore(record.Ceilings) {
 			plan.FoldsSlicesOf = append(plan.FoldsSlicesOf, nameOf(view, dataset))

@@ -3,12 +3,13 @@
 
 Promise: healthy means that the cluster can be restored.
 
-Trigger: the store damages files, and keeps their names. The control leaves them alone.
+Trigger: the store damages files, and keeps their names, lengths and times. The control leaves them alone.
 
 Cause: only reading a file shows that. The nodes read 16 MiB at a time, at most every 30 seconds, and about
 12 GB a day (internal/server/node/vaultscrub.go). So this small vault is soon mended, and a large one is not.
 """
 
+import os
 import time
 
 from lab import CONTROL, TMP, verdict
@@ -22,7 +23,9 @@ site.load("visits", "patient_id,visit_date,age", [(p, DAY, 30) for p in range(1,
 assert until(lambda: not any(site.data(1).rglob("*.parcel")))
 for file in (VAULT / "segments").rglob("*"):
     if file.is_file() and not CONTROL:
-        file.write_bytes(b"damaged")
+        was = file.stat()
+        file.write_bytes(bytes(was.st_size))
+        os.utime(file, ns=(was.st_atime_ns, was.st_mtime_ns))
 time.sleep(2)
 drill = site.cli("vault", "drill", "--config", site.config(1), check=False)
 problems = site.problems()

@@ -1,0 +1,37 @@
+# Three fixes that were tried and left out
+
+Each of these bugs is still in [the README](../README.md#known-issues).
+
+## A mounted copy makes the true vault old
+
+**Tried.** A node swaps no group's record while any group that it leads has found its own record old.
+
+| The known case on | With the copy mounted | With the true vault back |
+|---|---|---|
+| One node | Two new users were refused. | Healthy |
+| Five nodes | Both were confirmed. | It counts as old. |
+
+So the catalog's leader would have to hear from every shard's before each write, and one shard's outage would then stop revocations. Even that misses a copy in which every record is current. It has the true vault's very bytes, so no node can tell the two apart. After one confirmed write to it, the true vault really is old.
+
+Overwriting an old record with no order is no way out. That vault may itself be a copy, while the true one has been used to restore the cluster elsewhere.
+
+## Regaining loads whose older files are whole
+
+**Tried.** [A regaining](regaining-loads.md#the-rule) begins whenever all files of the lost history are found, whether or not the older ones are.
+
+On five nodes, a job on the lost day was then answered rightly. Of the twelve other tests of a forked catalog, one failed: a lost schema update was repeated too, so the steward's own repeat was refused.
+
+It was left out for two dangers that were only read:
+
+- With three nodes, the newer files are on one, and the older on two. From the commit until repair has copied them, one lost disk takes every earlier row that they hold.
+- A repeated checkpoint gives up the older one at once. That strands any paid job which has yet to read a day that the lost loads replace.
+
+The present rule takes both risks only if the older rows are lost anyway. A safe fix must first copy the newer files to their keepers, and keep the older checkpoint for its jobs.
+
+## A node whose `blocks` can't be listed does not start
+
+**Tried.** The store of segments lists its folder in the background, and opens without the list once that has stalled.
+
+In the simulation the store then opened, and within a minute called its rows lost, since it denied every file that it had yet to list. A steward could then have given those days up.
+
+So each reply of the store needs a state for "not yet known". By reading, the node's survey of its disks and the store of day blocks list the same folder first. Skipping that survey would also skip the checks of the disk's owner and format.
