@@ -23,7 +23,7 @@ func TestAnExportThatADeletionOvertakesFails(t *testing.T) {
 	table, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 1, protect: day},
 day: {column: day, zone: UTC}, columns: {sex: {type: category, values: [F, M]}}}`))
 	must(err)
-	_, err = c.CreateOnBlocks(t.Context(), "admin", schema.Of(table), &budget.Settings{})
+	_, err = c.CreateDataset(t.Context(), "admin", schema.Of(table), &budget.Settings{})
 	must(err)
 	dataset := c.View().Dataset("visits")
 	must(c.DeleteDataset(t.Context(), "admin", dataset, func(*catalog.Dataset) error { return nil }))
