@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
@@ -128,5 +129,28 @@ func TestAStatementKeepsTheColumnsOfItsDescribedPortal(t *testing.T) {
 	}
 	if got := send(bind, describe, run, bind, run, end); got != "" {
 		t.Errorf("once it is described again, got %q", got)
+	}
+}
+
+func TestParametersRunWhereverTheirValuesDo(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 1")
+	for _, test := range []struct {
+		sql, values string
+		declared    uint32
+	}{
+		{"SELECT date_trunc($1::VARCHAR, visit_date), COUNT(*)" + week + "GROUP BY 1", "month", 0},
+		{"SELECT width_bucket(age, $1::INTEGER, $2::INTEGER, $3::INTEGER), COUNT(*)" + week + "GROUP BY 1", "0|100|5", 0},
+		{count + "AND visit_date >= to_date($1, 'MM/DD/YYYY')", "01/02/2024", 0},
+		{"SELECT age, COUNT(*)" + week + "GROUP BY 1 ORDER BY 1 FETCH FIRST $1 ROWS ONLY", "2", 0},
+		{"SELECT age, SUM(COUNT(*)) OVER (ORDER BY age ROWS BETWEEN $1 PRECEDING AND $2 FOLLOWING)" + week + "GROUP BY 1", "6|1", pgtype.Int4OID},
+		{count + "AND age > $1", "17.5", pgtype.Float4OID},
+		{count + "AND visit_date + $1 >= DATE '2024-01-02'", "00:00:00", pgtype.IntervalOID},
+	} {
+		_, described := insist(func() (any, error) { return c.PgConn().Prepare(t.Context(), "", test.sql, []uint32{test.declared}) })
+		if _, err := f.withValues(c, test.sql, test.values, test.declared); described != nil || err != nil {
+			t.Errorf("%s: %v, %v", test.sql, described, err)
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (s *session) typed(prepared parameters) (parameters, error) {
 	for at, u := range uses {
 		isArray[u.number] = isArray[u.number] || u.isArray
 		switch before := prepared.tokens.at(at - 1); {
-		case types[u.number] == 0 && (before.Is("limit") || before.Is("offset")):
+		case types[u.number] == 0 && countsRows(before, prepared.tokens[at+1:]):
 			types[u.number] = pgtype.Int8OID
 		case u.Multiplies && prepared.tokens.at(at+1).Is("||"): // as in ($1 || ' days')::interval
 			types[u.number] = pgtype.TextOID
@@ -78,7 +78,7 @@ func (p parameters) withStandIns(uses map[int]use) (sql tokens) {
 		before, taker := p.tokens.at(at-1), p.tokens.at(at-2)
 		uses[at] = use{number: number - 1, isArray: before.Is("(") && slices.ContainsFunc([]string{"any", "some", "all", "unnest"}, taker.Is)}
 		switch token.Text = strconv.Itoa(at); {
-		case before.Is("limit") || before.Is("offset"):
+		case countsRows(before, p.tokens[at+1:]):
 			sql = append(sql, literal("1"))
 		case uses[at].isArray:
 			sql = append(sql, word("array"), symbol("["), token, symbol("]"))
@@ -138,7 +138,7 @@ func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typi
 // largest, so that a result that it can push past 32 bits is described as a bigint. The second of two texts suits a daterange.
 var samples = map[uint32][2]string{
 	pgtype.Int2OID: {"32767", "1"}, pgtype.Int4OID: {"2147483647", "1"}, pgtype.Int8OID: {"1", "1"},
-	pgtype.NumericOID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
+	pgtype.NumericOID: {"1", "1"}, pgtype.Float4OID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
 	pgtype.TextOID: {"x", "[]"}, pgtype.VarcharOID: {"x", "[]"},
 	pgtype.DateOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestampOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestamptzOID: {"2000-01-01", "2000-01-01"},
 }

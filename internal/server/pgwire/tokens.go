@@ -104,7 +104,7 @@ func forPlanner(sql tokens) tokens {
 	plain := make(tokens, 0, len(sql))
 	for len(sql) > 0 {
 		first, previous := sql[0], plain.at(len(plain)-1)
-		if count, ok := rowCount(previous, first); ok {
+		if count, ok := rowCount(previous, first, sql[1:]); ok {
 			plain, sql = append(plain, count), sql[1:].afterCasts()
 		} else if list, rest, isEmpty := membership(sql); isEmpty {
 			plain, sql = testEmpty(plain, list), rest
@@ -117,9 +117,15 @@ func forPlanner(sql tokens) tokens {
 	return plain
 }
 
-func rowCount(clause, count syntax.Token) (syntax.Token, bool) {
+// countsRows reports whether a value is a number of rows, by what stands around it.
+func countsRows(before syntax.Token, after tokens) bool {
+	return slices.ContainsFunc([]string{"limit", "offset", "first", "next"}, before.Is) || slices.ContainsFunc([]string{"preceding", "following"}, after.at(0).Is) ||
+		after.at(0).Is("::") && slices.ContainsFunc([]string{"int4", "int8"}, after.at(1).Is) && countsRows(before, after[2:])
+}
+
+func rowCount(clause, count syntax.Token, after tokens) (syntax.Token, bool) {
 	switch {
-	case !clause.Is("limit") && !clause.Is("offset"):
+	case count.Kind != syntax.TextToken && !clause.Is("limit") && !clause.Is("offset") || clause.Is("interval") || !countsRows(clause, after):
 		return count, false
 	case count.Is("null") && clause.Is("limit"):
 		return count, true

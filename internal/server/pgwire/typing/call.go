@@ -2,6 +2,7 @@ package typing
 
 import (
 	"slices"
+	"strings"
 
 	"ration/internal/query/syntax"
 )
@@ -36,11 +37,20 @@ var samples = map[string][]string{
 	"date_trunc": {"day"}, "date_part": {"day"}, "to_char": {1: "YYYY"}, "to_date": {"2000-01-01", "YYYY-MM-DD"},
 }
 
+var sampleDate = strings.NewReplacer("YYYY", "2000", "MM", "01", "DD", "01")
+
 func (t *typer) call(e *syntax.Expr, in *scope) uint32 {
 	args := t.values(e.Args, in)
 	for i, sample := range samples[e.Text] {
 		if i < len(args) {
-			t.note(args[i], func(p *Place) { p.Sample = sample })
+			if e.Text == "to_date" && i == 0 && len(args) == 2 && e.Args[1].Kind == syntax.String && e.Args[1].Text != StandIn {
+				sample = sampleDate.Replace(strings.ToUpper(e.Args[1].Text))
+			}
+			literal := args[i]
+			for literal.Kind == syntax.Cast {
+				literal.Expr = literal.Args[0]
+			}
+			t.note(literal, func(p *Place) { p.Sample = sample })
 		}
 	}
 	args = append(args, make([]value, max(0, 4-len(args)))...) // so that a call with too few needs no check
