@@ -23,6 +23,8 @@ type Binder struct {
 	Spent func(steps int)
 	// Rules decide the meaning of each form whose first meaning was not PostgreSQL's.
 	Rules *Rules
+	// OfQuery are the query's own rules, if Rules are not.
+	OfQuery *Rules
 	// CheckCast is set for a new query, which is refused wherever its result might not be PostgreSQL's.
 	// It is given each cast that must still be checked against the values that it can meet.
 	CheckCast func(TextCast)
@@ -65,9 +67,9 @@ func (b Binder) bind(e *syntax.Expr) *Node {
 			b.spend(e, floatSteps)
 		}
 		b.spend(e, len(e.Text)/8)
-		return n
+		return b.noteMisreading(n, e.Text)
 	case syntax.String:
-		return NewConstant(String(e.Text), Untyped, e.Offset)
+		return b.noteMisreading(NewConstant(String(e.Text), Untyped, e.Offset), e.Text)
 	case syntax.Boolean:
 		return NewConstant(Bool(e.Text == "true"), Boolean, e.Offset)
 	case syntax.Null:

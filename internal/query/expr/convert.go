@@ -64,7 +64,7 @@ func convert(n *Node, to Type) *Node {
 	case to == Text:
 		return toText(n)
 	case from.IsNumber() && to == Float:
-		return apply(ToFloat, to, n)
+		return asFloat(n)
 	case from == Float && to == Numeric:
 		return withPlaces(n.retyped(to), unknownPlaces)
 	case from == Float && to.isWhole():
@@ -100,7 +100,7 @@ func fromText(n *Node, to Type) *Node {
 	case Numeric:
 		return withPlaces(parsed, unknownPlaces)
 	case Float:
-		return apply(ToFloat, to, parsed)
+		return asFloat(parsed)
 	}
 	return parsed
 }

@@ -21,11 +21,13 @@ type Doubt struct {
 	// Long is set if a number was written with too many digits for a fraction, and wide if
 	// that is a bigint in PostgreSQL.
 	Long, wide bool
-	stepped    bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
+	// misreads is set if a number was written whose fraction Value.Float does not take to the nearest float.
+	misreads bool
+	stepped  bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
 }
 
 func (d Doubt) and(other Doubt) Doubt {
-	return Doubt{Wrong: d.Wrong || other.Wrong, Work: min(d.Work+other.Work, mostWork), Long: d.Long || other.Long, wide: d.wide || other.wide}
+	return Doubt{Wrong: d.Wrong || other.Wrong, Work: min(d.Work+other.Work, mostWork), Long: d.Long || other.Long, wide: d.wide || other.wide, misreads: d.misreads || other.misreads}
 }
 
 // Recheck returns the truth of n over some ranges, for all of which Eval or Bound gave one value.

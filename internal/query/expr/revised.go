@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,6 +31,29 @@ func (b Binder) convert(n *Node, to Type) *Node {
 		}
 	}
 	return converted
+}
+
+// noteMisreading marks a literal such as 37.300000000000004, whose numerator a float cannot hold.
+func (b Binder) noteMisreading(n *Node, text string) *Node {
+	const fewestBytes, mostBytes = 16, 40
+	if len(text) >= fewestBytes && len(text) <= mostBytes {
+		v := readNumber(String(text))
+		n.Folded.misreads = v.denominator > 0 && nearestFloat(v) != Real(v.Float()) && cmp.Or(b.OfQuery, b.Rules).Mends(Sampler050)
+	}
+	return n
+}
+
+func nearestFloat(v Value) Value {
+	nearest, _ := v.rat().Float64()
+	return Real(nearest)
+}
+
+// asFloat converts a number.
+func asFloat(n *Node) *Node {
+	if n.Op == Constant && n.Folded.misreads && n.Value.denominator > 0 {
+		return NewConstant(nearestFloat(n.Value), Float, n.Offset)
+	}
+	return apply(ToFloat, Float, n)
 }
 
 // isShort reports whether a float is known to keep all of a number's digits.

@@ -114,7 +114,7 @@ func newLowering(request Request) *lowering {
 		request.Spend(more)
 	}
 	l.analysis = bounding.New(request.Dataset, l.spend)
-	l.binder = expr.Binder{Resolve: l.resolve, Steps: new(mostBindSteps), Spent: l.spend, Rules: &expr.Rules{Sampler: expr.Sampler040}}
+	l.binder = expr.Binder{Resolve: l.resolve, Steps: new(mostBindSteps), Spent: l.spend, Rules: &expr.Rules{Sampler: expr.Sampler040}, OfQuery: l.rules}
 	l.binder.CheckCast = func(cast expr.TextCast) { l.casts = append(l.casts, cast) }
 	return l
 }
