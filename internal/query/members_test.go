@@ -364,6 +364,8 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"SUM(n)" + windowed("SUM(amount)", "start_day, COALESCE(end_day, '9999-12-31')"): false,
 		"COUNT(*)" + months + " WHERE EXTRACT(year FROM m) IN (2026, 2040)":              true,
 
+		"COUNT(*)" + months + " WHERE m IN ('2026-01-01', '2040-01-01')": true,
+
 		"COUNT(*)" + ends + " WHERE mean > 400":                       true,
 		"COUNT(*)" + ends + " WHERE mean > 60":                        false,
 		"COUNT(*)" + ends + " WHERE last - s > 10 * total":            true,

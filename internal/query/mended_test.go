@@ -392,6 +392,7 @@ func TestAnOuterQueryCountsNoGroupThatWhereRulesOut(t *testing.T) {
 		{"COALESCE(end_day, day)", "COALESCE(end_day, day) < DATE '2026-11-01' + INTERVAL '1 month'", 21},
 		{"date_trunc('month', day)", "EXTRACT(month FROM AGE(DATE '2027-03-31', date_trunc('month', day))) < 2", 2},
 		{"code, day", "(code, day) IN (('a', '2027-01-01'), ('b', '2027-01-02'))", 2},
+		{"EXTRACT(day FROM COALESCE(end_day, day))::int", "EXTRACT(day FROM COALESCE(end_day, day)) / 2 <= 2", 4},
 		{"NULLIF(code, 'a')", "NULLIF(code, 'a') = 'b'", 1},
 	} {
 		for _, source := range []string{"visits", "visits JOIN (SELECT DISTINCT patient_id FROM drugs) d USING (patient_id)"} {
@@ -409,4 +410,31 @@ func TestKnownAnOuterQueryCountsBandsThatWhereRulesOut(t *testing.T) {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: WHERE allows one band, and the others are counted too")
+}
+
+func TestAFloatOf17DigitsIsRoundedOnce(t *testing.T) {
+	t.Parallel()
+	var queries []string
+	for _, test := range []string{"amount >= %s::float", "amount >= '%s'::float8", "amount::float >= %s", "-amount::float <= -%s", "amount::float >= '%s'"} {
+		for _, source := range []string{"visits", "(SELECT MAX(amount) amount FROM visits GROUP BY patient_id) t"} {
+			queries = append(queries, "SELECT COUNT(*) FROM "+source+" WHERE "+fmt.Sprintf(test, "37.300000000000004"))
+		}
+	}
+	requireAnswers(t, ward, wardDays, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}, queries)
+	wantOutdated(t, must(Parse(queries[0])), ward)
+}
+
+func TestAQuotedTruthInAnAggregateIsRefused(t *testing.T) {
+	if got := countOfOnePatient("BOOL_OR('true')"); !strings.Contains(got, "without quotes") {
+		t.Error(got)
+	}
+}
+
+func TestALongIDThatNoiseChoosesIsNotShownRounded(t *testing.T) {
+	const common = " FROM concepts, (SELECT COUNT(*) n FROM labs) t WHERE n > 100"
+	for item, refused := range map[string]bool{"MAX(id)": true, "COALESCE(MAX(id), 0)": true, "MAX(id::text)": false, "SUM(n) * 1000000": false} {
+		if _, err := Prepare(must(Parse("SELECT "+item+common)), withLongIntegers("900000000000207008", "7"), wardDays, hugeRho); refused != (err != nil) {
+			t.Errorf("%s: got %v", item, err)
+		}
+	}
 }

@@ -157,7 +157,8 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 func (p *Plan) setOuter(outer *tree.Program) {
 	p.outer = outer
 	for _, c := range outer.Columns {
-		if !c.Noisy && c.Value.MayLoseDigits() && p.rules.Mends(expr.Sampler050) {
+		isLong := func(n *expr.Node) bool { return n.Op != expr.Constant && len(n.Args) < 2 && n.MayLoseDigits() }
+		if (!c.Noisy || c.Value.Find(isLong) != nil) && c.Value.MayLoseDigits() && p.rules.Mends(expr.Sampler050) {
 			refuseLongKey(c.Value)
 		}
 		p.outputs = append(p.outputs, output{c.Name, c.Value, c.Noisy})

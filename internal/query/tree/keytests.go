@@ -3,6 +3,7 @@ package tree
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"ration/internal/query/syntax"
 )
@@ -23,12 +24,18 @@ func (a *Aggregate) KeyTests() (tests []KeyTest) {
 	if len(conditions) == 0 || len(a.Select.GroupBy) == 0 {
 		return nil
 	}
-	names, positions := newPrinter(), map[string]int{}
+	names, positions, uncast := newPrinter(), map[string]int{}, map[string]*Expr{}
 	names.relation(a.Input) // which numbers the tables
 	for position, key := range a.Select.GroupBy {
 		positions[names.expression(key)] = position
+		if key.Kind == syntax.Cast && strings.HasPrefix(key.Text, "int") && key.Args[0].Kind == syntax.Call && key.Args[0].Text == "extract" { // which loses nothing
+			uncast[names.expression(key.Args[0])] = &Expr{Kind: syntax.Cast, Offset: key.Offset, Text: "numeric", Args: []*Expr{key}}
+		}
 	}
 	for _, condition := range conditions {
+		if len(uncast) > 0 {
+			condition = condition.Rewrite(func(e *Expr) *Expr { return uncast[names.expression(e)] })
+		}
 		test := KeyTest{condition, map[*Expr]int{}}
 		var readsMore func(*Expr) bool
 		readsMore = func(e *Expr) bool {

@@ -72,7 +72,8 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 	equal, rest := b.equalities(join.Conditions, right)
 	var values []*Expr // of the right row that can match
 	matches := boolean(true, join.Offset)
-	if right.isOneRow() && (!padded || right.Columns == nil) {
+	mayGoOn := func(c *Column) bool { return len(c.Later) > 0 && b.rules.Mends(expr.Sampler050) }
+	if right.isOneRow() && (!padded || right.Columns == nil) && !slices.ContainsFunc(right.Columns, mayGoOn) {
 		values, equal, rest, ok = b.constantsOf(right, right.Rows[0]), nil, join.Conditions, true
 	}
 	for _, e := range equal {

@@ -76,14 +76,17 @@ func isTimestamp(e *Expr) bool {
 
 // typer returns a binder of expressions, which gets the variable for each column from a function.
 func (b *binder) typer(variable func(*Column) *expr.Node) expr.Binder {
-	typer := expr.Binder{Steps: &b.steps, Spent: b.spent, Rules: &expr.Rules{Sampler: expr.Sampler040}}
+	typer := expr.Binder{Steps: &b.steps, Spent: b.spent, Rules: &expr.Rules{Sampler: expr.Sampler040}, OfQuery: b.rules}
 	typer.Resolve = func(e *Expr) *expr.Node {
 		if column := ColumnOf(e); column != nil {
 			n := variable(column)
 			n.Offset = e.Offset
 			return n
 		}
-		if _, known := signatures[e.Text]; known {
+		if s, known := signatures[e.Text]; known {
+			if s.result == expr.Boolean && len(e.Args) == 1 && e.Args[0].Kind == syntax.String && b.rules.Mends(expr.Sampler050) {
+				syntax.Refuse(syntax.WrongType, e.Offset, "%s takes no text: write TRUE or FALSE without quotes", e.Text)
+			}
 			return resultOf(e, typer)
 		}
 		return nil
