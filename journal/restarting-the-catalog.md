@@ -21,7 +21,7 @@ Nor can anything fence the old catalog. If its disks were only late, both could 
 | Revokes every operator, steward and source, and turns sign-on off | One may have been revoked in the lost changes, and was powerless while the catalog was frozen. Now every change needs a token that leads back to `ration user recover`, on a node's machine. |
 | Reports a loss, with the time of the last known change | Only people can know which withdrawals to repeat. |
 
-Local analysts' and auditors' tokens can do just what they could while it was frozen. Loaded days can be loaded again, since an erasure needs that where rows were lost too. Days that only the lost changes had do not count against a patient's limit on days, as between two clusters.
+Local analysts' and auditors' tokens can do just what they could while it was frozen. Loaded days can be loaded again, since an erasure needs that where rows were lost too. Such a load may also fill a gap between them, unless that day's shard has been restarted: a shard that has its log meters the day in any history, and a later restart fills it. Days that only the lost changes had do not count against a patient's limit on days, as between two clusters.
 
 It refuses unless every node is ready and has the same version, and no running shard has logged a later one. So no surviving change is dropped, and no version means two things.
 Only the first node carries it out, so two orders can't make two catalogs. The change reaches a copy only from a durable replica, so an interruption leaves all or nothing.

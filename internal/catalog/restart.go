@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"ration/internal/catalog/catalogpb"
@@ -15,9 +16,16 @@ import (
 // any number of changes, so it goes on only to wind the cluster down (journal/restarting-the-catalog.md).
 
 // CheckNewDays refuses a load that would create a day, once the cluster winds down. A lost change may have loaded that day.
+// A restoring load must span its gaps, so those are allowed on a shard that has forgotten nothing.
 func (v *View) CheckNewDays(d *Dataset, days day.Range) error {
-	if _, missing := d.Version(days); v.WindsDown && missing != nil && days != day.UndatedRange {
-		return refuse(CodeInvalid, "this cluster's catalog was restarted without a vault, so it takes no new day such as %s: load later days into a new cluster", *missing)
+	if !v.WindsDown || days == day.UndatedRange {
+		return nil
+	}
+	for run, part := range days.Runs() {
+		wasRestarted := slices.ContainsFunc(d.Forfeits, func(forfeit Forfeit) bool { return forfeit.Shard == run.Shard(v.Shards) })
+		if _, missing := d.Version(part); missing != nil && (wasRestarted || part.Intersect(d.LoadedDays()) != part) {
+			return refuse(CodeInvalid, "this cluster's catalog was restarted without a vault, so it takes no new day such as %s: load later days into a new cluster", *missing)
+		}
 	}
 	return nil
 }
