@@ -22,6 +22,8 @@
 | A replacement of spans without keys lost one. | [Fixed](bugs/resent-span-passes-for-a-correction.md). The cause was inferred from the model's log, whose run was not repeated. | Its test |
 | Corrections with unreadable dates are dropped. | [Fixed](bugs/correction-without-a-day-is-dropped.md) | Its test |
 | A restore of more days than were lost takes sound rows from their sources. | True, as in 0.4.0. No row goes or doubles, and a table of spans needs the wider range, so it stays. | Reading |
+| `--resume` after a retirement never tells the outcome. | [Fixed](bugs/resume-after-a-retirement.md) | Its test |
+| An erasure drops the note on a missing source, once its expectation was replaced. | True, and kept. `ration source expect` replaces the earlier word, and any later load of those days, which an erasure is, goes by the new one. | Reading `Gaps`; not run |
 | A wrongly dated stop bars a token for years. | [Fixed](bugs/wrong-clock-bars-a-token.md) | Its test |
 | A few foreign midnights, a rounded ID, and two people with one ID | Each script's files are, byte for byte, those of a sound feed: two visits at 23:00 UTC, two patients with near IDs, and a correction of every age. A rule that stops the one stops the other. | Reading; no new code was tried |
 

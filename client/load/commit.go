@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -56,6 +57,21 @@ func (l *loader) earlierTry() (string, error) {
 			"another dataset, files, days or flags; give it to the command that printed it")
 	}
 	return id, nil
+}
+
+// withEarlierOutcome adds what became of the try in Options.Resume, if its load can no longer begin, as after a retirement.
+func (l *loader) withEarlierOutcome(ctx context.Context, err error) error {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if !ok || refusal.Status != http.StatusBadRequest || len(l.options.Resume) <= 2*markBytes || l.options.DryRun {
+		return err
+	}
+	switch _, outcome := l.cluster.CommitLoad(ctx, l.dataset, l.options.Resume[2*markBytes:], apitypes.CommitRequest{}); {
+	case outcome == nil:
+		return fmt.Errorf("%w\nThe load that --resume names did go through, so don't send its rows again", err)
+	case isRefusal(outcome):
+		return fmt.Errorf("%w\nUnless its ID is mistyped, the try that --resume names loaded nothing", err)
+	}
+	return err
 }
 
 const markBytes = 6

@@ -207,7 +207,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		ticket, err = cluster.BeginLoad(ctx, dataset, request)
 	}
 	if err != nil {
-		return nil, err
+		return nil, l.withEarlierOutcome(ctx, err)
 	}
 	reading, err := options.reading(ticket)
 	if err != nil {

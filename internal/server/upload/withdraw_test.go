@@ -78,3 +78,17 @@ func TestAReclaimThatARetirementOvertakesIsRefused(t *testing.T) {
 		return err
 	})
 }
+
+func TestAResumeAfterARetirementTellsTheOutcome(t *testing.T) {
+	t.Parallel()
+	for arrives, want := range map[bool]string{true: "did go through", false: "loaded nothing"} {
+		c := newCluster(t)
+		c.loaded(c.load(t.Context(), 2, false))
+		c.loseCommit(arrives, true, "a,2020-12-01,1")
+		_, err := c.client.RetireDays(t.Context(), "visits", first)
+		c.check(err)
+		if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
