@@ -67,7 +67,10 @@ func (p *planner) mayHaveRows(a aggregate) bool {
 
 // DropsEveryRow recognises the queries by which tools learn another query's columns, such as SELECT * FROM (...) q WHERE 0 = 1.
 func DropsEveryRow(q *syntax.Select) bool {
-	if q.Where == nil || q.From == nil || q.From.Query == nil && q.From.Common == nil || q.Having != nil || q.Sets != nil {
+	if q.Having != nil && isNeverTrue(q.Having) {
+		return true
+	}
+	if q.From == nil || q.From.Query == nil && q.From.Common == nil || q.Having != nil || q.Sets != nil {
 		return false
 	}
 	met := map[*syntax.Expr]bool{}
@@ -77,14 +80,18 @@ func DropsEveryRow(q *syntax.Select) bool {
 		met[e] = true
 		return isNew && (tree.IsAggregate(e) || e.Kind == syntax.Nested || slices.ContainsFunc(e.Parts(), mayAggregate))
 	}
-	return isNeverTrue(q.Where) && !slices.ContainsFunc(q.Items, func(item syntax.Item) bool { return mayAggregate(item.Expr) }) &&
+	source := q.From.Query
+	if source == nil {
+		source = q.From.Common.Query
+	}
+	return (q.Where != nil && isNeverTrue(q.Where) || source.Limit == 0 || DropsEveryRow(source)) && !slices.ContainsFunc(q.Items, func(item syntax.Item) bool { return mayAggregate(item.Expr) }) &&
 		!slices.ContainsFunc(q.OrderBy, func(order syntax.Order) bool { return mayAggregate(order.Expr) })
 }
 
-// isNeverTrue knows FALSE, and comparisons of whole numbers such as 0 = 1.
+// isNeverTrue knows FALSE, NULL, and comparisons of whole numbers such as 0 = 1.
 func isNeverTrue(condition *syntax.Expr) bool {
 	if condition.Kind != syntax.Operator || len(condition.Args) < 2 {
-		return condition.Kind == syntax.Boolean && condition.Text == "false"
+		return condition.Kind == syntax.Null || condition.Kind == syntax.Boolean && condition.Text == "false"
 	}
 	if condition.Text == "and" {
 		return slices.ContainsFunc(condition.Args, isNeverTrue)
