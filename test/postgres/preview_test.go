@@ -16,6 +16,7 @@ func TestLearningAQuerysColumnsIsFree(t *testing.T) {
 	c, grouped := f.connect(1, "SET ration.rho = 1"), "(SELECT sex, COUNT(*) AS n"+week+"GROUP BY sex)"
 	for _, sql := range []string{
 		"SELECT * FROM " + grouped + ` AS "q01" WHERE (0 = 1)`, "WITH q AS " + grouped + " SELECT sex, n FROM q WHERE n > 1 AND FALSE", grouped + " FETCH FIRST 0 ROWS ONLY",
+		"SELECT * FROM (" + count + "LIMIT 0) q", "SELECT * FROM (SELECT * FROM " + grouped + " a WHERE 0 = 1) b", "SELECT * FROM " + grouped + " q WHERE NULL", count + "HAVING 0 = 1",
 	} {
 		results, err := c.PgConn().Exec(t.Context(), sql).ReadAll()
 		if err != nil || len(results[0].Rows) != 0 {

@@ -218,6 +218,8 @@ func TestNoIntervalIsAddedToADayThatHasNoMidnight(t *testing.T) {
 	c := f.connect(1, "SET ration.rho = 1; SET timezone = 'America/Sao_Paulo';"+late+next+"; SET timezone = 'America/Santiago'")
 	for sql, state := range map[string]string{
 		late + next: "0A000",
+		late + "AND date_trunc('day', visit_date)::timestamp = visit_date":                                                                                      "0A000",
+		late + "AND EXTRACT(year FROM AGE(visit_date + 365, DATE '2024-09-08')) = 1":                                                                            "0A000",
 		late + "AND visit_date + 1 >= '2024-09-08'::timestamptz + interval '1 day'":                                                                             "0A000",
 		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', DATE '2024-09-30', '1 day'))":                                           "0A000",
 		"SELECT COUNT(*) FROM (SELECT visit_date::timestamptz AS at FROM visits WHERE visit_date = '2024-09-08') t WHERE at - interval '1 week' = '2024-09-01'": "0A000",
