@@ -116,13 +116,18 @@ func (f frame) result() ([]byte, error) {
 	return f.payload, nil
 }
 
+// NotServed returns the error of a call to a node that is still starting. Every release gives this very text.
+func NotServed(node NodeID, kind Kind) RemoteError {
+	return RemoteError(fmt.Sprintf("node %d does not serve calls of kind %d yet", node, kind))
+}
+
 func (t *Transport) answer(ctx context.Context, from NodeID, request frame) frame {
 	reply := frame{verb: verbReply, kind: request.kind, call: request.call}
 	var err error
 	if t.excludes(from) {
 		err = ErrExcluded
 	} else if server := t.servers[request.kind].Load(); server == nil {
-		err = fmt.Errorf("node %d does not serve calls of kind %d yet", t.self, request.kind)
+		err = NotServed(t.self, request.kind)
 	} else if reply.payload, err = (*server)(ctx, from, request.payload); len(reply.payload) > MaxPayloadBytes {
 		err = ErrTooLarge
 	}

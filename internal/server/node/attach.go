@@ -42,9 +42,19 @@ func (n *node) attachVault(ctx context.Context, actor, url string, allowance cat
 		err = n.offerVault(ctx, vaultOffer{url, id})
 	}
 	if err != nil {
-		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault was not attached: %v", err)
+		return refuseVault("the vault was not attached", err)
 	}
 	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(url, id, allowance))
+}
+
+var errCannotTryVault = errors.New("cannot try the vault yet, since it is starting or waits for its disk")
+
+// refuseVault lets the client try again if the cause will pass.
+func refuseVault(outcome string, cause error) error {
+	if errors.Is(cause, errCannotTryVault) {
+		return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable, "%s: %v", outcome, cause)
+	}
+	return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "%s: %v", outcome, cause)
 }
 
 // AwaitVault needs a vault to be attached.
@@ -114,7 +124,11 @@ func (n *node) offerVault(ctx context.Context, offer vaultOffer) error {
 	var calls errgroup.Group
 	for id := range n.catalog.View().Peers() {
 		calls.Go(func() error {
-			if _, err := n.transport.Call(ctx, id, transport.Vault, request); err != nil && !errors.Is(err, transport.ErrUnreachable) {
+			_, err := n.transport.Call(ctx, id, transport.Vault, request)
+			if errors.Is(err, transport.NotServed(id, transport.Vault)) {
+				return fmt.Errorf("node %d %w", id, errCannotTryVault)
+			}
+			if err != nil && !errors.Is(err, transport.ErrUnreachable) {
 				return fmt.Errorf("every node must reach it, and node %d does not: %w", id, err)
 			}
 			return nil

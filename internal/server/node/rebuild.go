@@ -48,7 +48,7 @@ func (n *node) RebuildVault(ctx context.Context, actor string, order apitypes.Re
 		}
 	}
 	if err != nil {
-		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault cannot be rebuilt: %v", err)
+		return refuseVault("the vault cannot be rebuilt", err)
 	}
 	if unmended != nil {
 		return unmended
