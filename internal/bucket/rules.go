@@ -22,6 +22,8 @@ const (
 	DrawsRoom
 	// IsFinal says that the load's source has no span beyond the load's last year. A trial finds any: see Tally.Outlasts.
 	IsFinal
+	// ReturnsDays says that the rows with no source no longer include any that were a source's. Only the catalog reads it.
+	ReturnsDays
 
 	knownRules = 1<<iota - 1
 )

@@ -34,32 +34,34 @@ type FeedDay struct {
 	// removed is the version of the last that may have removed rows, and cleared of the last that replaced every source's.
 	removed, cleared uint64
 	replaced         uint64 // of the last that removed all of this feed's
+	// took is cleared, until a load has bucket.ReturnsDays. It is only for the feed with no source.
+	took uint64
 	// Sender is the ID of the user whose file is all that the feed holds on the day, or 0 if it holds several files.
 	Sender uint32
 	Total  trim.Total // it comes from the rows, so it is secret
 }
 
 func (f FeedDay) appendTo(data []byte) []byte {
-	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, f.Version - f.replaced, uint64(f.Sender)} {
+	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, f.Version - f.replaced, f.took, uint64(f.Sender)} {
 		data = binary.AppendUvarint(data, number)
 	}
 	return f.Total.AppendTo(data)
 }
 
 func decodeFeedDay(data []byte) FeedDay {
-	var numbers [5]uint64
+	var numbers [6]uint64
 	for i := range numbers {
 		number, length := binary.Uvarint(data)
 		numbers[i], data = number, data[length:]
 	}
-	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], numbers[0] - numbers[3], uint32(numbers[4]), trim.DecodeTotal(data)}
+	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], numbers[0] - numbers[3], numbers[4], uint32(numbers[5]), trim.DecodeTotal(data)}
 }
 
 // versionsAfter returns the versions that a feed's day has after a load. encoding is what it had before, if anything.
 func versionsAfter(encoding []byte, load *Load) (f FeedDay) {
 	if len(encoding) > 0 && load.Kind != bucket.ReplaceAll {
 		before := decodeFeedDay(encoding)
-		f.removed, f.cleared, f.replaced = before.removed, before.cleared, before.replaced
+		f.removed, f.cleared, f.replaced, f.took = before.removed, before.cleared, before.replaced, before.took
 	}
 	if f.Version = load.Version; !load.Appends {
 		f.removed = load.Version
@@ -68,7 +70,9 @@ func versionsAfter(encoding []byte, load *Load) (f FeedDay) {
 		f.replaced = load.Version
 	}
 	if load.Kind == bucket.ReplaceAll {
-		f.cleared = load.Version
+		f.cleared, f.took = load.Version, load.Version
+	} else if load.Rules&bucket.ReturnsDays != 0 {
+		f.took = 0
 	}
 	return f
 }
@@ -136,7 +140,7 @@ func (d *Dataset) lastReplaced(table int, of day.Day) uint64 {
 func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) bool {
 	unnamed := maps.Collect(d.FeedDays(table, 0, days))
 	for of, own := range d.FeedDays(table, source, days) {
-		if own.cleared != 0 && own.cleared == unnamed[of].replaced {
+		if own.cleared != 0 && own.cleared == unnamed[of].took {
 			return true
 		}
 	}

@@ -237,7 +237,13 @@ func (t *trial) checkReach() error {
 // checkUnnamedKeys refuses a token's row that would count beside the row without a source that has its patient and key.
 // That tells the token of such a row. So it is the last guard, and a wrong guess is always stored, under the source's name.
 func (t *trial) checkUnnamedKeys() error {
-	if t.unreached == nil || !t.mayOwnUnnamed() || t.Kind == bucket.Delete {
+	switch {
+	case t.unreached == nil || seesCounts(t.user) || t.Kind == bucket.Delete:
+		return nil
+	case !t.load.IsUndated() && t.dataset.MayHaveTakenRows(t.load.Table, t.load.Source, t.dataset.UnretiredDays()):
+		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of one that a load without --source may have taken from this source, "+
+			"so it would count twice; have a steward correct that row")
+	case !t.mayOwnUnnamed():
 		return nil
 	}
 	return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of one that was loaded without --source, so it would count twice; "+

@@ -350,7 +350,7 @@ func TestOnlyUnnamedGuessesNothingAboutASourcesRows(t *testing.T) {
 
 func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
+	c := newKeyedCluster(t)
 	steward := c.client
 	c.useSourcesToken()
 	token := c.client
@@ -359,9 +359,13 @@ func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
 		_, err := c.load(t.Context(), 1, false, rows...)
 		return err
 	}
-	const row = "a,2020-12-01,1"
+	const row = "1,2020-12-01,1,V"
 	c.check(send(token, load.Options{}, row))
 	c.check(send(steward, load.Options{AllowFewer: true}, row))
+	c.stopsAsUnsure("has since replaced", send(token, load.Options{BesideUnnamed: true}, row))
+	_, err := c.loadDay(first+1, true, []string{"1,2020-12-02,1,V"})
+	c.stopsAsUnsure("would count twice", err)
+	c.check(send(steward, load.Options{OnlyUnnamed: true, Repeats: load.SkipRepeats}, row))
 	c.stopsAsUnsure("has since replaced", send(token, load.Options{BesideUnnamed: true}, row))
 	c.check(send(steward, load.Options{OnlyUnnamed: true, AllowFewer: true}))
 	c.check(send(token, load.Options{BesideUnnamed: true}, row))

@@ -74,6 +74,9 @@ func (c *candidate) follow(view *catalog.View) {
 		if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
 			c.load.Rules |= bucket.SparesReserves
 		}
+		if c.replacesOnlyUnnamed() && c.request.AllowFewer {
+			c.load.Rules |= bucket.ReturnsDays
+		}
 		if c.request.Final {
 			c.load.Rules |= bucket.IsFinal
 		}
