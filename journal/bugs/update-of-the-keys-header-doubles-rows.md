@@ -6,7 +6,7 @@
 
 **Cause.** The guards on updates left keyed tables to the search for keys, which fails if the keys themselves change.
 
-**Fix.** On a day from before such an update, an append or a correction stops if a patient has both a new key and a stored row that the file doesn't name. A deletion stops if it finds no row.
+**Fix.** On a day from before such an update, an append or a correction stops if a patient has both a new key and a stored row that the file doesn't name. A deletion stops if it misses a row there. At first one found row hid all misses, as a tester showed.
 
 **Limit.** A row whose day changes together with its key is not found, as [one without a key](row-moved-from-outside-the-range-doubles.md) is not.
 

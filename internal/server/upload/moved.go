@@ -122,20 +122,19 @@ func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
 	return 0, false
 }
 
-// mayHaveOldKeys is the tallies' MayHaveOldKeys, for the days that have not been replaced since the update. A deletion shows it by finding no row.
+// mayHaveOldKeys is the tallies' MayHaveOldKeys, for the days that have not been replaced since the update.
 func (t *trial) mayHaveOldKeys() bool {
 	table := t.table(t.dataset)
 	isOld := func(then *schema.Schema) bool {
 		key := table.Index(table.Key)
 		return !then.Columns[key].IsReadAs(&table.Columns[key])
 	}
-	missesAll := t.Kind == bucket.Delete && t.load.Counts.Removed == 0 && table.Key != ""
-	if !missesAll && !slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.mayHaveOldKeys }) {
+	if !slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.mayHaveOldKeys }) {
 		return false
 	}
 	for _, source := range t.possibleSenders() {
 		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
-			if (missesAll || t.days[of-t.Days.First].mayHaveOldKeys) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOld) {
+			if t.days[of-t.Days.First].mayHaveOldKeys && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOld) {
 				return true
 			}
 		}

@@ -161,7 +161,7 @@ func TestAnUpdateOfTheKeysHeaderDoublesNoRow(t *testing.T) {
 		c.loaded(c.load(t.Context(), 1, !c.options.Correct, "2,2020-12-01,2,V2,V2", "2,2020-12-01,3,V3,V3"))
 	}
 	c.options = load.Options{Delete: true}
-	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1")
+	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1", "2,2020-12-01,2,V2,V2")
 	c.stopsAsUnsure("other keys", err)
 	c.expect("[[1 2 3]]")
 	c.options = load.Options{AllowFewer: true}
