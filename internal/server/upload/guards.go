@@ -252,8 +252,8 @@ func (t *trial) checkUnnamedKeys() error {
 
 // checkRepeats refuses a load if nothing can tell whether some of its rows are stored already.
 func (t *trial) checkRepeats() error {
-	if repeated := t.load.Counts.Repeated; t.replacesOnlyUnnamed() && repeated > 0 {
-		return stop(apitypes.CodeUnsureRepeats, "%d of the file's rows equal a source's; take that source's rows out of the file, or give --repeats keep if both are to count", repeated)
+	if t.replacesOnlyUnnamed() && (t.load.Counts.Repeated > 0 || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.unsure > 0 })) {
+		return stop(apitypes.CodeUnsureRepeats, "some of the file's rows seem to be stored as a source's; take that source's rows out of the file, or give --repeats keep if both are to count")
 	}
 	if t.Kind != bucket.Append {
 		return nil

@@ -371,3 +371,14 @@ func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
 	c.check(send(token, load.Options{BesideUnnamed: true}, row))
 	c.expect("[[1]]")
 }
+
+func TestOnlyUnnamedDoublesNoSourcesRowAfterAnUpdate(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: date"))
+	c.header, c.options.Source = "id,date,n,later", "south"
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,true"))
+	c.update(strings.Replace(visitsByDay, "columns: {", "columns: {later: {type: boolean, nullable: true}, ", 1), "source: date")
+	c.options = load.Options{OnlyUnnamed: true}
+	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,1,true")
+	c.stopsAsUnsure("--repeats keep", err)
+}
