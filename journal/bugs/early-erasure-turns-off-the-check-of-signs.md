@@ -6,6 +6,6 @@
 
 **Cause.** Only the file that settled the form of IDs could record their sign, and that list showed none.
 
-**Fix.** The first load that shows a sign records it, once every node is upgraded. A source's token may do that too, and still changes nothing else of the form. Datasets of earlier releases get their record in the same way.
+**Fix.** The first load that shows a sign records it, once every node is upgraded. A source's token may do that too, and still changes nothing else of the form. Datasets of earlier releases get their record in the same way. Before the first load, any erasure records it too, which a tester found missing.
 
 **Test.** `TestAnEarlyErasureLeavesTheSignOfIDsToALaterLoad`.

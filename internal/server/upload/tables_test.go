@@ -99,3 +99,14 @@ func TestAnEarlyErasureLeavesTheSignOfIDsToALaterLoad(t *testing.T) {
 	_, err = c.load(t.Context(), 1, true, "13835058055282163713,2020-12-01,1")
 	c.equal(strings.Contains(fmt.Sprint(err), "with a sign"), true)
 }
+
+func TestAnyErasureBeforeTheFirstLoadSettlesTheSignOfIDs(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	for _, id := range []string{"4611686018427387903", "-4611686018427387903"} {
+		_, err := load.Erase(t.Context(), c.client, "visits", c.write([]string{id + ",,"}), load.EraseOptions{})
+		c.check(err)
+	}
+	_, err := c.load(t.Context(), 1, true, "13835058055282163713,2020-12-01,1")
+	c.equal(strings.Contains(fmt.Sprint(err), "with a sign"), true)
+}
