@@ -366,6 +366,8 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 
 		"COUNT(*)" + months + " WHERE m IN ('2026-01-01', '2040-01-01')": true,
 
+		"SUM(n)" + windowed("SUM(amount)", "GREATEST(start_day, '2026-01-01'), COALESCE(end_day, '9999-12-31')"): true,
+
 		"COUNT(*)" + ends + " WHERE mean > 400":                       true,
 		"COUNT(*)" + ends + " WHERE mean > 60":                        false,
 		"COUNT(*)" + ends + " WHERE last - s > 10 * total":            true,

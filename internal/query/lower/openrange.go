@@ -60,7 +60,15 @@ func (l *lowering) isOwnLength(n *expr.Node) bool {
 		return false
 	}
 	end, start := l.columns[n.Args[0].Reads], l.columns[n.Args[1].Reads]
-	return start.Of == end.Of && end.Of.Op == tree.Table && start.Position == tree.FirstDeclared+end.Of.Table.Index(end.Of.Table.Day.Span.Start)
+	return start.Of == end.Of && end.Of.Op == tree.Table && isStart(start)
+}
+
+// isStart reports whether a column, which may be nil, is the start of a span.
+func isStart(c *tree.Column) bool {
+	if c != nil && c.Value != nil {
+		return isStart(tree.ColumnOf(c.Value))
+	}
+	return c != nil && c.Of.Op == tree.Table && c.Of.Table.HasSpans() && c.Position == tree.FirstDeclared+c.Of.Table.Index(c.Of.Table.Day.Span.Start)
 }
 
 // rangeAtLastDay bounds a value on the rows where the query itself makes a date 9999-12-31, as COALESCE(death_date, '9999-12-31') can.
@@ -318,12 +326,12 @@ func (d drift) fallsShortOf(limit expr.Range) bool {
 }
 
 // checkOpenOrder is checkOpenKeys for an order. Unless it has peers, rows that tie on its last key may come either way.
-// Two open spans of a patient are taken not to tie on an earlier date, or the usual ORDER BY start, COALESCE(end, '9999-12-31') could not run.
+// Two open spans of a patient are taken not to have one start, or the usual ORDER BY start, COALESCE(end, '9999-12-31') could not run.
 func (l *lowering) checkOpenOrder(order []syntax.Order, hasPeers bool) {
-	followsDate := false
+	followsStart := false
 	for i, term := range order {
-		l.checkOpenKey(term.Expr, followsDate || !hasPeers && i == len(order)-1)
-		followsDate = followsDate || l.readsSpans && l.bind(term.Expr).Type == expr.Date
+		l.checkOpenKey(term.Expr, followsStart || !hasPeers && i == len(order)-1)
+		followsStart = followsStart || isStart(tree.ColumnOf(term.Expr))
 	}
 }
 
