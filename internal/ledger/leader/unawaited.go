@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/ledger"
@@ -19,10 +20,10 @@ type Awaiter interface {
 // mostAsking bounds the jobs that a leader asks about at once.
 const mostAsking = 64
 
-// startIfAwaited is startWaiting, but cancels a connection's job that nobody waits for.
+// startIfAwaited is startWaiting, but cancels a connection's job that nobody waits for when its turn comes.
 func (l *leader) startIfAwaited(a *attempt, job *pb.Job) {
 	awaiter, asks := l.env.(Awaiter)
-	isWatching := func(w watcher) bool { return l.pending(w.until, ledger.WatchLife) && l.env.Up(w.node) }
+	isWatching := func(w watcher) bool { return l.pending(w.until, ledger.WatchLife) } // its node may be reached only through a relay
 	if !asks || job.Mark != ledger.ConnectionMark || l.isPast(job.UntilMillis) || slices.ContainsFunc(l.noteOn(job.Key()).watchers.list, isWatching) {
 		l.startWaiting(a, job)
 		return
@@ -47,6 +48,9 @@ func (l *leader) startIfAwaited(a *attempt, job *pb.Job) {
 				end()
 			case isAwaited:
 				l.startWaiting(a, job)
+			case a.probe: // so its turn has not come
+				a.obstacle = &pb.Obstacle{Verdict: cmp.Or(l.noteOn(key).obstacle, l.Record(key).Obstacle).GetVerdict()}
+				end()
 			default:
 				l.noteOn(key).obstacle = &pb.Obstacle{Unawaited: true}
 				l.proposeEnd(key, pb.State_STATE_CANCELLED, end)

@@ -52,7 +52,8 @@ type fixture struct {
 	// faulty makes a scan return a result that its plan cannot read.
 	faulty atomic.Bool
 	// disconnected says that no database connection waits for any job.
-	disconnected atomic.Bool
+	disconnected    atomic.Bool
+	askedForWaiters atomic.Int32
 	// panicsIn names a method that panics.
 	panicsIn atomic.Value
 	// A test that locks one of these holds up all scans, or all writes of answers.
@@ -75,7 +76,10 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 		service := New(Config{
 			Admission: admissiontest.New(2), Catalog: f.catalog, Rows: f, Answers: f, Ledger: f.ledger.Client(node),
 			Accounts: account.New(f.catalog, f.ledger.Client(node)), Logger: slog.New(slog.DiscardHandler),
-			IsAwaited:      func(context.Context, string, string) bool { return !f.disconnected.Load() },
+			IsAwaited: func(context.Context, string, string) bool {
+				f.askedForWaiters.Add(1)
+				return !f.disconnected.Load()
+			},
 			MostCellsOfAny: func(context.Context) int { return admissiontest.New(2).MostCells() },
 		})
 		t.Cleanup(service.Close)

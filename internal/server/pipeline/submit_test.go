@@ -378,3 +378,17 @@ func TestAJobThatNoConnectionAwaitsSaysSoForGood(t *testing.T) {
 	})
 	f.wantSpent("0")
 }
+
+func TestALookCancelsNoJobOfAConnectionBeforeItsTurn(t *testing.T) {
+	f, request := newFixture(t, 1, budget.DefaultSettings()), count()
+	request.Rho = "500"
+	f.disconnected.Store(true)
+	first, err := f.nodes[0].SubmitUnnamed(t.Context(), f.user, request)
+	f.must(err)
+	f.await("a second try at the job", func() bool {
+		if outcome, err := f.nodes[1].Get(t.Context(), f.user, first.ID, 0); err == nil && (outcome.State != apitypes.Waiting || outcome.Reason.Code != first.Reason.Code) {
+			t.Fatalf("the job is %v, for %v", outcome.State, outcome.Reason)
+		}
+		return f.askedForWaiters.Load() > 1
+	})
+}
