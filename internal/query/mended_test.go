@@ -438,3 +438,11 @@ func TestALongIDThatNoiseChoosesIsNotShownRounded(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownAChosenNumberOf17DigitsIsRoundedTwice(t *testing.T) {
+	const sql = "SELECT COUNT(*) FROM visits WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37 END"
+	if got := runExactly(planWard(sql, Limits{}), ward, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}).Rows[0][0]; got == 0.0 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: a row with 37.3 is counted")
+}

@@ -6,6 +6,6 @@
 
 **Cause.** Only LIMIT and OFFSET were known to count rows, and a sample value ignored casts and formats.
 
-**Fix.** Each has its form. A `float4` is widened to a `float8`, so arithmetic between two of them keeps more digits than in PostgreSQL.
+**Fix.** Each has its form. A `float4` is still refused. Widening it was tried and undone: a tester showed wrong counts, since PostgreSQL keeps it narrow in casts, `LEAST` and products.
 
 **Test.** `TestParametersRunWhereverTheirValuesDo`.

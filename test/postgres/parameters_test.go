@@ -145,12 +145,14 @@ func TestParametersRunWhereverTheirValuesDo(t *testing.T) {
 		{count + "AND visit_date >= to_date($1, 'MM/DD/YYYY')", "01/02/2024", 0},
 		{"SELECT age, COUNT(*)" + week + "GROUP BY 1 ORDER BY 1 FETCH FIRST $1 ROWS ONLY", "2", 0},
 		{"SELECT age, SUM(COUNT(*)) OVER (ORDER BY age ROWS BETWEEN $1 PRECEDING AND $2 FOLLOWING)" + week + "GROUP BY 1", "6|1", pgtype.Int4OID},
-		{count + "AND age > $1", "17.5", pgtype.Float4OID},
 		{count + "AND visit_date + $1 >= DATE '2024-01-02'", "00:00:00", pgtype.IntervalOID},
 	} {
 		_, described := insist(func() (any, error) { return c.PgConn().Prepare(t.Context(), "", test.sql, []uint32{test.declared}) })
 		if _, err := f.withValues(c, test.sql, test.values, test.declared); described != nil || err != nil {
 			t.Errorf("%s: %v, %v", test.sql, described, err)
 		}
+	}
+	if _, err := f.withValues(c, count+"AND age > $1::numeric", "17.3", pgtype.Float4OID); err == nil {
+		t.Error("a float4 is taken, though PostgreSQL rounds it otherwise")
 	}
 }

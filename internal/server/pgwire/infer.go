@@ -138,7 +138,7 @@ func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typi
 // largest, so that a result that it can push past 32 bits is described as a bigint. The second of two texts suits a daterange.
 var samples = map[uint32][2]string{
 	pgtype.Int2OID: {"32767", "1"}, pgtype.Int4OID: {"2147483647", "1"}, pgtype.Int8OID: {"1", "1"},
-	pgtype.NumericOID: {"1", "1"}, pgtype.Float4OID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
+	pgtype.NumericOID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
 	pgtype.TextOID: {"x", "[]"}, pgtype.VarcharOID: {"x", "[]"},
 	pgtype.DateOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestampOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestamptzOID: {"2000-01-01", "2000-01-01"},
 }

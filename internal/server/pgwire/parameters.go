@@ -117,12 +117,7 @@ func literalOf(value []byte, oid uint32, inBinary bool) tokens {
 	if !ok || !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
 		return nil
 	}
-	if cast == "float4" && !isArray { // which PostgreSQL widens beside any other number
-		if narrow, err := strconv.ParseFloat(strings.TrimSpace(text), 32); err == nil {
-			text = strconv.FormatFloat(narrow, 'g', -1, 64)
-		}
-		cast = "float8"
-	} else if cast == "interval" && text == "00:00:00" {
+	if cast == "interval" && text == "00:00:00" {
 		text = "0 days"
 	}
 	result := tokens{literal(text)}
