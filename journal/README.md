@@ -49,7 +49,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)
 - [Who gets a free answer, and how that is recorded](free-answers.md)
 - [Working an answer out from a paid one](excerpts.md)
-- [The testers' leads about answers](leads-about-answers.md)
+- [The testers' leads about answers](leads-about-answers.md), and [about free ones](leads-shared.md)
 - [Six tries for more answers](trying-for-more-answers.md)
 - [An archive for keys that come in no order](archive.md)
 - [Does the cluster still stop at ten million jobs?](long-history.md)

@@ -114,7 +114,7 @@ func (p *Plan) wholes(firstOf func(table int) *schema.Schema, mostSlack float64)
 	}
 	meaning := p.meaningSince(firstOf(p.table.Position), p.table)
 	shapes := []shape{own}
-	if p.IsWhole() && p.Scan.Groups()*len(p.aggregates) > 1 {
+	if p.IsWhole() {
 		scales := privacy.ScalesOf(p.Noises)
 		filed = Search{[][]byte{own.name(p, meaning)}, privacy.Scales{Gaussian: inOrder(scales.Gaussian, 1), Laplace: inOrder(scales.Laplace, 1)}}
 	}

@@ -116,7 +116,7 @@ func TestARetryIsFoundThoughALookupHasMovedItsDays(t *testing.T) {
 		t.Errorf("the same range, left to the query, got %s", reply.Body)
 	}
 	narrow := ranged
-	narrow.To = earlyDay
+	narrow.To, narrow.Reuse = earlyDay, new(false)
 	s.want("narrow", narrow, "[[1]]", true)
 	if reply := s.ask("narrow", rangeless); reply.Status != http.StatusConflict {
 		t.Errorf("another range under a used ID got %s", reply.Body)

@@ -166,14 +166,14 @@ func setIfGiven[T any](field, value *T) {
 	}
 }
 
-// setByAnalyst applies changes, keyed by name, to stored values, keyed by ID. A nil change removes the value.
+// setByAnalyst applies changes, keyed by name, to stored values, keyed by ID. A nil change removes the value, even a former analyst's.
 func setByAnalyst[Given, Stored any](view *catalog.View, stored map[uint32]Stored, changes map[string]*Given, convert func(Given) Stored) (map[uint32]Stored, error) {
 	if stored == nil {
 		stored = map[uint32]Stored{}
 	}
 	for name, value := range changes {
 		user := view.UserNamed(name)
-		if user == nil || !user.Roles.Has(catalog.Analyst) {
+		if user == nil || value != nil && !user.Roles.Has(catalog.Analyst) {
 			return nil, badRequest("unknown_analyst", `%.80q is not an analyst; "ration user list" shows who is`, name)
 		}
 		if value == nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/privacy"
 )
 
@@ -62,6 +63,21 @@ func TestUnlockEarly(t *testing.T) {
 	}
 	succeed[apitypes.EarlyUnlock](f, "steward", unlock, `{"from": "2026-12-01", "to": "2026-12-31", "fraction": 0.25}`)
 	if got := f.Catalog.View().Dataset("visits").EarlyUnlocks; len(got) != 1 || got[0].Days != december || got[0].PartsPerMillion != 250_000 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAFormerAnalystsWeightAndLimitCanBeRemoved(t *testing.T) {
+	f := newFixture(t)
+	former := f.Catalog.View().UserNamed("auditor").ID
+	if _, err := f.Catalog.Configure(t.Context(), "admin", "visits", func(settings *budget.Settings) error {
+		settings.Weights, settings.Limits = map[uint32]uint32{former: 2 * budget.OrdinaryWeight}, map[uint32]int64{former: 1}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	got := succeed[apitypes.Policy](f, "steward", f.ordered(changePolicy, "next"), `{"weights": {"auditor": null}, "limits": {"auditor": null}}`)
+	if len(got.Weights)+len(got.Limits) > 0 {
 		t.Errorf("got %+v", got)
 	}
 }

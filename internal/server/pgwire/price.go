@@ -32,6 +32,11 @@ func (s *session) explainCommand(q question) (command, error) {
 		if err != nil {
 			return nil, err
 		}
+		if !quote.Reused {
+			if state, _ := s.Jobs.StateOfUnnamed(s.request.ctx, s.user, c.request); state == apitypes.Answered {
+				quote = asRepeat(quote)
+			}
+		}
 		if request.ReuseOnly && !quote.Reused {
 			return nil, noCost(quote)
 		}
@@ -44,6 +49,13 @@ func (s *session) explainCommand(q question) (command, error) {
 		return rows, nil
 	}
 	return command{"EXPLAIN", []column{{"quote", pgtype.TextOID}, {"value", pgtype.TextOID}}, explain}, nil
+}
+
+// asRepeat turns a new job's quote into that of a query which repeats the user's own job, and so pays nothing.
+func asRepeat(quote apitypes.Quote) apitypes.Quote {
+	quote.Reused, quote.RunsNow = true, true
+	quote.Reason, quote.Offer, quote.NotFree, quote.Hint = nil, nil, "", ""
+	return quote
 }
 
 // noCost refuses a query that is not free, in a session that has set no cost.

@@ -13,7 +13,7 @@ import (
 func TestAnOfferSuitsItsQuery(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	const plain = "SELECT COUNT(*) FROM visits"
-	f.answered(0, "leaves a little", apitypes.JobRequest{SQL: plain, From: 0, To: 6, Rho: "999.9"})
+	f.answered(0, "leaves a little", apitypes.JobRequest{SQL: "SELECT COUNT(*) + 1 FROM visits", From: 0, To: 6, Rho: "999.9"})
 	f.answered(0, "leaves too little", apitypes.JobRequest{SQL: plain + " WHERE sex = 'F'", From: 7, To: 13, Rho: "999.999999999"})
 	for i, test := range []struct {
 		request apitypes.JobRequest

@@ -88,3 +88,13 @@ func TestALimitOfZeroGetsNoFreeAnswer(t *testing.T) {
 	}
 	f.answered(1, "paid", count())
 }
+
+func TestASingleNumberHasExcerpts(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	for i, item := range []string{"COUNT(*)", "COUNT(*) AS n", "COUNT(*) / 7 AS daily"} {
+		request.SQL = "SELECT " + item + " FROM visits"
+		f.answered(0, fmt.Sprint("job", i), request)
+		f.awaitStored("job0")
+	}
+	f.wantSpent("0.5")
+}
