@@ -36,9 +36,9 @@ func (c *chooser) preferRevisions() {
 	c.revised = slices.DeleteFunc(append(c.revised[:0], c.leaving...), func(r row) bool { return r.paired || r.key() != 0 })
 	for columns := c.load.Table.Columns; len(columns) > 0 && columns[len(columns)-1].Optional; {
 		columns = columns[:len(columns)-1]
-		pairWhere(c.revised, c.rivals, func(stored, sent row) bool { return c.gainsOnly(len(columns), stored, sent) && c.revises(stored, sent) })
+		c.pairAsOf(len(columns))
 	}
-	for most := range mostTellingChanges + 1 {
+	for most := 0; most <= mostTellingChanges && len(c.revised) <= mostComparedRows; most++ {
 		pairWhere(c.revised, c.rivals, func(stored, sent row) bool { return c.changesAtMost(most, stored, sent) && c.revises(stored, sent) })
 	}
 	pairWhere(c.revised, c.rivals, c.revises)
@@ -46,14 +46,32 @@ func (c *chooser) preferRevisions() {
 	c.rivals = append(slices.DeleteFunc(c.rivals, func(r row) bool { return !r.paired }), others...)
 }
 
-// Rows that differ in more than mostTellingChanges values are all equally unlike. That bounds the work on a crowded day.
-const mostTellingChanges = 2
+// These bound the work on a crowded day. Rows that differ in more values, or of which more leave, are all equally unlike.
+const mostTellingChanges, mostComparedRows = 2, 64
 
-// gainsOnly reports whether a stored row is what a sent one would have been when the table had so many columns.
-func (c *chooser) gainsOnly(columns int, stored, sent row) bool {
-	return !slices.ContainsFunc(c.visitColumns, func(column int) bool {
-		return stored.value(column) != sent.value(column) && (column < columns || stored.value(column) != 0)
-	})
+// pairAsOf pairs revised rows with the rivals that would have been just those when the table had so many columns.
+func (c *chooser) pairAsOf(columns int) {
+	older, _ := slices.BinarySearch(c.visitColumns, columns)
+	hashOf := func(r row) uint64 {
+		hash := uint64(1)
+		for _, column := range c.visitColumns[:older] {
+			hash = mix(hash, uint64(r.value(column))<<1)
+		}
+		return hash
+	}
+	byHash := map[uint64][]*row{}
+	for i, stored := range c.revised {
+		if !stored.paired && !slices.ContainsFunc(c.visitColumns[older:], func(column int) bool { return stored.value(column) != 0 }) {
+			hash := hashOf(stored)
+			byHash[hash] = append(byHash[hash], &c.revised[i])
+		}
+	}
+	for i, sent := range c.rivals {
+		if hash := hashOf(sent); !sent.paired && len(byHash[hash]) > 0 && c.revises(*byHash[hash][0], sent) {
+			byHash[hash][0].paired, c.rivals[i].paired = true, true
+			byHash[hash] = byHash[hash][1:]
+		}
+	}
 }
 
 // changesAtMost does not count a NULL that gets a value, as in an added column.
