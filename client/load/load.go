@@ -303,12 +303,12 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 		return commit, err
 	}
 	form, err := l.rows.IDForm(stored)
-	if err == nil && addsTo(stored, form, ticket.IsUpgraded) {
+	if err == nil && addsTo(stored, form, ticket.IsUpgraded && !l.options.Delete) {
 		commit.IDForm, err = json.Marshal(form)
 	}
 	return commit, err
 }
 
 func addsTo(stored, form ingest.IDForm, maySettleSign bool) bool {
-	return form.Form != stored.Form || maySettleSign && (form.Signed != stored.Signed || form.Unsigned != stored.Unsigned)
+	return form.Form != stored.Form || maySettleSign && (form.Signed != stored.Signed || form.Unsigned != stored.Unsigned || form.Mixed != stored.Mixed)
 }

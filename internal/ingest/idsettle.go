@@ -24,6 +24,8 @@ type IDForm struct {
 	// Signed or Unsigned says how the first load wrote 64-bit numbers: see idSigns.
 	Signed   bool `json:"signed,omitempty"`
 	Unsigned bool `json:"unsigned,omitempty"`
+	// Mixed says that a file had both, and was vouched for.
+	Mixed bool `json:"mixed,omitempty"`
 	// Shapes is release 0.3's description of the IDs. A node of that release stores no IDForm without one.
 	Shapes []json.RawMessage `json:"shapes,omitempty"`
 }
@@ -201,7 +203,7 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, unit) {
 		return stored, ErrFormChanged
 	}
-	if signs := &d.plan.signs; !stored.Signed && !stored.Unsigned {
+	if signs := &d.plan.signs; !stored.Signed && !stored.Unsigned && !stored.Mixed {
 		signs.settle(&next)
 	} else if (stored.Signed && signs.unsigned.Load() || stored.Unsigned && signs.signed.Load()) && !read.Signed && !read.Unsigned {
 		return stored, ErrFormChanged

@@ -41,13 +41,13 @@ func (c *coder) checkSign(written []byte) error {
 
 // AddsOnlySign reports whether f is an earlier IDForm that had no sign, apart from its sign.
 func (f IDForm) AddsOnlySign(earlier IDForm) bool {
-	hasOne := f.Signed != f.Unsigned
-	f.Signed, f.Unsigned = false, false
+	hasOne := f.Signed != f.Unsigned || f.Mixed
+	f.Signed, f.Unsigned, f.Mixed = false, false, false
 	return hasOne && reflect.DeepEqual(f, earlier)
 }
 
 // settle records the one spelling that a file showed.
 func (s *idSigns) settle(form *IDForm) {
 	signed, unsigned := s.signed.Load(), s.unsigned.Load()
-	form.Signed, form.Unsigned = signed && !unsigned, unsigned && !signed
+	form.Signed, form.Unsigned, form.Mixed = signed && !unsigned, unsigned && !signed, signed && unsigned
 }

@@ -8,4 +8,6 @@
 
 **Fix.** The first load that shows a sign records it, once every node is upgraded. A source's token may do that too, and still changes nothing else of the form. Datasets of earlier releases get their record in the same way. Before the first load, any erasure records it too, which a tester found missing.
 
+That tester also had a deletion's stray ID, and one of two trusted spellings, stop the other senders. A deletion now records no sign, and a file with both records that.
+
 **Test.** `TestAnEarlyErasureLeavesTheSignOfIDsToALaterLoad`.

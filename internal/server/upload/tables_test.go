@@ -110,3 +110,22 @@ func TestAnyErasureBeforeTheFirstLoadSettlesTheSignOfIDs(t *testing.T) {
 	_, err := c.load(t.Context(), 1, true, "13835058055282163713,2020-12-01,1")
 	c.equal(strings.Contains(fmt.Sprint(err), "with a sign"), true)
 }
+
+func TestNeitherADeletionNorOneOfTwoTrustedSpellingsSettlesTheSign(t *testing.T) {
+	t.Parallel()
+	rows := []string{"-4611686018427387903,2020-12-01,1,A", "13835058055282163714,2020-12-01,1,B"}
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 1, true, "4611686018427387903,2020-12-01,1,C"))
+	c.options.Delete = true
+	c.loaded(c.load(t.Context(), 1, false, rows[0]))
+	c.options.Delete = false
+	c.loaded(c.load(t.Context(), 1, true, rows[1]))
+
+	c = newKeyedCluster(t)
+	c.options.TrustIDs = true
+	c.loaded(c.load(t.Context(), 1, true, rows...))
+	c.options.TrustIDs = false
+	for _, row := range rows {
+		c.loaded(c.load(t.Context(), 1, true, row))
+	}
+}
