@@ -17,7 +17,6 @@ import (
 
 // checkRequest refuses what is wrong with a commit's request, whatever the stored rows are.
 func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
-	_, _, hasLastingSpans := c.table(dataset).Ends()
 	switch r := c.request; {
 	case !seesCounts(c.user) && (r.MaxLoss != 0 || r.Restore != ""):
 		return stop(apitypes.CodeStewardOnly, "--max-loss and --restore concern the whole dataset, so only a steward may give them")
@@ -25,7 +24,7 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeStewardOnly, "a new day unlocks the budget of earlier ones, so only a steward may create one over %d days after today; check --to", mostDaysAhead)
 	case c.prepares() && (c.Kind != bucket.ReplaceAll || c.Days.Intersect(dataset.UnretiredDays()) != c.Days):
 		return stop(apitypes.CodeDayLost, "--restore prepare is for a file that will replace loaded days, and that names no source; check --from and --to")
-	case r.Final && (!hasLastingSpans || c.Kind != bucket.Replace && c.Kind != bucket.ReplaceAll || c.prepares()):
+	case r.Final && (!hasLastingSpans(c.table(dataset)) || c.Kind != bucket.Replace && c.Kind != bucket.ReplaceAll || c.prepares()):
 		return stop(apitypes.CodeFewerRows, "--final is for a file that replaces all of a source's spans, in a table whose spans have a start and an end")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
@@ -92,7 +91,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeFewerRows, "--only-unnamed works once every node is upgraded, and restores no lost day")
 	case !seesCounts(c.user) && c.Kind != bucket.AppendRepeats && !c.load.IsUndated() && dataset.MayHaveTakenRows(c.load.Table, c.load.Source, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "a load without --source has since replaced this source's rows of some of these days, so they may be stored with no source, "+
-			"and would count twice; load only other days, or have a steward load the file, or first take them out with --only-unnamed --allow-fewer")
+			"and would count twice; load only other days, or have a steward load the file. If they are spans, a steward can also take them out with --only-unnamed --allow-fewer")
 	case !c.mayOwnUnnamed() || c.Kind == bucket.AppendRepeats:
 	case dataset.HasFed(c.load.Table, 0, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
@@ -156,7 +155,7 @@ func (t *trial) checkReplaced() error {
 		case t.Kind == bucket.ReplaceAll && t.load.IsUndated() && tally.goneOfNamed > 0:
 			return stop(apitypes.CodeFewerRows, "a load with no source replaces the rows of every source, so %d stored rows would go; "+
 				"give --source, or --correct --repeats skip, to keep the sources' rows, behind which this file's then wait, or --allow-fewer if the file has all that this table should hold", gone)
-		case t.Kind == bucket.ReplaceAll && tally.goneOfNamed > 0 && t.dataset.MayHaveRows(t.load.Table, 0):
+		case t.Kind == bucket.ReplaceAll && tally.goneOfNamed > 0 && t.dataset.MayHaveRows(t.load.Table, 0) && hasLastingSpans(t.table(t.dataset)):
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source to keep them, "+
 				"--only-unnamed to replace just the rows that have no source, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
 		case (t.Kind == bucket.ReplaceAll || t.replacesOnlyUnnamed()) && gone > 0:

@@ -7,6 +7,7 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // checkYears refuses a load of spans that would leave the copies of one span, in its several years, at odds with each other,
@@ -40,6 +41,11 @@ func (t ticket) checkYears(dataset *catalog.Dataset) error {
 			"so load that year from a file with all spans, and without --append or --correct", table.Name)
 	}
 	return nil
+}
+
+func hasLastingSpans(table *schema.Schema) bool {
+	_, _, lasts := table.Ends()
+	return lasts
 }
 
 // checkFinal refuses to excuse a source from the later years unless none of them needs a copy of its spans.

@@ -68,7 +68,7 @@ type dayTally struct {
 func (c *candidate) follow(view *catalog.View) {
 	c.load.Source, c.load.Rules = view.DatasetByID(c.Dataset).SourceNumber(c.Source), 0
 	if view.Allows(catalog.Release050) {
-		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) || c.replacesOnlyUnnamed() && (c.request.BesideUnnamed || c.load.IsUndated()) {
+		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) || c.replacesOnlyUnnamed() && c.request.BesideUnnamed {
 			c.load.Rules |= bucket.KeepsApart
 		}
 		if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {

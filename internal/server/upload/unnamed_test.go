@@ -1,0 +1,74 @@
+package upload_test
+
+import (
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/client/load"
+	"ration/internal/apitypes"
+	"ration/internal/day"
+)
+
+var endOfJanuary = day.Date(2018, 1, 31)
+
+func TestOnlyUnnamedGuessesNothingAboutASourcesRows(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, keyedSpans, "id,began,ended,plan")
+	const open, ended = "1,2018-01-01,,P", "1,2018-01-01,2018-01-09,P"
+	c.loaded(c.loadMembers(load.Options{Source: "south"}, endOfJanuary, open))
+	for _, row := range []string{open, ended} {
+		_, err := c.loadMembers(load.Options{OnlyUnnamed: true}, endOfJanuary, row)
+		c.stopsAsUnsure("--repeats", err)
+	}
+	c.loaded(c.loadMembers(load.Options{OnlyUnnamed: true, Repeats: load.KeepRepeats}, endOfJanuary, open))
+	c.equal(len(c.values(c.members(), endOfJanuary.NewYear(0))), 2)
+
+	c.options.OnlyUnnamed = true
+	_, err := c.load(t.Context(), 1, false)
+	c.equal(apitypes.HasCode(err, "bad_request"), true)
+}
+
+func TestOnlyUnnamedDoublesNoSourcesRowAfterAnUpdate(t *testing.T) {
+	t.Parallel()
+	table := strings.Replace(spansTable, "rows_per_year: 1", "rows_per_year: 2", 1)
+	c := newMembers(t, table, "id,began,ended,later")
+	c.loaded(c.loadMembers(load.Options{Source: "south"}, endOfJanuary, "1,2018-01-01,,true"))
+	c.update("%s", membersWith(strings.Replace(table, "columns: {", "columns: {later: {type: boolean, nullable: true}, ", 1)))
+	_, err := c.loadMembers(load.Options{OnlyUnnamed: true}, endOfJanuary, "1,2018-01-01,,true")
+	c.stopsAsUnsure("--repeats keep", err)
+}
+
+func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, spansTable, "id,began,ended")
+	steward := c.client
+	c.useTokenOf("members")
+	token := c.client
+	send := func(as *client.Client, options load.Options, rows ...string) error {
+		c.client = as
+		_, err := c.loadMembers(options, endOfJanuary, rows...)
+		return err
+	}
+	const row = "1,2018-01-01,"
+	c.check(send(token, load.Options{}, row))
+	for _, options := range []load.Options{{AllowFewer: true}, {OnlyUnnamed: true}} {
+		c.check(send(steward, options, row))
+		c.stopsAsUnsure("has since replaced", send(token, load.Options{BesideUnnamed: true}, row))
+	}
+	c.check(send(steward, load.Options{OnlyUnnamed: true, AllowFewer: true}))
+	c.check(send(token, load.Options{BesideUnnamed: true}, row))
+	c.equal(len(c.values(c.members(), endOfJanuary.NewYear(0))), 1)
+}
+
+func TestATokenMovesNoKeyThatHasLostItsSource(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	for _, c.options = range []load.Options{{Source: "north"}, {AllowFewer: true}} {
+		c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V"))
+	}
+	c.useSourcesToken()
+	c.options = load.Options{BesideUnnamed: true}
+	_, err := c.loadDay(first+1, true, []string{"1,2020-12-02,1,V"})
+	c.stopsAsUnsure("would count twice", err)
+}
