@@ -8,4 +8,6 @@
 
 **Fix.** Only a reclaim of all its days does that. The buckets count just the days that are still kept and empty, so reclaiming the right few ends the stop as before.
 
-**Test.** `TestOnlyAReclaimOfAllItsDaysEndsARemoval`.
+A tester of the fix found that a token also missed the stop if a steward had removed its rows without `--source`. Such a load now counts for each source whose days it replaced.
+
+**Tests.** `TestOnlyAReclaimOfAllItsDaysEndsARemoval` and `TestATokenStopsAtDaysThatAStewardHasEmptied`.

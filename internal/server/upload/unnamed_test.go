@@ -72,3 +72,15 @@ func TestATokenMovesNoKeyThatHasLostItsSource(t *testing.T) {
 	_, err := c.loadDay(first+1, true, []string{"1,2020-12-02,1,V"})
 	c.stopsAsUnsure("would count twice", err)
 }
+
+func TestATokenStopsAtDaysThatAStewardHasEmptied(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 2, burst: 1")
+	c.options.Source = "north"
+	c.loaded(c.loadDay(first, false, visits(first, 1, 9, 1)))
+	c.options = load.Options{AllowFewer: true}
+	c.loaded(c.loadDay(first, false))
+	c.useSourcesToken()
+	c.options = load.Options{}
+	c.wouldRemove(c.loadDay(first+1, false, visits(first+1, 1, 9, 1)))
+}
