@@ -368,6 +368,9 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 
 		"SUM(n)" + windowed("SUM(amount)", "GREATEST(start_day, '2026-01-01'), COALESCE(end_day, '9999-12-31')"): true,
 
+		"SUM(n)" + strings.Replace(windowed("RANK()", "start_day::date, COALESCE(end_day, '9999-12-31')"), "enrolment", "(SELECT * FROM enrolment UNION ALL SELECT * FROM enrolment) u", 1): false,
+		"SUM(n) FROM (SELECT RANK() OVER (PARTITION BY patient_id ORDER BY a.start_day, COALESCE(b.end_day, '9999-12-31')) n FROM enrolment a JOIN enrolment b USING (patient_id)) t":       true,
+
 		"COUNT(*)" + ends + " WHERE mean > 400":                       true,
 		"COUNT(*)" + ends + " WHERE mean > 60":                        false,
 		"COUNT(*)" + ends + " WHERE last - s > 10 * total":            true,

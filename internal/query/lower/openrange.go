@@ -60,15 +60,29 @@ func (l *lowering) isOwnLength(n *expr.Node) bool {
 		return false
 	}
 	end, start := l.columns[n.Args[0].Reads], l.columns[n.Args[1].Reads]
-	return start.Of == end.Of && end.Of.Op == tree.Table && isStart(start)
+	return start.Of == end.Of && isStart(start)
 }
 
-// isStart reports whether a column, which may be nil, is the start of a span.
 func isStart(c *tree.Column) bool {
-	if c != nil && c.Value != nil {
-		return isStart(tree.ColumnOf(c.Value))
+	return c.Of.Op == tree.Table && c.Of.Table.HasSpans() && c.Position == tree.FirstDeclared+c.Of.Table.Index(c.Of.Table.Day.Span.Start)
+}
+
+// startedBy returns the tables of spans whose start an expression passes on as it is.
+func startedBy(e *tree.Expr) (tables []*tree.Relation) {
+	switch c := tree.ColumnOf(e); {
+	case e.Kind == syntax.Cast && e.Text == "date":
+		return startedBy(e.Args[0])
+	case c == nil:
+	case c.Value != nil:
+		return startedBy(c.Value)
+	case isStart(c):
+		return []*tree.Relation{c.Of}
+	default:
+		for _, arm := range c.Of.Arms {
+			tables = append(tables, startedBy(arm[c.Position])...)
+		}
 	}
-	return c != nil && c.Of.Op == tree.Table && c.Of.Table.HasSpans() && c.Position == tree.FirstDeclared+c.Of.Table.Index(c.Of.Table.Day.Span.Start)
+	return tables
 }
 
 // rangeAtLastDay bounds a value on the rows where the query itself makes a date 9999-12-31, as COALESCE(death_date, '9999-12-31') can.
@@ -328,28 +342,28 @@ func (d drift) fallsShortOf(limit expr.Range) bool {
 // checkOpenOrder is checkOpenKeys for an order. Unless it has peers, rows that tie on its last key may come either way.
 // Two open spans of a patient are taken not to have one start, or the usual ORDER BY start, COALESCE(end, '9999-12-31') could not run.
 func (l *lowering) checkOpenOrder(order []syntax.Order, hasPeers bool) {
-	followsStart := false
+	var started []*tree.Relation
 	for i, term := range order {
-		l.checkOpenKey(term.Expr, followsStart || !hasPeers && i == len(order)-1)
-		followsStart = followsStart || isStart(tree.ColumnOf(term.Expr))
+		l.checkOpenKey(term.Expr, !hasPeers && i == len(order)-1, started)
+		started = append(started, startedBy(term.Expr)...)
 	}
 }
 
 // checkOpenKeys refuses to sort rows or tell them apart by a value, unless open spans are sure to have the same places at both dates.
 func (l *lowering) checkOpenKeys(keys ...*tree.Expr) {
 	for _, key := range keys {
-		l.checkOpenKey(key, false)
+		l.checkOpenKey(key, false, nil)
 	}
 }
 
-func (l *lowering) checkOpenKey(key *tree.Expr, maySplitTies bool) {
+func (l *lowering) checkOpenKey(key *tree.Expr, maySplitTies bool, started []*tree.Relation) {
 	if !l.readsSpans || l.seeksDays {
 		return
 	}
 	l.checkClosedEarly(slices.DeleteFunc(slices.Clone(l.driftsOfExpr(key)), func(d drift) bool {
 		n := l.bind(key)
 		others := l.usualRange(n)
-		if !maySplitTies || n.Type != expr.Date {
+		if !maySplitTies && !slices.Contains(started, d.end.Of) || n.Type != expr.Date {
 			others = others.Union(l.rangeAtLastDay(n))
 		}
 		own := d.stored.Union(d.actual)
