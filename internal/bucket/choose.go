@@ -111,8 +111,8 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	if c.load.Kind.GoesByKey() {
 		tally.Displaced = int64(before.len() - after.len())
 	}
-	if c.load.Kind == Delete && int(tally.Displaced) < len(sent.Patients) {
-		tally.MayHaveOldKeys = c.rereadsKeys(sent.Day)
+	if c.load.Kind == Delete {
+		tally.Unfound = len(sent.Patients) - int(tally.Displaced)
 	}
 	for i, one := range stored {
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})

@@ -128,9 +128,10 @@ type Tally struct {
 	// Unsure counts rows that may be a correction of a stored row which stays. Such a row has that row's key, or
 	// is appended and differs from it only in columns that come from the patient file, or in values that an update has added.
 	Unsure int `json:"unsure,omitempty"`
-	// MayHaveOldKeys says that a patient has both a new key and a row that stays, or that a deletion misses a row,
-	// on a day from before an update changed how keys are read.
+	// MayHaveOldKeys says that a patient has both a new key and a row that stays, on a day from before an update changed how keys are read.
 	MayHaveOldKeys bool `json:"may_have_old_keys,omitempty"`
+	// Unfound is a deletion's rows of the day, less those that it removes there.
+	Unfound int `json:"unfound,omitempty"`
 	// SharedMonths has the months in which an append gives some patient a row without a key, beside a stored one that it doesn't repeat.
 	SharedMonths []day.Range `json:"shared_months,omitempty"`
 	// Unnamed counts the stored rows without a source, which Replace can't remove though its sender may have loaded them.

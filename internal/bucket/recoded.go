@@ -31,11 +31,7 @@ func (c *chooser) rereadOn(of day.Day) []int {
 // mayHaveOldKeys reports whether a rival with a new key may be a stored row, which stays, and whose key was read in another way.
 func (c *chooser) mayHaveOldKeys(of day.Day) bool {
 	isSingle := func(r row) bool { return !r.paired }
-	return slices.ContainsFunc(c.staying, isSingle) && slices.ContainsFunc(c.rivals, isSingle) && c.rereadsKeys(of)
-}
-
-func (c *chooser) rereadsKeys(of day.Day) bool {
-	return slices.Contains(c.rereadOn(of), c.load.Table.Index(c.load.Table.Key))
+	return slices.ContainsFunc(c.staying, isSingle) && slices.ContainsFunc(c.rivals, isSingle) && slices.Contains(c.rereadOn(of), c.load.Table.Index(c.load.Table.Key))
 }
 
 func (c *chooser) mayBeRecoded(a, b row, reread []int) bool {

@@ -122,19 +122,20 @@ func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
 	return 0, false
 }
 
-// mayHaveOldKeys is the tallies' MayHaveOldKeys, for the days that have not been replaced since the update.
+// mayHaveOldKeys is the tallies' MayHaveOldKeys, for the days that have not been replaced since the update. A row that a deletion misses may be on any of them.
 func (t *trial) mayHaveOldKeys() bool {
 	table := t.table(t.dataset)
 	isOld := func(then *schema.Schema) bool {
 		key := table.Index(table.Key)
 		return !then.Columns[key].IsReadAs(&table.Columns[key])
 	}
-	if !slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.mayHaveOldKeys }) {
+	misses := t.unfound > 0 && table.Key != ""
+	if !misses && !slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.mayHaveOldKeys }) {
 		return false
 	}
 	for _, source := range t.possibleSenders() {
 		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
-			if t.days[of-t.Days.First].mayHaveOldKeys && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOld) {
+			if (misses || t.days[of-t.Days.First].mayHaveOldKeys) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOld) {
 				return true
 			}
 		}

@@ -164,6 +164,11 @@ func TestAnUpdateOfTheKeysHeaderDoublesNoRow(t *testing.T) {
 	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1", "2,2020-12-01,2,V2,V2")
 	c.stopsAsUnsure("other keys", err)
 	c.expect("[[1 2 3]]")
+	c.options.Delete = false
+	c.loaded(c.loadDay(first+1, false))
+	c.options.Delete = true
+	_, err = c.load(t.Context(), 2, false, "1,2020-12-02,1,V1,E1")
+	c.stopsAsUnsure("other keys", err)
 	c.options = load.Options{AllowFewer: true}
 	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1"))
 	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,4,V4,E4"))

@@ -44,6 +44,7 @@ type trial struct {
 	hasKeyTwice   bool
 	sharedMonths  []day.Range
 	crowdedOut    int64
+	unfound       int
 	telling       int
 	wasUnrecorded bool
 	outlasts      bool
@@ -152,6 +153,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
 	sum.mayHaveOldKeys, t.sharedMonths = sum.mayHaveOldKeys || tally.MayHaveOldKeys, append(t.sharedMonths, tally.SharedMonths...)
+	t.unfound += tally.Unfound
 	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
 
 	counts := &t.load.Counts
