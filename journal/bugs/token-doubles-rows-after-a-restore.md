@@ -6,7 +6,7 @@
 
 **Cause.** The flag said that no such row was its own, which had stopped being true.
 
-**Fix.** The catalog notes which load took a feed's day. The token stops on that day, whatever the flag says. In a table of spans, whose every load covers that day, the stop ends once a steward has replaced the rows with no source again, with `--only-unnamed --allow-fewer`. That follows from the list of loads alone. A table of patients shows one row of each, so it needs no such stop.
+**Fix.** The catalog notes which load took a feed's day. The token stops on that day, whatever the flag says. In a table of spans or months, whose every load covers that day, the stop ends once a steward has replaced the rows with no source again, with `--only-unnamed --allow-fewer`. That follows from the list of loads alone. A table of patients shows one row of each, so it needs no such stop.
 
 A tester of the fix ended the stop without `--allow-fewer`, and moved a taken row to another day. So while a source has any such day, [the stop at an unnamed row's key](token-doubles-an-unnamed-visit.md) holds under the flag too.
 

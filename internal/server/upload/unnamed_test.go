@@ -41,7 +41,11 @@ func TestOnlyUnnamedDoublesNoSourcesRowAfterAnUpdate(t *testing.T) {
 
 func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
 	t.Parallel()
-	c := newMembers(t, spansTable, "id,began,ended")
+	newMembers(t, spansTable, "id,began,ended").takeAndReturnATokensRow()
+	newMembers(t, monthsTable, "id,month,unused").takeAndReturnATokensRow()
+}
+
+func (c *cluster) takeAndReturnATokensRow() {
 	steward := c.client
 	c.useTokenOf("members")
 	token := c.client
