@@ -10,19 +10,19 @@ const (
 	// MostBlendCells bounds the cells of all the purchases that one answer reads.
 	MostBlendCells = 4 << 20
 	// MostKeptBytes bounds a compressed answer that a job's record keeps. A noisy
-	// number takes up to about packedNumberBytes of that, with its interval and its keys.
-	MostKeptBytes, packedNumberBytes = 256 << 10, 20
+	// number seldom takes under packedNumberBytes of that, with its interval and its keys.
+	MostKeptBytes, packedNumberBytes = 256 << 10, 4
 )
 
-// MayBeTooLong reports whether the answer has so many numbers that it may pass MostKeptBytes. Only its values can settle that.
-func (q *Question) MayBeTooLong() bool {
+// IsTooLong reports whether the answer has too many numbers for MostKeptBytes. If not, only their values can settle that.
+func (q *Question) IsTooLong() bool {
 	numbers := 0
 	for _, o := range q.plan.outputs {
 		if o.noisy {
 			numbers += min(q.plan.Scan.Groups(), q.plan.limit)
 		}
 	}
-	return numbers*packedNumberBytes > MostKeptBytes
+	return q.plan.having == nil && numbers*packedNumberBytes > MostKeptBytes
 }
 
 func (b *Blend) cellsOf(held [][]Purchase) (cells int) {

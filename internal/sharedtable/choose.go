@@ -41,6 +41,8 @@ type Request struct {
 	Plan    *query.Plan
 	// Newest was the dataset's newest day when it came.
 	Newest day.Day
+	// IsErased reports whether an erasure has ended one of its days' purchases of a shared table. It may be nil.
+	IsErased func(name string, of day.Day) bool
 }
 
 // question is a request that some shared table could answer.
@@ -59,15 +61,18 @@ type declaration struct {
 
 // isFree reports whether a question would be, if all of its days had some purchases beside those that are declared for them.
 func (q question) isFree(declared []declaration, chosen []query.Purchase) bool {
+	has := func(d declaration, of day.Day) bool {
+		return d.Covers(of, q.Newest) && (q.IsErased == nil || !q.IsErased(d.Name, of))
+	}
 	held := make([][]query.Purchase, q.Plan.Days.Len())
 	for i := range held {
 		of := q.Plan.Days.First + day.Day(i)
-		if i > 0 && !slices.ContainsFunc(declared, func(d declaration) bool { return d.Covers(of, q.Newest) != d.Covers(of-1, q.Newest) }) {
+		if i > 0 && !slices.ContainsFunc(declared, func(d declaration) bool { return has(d, of) != has(d, of-1) }) {
 			held[i] = held[i-1]
 			continue
 		}
 		for _, d := range declared {
-			if d.Covers(of, q.Newest) {
+			if has(d, of) {
 				held[i] = append(held[i], d.purchases...)
 			}
 		}
@@ -147,7 +152,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, declared 
 	byName := map[string]*candidate{}
 	for _, request := range requests {
 		asked := request.Plan.Question(dataset)
-		if asked == nil || asked.MayBeTooLong() || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
+		if asked == nil || asked.IsTooLong() || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
 			continue
 		}
 		own := asked.SharedTable()

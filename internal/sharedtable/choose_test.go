@@ -36,7 +36,7 @@ var sharing = &budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxShare
 func asking(analysts int, selected string, ask privacy.Ask) (requests []Request) {
 	plan := must(query.Prepare(must(query.Parse("SELECT "+selected)), visits, day.Range{Last: 6}, ask))
 	for analyst := range analysts {
-		requests = append(requests, Request{budget.Analyst(analyst), plan, 6})
+		requests = append(requests, Request{Analyst: budget.Analyst(analyst), Plan: plan, Newest: 6})
 	}
 	return requests
 }
@@ -78,7 +78,7 @@ func TestAFewAnalystsCannotDrainTheCap(t *testing.T) {
 	aboutYears := func(analysts, jobs int, rho json.Number) (requests []Request) {
 		plan := must(query.Prepare(must(query.Parse("SELECT COUNT(*) FROM visits")), visits, day.Range{Last: 699}, privacy.Ask{Rho: rho}))
 		for analyst := range analysts {
-			requests = append(requests, Request{budget.Analyst(1000 + analyst), plan, 699})
+			requests = append(requests, Request{Analyst: budget.Analyst(1000 + analyst), Plan: plan, Newest: 699})
 		}
 		return slices.Repeat(requests, jobs)
 	}
@@ -181,11 +181,45 @@ func TestJobsThatAreTooLargeForSharedTablesAreNoDemand(t *testing.T) {
 			plan := must(query.Prepare(must(query.Parse(sql)), visits, day.Range{Last: last}, privacy.Ask{Rho: "0.00001"}))
 			var requests []Request
 			for analyst := range budget.Analyst(10 + last/3) {
-				requests = append(requests, Request{analyst, plan, last})
+				requests = append(requests, Request{Analyst: analyst, Plan: plan, Newest: last})
 			}
 			if got := chosen(sharing, requests); (got == "[]") != (last == c.many) {
 				t.Errorf("%s over %d days: got %s", sql, last+1, got)
 			}
 		}
+	}
+}
+
+// chosenForDays returns what is bought if many analysts ask for so many days of 222 numbers each.
+func chosenForDays(days day.Day, selected, rest string) string {
+	plan := must(query.Prepare(must(query.Parse("SELECT "+selected+" FROM visits GROUP BY age, sex, date"+rest)), visits, day.Range{Last: days - 1}, privacy.Ask{Rho: "0.00001"}))
+	var requests []Request
+	for analyst := range budget.Analyst(250) {
+		requests = append(requests, Request{Analyst: analyst, Plan: plan, Newest: days - 1})
+	}
+	return chosen(sharing, requests)
+}
+
+func TestLongAnswersThatMayBeFreeAreDemand(t *testing.T) {
+	if plain, picked := chosenForDays(90, "COUNT(*)", ""), chosenForDays(400, "COUNT(*)", " HAVING COUNT(*) > 400"); plain == "[]" || picked == "[]" {
+		t.Errorf("got %s and %s", plain, picked)
+	}
+}
+
+func TestKnownAnAnswerThatIsTooLongIsDemand(t *testing.T) {
+	if chosenForDays(280, "COUNT(*)", "") == "[]" {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: a shared table is bought for jobs of 62,160 noisy counts, which pass 256 kB")
+}
+
+func TestADeclaredSharedTableThatAnErasureEndedAnswersNoDemand(t *testing.T) {
+	women := asking(10, "COUNT(*) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.001"})
+	for i := range women {
+		women[i].IsErased = func(string, day.Day) bool { return true }
+	}
+	declared := []*budget.Order{{Name: "count by age(18), sex", Cost: int64(privacy.One / 10)}}
+	if got := chosen(&budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxSharedPercent, Declared: declared}}, women); got == "[]" {
+		t.Error("nothing is chosen")
 	}
 }

@@ -9,6 +9,9 @@
 **Fix.** It covers those that the plan reads, and those whose name and whose table's name are both words of the SQL. A query can reach a table only by its name.
 A job also searches under the old fingerprint, so that answers of 0.4.0 stay free. That one covers all that the new one does, so it finds no stale answer.
 
+A second tester found that old nodes missed answers under the new fingerprint, and that a shared table no longer answered a job which had waited since 0.4.0. So jobs are filed under the old one until every node is upgraded,
+and a waiting job is offered its answer under both. The second part has no test, and was checked with that tester's script.
+
 **Still open.** An alias, a comment, or a namesake in another table of the same query still ends reuse. `Plan.ReadsColumn` alone would mend that. But by reading, it has only the columns in the terms of
 the aggregates, and none that only a cohort's inner query reads. To miss one would give a stale answer, which is worse than a second charge. That was not tried.
 

@@ -16,6 +16,6 @@ The variance is worked out from the weights that are used. A retry reads its sto
 and a purchase with under 4% of another's precision is left out, which loses something if over 25 go at once.
 
 **Cost.** Over 42 simulated days of seed 501, with [the changes to demand](demand-buys-what-makes-no-job-free.md), the yield of `reporting` went from 60.75% to 60.65%, and that of `shifting` stayed at 59.98%.
-The simulator took about a third more processor time, in one run each on a busy machine.
+With seeds 502 and 503, that of `reporting` was unchanged. The simulator took 30% to 40% more processor time in all four, on a busy machine. A job's time was not measured.
 
 **Tests.** `TestOneMorePurchaseNeverWidensABlend` and `TestABlendDoesWithoutPurchasesThatAreTooLargeToRead`. `TestKnownALargePurchaseCrowdsOutTwoThatDoBetterTogether` shows what is open.

@@ -127,7 +127,7 @@ func (w worker) ExcerptWaiting(job *client.Request, whole *client.Draw) (derived
 	}
 	if err != nil || p.Days != job.Claim.Days {
 		return nil, nil //nolint:nilerr // An update has changed the question.
-	} else if p.dataset.Revision == job.Revision() || bytes.Equal(p.fingerprint(), job.Fingerprint) {
+	} else if p.dataset.Revision == job.Revision() || bytes.Equal(p.fingerprint(), job.Fingerprint) || bytes.Equal(p.fingerprint040(), job.Fingerprint) {
 		return w.excerpt(ctx, p, whole)
 	}
 	first := p

@@ -46,6 +46,14 @@ func (r resolved) fingerprint() []byte {
 	return r.Fingerprint[:]
 }
 
+// fingerprint040 is the one that release 0.4.0 files and seeks a request under. So does this release, until every node has it.
+func (r resolved) fingerprint040() []byte {
+	if searches := r.searches(); len(searches) > 0 {
+		return searches[0].Fingerprints[len(searches[0].Fingerprints)-len(r.Searches[0].Fingerprints)]
+	}
+	return r.Fingerprint[:]
+}
+
 // searches returns the plan's searches for an answer to reuse. An update can change what the same words
 // ask, so the fingerprints cover each update to something that it reads. Other questions stay free.
 func (r resolved) searches() []client.Search {

@@ -1,6 +1,12 @@
 package pipeline
 
-import "testing"
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"ration/internal/schema"
+)
 
 func TestHasWord(t *testing.T) {
 	for sql, want := range map[string]bool{
@@ -9,6 +15,23 @@ func TestHasWord(t *testing.T) {
 	} {
 		if hasWord(sql, "age") != want {
 			t.Errorf("%q: want %v", sql, want)
+		}
+	}
+}
+
+func TestBeside040AnAnswerIsFiledWhereThatReleaseLooks(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	grown, err := schema.Parse([]byte(strings.Replace(visits, "columns:\n", "columns:\n  oun: {type: boolean, nullable: true}\n", 1))) // as in COUNT
+	f.must(err)
+	_, _, err = f.catalog.UpdateDataset(t.Context(), "admin", schema.Of(grown))
+	f.must(err)
+	p, err := f.nodes[0].prepare(t.Context(), f.user, count())
+	f.must(err)
+	for _, p.isBeside040 = range []bool{false, true} {
+		request := p.request(f.user, "job")
+		sought := request.Searches[0].Fingerprints // this release's, and then that of 0.4.0
+		if len(sought) != 2 || bytes.Equal(request.Fingerprint, sought[1]) != p.isBeside040 {
+			t.Errorf("beside 0.4.0: %v; it is filed under %x of %x", p.isBeside040, request.Fingerprint, sought)
 		}
 	}
 }

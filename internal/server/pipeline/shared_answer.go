@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -211,26 +212,28 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 		return err
 	}
 	// The home takes the answer only if no update has changed the question.
-	if first := s.firstFingerprint(ctx, waiting, p); first != nil {
-		planned.Fingerprint = first
+	meant := s.asFirstMeant(ctx, waiting, p.resolved)
+	for _, planned.Fingerprint = range slices.CompactFunc([][]byte{meant.fingerprint(), meant.fingerprint040()}, bytes.Equal) {
+		if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
-		return nil
-	}
-	return err
+	return nil
 }
 
-// firstFingerprint returns that of a waiting job, if a later revision has only added values that it rules out. Otherwise it returns nil.
-func (s *Service) firstFingerprint(ctx context.Context, waiting *client.Job, later prepared) []byte {
+// asFirstMeant returns a waiting job under its own revision, if a later one has only added values that it rules out. Otherwise it returns later.
+func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later resolved) resolved {
 	dataset := later.dataset.Under(waiting.Revision())
 	if dataset == nil || dataset.Revision == later.dataset.Revision {
-		return nil
+		return later
 	}
 	plan, err := s.planOn(ctx, dataset, later.asked)
 	if first := (resolved{plan, later.asked, dataset}); err == nil && first.asksTheSameOf(later.dataset) != nil {
-		return first.fingerprint()
+		return first
 	}
-	return nil
+	return later
 }
 
 // deriveOnceReadable keeps trying a job that waits because this node could not read a purchase, for as long as its home lets it wait.

@@ -15,6 +15,7 @@ import (
 	"ration/internal/budget"
 	"ration/internal/bug"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 	"ration/internal/sharedtable"
@@ -126,7 +127,9 @@ func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, analys
 	for newest > p.Days.Last && dataset.FirstLoadedAt(newest).After(submitted) {
 		newest--
 	}
-	return sharedtable.Request{Analyst: job.Claim.Analyst, Plan: p.Plan, Newest: max(newest, p.Days.Last)}
+	s.stock.Refresh(s.ctx, dataset.ID, p.Days, listLife)
+	isErased := func(name string, of day.Day) bool { return s.stock.IsErased(dataset, name, of) }
+	return sharedtable.Request{Analyst: job.Claim.Analyst, Plan: p.Plan, Newest: max(newest, p.Days.Last), IsErased: isErased}
 }
 
 // maySend reports whether a steward's rules would let an analyst send a request now.

@@ -210,6 +210,13 @@ func (s *Stock) Days(dataset *catalog.Dataset, days day.Range) []Day {
 	return known
 }
 
+// IsErased reports whether a day has bought a shared table for its present rows, and an erasure has ended all of that.
+func (s *Stock) IsErased(dataset *catalog.Dataset, name string, of day.Day) bool {
+	has := &s.sorted(dataset, of.Run()).days[of-of.Run().Days().First]
+	isNamed := func(p query.Purchase) bool { return p.Shared.Name == name }
+	return len(has.Usable) < len(has.Bought) && slices.ContainsFunc(has.Bought, isNamed) && !slices.ContainsFunc(has.Usable, isNamed)
+}
+
 func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 	r := s.run(dataset.ID, run)
 	all := r.listed.Load().all
