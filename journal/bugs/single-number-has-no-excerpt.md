@@ -8,6 +8,9 @@
 
 **Fix.** That condition is gone. [The argument for excerpts](../excerpts.md#privacy) does not rest on it. Single numbers that were paid for before stay unfiled, and can only be repeated free.
 
+A second tester then found that such a number, if under 1% too noisy, hid a better whole answer, so that a free job paid. A job or quote whose first answer will not do now searches again without that slack.
+`TestANearlyAccurateAnswerHidesNoBetterWhole` shows it.
+
 **Cost.** A home files each such answer under one more fingerprint. That was not measured.
 
 **Test.** `TestASingleNumberHasExcerpts`. Two tests had counted on such a job paying: `TestAnOfferSuitsItsQuery` now spends with another query, and one job of `TestARetryIsFoundThoughALookupHasMovedItsDays` has reuse off.

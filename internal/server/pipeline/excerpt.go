@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"time"
 
 	"ration/internal/admission"
@@ -45,13 +46,22 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 				request.AwaitsFree, err = true, nil
 			}
 			if request.Derived == nil && !awaits {
-				request.Wholes = client.Search{}
+				request.Wholes = p.stricterWholes(request.Wholes)
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+// stricterWholes returns the search to try once another has found an answer that will not do. It is empty if there is none.
+// A home names only one answer, so one that is nearly accurate enough may hide a better one.
+func (p prepared) stricterWholes(tried client.Search) client.Search {
+	if strict := client.Search(p.AsAccurateWholes(p.dataset.FirstDeclared)); !reflect.DeepEqual(strict, tried) {
+		return strict
+	}
+	return client.Search{}
 }
 
 // excerpt returns nil if the job is to go on as any other. A node that is busy, or cannot read the whole answer, gives an error, since that is no reason to pay.
@@ -83,6 +93,22 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	}
 	derived.Compressed = false
 	return holding(derived, recipeFor(p, notes, paid.JSON)), nil
+}
+
+// quoteWholes is quoteExcerpt for each answer that decideOrExcerpt would try, given the first.
+func (s *Service) quoteWholes(ctx context.Context, quote *apitypes.Quote, user *catalog.User, p prepared, first *client.Draw) error {
+	if err := s.quoteExcerpt(ctx, quote, p, first); err != nil || quote.Reused {
+		return err
+	}
+	request := p.request(user, "")
+	if request.Wholes = p.stricterWholes(request.Wholes); request.Wholes.Fingerprints == nil {
+		return nil
+	}
+	prospect, err := s.Ledger.Check(ctx, user, p.dataset, request)
+	if err != nil || prospect.Whole == nil {
+		return err
+	}
+	return s.quoteExcerpt(ctx, quote, p, prospect.Whole)
 }
 
 // quoteExcerpt says in a quote whether its job would get an excerpt of a whole answer, and how accurate that is.

@@ -58,7 +58,7 @@ func (s *Service) quoteBudget(
 		quote.Reused, awaitsFree = err == nil, true
 	}
 	if prospect.Whole != nil && !quote.Reused {
-		if err := s.quoteExcerpt(ctx, &quote, p, prospect.Whole); errors.Is(err, errNoAnswer) {
+		if err := s.quoteWholes(ctx, &quote, user, p, prospect.Whole); errors.Is(err, errNoAnswer) {
 			awaitsFree = true
 		} else if err != nil {
 			return quote, err

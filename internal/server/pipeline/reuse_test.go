@@ -98,3 +98,21 @@ func TestASingleNumberHasExcerpts(t *testing.T) {
 	}
 	f.wantSpent("0.5")
 }
+
+func TestANearlyAccurateAnswerHidesNoBetterWhole(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	const row = "SELECT COUNT(*) FROM visits WHERE sex = 'F'"
+	request.SQL, request.Rho = row, "0.1"
+	f.answered(0, "row", request)
+	f.awaitStored("row")
+	request.SQL, request.Rho = "SELECT sex, COUNT(*) FROM visits GROUP BY sex", "0.5"
+	f.answered(0, "whole", request)
+	f.awaitStored("whole")
+	request.SQL, request.Rho = row, "0.101"
+	if quote, err := f.nodes[0].Quote(t.Context(), f.user, request); err != nil || !quote.Reused {
+		t.Errorf("the quote is %+v, with %v", quote, err)
+	}
+	if !f.answered(0, "again", request).Reused {
+		t.Error("the job paid")
+	}
+}

@@ -21,11 +21,19 @@ func TestHasWord(t *testing.T) {
 
 func TestBeside040AnAnswerIsFiledWhereThatReleaseLooks(t *testing.T) {
 	f := newFixture(t, 1, immediate())
-	grown, err := schema.Parse([]byte(strings.Replace(visits, "columns:\n", "columns:\n  oun: {type: boolean, nullable: true}\n", 1))) // as in COUNT
+	labs := strings.Replace(visits, "name: visits", "name: labs", 1)
+	first, err := schema.Parse([]byte(labs))
+	f.must(err)
+	_, err = f.catalog.CreateDataset(t.Context(), "admin", schema.Of(first), immediate())
+	f.must(err)
+	grown, err := schema.Parse([]byte(labs + "  oun: {type: boolean, nullable: true}\n")) // as in COUNT
 	f.must(err)
 	_, _, err = f.catalog.UpdateDataset(t.Context(), "admin", schema.Of(grown))
 	f.must(err)
-	p, err := f.nodes[0].prepare(t.Context(), f.user, count())
+	asked := count()
+	asked.SQL = "SELECT COUNT(*) FROM labs"
+	var p prepared
+	p.resolved, err = f.nodes[0].resolve(t.Context(), f.catalog.View(), f.user, asked)
 	f.must(err)
 	for _, p.isBeside040 = range []bool{false, true} {
 		request := p.request(f.user, "job")
