@@ -129,6 +129,9 @@ func (p *Plan) wholes(firstOf func(table int) *schema.Schema, mostSlack float64)
 			search.Fingerprints = append(search.Fingerprints, s.name(p, meaning))
 		}
 	}
+	if p.Scan.Groups()*len(p.aggregates) == 1 { // so that a number which is nearly accurate enough hides no grouped answer
+		search.Fingerprints = append(search.Fingerprints[1:], search.Fingerprints[0])
+	}
 	limits := p.Searches[0].Limits
 	search.Limits = privacy.Scales{Gaussian: inOrder(limits.Gaussian, slack), Laplace: inOrder(limits.Laplace, slack)}
 	return search, filed

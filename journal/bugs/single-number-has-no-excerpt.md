@@ -9,7 +9,8 @@
 **Fix.** That condition is gone. [The argument for excerpts](../excerpts.md#privacy) does not rest on it. Single numbers that were paid for before stay unfiled, and can only be repeated free.
 
 A second tester then found that such a number, if under 1% too noisy, hid a better whole answer, so that a free job paid. A job or quote whose first answer will not do now searches again without that slack.
-`TestANearlyAccurateAnswerHidesNoBetterWhole` shows it.
+`TestANearlyAccurateAnswerHidesNoBetterWhole` shows it. A waiting job gets no second search, so a single number also seeks the grouped answer first (`TestASingleNumberSeeksTheGroupedAnswerFirst`).
+For a waiting job of several numbers the bug is **still open,** and no fix was tried.
 
 **Cost.** A home files each such answer under one more fingerprint. That was not measured.
 

@@ -1,12 +1,14 @@
 package pipeline
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/day"
+	"ration/internal/ledger/client"
 )
 
 func TestABetterAnswerWithAnotherKindOfNoiseIsReused(t *testing.T) {
@@ -114,5 +116,21 @@ func TestANearlyAccurateAnswerHidesNoBetterWhole(t *testing.T) {
 	}
 	if !f.answered(0, "again", request).Reused {
 		t.Error("the job paid")
+	}
+}
+
+// A job that waits gets only the answer that its home finds first.
+func TestASingleNumberSeeksTheGroupedAnswerFirst(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	requestOf := func(sql string) *client.Request {
+		asked := count()
+		asked.SQL = sql
+		p, err := f.nodes[0].prepare(t.Context(), f.user, asked)
+		f.must(err)
+		return p.request(f.user, "job")
+	}
+	row, grouped := requestOf("SELECT COUNT(*) FROM visits WHERE sex = 'F'"), requestOf("SELECT sex, COUNT(*) FROM visits GROUP BY sex")
+	if !bytes.Equal(row.Wholes.Fingerprints[0], grouped.Whole.Fingerprints[0]) {
+		t.Error("it seeks another first")
 	}
 }
