@@ -20,6 +20,7 @@ type chooser struct {
 
 	keys          map[patientKey]bool // of the load's rows
 	keyedPatients RowSet              // the numbers in keys
+	unfoundKeys   map[uint64]bool     // of a deletion, until it removes a row with that key
 
 	staying, leaving, rivals, claims, revised []row // one patient's rows
 
@@ -58,7 +59,7 @@ func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) 
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
-	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, resentSpans: map[uint64]bool{}, reread: map[day.Day][]int{}}
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, unfoundKeys: map[uint64]bool{}, resentSpans: map[uint64]bool{}, reread: map[day.Day][]int{}}
 	c.spanColumns = [2]int{load.Table.Index(load.Table.Day.Span.Start), load.Table.Index(load.Table.Day.Span.End)}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]
@@ -111,10 +112,10 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	if c.load.Kind.GoesByKey() {
 		tally.Displaced = int64(before.len() - after.len())
 	}
-	if c.load.Kind == Delete {
-		tally.Unfound = len(sent.Patients) - int(tally.Displaced)
-	}
 	for i, one := range stored {
+		if one.leaves {
+			delete(c.unfoundKeys, one.key())
+		}
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
 	}
 

@@ -130,7 +130,7 @@ type Tally struct {
 	Unsure int `json:"unsure,omitempty"`
 	// MayHaveOldKeys says that a patient has both a new key and a row that stays, on a day from before an update changed how keys are read.
 	MayHaveOldKeys bool `json:"may_have_old_keys,omitempty"`
-	// Unfound is a deletion's rows of the day, less those that it removes there.
+	// Unfound is set on a deletion's first day, and counts the keys of which it removes no row.
 	Unfound int `json:"unfound,omitempty"`
 	// SharedMonths has the months in which an append gives some patient a row without a key, beside a stored one that it doesn't repeat.
 	SharedMonths []day.Range `json:"shared_months,omitempty"`

@@ -208,3 +208,13 @@ func TestAnUndeclaredCodeIsReadAgainIfItIsDeclaredMeanwhile(t *testing.T) {
 	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,b"))
 	c.expect("[[1]]")
 }
+
+func TestADeletionOfSpansMissesKeysAndNotYears(t *testing.T) {
+	t.Parallel()
+	c, deletes := newMembers(t, keyedSpans, "id,began,ended,plan,renamed"), load.Options{Delete: true, DryRun: true}
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, "1,2018-01-01,,A,A", "2,2018-01-01,2018-02-01,B,B"))
+	c.update("%s", membersWith(strings.Replace(keyedSpans, "type: id", "type: id, source: renamed", 1)))
+	_, err := c.loadMembers(deletes, endOf2020, "1,2018-01-01,2018-01-01,A,A", "2,2018-01-01,2018-01-01,B,C")
+	c.stopsAsUnsure("other keys", err)
+	c.loaded(c.loadMembers(deletes, endOf2020, "2,2018-01-01,,B,B"))
+}
