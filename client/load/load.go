@@ -303,7 +303,10 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 		return commit, err
 	}
 	form, err := l.rows.IDForm(stored)
-	if err == nil && addsTo(stored, form, ticket.IsUpgraded && !l.options.Delete) {
+	if l.options.Delete { // it stores no ID
+		form.Signed, form.Unsigned, form.Mixed = stored.Signed, stored.Unsigned, stored.Mixed
+	}
+	if err == nil && addsTo(stored, form, ticket.IsUpgraded) {
 		commit.IDForm, err = json.Marshal(form)
 	}
 	return commit, err

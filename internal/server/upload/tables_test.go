@@ -115,9 +115,11 @@ func TestNeitherADeletionNorOneOfTwoTrustedSpellingsSettlesTheSign(t *testing.T)
 	t.Parallel()
 	rows := []string{"-4611686018427387903,2020-12-01,1,A", "13835058055282163714,2020-12-01,1,B"}
 	c := newKeyedCluster(t)
-	c.loaded(c.load(t.Context(), 1, true, "4611686018427387903,2020-12-01,1,C"))
+	c.loaded(c.load(t.Context(), 1, true))
 	c.options.Delete = true
-	c.loaded(c.load(t.Context(), 1, false, rows[0]))
+	for range 2 { // the first also settles the form
+		c.loaded(c.load(t.Context(), 1, false, rows[0]))
+	}
 	c.options.Delete = false
 	c.loaded(c.load(t.Context(), 1, true, rows[1]))
 
