@@ -4,77 +4,80 @@ This release only fixes bugs of 0.4.0. [The README](../README.md#known-issues) l
 
 ## What is fixed
 
-The testers of 0.4.0 left 212 scripts, in groups by kind. At 0611e59d, 205 said right, ten of them as [adapted copies](#scripts-and-tests-that-were-changed). Four show open bugs, and two could not set up. The one about counters needs a machine to itself, and was left out. At cc7b5e1c, 114 of the 123 older cases said right, four need another set-up, and five did not fit 0.4.0 either.
+The testers of 0.4.0 left 212 scripts, in groups by kind. At cde34bf5, 205 said right, ten of them as [adapted copies](#scripts-and-tests-that-were-changed). Four show open bugs, and two could not set up. The one about counters needs a machine to itself, and was left out. At 0344430e, 114 of the 123 older cases said right, four need another set-up, and five did not fit 0.4.0 either.
 
 | Kind | The rule now | Still open |
 |---|---|---|
-| Caps | [The default allowance is `none`](default-allowance.md). [A booted replica never votes just because time has passed](rollback-or-reboot.md), and [a machine that has lost time counts as booted](lost-time.md). With no vault, an answer leaves only once it is stored. | With no vault, a snapshot that hides its lost time. No real hypervisor was tried. |
-| Revisions | [A job has one meaning, fixed once](one-meaning.md). | |
-| Copies, the vault | A file gets its name once it is synced. [The nodes and the drill compare the vault with the ledger](checking-the-vault.md). | Restoring lost days is exact [only in the plain case](bugs/restore-from-a-whole-file-drops-rows.md). |
-| Loads, spans | [A row goes only if its successor comes, or a flag says so](rows-that-go.md). | Two senders with the same IDs, in small or equal files |
+| Caps | [The default allowance is `none`](default-allowance.md). [A booted replica never votes just because time has passed](rollback-or-reboot.md), and [lost time or a long absence counts as a boot](lost-time.md). With no vault, an answer leaves only once it is stored. | With no vault, a recent snapshot that hides its lost time. No real hypervisor was tried. |
+| Revisions | [A job has one meaning, fixed once](one-meaning.md). [So has a load](bugs/update-overtakes-a-load.md). | |
+| Copies, the vault | A file counts once it and [its folders](bugs/folder-that-exists-counts-as-synced.md) are synced. [The nodes and the drill compare the vault with the ledger](checking-the-vault.md). | Restoring lost days is [not always exact](bugs/restore-from-a-whole-file-drops-rows.md). |
+| Loads, spans | [A row goes only if its successor comes, or a flag says so](rows-that-go.md). | Rows without keys that a sound feed could send too |
 | Files, erasure | A list is read as a load is. | Cut files, foreign midnights and rounded IDs are only narrowed. |
 | Changes, upgrades | A plain change overwrites nothing. One gate keeps new kinds of change from old nodes. | |
-| SQL | [Sampler 4](bugs/wrong-answers-of-sampler-3.md) | |
+| SQL | [Sampler 4](bugs/wrong-answers-of-sampler-3.md), with [exact quotients](exact-quotients.md). [What an open end would decide is refused](bugs/open-end-slips-past-its-checks.md). | The README's smaller faults |
 | PostgreSQL's door | [What it accepts, it honours](postgres-meaning.md). | |
 | Crashes, hangs | A panic is one job's error, calls between nodes end, and counters of slices are bounded. | Counters that are stored already |
-| Budget | The quote, the scheduler and the charge agree. | `modest-job-is-refused-after-one-advance`: promise S1 seems to rule out all lending. |
+| Budget | The quote, the scheduler and the charge agree. [Demand buys only what makes jobs free](bugs/demand-buys-what-makes-no-job-free.md). | `modest-job-is-refused-after-one-advance` |
 | Access, leaks | [A withdrawal binds on every path](access.md). [A removal replaces the vault's key](vault-keys.md). | A cut-off node's status for a minute, [a token's probes](what-a-token-is-told.md), and [three stops that leak](stops-that-leak.md) |
 | Leaks through time | [A delay comes before each wait for the disk](scans-in-legs.md). [Unmerged loads are shown only at a tick](waiting-for-a-tick.md). [All scans of a charge share its price](repeated-scans.md). [Cold work hides in a public wait](waiting-for-cold-work.md). | Work that outlasts its wait. [A segment's size](sizes-that-prove-nothing.md) is bounded but unpaid on a node that lacks memory. |
-| Operations | [Removals and waits end under steady loads](health-under-loads.md). Replacements keep a group spread over zones. | A frozen catalog, and an interrupted restart of a shard |
+| Operations | [Removals and waits end under steady loads](health-under-loads.md). Replacements keep a group spread over zones. [A frozen catalog can be restarted](restarting-the-catalog.md). | Such a catalog takes no new day. |
 | The audit, the console | [The verifiers agree](bugs/verifiers-trusted-too-much.md). All eight faults of the console are fixed. | |
 
-**Two fixes left a new, lesser bug on purpose.** The stop that keeps a token from doubling a visit lets it confirm a guess at that visit's key. And so that no retry pays twice, a job that a lookup has moved gets 503 while its earlier home is down.
+**Some fixes left a new, lesser bug on purpose.** The stop that keeps a token from doubling a visit lets it confirm a guess at that visit's key. So that no retry pays twice, a job that a lookup has moved gets 503 while its earlier home is down. And a paid job that many faults interrupt can take over five minutes.
 
-**Tried and undone:** [a user's number that never repeats](bugs/lost-users-number.md), since it made a retry pay twice. Two small fixes for a token's probes lost rows or still leaked.
+**Tried in vain:**
+
+| Bug | Why the attempt was not kept |
+|---|---|
+| [A lost user's number](bugs/lost-users-number.md) | A retry paid twice. |
+| [A token's probes](what-a-token-is-told.md), three times | Each lost rows or still leaked. |
+| [A modest job after an advance](bugs/jobs-that-fit-did-not-run.md) | Without loans, analysts had 4 to 15 fewer of each 100 jobs answered, and the bug stayed on older days. |
+| [Stored counters](leads-ledger.md#stored-counters-of-slices) | Folding them refuses jobs for good. |
+| [Three of the vault and the store](failed-fixes-of-the-vault.md) | See there. |
+
+One ID for two requests, the list that omits a paid job, and the stops that leak have arguments that any fix breaks another promise. No code was tried for their remaining cases.
 
 ## Next, in order
 
-1. Suspected losses and wrong answers **with no test of their own:**
-   - A vault in a folder may confirm a file whose new folder was never synced. That is by reading `makeFolder`.
-   - `FLOOR(3 * (copay / mean))` misses a threshold again since f7af8178, as in 0.4.0.
-   - One `.` or `1.5` in a lookup turns off the check for codes such as `9201.0`.
-   - After `restart-shard`, a forgotten job's retry may get another answer for free.
-   - By reading, new zone rules can double an appended row, and `--restore all` from a short file passes a patient's limit on days.
-2. A tester for the repairs that have had none, or only a rerun of scripts: d6a0e7df, 89665579, 1b88a538, 255e81f8 and 1622ccb7. These were only read: aad0dc7e, b08544ec, da233bd9, 254fd5d9, e6dbdb2a, f475ffe6 and 51d181ae.
-3. Known issues for which **no code was tried:** a hidden rollback, a frozen catalog, the list that omits a paid job, one ID for two requests, holds in one shard's outage of the vault, stored counters, a damaged file in a large vault, a modest job after an advance, a parameter that pays again after the upgrade, a waiting cohort that a new code cancels, and the stops that leak. The design for a token's probes is written, and not built. A job that awaits the upgrade has [a fix that was not landed](leads-ledger.md).
-4. The leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md) and [answers](leads-answers.md). Most have no test and no line in the README. Nor have these: a logistic mean and a lookup's `3E2` are newly refused; a cancelled ID that an update moved gave 410 and 409 in turn, once; and a job that was queued for two minutes may get no wait for an unreadable free answer.
-5. Tests that are missing: failed syncs of a vault in a folder; models of spans without keys, of months, and of erasing or retiring spans; panics planted in cohort programs, excerpts and purchases; the console's `finishing` and `abandoned`. Then [the weaker ones](#scripts-and-tests-that-were-changed).
-6. Excuses that remain: the console's clicks and the clients' scripts are repeated, most tests' commands retry for minutes, health overlooks a slow node, and a lost site is judged by the limits that it had heard of.
-7. The README's tests on two cores, the scheduler's figures, and the final check of every promise on the last code.
-8. Before 0.5.0 is tagged: its archive in `test/upgrade/testdata`, which must be written by the last commit.
+1. The open regressions and leads under [what the latest testers found](#what-the-latest-testers-found), and a tester for each commit that is named there.
+2. The leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md), [answers](leads-answers.md) and [free answers](leads-shared.md). Most have no test and no line in the README.
+3. The final check of every promise on the last code, for [its entry](final-check.md). Also the README's tests on two cores, the scheduler's figures, and the whole older checker with a second reader.
+4. Before 0.5.0 is tagged: its archive in `test/upgrade/testdata`, which must be written by the last commit.
+5. Tests that are missing: the console's `finishing` and `abandoned` on real nodes, and [what no model of loads has](leads-loads.md#what-the-models-cover). Then [the weaker ones](#scripts-and-tests-that-were-changed).
+6. Excuses that remain: statements at PostgreSQL's door are repeated after 58000, most tests' commands retry for minutes, and health overlooks a slow node. Only with an allowance is a lost site judged by the limits that it had heard of.
 
 ## What the fixes cost
 
-Three runs each in turn, on a 32-core machine with nothing else, with `EXACT=0 CLIENTS=160 WAIT=30s bench/cluster mix:14000:3 varied:6000:3`. This release was measured at f7af8178, one small fix before its newest code.
+Three runs each in turn, on a 32-core machine with nothing else, with `EXACT=0 CLIENTS=160 WAIT=30s bench/cluster mix:14000:3 varied:6000:3`. This release was measured at c0fa57ef. An earlier sitting, at f7af8178, had medians of 6,533 and 4,755 for the mix.
 
 | | 0.4.0 | This release |
 |---|---|---|
-| The mix, jobs a second | 6,780, 6,533, 6,375 | 4,154, 4,974, 4,755 |
-| Its median wait, ms | 21 to 22 | 31 to 34 |
-| Its p99, ms | 69 to 87 | 54 to 66 |
-| `varied`, jobs a second | 1,601 to 2,000 | 1,718 to 1,971 |
-| Its median wait, ms | 13 to 15 | 35 to 36 |
-| Loading 60 million rows, s | 9.1 to 16.1 | 9.4 to 10.2 |
+| The mix, jobs a second | 5,482, 5,622, 5,971 | 4,476, 4,354, 4,710 |
+| Its median wait, ms | 23 to 25 | 32 to 35 |
+| Its p99, ms | 94 to 106 | 59 to 63 |
+| `varied`, jobs a second | 1,420 to 1,667 | 1,496 to 2,110 |
+| Its median wait, ms | 14 to 16 | 34 to 37 |
+| Loading 60 million rows, s | 9.0 to 16.6 | 9.3 to 10.1 |
 
 The fixes were timed together. The likely cause of the loss is that [an answer is stored before it leaves](bugs/answered-job-is-abandoned.md), which doubled a lone job's time. Nothing was timed with a vault, or for cohorts.
 
-- **Availability.** An outage of the vault stops new spending, and free answers too. With no vault, a boot beside a dead node stops its groups until an operator vouches. A machine that was paused for over a second counts as booted. A schema update waits for every shard.
+- **Availability.** An outage of the vault stops new spending, and free answers too. With no vault, a boot beside a dead node stops its groups until an operator vouches. A machine that was paused for over a second counts as booted, and so does a node that was down for ten minutes. A restarted shard gives no free answer on its old days. A schema update waits for every shard.
 - **Time for privacy,** on a shared machine. The first job after a large load took about 1.5 s, against 0.4. Scans that are short of memory took 1.2 to 2.6 times as long, and twelve such cohorts at once 5.6 s, against 1.1.
 - **Cold and repeated scans.** A cold sum over three years took 200 ms for about 30, in one run. By calculation, a scan after a fault has 6.4 times the delay. Spare rows can double, and a shard's nodes store all its days of a small dataset.
-- **New waits.** A job waits up to two minutes for a free answer that can't be read. A removal with a vault takes 2.2 s more. A lone survivor refuses tokens for its status and metrics after a minute.
+- **New waits.** A job waits up to two minutes for a free answer that can't be read. A removal with a vault takes 2.2 s more, and a stopping node up to 15 s to end its scans. A lone survivor refuses tokens for its status and metrics after a minute.
 - **Slices.** A dataset whose reuse is `own` or `off` has none, and nor has a shard whose counters are full. That loss was not measured.
 - **Yield,** over 42 simulated days: `reporting` 60.79% to 60.75%, `shifting` 60.08% to 59.98%, and `one-offs` 60.21% to 59.66%. Fifteen of the scheduler's 22 workloads were run again, and are unchanged. An erasure now ends a dataset's earlier shared tables, and that loss was not measured.
 - **More is refused:** see [what breaks](../CHANGELOG.md#what-breaks-in-050).
 
 ## What the latest testers found
 
-Earlier testers found 99 faults, about a third of them caused by fixes.
+Earlier testers found 134 faults, and over a third were caused by fixes.
 
-Three new testers of 467542c2 found 14, of which two were regressions. The worst gave wrong counts, doubled rows or wiped a column. One recorded 20,240 jobs under 76 faults, with no loss, wrong answer or passed cap. All 14 are fixed or narrowed.
+Seven new testers of cd2b0f9f and later commits found 47, most of them with no fault and already in 0.4.0. The worst lost or doubled rows where a load met an update or a deletion, gave wrong numbers for open spans, or spent much of a cap on shared tables that made no job free. Their records of some 69,000 jobs under faults, on up to 33 nodes, showed no lost charge, changed retry or passed cap.
 
-Six testers of those and the other new fixes found 21 more, most of them caused by the fixes. The README has those that are open. **Each set of testers has found new bugs, so expect more.**
+@RETEST
 
-Both fault tests now run the default settings, with power cuts and drills. That showed [a cancelled ID that was later refused](bugs/cancelled-id-is-then-refused.md), a needless advice to restore, and the cancelled cohort. With no allowance the checker excuses no forgotten job, and no round gave a stale answer after a restore.
+**Each set of testers has found new bugs, so expect more.** The guards on loads and the checks of open ends gave way most often.
 
 The older checker fails 26 of its 57 scenarios as it is written. Five failed at 0.4.0 too. Three expect an answer before it is stored. The others issue a token with no guard, or audit with no key. A copy that does neither, gives `--id-form`, and keeps its shifted clock out of the mark's stamp, was run on 15 of the 26 at 0545f97d. Thirteen passed, and two showed only what they did at 0.4.0. Nobody else has read that copy.
 
@@ -94,7 +97,7 @@ The older checker fails 26 of its 57 scenarios as it is written. Five failed at 
 
 The copies are not in the repository. `burst-keeps-more-days-in-a-row` and `continuous-enrolment-counts-overlaps` were faults of the manual, and only that changed. Some scripts say right because the query is now refused free.
 
-Second readers found the changed tests as strict, with these exceptions. Two tests of slow writes of answers now cover only clusters with a vault. Two tests of an unmounted vault no longer cover the default allowance. The model in `test/together` always gives `--allow-fewer`, so it misses the new stops. An archive's unfinished jobs no longer have bytes to compare, since none was released. Nobody read the later changes to the bucket's twin and to the model of reserves.
+Second readers found the changed tests as strict, with these exceptions. Two tests of slow writes of answers now cover only clusters with a vault. Two tests of an unmounted vault no longer cover the default allowance. The model in `test/together` always gives `--allow-fewer`, so it misses the new stops. An archive's unfinished jobs no longer have bytes to compare, since none was released. In `test/together`, a job at its quoted cost has 20 s of patience for 2, and each miss must be explained. fdd9ac61 changed its test's workload. Nobody read 0e39315e, or the later changes to the model of reserves.
 
 These later changes are **weaker,** by their second readers. `bearsOut` lets any all-zero column excuse the refusal of an aggregate. The new model of spans runs 16 steps in CI, and not the 150 that it was written with. The test of an erasure's equal work compares allocations within 10%, and not bytes. `moved_test.go` no longer has a partition. Four bugs that were shown on real processes now have only unit tests, among them a migration's lost parcels. The test of a hung node's readiness was not seen to fail without its fix.
 
@@ -115,3 +118,4 @@ So are these. `TestOfTwoJobs…` passes without its fix. `late_test.go` passes w
 | ce5d65cf | `TestHarmedDiskIsRepaired` timed out | Most likely [a scrub's unbounded rest](bugs/stall-multiplies-a-scrubs-rest.md), which is fixed |
 | d8449e01 | Two tests of `segmentstore`, under the race detector | A data race between two new fixes, mended in f2f4ca0b |
 | f7af8178 | `TestAPersonIsOneUserWhoseGroups…` | [A first sign-on that met its own copy](bugs/first-sign-on-meets-itself.md). The fix has had no tester. |
+| 33ca1234 | `TestARebuildSaysThatADamagedRecordAwaitsItsLeader` | [A starting node made the vault count as bad](bugs/starting-node-makes-the-vault-bad.md), which is fixed. |
