@@ -41,3 +41,23 @@ func TestOfTwoJobsThatClaimedOneIDTheEarlierStands(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEarlierJobStandsThoughItsIndexHeardOfItLast(t *testing.T) {
+	earlier, later := &Job{SubmittedMillis: 1, Unlisted: true}, &Job{SubmittedMillis: 2, Unlisted: true}
+	jobs := map[int]*Job{1: later, 2: earlier}
+	find := func() (*Job, error) {
+		return standingAmong([]*pb.Listing{{Home: 1}, {Home: 2}}, func(home int) (*Job, error) {
+			if jobs[home] == nil {
+				return nil, errTimeUp
+			}
+			return jobs[home], nil
+		})
+	}
+	if job, err := find(); job != earlier {
+		t.Errorf("got %v, %v", job, err)
+	}
+	delete(jobs, 2)
+	if job, err := find(); err == nil {
+		t.Errorf("with the earlier job's home silent, got %v", job)
+	}
+}
