@@ -9,7 +9,9 @@ Cause: the home names one whole answer, which ExcerptWaiting rejects. Only new j
 The control leaves out the answer at 0.1.
 """
 
-from budget_steps import create, day, load
+import time
+
+from budget_steps import blocks, create, day, load
 from lab import CONTROL, Cluster, verdict
 
 COUNTS = "COUNT(*), COUNT(*) FILTER (WHERE age > 17)"
@@ -35,6 +37,9 @@ def ask(user, name, sql, on, rho, wait=10):
     return cluster.decided_job(user, f"{name}{on}", sql, day(on), day(on), rho=rho, reuse=True, wait=wait)[1]
 
 
+# The scheduler's first step would make room again if it came after the drain. The next is in an hour.
+while not blocks(cluster, day(1), day(1))[0]["unlocked"]:
+    time.sleep(0.1)
 assert ask(cluster.admin, "drain", "SELECT COUNT(*) FROM visits", 1, 25)["charged"]  # leaves only shares
 waiting = ask(ann, "again", ROW, 1, 0.101, wait=0)
 assert waiting["state"] == "waiting", waiting
