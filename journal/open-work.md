@@ -40,7 +40,7 @@ One ID for two requests, the list that omits a paid job, and the stops that leak
 ## Next, in order
 
 1. The open regressions and leads under [what the latest testers found](#what-the-latest-testers-found), and a tester for each commit that is named there.
-2. The leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md), [answers](leads-answers.md) and [free answers](leads-shared.md). Most have no test and no line in the README.
+2. Tests for [the README's last group](../README.md#seen-with-no-test-yet). Then the leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md), [answers](leads-answers.md) and [free answers](leads-shared.md). Most have no test and no line in the README.
 3. The final check of every promise on the last code, for [its entry](final-check.md). Also the README's tests on two cores, the scheduler's figures, and the whole older checker with a second reader.
 4. Before 0.5.0 is tagged: its archive in `test/upgrade/testdata`, which must be written by the last commit.
 5. Tests that are missing: the console's `finishing` and `abandoned` on real nodes, and [what no model of loads has](leads-loads.md#what-the-models-cover). Then [the weaker ones](#scripts-and-tests-that-were-changed).
@@ -66,7 +66,8 @@ The fixes were timed together. The likely cause of the loss is that [an answer i
 - **Cold and repeated scans.** A cold sum over three years took 200 ms for about 30, in one run. By calculation, a scan after a fault has 6.4 times the delay. Spare rows can double, and a shard's nodes store all its days of a small dataset.
 - **New waits.** A job waits up to two minutes for a free answer that can't be read. A removal with a vault takes 2.2 s more, and a stopping node up to 15 s to end its scans. A lone survivor refuses tokens for its status and metrics after a minute.
 - **Slices.** A dataset whose reuse is `own` or `off` has none, and nor has a shard whose counters are full. That loss was not measured.
-- **Yield,** over 42 simulated days: `reporting` 60.79% to 60.75%, `shifting` 60.08% to 59.98%, and `one-offs` 60.21% to 59.66%. Fifteen of the scheduler's 22 workloads were run again, and are unchanged. An erasure now ends a dataset's earlier shared tables, and that loss was not measured.
+- **Yield,** over 42 simulated days: `reporting` 60.79% to 60.65%, `shifting` 60.08% to 59.98%, and `one-offs` 60.21% to 59.66%, the last before the changes to demand. Fifteen of the scheduler's 22 workloads were run again, and are unchanged. An erasure now ends a dataset's earlier shared tables, and that loss was not measured.
+- **Exact quotients** take 0.6 to 2.5 times as long by the planner's estimate. They were not timed.
 - **More is refused:** see [what breaks](../CHANGELOG.md#what-breaks-in-050).
 
 ## What the latest testers found
@@ -75,7 +76,21 @@ Earlier testers found 134 faults, and over a third were caused by fixes.
 
 Seven new testers of cd2b0f9f and later commits found 47, most of them with no fault and already in 0.4.0. The worst lost or doubled rows where a load met an update or a deletion, gave wrong numbers for open spans, or spent much of a cap on shared tables that made no job free. Their records of some 69,000 jobs under faults, on up to 33 nodes, showed no lost charge, changed retry or passed cap.
 
-@RETEST
+Eight testers of the new fixes found 55 more: gaps in those fixes, and regressions that they had caused. Most are mended, one fix was undone (`float4` parameters), and the README has the rest. These regressions from 0.4.0 are still open:
+
+- A hung PostgreSQL query that is cancelled by its ID is sent again, and pays.
+- Some queries that 0.4.0 answered rightly are refused: a few about open spans, a division by a sum of quotients, and a steep logistic curve that hits exactly 0.5.
+- A second sign of IDs that was trusted in one file stops the next night's again.
+
+**No tester ran** e7806a3f, 469e0354, the console's a7dc0d15, or the paused writes of 460199d6. These were only read: 2d665081, 254fd5d9, d8449e01, 0545f97d, and the free answers of 4f3c08aa.
+
+Their leads that no other entry has, each seen once or only read:
+
+- With a patched clock, four charges had no answer in the record. The two that were looked at were of expired tokens.
+- A dead connection's job that can never fit goes on waiting. A giant paid job is abandoned if its large node restarts once with less memory.
+- A job waited eight seconds while it was quoted free. Another went on waiting after a lookup had left it no rows. Under `dpf-n`, one waited though its quote said `runs_now`.
+- `SELECT DISTINCT ON (COUNT(*)) 1` over an inner `LIMIT 0` gives no row at PostgreSQL's door. `RANGE $1 PRECEDING` is a syntax error. Two statements were described with other types than PostgreSQL's.
+- A shard that was away for 35 seconds fell behind in unlocking.
 
 **Each set of testers has found new bugs, so expect more.** The guards on loads and the checks of open ends gave way most often.
 
@@ -99,9 +114,11 @@ The copies are not in the repository. `burst-keeps-more-days-in-a-row` and `cont
 
 Second readers found the changed tests as strict, with these exceptions. Two tests of slow writes of answers now cover only clusters with a vault. Two tests of an unmounted vault no longer cover the default allowance. The model in `test/together` always gives `--allow-fewer`, so it misses the new stops. An archive's unfinished jobs no longer have bytes to compare, since none was released. In `test/together`, a job at its quoted cost has 20 s of patience for 2, and each miss must be explained. fdd9ac61 changed its test's workload. Nobody read 0e39315e, or the later changes to the model of reserves.
 
-These later changes are **weaker,** by their second readers. `bearsOut` lets any all-zero column excuse the refusal of an aggregate. The new model of spans runs 16 steps in CI, and not the 150 that it was written with. The test of an erasure's equal work compares allocations within 10%, and not bytes. `moved_test.go` no longer has a partition. Four bugs that were shown on real processes now have only unit tests, among them a migration's lost parcels. The test of a hung node's readiness was not seen to fail without its fix.
+These later changes are **weaker,** by their second readers. `bearsOut` lets any all-zero column excuse the refusal of an aggregate. The new model of spans runs 16 steps in CI, and not the 150 that it was written with. The test of an erasure's equal work compares allocations within 10%, and not bytes. `moved_test.go` no longer has a partition. Four bugs that were shown on real processes now have only unit tests, among them a migration's lost parcels.
 
-So are these. `TestOfTwoJobs…` passes without its fix. `late_test.go` passes with `raiseReplicas` unguarded. `TestAFileOpensOnlyWhole…` passes without the mending of a header. A draining node's refusal is tested only with one replica. Two tests of the store run without the shards' copies. The comparison of members caps the ends of queries that are refused. Several repairs of regressions, and `--final`, have no test that was seen to fail first.
+So are these. Two tests of the store run without the shards' copies. The comparison of members caps the ends of queries that are refused. Several repairs of regressions, and `--final`, have no test that was seen to fail first. Nor have 6a8f326f, `restart-catalog`, c9b2322b, the late feed, the paused node's query and the pause between scans. The sync after the catalog's thinning and the tidying of stray files have no test at all. The random comparison with PostgreSQL now allows a refusal for over 18 digits in one query of 5,000, and two sample questions gained a `LEAST`. The late feed and the parameter's upgrade have narrower tests than their scripts were.
+
+These changes have had **no second reader,** or only part of one: that bound of one in 5,000, a pinned answer of sampler 4 that was written anew, and the tests that 8739b7cc and 460199d6 changed. Three of the latest testers' scripts say right only as copies that the fixers adapted: `demand-buys-a-table-that-no-job-can-read`, `refused-load-after-restart-catalog-gives-up-rows` and `leaders-replacement-gives-one-zone-half-the-votes`.
 
 ## Failures of the whole suite
 

@@ -12,6 +12,6 @@
 
 **Tried and undone.** A tester found `AVG(1 / (1 + EXP(8 - 0.3 * age))) >= 0.8` refused, though it is round only at 1. Letting such means through gave 65 patients for PostgreSQL's 63 with `EXP(8.5 - x)`, since two results that lie either side of a half add up to 1. So it stays refused.
 
-**Limit.** Results whose digits never end are taken not to add up to a round number. So `LOG(a) + LOG(b) + EXP(-weeks) > 1` still misses the tiny term for 2 and 5 (`TestKnownNinePlacesStillMissSomeThresholds`).
+**Limit.** Results whose digits never end are taken not to add up to a round number. So `LOG(a) + LOG(b) + EXP(-weeks) > 1` still misses the tiny term for 2 and 5.
 
 **Test.** `TestATinyTermBreaksATieOrIsRefused`.
