@@ -4,7 +4,7 @@ This release only fixes bugs of 0.4.0. [The README](../README.md#known-issues) l
 
 ## What is fixed
 
-The testers of 0.4.0 left 212 scripts, in groups by kind. At cde34bf5, 205 said right, ten of them as [adapted copies](#scripts-and-tests-that-were-changed). Four show open bugs, and two could not set up. The one about counters needs a machine to itself, and was left out. At 0344430e, 114 of the 123 older cases said right, four need another set-up, and five did not fit 0.4.0 either.
+The testers of 0.4.0 left 212 scripts, in groups by kind. At f3f344bd, 204 said right, ten of them as [adapted copies](#scripts-and-tests-that-were-changed). Four show open bugs, and three could not set up. One of those rests on a race, and then said right three times. The one about counters needs a machine to itself, and was left out. Of the 123 older cases, 114 said right, four need another set-up, and five did not fit 0.4.0 either.
 
 | Kind | The rule now | Still open |
 |---|---|---|
@@ -67,6 +67,7 @@ The fixes were timed together. The likely cause of the loss is that [an answer i
 - **New waits.** A job waits up to two minutes for a free answer that can't be read. A removal with a vault takes 2.2 s more, and a stopping node up to 15 s to end its scans. A lone survivor refuses tokens for its status and metrics after a minute.
 - **Slices.** A dataset whose reuse is `own` or `off` has none, and nor has a shard whose counters are full. That loss was not measured.
 - **Yield,** over 42 simulated days: `reporting` 60.79% to 60.65%, `shifting` 60.08% to 59.98%, and `one-offs` 60.21% to 59.66%, the last before the changes to demand. Fifteen of the scheduler's 22 workloads were run again, and are unchanged. An erasure now ends a dataset's earlier shared tables, and that loss was not measured.
+- **Crowded days.** Reloading 110,000 rows, at 1,100 for each patient's day, took 7.4 s against 0.3, on a shared machine.
 - **Exact quotients** take 0.6 to 2.5 times as long by the planner's estimate. They were not timed.
 - **More is refused:** see [what breaks](../CHANGELOG.md#what-breaks-in-050).
 
@@ -81,8 +82,11 @@ Eight testers of the new fixes found 55 more: gaps in those fixes, and regressio
 - A hung PostgreSQL query that is cancelled by its ID is sent again, and pays.
 - Some queries that 0.4.0 answered rightly are refused: a few about open spans, a division by a sum of quotients, and a steep logistic curve that hits exactly 0.5.
 - A second sign of IDs that was trusted in one file stops the next night's again.
+- A token can never again send days of events that a load with no source has replaced. A steward must.
 
 **No tester ran** e7806a3f, 469e0354, the console's a7dc0d15, or the paused writes of 460199d6. These were only read: 2d665081, 254fd5d9, d8449e01, 0545f97d, and the free answers of 4f3c08aa.
+
+The command of 0.4.0 bypasses the new guards on moved rows and on a dataset that was created again.
 
 Their leads that no other entry has, each seen once or only read:
 
@@ -118,7 +122,7 @@ These later changes are **weaker,** by their second readers. `bearsOut` lets any
 
 So are these. Two tests of the store run without the shards' copies. The comparison of members caps the ends of queries that are refused. Several repairs of regressions, and `--final`, have no test that was seen to fail first. Nor have 6a8f326f, `restart-catalog`, c9b2322b, the late feed, the paused node's query and the pause between scans. The sync after the catalog's thinning and the tidying of stray files have no test at all. The random comparison with PostgreSQL now allows a refusal for over 18 digits in one query of 5,000, and two sample questions gained a `LEAST`. The late feed and the parameter's upgrade have narrower tests than their scripts were.
 
-These changes have had **no second reader,** or only part of one: that bound of one in 5,000, a pinned answer of sampler 4 that was written anew, and the tests that 8739b7cc and 460199d6 changed. Three of the latest testers' scripts say right only as copies that the fixers adapted: `demand-buys-a-table-that-no-job-can-read`, `refused-load-after-restart-catalog-gives-up-rows` and `leaders-replacement-gives-one-zone-half-the-votes`.
+These changes have had **no second reader,** or only part of one: that bound of one in 5,000, a pinned answer of sampler 4 that was written anew, and the tests that 8739b7cc and 460199d6 changed. Seven later scripts say right only as copies that their fixers adapted: `demand-buys-a-table-…`, `refused-load-after-…`, `leaders-replacement-…`, `row-moved-…`, `append-that-spans-…`, `unnamed-spans-…` and `only-unnamed-drops-…`.
 
 ## Failures of the whole suite
 
