@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,7 +104,7 @@ func TestClosingAConnectionCancelsItsWaitingJob(t *testing.T) {
 	_, err := c.Frontend().Receive() // the notice that it waits
 	clustertest.Must(t, err)
 	clustertest.Must(t, c.Conn().Close())
-	f.awaitCancelledJob(t)
+	f.awaitListed(t, "cancelled")
 }
 
 func TestTheJobOfADeadNodesConnectionIsNotCharged(t *testing.T) {
@@ -117,10 +118,53 @@ func TestTheJobOfADeadNodesConnectionIsNotCharged(t *testing.T) {
 	f.Kill(1)
 	f.Restart(1)
 	f.Run("dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1")
-	f.awaitCancelledJob(t)
+	f.awaitListed(t, "no_connection")
 	f.expectSpent("0")
 	f.expect(f.connect(1, "SET ration.rho = 8000"), count, "")
 	f.expectSpent("8000")
+}
+
+func TestAQueryOnAHungNodeStaysCancelled(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
+	ask := func(args ...string) (output []byte) { // of a node that runs
+		clustertest.Await(t, func() (err error) {
+			command := f.Command(args...)
+			command.Env = append(command.Env, "RATION_URL="+f.Node(1).URL)
+			if args[0] == "jobs" {
+				command.Env = append(command.Env, "RATION_TOKEN="+f.token)
+			}
+			output, err = command.Output()
+			return err
+		})
+		return output
+	}
+	c := f.connect(3, "SET ration.rho = 8000")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Exec(t.Context(), count)
+		ended <- err
+	}()
+	f.awaitNotice("waits")
+	f.Signal(3, syscall.SIGSTOP)
+	for _, node := range []int{1, 2} { // so that the job's home forgets who watched it
+		f.Kill(node)
+		f.Restart(node)
+	}
+	ask("dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1")
+	var listed string
+	clustertest.Await(t, func() error {
+		if listed = string(ask("jobs", "--json")); !strings.Contains(listed, "PostgreSQL connection") {
+			return errors.New("the job's turn has not come: " + listed)
+		}
+		return nil
+	})
+	ask("jobs", "cancel", regexp.MustCompile(`pg-[\w-]+`).FindString(listed))
+	f.Signal(3, syscall.SIGCONT)
+	if err := <-ended; err == nil {
+		t.Error("the cancelled query was answered")
+	}
+	f.expectSpent("0")
 }
 
 func TestAQueryWhoseParameterHasChangedItsTypePaysOnce(t *testing.T) {
@@ -135,11 +179,11 @@ func TestAQueryWhoseParameterHasChangedItsTypePaysOnce(t *testing.T) {
 	f.expectSpent("1")
 }
 
-func (f *fixture) awaitCancelledJob(t *testing.T) {
+func (f *fixture) awaitListed(t *testing.T, text string) {
 	clustertest.Await(t, func() error {
-		jobs := f.Command("jobs")
+		jobs := f.Command("jobs", "--json")
 		jobs.Env = append(jobs.Env, "RATION_TOKEN="+f.token)
-		if listed, err := jobs.Output(); !strings.Contains(string(listed), "cancelled") {
+		if listed, err := jobs.Output(); !strings.Contains(string(listed), text) {
 			return errors.Join(errors.New(string(listed)), err)
 		}
 		return nil

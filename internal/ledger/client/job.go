@@ -126,7 +126,7 @@ type Obstacle struct {
 	NoData      bool     // no copy of some of its days is within reach
 	Outdated    bool     // it waited through an upgrade or for later values, and cannot be answered rightly for its price
 	Unchecked   bool     // it may be free, but what would make it so has yet to be read
-	Unawaited   bool     // it was cancelled since no database connection was found to wait for it
+	Unawaited   bool     // no database connection was found to wait for it
 }
 
 // Head identifies all of one shard's charges on one dataset up to a point.

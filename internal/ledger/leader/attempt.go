@@ -397,6 +397,7 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	note := l.noteOn(a.key)
 	note.obstacle, note.checkedAt = a.obstacle, l.now
+	note.obstacle.Unawaited = note.unawaited
 	if a.obstacle.NoData {
 		l.noteLackOfData(waiter)
 	}

@@ -50,6 +50,7 @@ type note struct {
 	clashed        bool      // a granted attempt lost to another job
 	lacking        *day.Day  // one of its days that had no copy within reach
 	granted        bool      // it is in planner.granted
+	unawaited      bool      // no connection was found to wait for it
 	whole          offeredWhole
 	renamed        renamedSearches
 	watchers       watchers
@@ -209,7 +210,9 @@ func (l *leader) watch(from caller, key pb.Key) {
 		}
 		return
 	}
-	l.addWatcher(&l.noteOn(key).watchers, from, key)
+	note := l.noteOn(key)
+	note.unawaited = false
+	l.addWatcher(&note.watchers, from, key)
 }
 
 // cancel also binds an ID whose job has not arrived, since it may have overtaken that.

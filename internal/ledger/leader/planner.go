@@ -185,12 +185,12 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 }
 
 // competes reports whether a pass should find room for a waiting job. One that
-// may hold budget must not be counted twice, and one without data must not keep others out.
+// may hold budget must not be counted twice, and one without data or a connection must not keep others out.
 func (l *leader) competes(waiter *pb.Waiter) bool {
 	if running := l.attempts[waiter.Key()]; running != nil && !running.probe {
 		return false
 	}
-	return !l.stillLacksData(waiter) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
+	return !l.stillLacksData(waiter) && !l.isUnawaited(waiter.Key()) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
 }
 
 // benchIfOutdated leaves a granted job out of the next passes if it turns out to wait for an upgrade, so that others get its room.

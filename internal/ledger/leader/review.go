@@ -45,6 +45,9 @@ func (l *leader) reviewWaiting() {
 
 func (l *leader) needsReview(waiter *pb.Waiter) bool {
 	key := waiter.Key()
+	if l.isUnawaited(key) && !l.recently(l.noteOn(key).checkedAt, unawaitedLife) {
+		return true
+	}
 	record := l.Record(key)
 	obstacle := record.Obstacle
 	if note := l.notes[key]; note != nil && note.obstacle != nil {

@@ -1,8 +1,8 @@
 package leader
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
@@ -10,6 +10,8 @@ import (
 )
 
 // A database connection cancels its waiting job as it ends, unless its node dies first. So before the home tries such a job, it asks whether anybody still waits for it.
+// A no may be wrong, since the connection's node can be paused or cut off, or have yet to hear that the job waits. So a no never ends a job.
+// It only leaves the job out of passes, until somebody is found to wait for it.
 
 // Awaiter is what an Env also does if its cluster has such connections.
 type Awaiter interface {
@@ -20,11 +22,23 @@ type Awaiter interface {
 // mostAsking bounds the jobs that a leader asks about at once.
 const mostAsking = 64
 
-// startIfAwaited is startWaiting, but cancels a connection's job that nobody waits for when its turn comes.
+// unawaitedLife is how long after a no the home asks again by itself.
+const unawaitedLife = 30 * time.Second
+
+// isWatched reports whether some node waits for a job's end. That node may be reached only through a relay.
+func (l *leader) isWatched(key pb.Key) bool {
+	return slices.ContainsFunc(l.noteOn(key).watchers.list, func(w watcher) bool { return l.pending(w.until, ledger.WatchLife) })
+}
+
+func (l *leader) isUnawaited(key pb.Key) bool {
+	note := l.notes[key]
+	return note != nil && note.unawaited
+}
+
+// startIfAwaited is startWaiting, but only probes a connection's job that nobody is found to wait for.
 func (l *leader) startIfAwaited(a *attempt, job *pb.Job) {
 	awaiter, asks := l.env.(Awaiter)
-	isWatching := func(w watcher) bool { return l.pending(w.until, ledger.WatchLife) } // its node may be reached only through a relay
-	if !asks || job.Mark != ledger.ConnectionMark || l.isPast(job.UntilMillis) || slices.ContainsFunc(l.noteOn(job.Key()).watchers.list, isWatching) {
+	if !asks || job.Mark != ledger.ConnectionMark || l.isPast(job.UntilMillis) || l.isWatched(job.Key()) {
 		l.startWaiting(a, job)
 		return
 	}
@@ -43,18 +57,14 @@ func (l *leader) startIfAwaited(a *attempt, job *pb.Job) {
 	env.Go(func() {
 		isAwaited := awaiter.IsAwaited(key)
 		finished <- func() {
-			switch l.asking--; {
-			case l.Waiter(key) == nil:
+			if l.asking--; l.Waiter(key) == nil {
 				end()
-			case isAwaited:
-				l.startWaiting(a, job)
-			case a.probe: // so its turn has not come
-				a.obstacle = &pb.Obstacle{Verdict: cmp.Or(l.noteOn(key).obstacle, l.Record(key).Obstacle).GetVerdict()}
-				end()
-			default:
-				l.noteOn(key).obstacle = &pb.Obstacle{Unawaited: true}
-				l.proposeEnd(key, pb.State_STATE_CANCELLED, end)
+				return
 			}
+			note := l.noteOn(key)
+			note.unawaited = !isAwaited && !l.isWatched(key)
+			a.probe = a.probe || note.unawaited
+			l.startWaiting(a, job)
 		}
 		env.Wake(0)
 	})

@@ -29,8 +29,6 @@ type Outcome struct {
 	Answer []byte
 	// Repeated is set by SubmitUnnamed if an earlier request had the job decided, so that this one paid nothing.
 	Repeated bool
-	// Unawaited is as in client.Obstacle.
-	Unawaited bool
 
 	dataset *catalog.Dataset
 	claim   budget.Claim
@@ -90,7 +88,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		return Outcome{}, err
 	}
 	claim := stored.Claim
-	outcome := Outcome{dataset: dataset, claim: claim, Unawaited: stored.Obstacle.Unawaited, Job: apitypes.Job{
+	outcome := Outcome{dataset: dataset, claim: claim, Job: apitypes.Job{
 		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
 		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
 	}}
@@ -161,9 +159,6 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 		if stored.Unsent {
 			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}
 		}
-		if stored.Obstacle.Unawaited {
-			return &apitypes.Reason{Code: "cancelled", Message: "No PostgreSQL connection waited for the job when its turn came. Nothing was charged."}
-		}
 		if stored.Obstacle.Outdated {
 			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade, after which its query is refused or has another price, " +
 				"or its days were loaded again after a column that it reads had gained values, or no node has the memory for it any more. Nothing was charged. Send it again with a new ID."}
@@ -195,6 +190,8 @@ func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duratio
 			"The job waits two minutes for that, and then pays. To pay at once, turn reuse off for a new job."}
 	case obstacle.NoData && verdict == nil:
 		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached. It runs once one can, if it fits."}
+	case obstacle.Unawaited && verdict == nil:
+		return &apitypes.Reason{Code: "no_connection", Message: "The job's PostgreSQL connection was out of reach. It runs once somebody waits for it again, if it fits."}
 	case verdict == nil:
 		return &apitypes.Reason{Code: "awaiting_pass", Message: "The job seems to fit, and waits for the scheduler's next pass."}
 	}

@@ -365,18 +365,22 @@ func TestACancelThatCameTooLateLeavesTheIDToItsJob(t *testing.T) {
 	}
 }
 
-func TestAJobThatNoConnectionAwaitsSaysSoForGood(t *testing.T) {
+func TestAJobThatNoConnectionAwaitsKeepsItsIDAndPaysOnlyOnceItIsAwaited(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	f.reachable.Store(0)
-	outcome, err := f.nodes[0].SubmitUnnamed(t.Context(), f.user, count())
+	queued, err := f.nodes[0].SubmitUnnamed(t.Context(), f.user, count())
 	f.must(err)
 	f.disconnected.Store(true)
 	f.reachable.Store(1)
-	f.await("the job's end", func() bool {
-		ended, _ := f.nodes[1].Get(t.Context(), f.user, outcome.ID, 0)
-		return ended.State == apitypes.Cancelled && ended.Unawaited
+	f.await("the job's turn", func() bool {
+		outcome, _ := f.nodes[1].Get(t.Context(), f.user, queued.ID, 0)
+		return outcome.State == apitypes.Waiting && outcome.Reason.Code == "no_connection"
 	})
 	f.wantSpent("0")
+	f.await("the job's answer", func() bool {
+		outcome, _ := f.nodes[0].Get(t.Context(), f.user, queued.ID, time.Second)
+		return outcome.State == apitypes.Answered
+	})
 }
 
 func TestALookCancelsNoJobOfAConnectionBeforeItsTurn(t *testing.T) {

@@ -1,0 +1,17 @@
+# The job of a live PostgreSQL connection was cancelled, and sent again
+
+**Found by** the project's CI, which refused e5133d42, and by a tester of PostgreSQL's door. Release 0.4.0 had neither fault.
+
+**How it showed.** Two rounds of `TestAllFeaturesTogetherKeepThePromisesUnderFaults` (seeds 60397 and 293739) broke `wrong_refusal`, and one `postgres_differs`. A connection was told that its job waited, and then got rows. But that job had ended as cancelled, because "no PostgreSQL connection waited", and the rows came under the next ID. The tester cancelled a query on a hung node by its ID. It was sent again when the node woke, and paid.
+
+**Cause.** [A home cancelled](closed-connection-leaves-its-job.md) a connection's job at its turn if no node said that a session waited for it. A session says so only once it has heard that its job waits. That reply waits for the vault, and a pass does not. So a slow vault is enough: under `dpf-n`, pausing the store for a second as a query arrived showed it on real processes, and the control did not. CI's folders were not kept, so whether its rounds took just this path is not known. A new leader that can't reach the session's node errs likewise. To hide such errors the session sent the next ID, and could not know that its user had meanwhile cancelled the first.
+
+**Fix.** No node can tell a dead connection from a slow one, so that guess must decide nothing final. The home now only leaves such a job out of passes, with the reason `no_connection`. Any watch brings it back, and the home asks again at each look and every 30 seconds. The job still ends by a cancellation, its patience, a free answer or a refusal. The cancellation for want of a connection is deleted, and so is the resending after it. Counting the session before it submits would have mended only the slow vault.
+
+This is safe because the mark is the leader's soft state, and only turns an attempt into a probe, which holds and charges nothing. A new leader asks again before it tries the job.
+
+The home used to skip the probe of such a job, so one that could never fit went on waiting. It is now refused.
+
+**Cost.** A dead node's job keeps a place in its analyst's queue until its patience ends, as in 0.4.0. A live one that is heard late misses a pass, and another job may take its room.
+
+**Test.** `TestAJobWhoseTurnComesBeforeItsConnectionIsHeardStillRuns`, `TestAJobThatNoConnectionAwaitsIsRefusedOnceItCanNeverFit` and `TestAQueryOnAHungNodeStaysCancelled`. The fault test is unchanged.
