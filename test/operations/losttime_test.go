@@ -2,14 +2,12 @@ package operations
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"ration/client"
 	"ration/internal/privacy"
 	"ration/internal/testing/clustertest"
 )
@@ -47,14 +45,7 @@ func TestAMachineThatIsRestoredWithItsMemoryWaitsForThePeerThatKnows(t *testing.
 				cluster.Kill(2)
 				cluster.Restart(2)
 			}
-			impatient, err := client.New(client.Config{URLs: []string{cluster.Node(3).URL}, Token: cluster.AdminToken, RetryFor: *absence})
-			must(t, err)
-			defer impatient.Close()
-			job := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
-			if reply, _ := impatient.SubmitRaw(t.Context(), "second", job, time.Second); reply.Status == http.StatusOK {
-				t.Fatalf("a shard without the first charge answered %s", reply.Body)
-			}
-			cluster.Kill(3) // so that the job is not left on its way
+			askNode3InVain(t, cluster, days)
 			cluster.Restart(1)
 			cluster.Restart(3)
 			if whole {

@@ -40,14 +40,7 @@ func TestARestoredMachineSellsNothingWhileThePeerThatKnowsIsDown(t *testing.T) {
 			} else {
 				awaitProblem(t, cluster.Through(3), "shard 0 has no leader")
 			}
-			impatient, err := client.New(client.Config{URLs: []string{cluster.Node(3).URL}, Token: cluster.AdminToken, RetryFor: *absence})
-			must(t, err)
-			defer impatient.Close()
-			job := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
-			if reply, _ := impatient.SubmitRaw(t.Context(), "second", job, time.Second); reply.Status == http.StatusOK {
-				t.Fatalf("a shard without the first charge answered %s", reply.Body)
-			}
-			cluster.Kill(3) // so that the job is not left on its way
+			askNode3InVain(t, cluster, days)
 			cluster.Restart(1)
 			cluster.Restart(3)
 			wantSpentOnce(t, cluster, days)
@@ -106,4 +99,17 @@ func TestAMachineThatIsNeverRolledBackNeedsNoWordAfterABoot(t *testing.T) {
 	must(t, err)
 	cluster.Restart(1)
 	wantSpentOnce(t, cluster, days)
+}
+
+// askNode3InVain wants no answer to a job for the whole cap, and then kills the node.
+func askNode3InVain(t *testing.T, cluster *clustertest.Cluster, days client.Range) {
+	t.Helper()
+	impatient, err := client.New(client.Config{URLs: []string{cluster.Node(3).URL}, Token: cluster.AdminToken, RetryFor: *absence})
+	must(t, err)
+	defer impatient.Close()
+	job := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
+	if reply, _ := impatient.SubmitRaw(t.Context(), "second", job, time.Second); reply.Status == http.StatusOK {
+		t.Fatalf("a shard without the first charge answered %s", reply.Body)
+	}
+	cluster.Kill(3) // so that the job is not left on its way
 }

@@ -14,7 +14,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from lab import BIN, PORT, TMP, spawn, write
+from lab import BIN, PORT, TMP, exchange, spawn, write
 
 PREVIOUS = os.environ.get("RATION_PREVIOUS_BIN", "")
 
@@ -166,24 +166,8 @@ class Site:
     def http(
         self, method: str, path: str, token: str = "", body: Any = None, node: int = 0, timeout: float = 30
     ) -> tuple[int, Any]:
-        request = urllib.request.Request(
-            "https://" + self.host(node or min(self.processes)) + path,
-            None if body is None else json.dumps(body).encode(),
-            method=method,
-            headers={"Content-Type": "application/json", "Authorization": f"Bearer {token or self.admin}"},
-        )
-        try:
-            try:
-                reply = self.opener.open(request, timeout=timeout)
-            except urllib.error.HTTPError as refusal:
-                reply = refusal
-            text = reply.read().decode()
-        except Exception as error:
-            return 0, str(error)
-        try:
-            return reply.status, json.loads(text)
-        except ValueError:
-            return reply.status, text
+        url = "https://" + self.host(node or min(self.processes)) + path
+        return exchange(self.opener, method, url, token or self.admin, body, timeout)
 
     def job(
         self,
