@@ -29,7 +29,7 @@
 | After a first load that shows no sign of IDs, an erasure records none. | True, and open. Rows of an earlier release may have the other sign, and a list must not bar their feed. | A tester saw it once. |
 | A token with `--trust-ids` can record both signs while none is recorded. | True, and open. Only single files are then checked, as for a dataset of 0.4.0 before. | Reading; not run |
 | After an update of the key, a token's deletion stops if its row was dropped or erased. | True. It is one more way to put [the known probes](what-a-token-is-told.md). | Reading; not run |
-| `--only-unnamed` doubles a source's months that have no key, if its file has them with corrected values. | True, and open | A tester saw 110 rows for 60. |
+| `--only-unnamed` doubles a source's months that have no key, if its file has them with corrected values. | [Fixed](bugs/only-unnamed-doubles-a-corrected-month.md) | Its test |
 | A deletion of spans needs the column of their ends, which the manual doesn't say. | Open | A tester's word; not run |
 | A second sign of IDs that was trusted in a file of its own stops again the next night, where 0.4.0 took it. | True, and open. That feed needs `--trust-ids` each time. | Reading; not run |
 | A wrongly dated stop bars a token for years. | [Fixed](bugs/wrong-clock-bars-a-token.md) | Its test |

@@ -263,7 +263,7 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 		tally.Unsure += c.countRecoded(of)
 		c.noteSharedMonths(tally)
 	case c.load.Kind == Replace && c.load.Source == 0:
-		tally.Unsure += c.countRecoded(of)
+		tally.Unsure += max(c.countRecoded(of), c.countOverlapping())
 	}
 }
 

@@ -127,6 +127,7 @@ type Tally struct {
 	Repeats int `json:"repeats,omitempty"`
 	// Unsure counts rows that may be a correction of a stored row which stays. Such a row has that row's key, or
 	// is appended and differs from it only in columns that come from the patient file, or in values that an update has added.
+	// Where only the spans with no source are replaced, it is enough to overlap a source's.
 	Unsure int `json:"unsure,omitempty"`
 	// MayHaveOldKeys says that a patient has both a new key and a row that stays, on a day from before an update changed how keys are read.
 	MayHaveOldKeys bool `json:"may_have_old_keys,omitempty"`

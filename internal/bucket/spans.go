@@ -112,3 +112,17 @@ func (c *chooser) noteSharedMonths(tally *Tally) {
 		}
 	}
 }
+
+// countOverlapping counts the rivals that share a day with a span that stays, and so may be corrections of it.
+func (c *chooser) countOverlapping() (count int) {
+	if !c.load.Table.HasSpans() {
+		return 0
+	}
+	for _, rival := range c.rivals {
+		dates := c.datesOf(rival)
+		if slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored).Intersect(dates).Len() > 0 }) {
+			count++
+		}
+	}
+	return count
+}

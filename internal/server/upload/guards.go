@@ -251,8 +251,8 @@ func (t *trial) checkUnnamedKeys() error {
 
 // checkRepeats refuses a load if nothing can tell whether some of its rows are stored already.
 func (t *trial) checkRepeats() error {
-	if t.replacesOnlyUnnamed() && (t.load.Counts.Repeated > 0 || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.unsure > 0 })) {
-		return stop(apitypes.CodeUnsureRepeats, "some of the file's rows seem to be stored as a source's; take that source's rows out of the file, or give --repeats keep if both are to count")
+	if t.replacesOnlyUnnamed() && (t.load.Counts.Repeated > 0 || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.unsure > 0 }) || t.mayHaveOldKeys()) {
+		return stop(apitypes.CodeUnsureRepeats, "some of the file's rows may repeat or correct a source's, which would stay; take that source's rows out of the file, or give --repeats keep if both are to count")
 	}
 	if t.Kind != bucket.Append {
 		return nil

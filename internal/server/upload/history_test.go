@@ -141,7 +141,7 @@ func (h *history) randomLoad() plainLoad {
 	source, kind := h.random.IntN(len(modelSources)), h.random.IntN(12)
 	l := plainLoad{first: h.firstPeriod, last: h.lastPeriod, Options: load.Options{
 		Source: modelSources[source], Correct: h.hasKey && kind < 3, Delete: h.hasKey && kind == 3, AllowFewer: kind == 4, Append: kind > 9,
-		OnlyUnnamed: h.kind == "spans" && source == 0 && 3 < kind && kind <= 9 && h.random.IntN(2) == 0,
+		OnlyUnnamed: (h.kind == "spans" || h.kind == "months") && source == 0 && 3 < kind && kind <= 9 && h.random.IntN(2) == 0,
 	}}
 	if h.kind != "spans" && h.random.IntN(4) == 0 {
 		l.first += h.random.IntN(l.last - l.first + 1)

@@ -134,7 +134,10 @@ func (p *plainTable) mayStop(l plainLoad) bool {
 		hasItsKey := func(r plainRow) bool {
 			return l.Delete && old.serial == r.serial || p.kind == "patients" && l.Append && old.patient() == r.patient() && (old.source() == "") != (l.Source == "")
 		}
-		if slices.ContainsFunc(coming, mayDouble) || slices.ContainsFunc(l.file, hasItsKey) {
+		mayCorrect := func(c plainCopy) bool {
+			return l.OnlyUnnamed && !p.hasKey && old.patient() == c.patient() && old.period == c.period
+		}
+		if slices.ContainsFunc(coming, mayDouble) || slices.ContainsFunc(l.file, hasItsKey) || slices.ContainsFunc(minus(coming, leaving), mayCorrect) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -36,6 +37,33 @@ func TestOnlyUnnamedDoublesNoSourcesRowAfterAnUpdate(t *testing.T) {
 	c.loaded(c.loadMembers(load.Options{Source: "south"}, endOfJanuary, "1,2018-01-01,,true"))
 	c.update("%s", membersWith(strings.Replace(table, "columns: {", "columns: {later: {type: boolean, nullable: true}, ", 1)))
 	_, err := c.loadMembers(load.Options{OnlyUnnamed: true}, endOfJanuary, "1,2018-01-01,,true")
+	c.stopsAsUnsure("--repeats keep", err)
+}
+
+func TestOnlyUnnamedDoublesNoCorrectionOfASourcesRow(t *testing.T) {
+	t.Parallel()
+	for _, table := range []string{monthsTable, strings.Replace(spansTable, "rows_per_year: 1", "rows_per_year: 3", 1)} {
+		c := newMembers(t, strings.Replace(table, "columns: {", "columns: {n: {type: integer, min: 0, max: 9}, ", 1), "id,month,began,ended,n")
+		const january, february = "1,2018-01-01,2018-01-01,2018-01-31,", "1,2018-02-01,2018-02-01,2018-02-28,"
+		to, unnamed := day.Date(2018, 2, 28), load.Options{OnlyUnnamed: true}
+		c.loaded(c.loadMembers(load.Options{Source: "south"}, to, january+"1"))
+		c.loaded(c.loadMembers(unnamed, to, february+"2"))
+		_, err := c.loadMembers(unnamed, to, january+"3", february+"2")
+		c.stopsAsUnsure("--repeats keep", err)
+
+		c.loaded(c.loadMembers(load.Options{OnlyUnnamed: true, Repeats: load.KeepRepeats}, to, january+"3", february+"2"))
+		c.loaded(c.loadMembers(unnamed, to, january+"3", february+"4"))
+		c.equal(fmt.Sprint(c.values(c.members(), to.NewYear(0))), "[1 3 4]")
+	}
+}
+
+func TestOnlyUnnamedDoublesNoSourcesRowUnderANewKey(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, keyedSpans, "id,began,ended,plan,contract")
+	const row = "1,2018-01-01,,P,C"
+	c.loaded(c.loadMembers(load.Options{Source: "south"}, endOfJanuary, row))
+	c.update("%s", membersWith(strings.Replace(keyedSpans, "type: id", "type: id, source: contract", 1)))
+	_, err := c.loadMembers(load.Options{OnlyUnnamed: true}, endOfJanuary, row)
 	c.stopsAsUnsure("--repeats keep", err)
 }
 
