@@ -26,12 +26,12 @@
 | An erasure drops the note on a missing source, once its expectation was replaced. | True, and kept. `ration source expect` replaces the earlier word, and any later load of those days, which an erasure is, goes by the new one. | Reading `Gaps`; not run |
 | A token with `--beside-unnamed` doubles its rows after a restore. | [Fixed](bugs/token-doubles-rows-after-a-restore.md) | Its test |
 | `--only-unnamed --allow-fewer` ends that stop even if its file still has the source's rows. | True. Those flags are the steward's word that it has none, and rows with no source can't be told apart. | A tester saw it with events, which no longer take the flag. Spans were not run. |
-| After a first load that shows no sign of IDs, an erasure records none. | True, and open. Rows of an earlier release may have the other sign, and a list must not bar their feed. | A tester saw it once. |
-| A token with `--trust-ids` can record both signs while none is recorded. | True, and open. Only single files are then checked, as for a dataset of 0.4.0 before. | Reading; not run |
+| After a first load that shows no sign of IDs, an erasure records none. | [Fixed](bugs/erased-patient-returns-with-the-other-sign.md) | Its test |
+| A token with `--trust-ids` can record both signs while none is recorded. | [Fixed](bugs/token-ends-the-check-of-signs.md) | Its test |
 | After an update of the key, a token's deletion stops if its row was dropped or erased. | True. It is one more way to put [the known probes](what-a-token-is-told.md). | Reading; not run |
 | `--only-unnamed` doubles a source's months that have no key, if its file has them with corrected values. | [Fixed](bugs/only-unnamed-doubles-a-corrected-month.md) | Its test |
 | A deletion of spans needs the column of their ends, which the manual doesn't say. | Open | A tester's word; not run |
-| A second sign of IDs that was trusted in a file of its own stops again the next night, where 0.4.0 took it. | True, and open. That feed needs `--trust-ids` each time. | Reading; not run |
+| A second sign of IDs that was trusted in a file of its own stops again the next night, where 0.4.0 took it. | [Fixed](bugs/trusted-sign-stops-again.md) | Its test |
 | A wrongly dated stop bars a token for years. | [Fixed](bugs/wrong-clock-bars-a-token.md) | Its test |
 | A few foreign midnights, a rounded ID, and two people with one ID | Each script's files are, byte for byte, those of a sound feed: two visits at 23:00 UTC, two patients with near IDs, and a correction of every age. A rule that stops the one stops the other. | Reading; no new code was tried |
 

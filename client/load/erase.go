@@ -46,8 +46,10 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 	}
 	list, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
 	request := client.EraseRequest{Patients: list.Hashes, Load: ticket.ID, Restore: options.Restore}
-	// Stored rows of an earlier release may have the other sign, and a list must not bar their feed.
-	if err == nil && addsTo(reading.IDForm, list.Form, ticket.IsUpgraded && len(ticket.Loaded) == 0) {
+	if list.Form.Mixed { // a list may well spell one person in both ways
+		list.Form = list.Form.WithSignOf(reading.IDForm)
+	}
+	if err == nil && addsTo(reading.IDForm, list.Form, ticket.IsUpgraded) {
 		request.IDForm, err = json.Marshal(list.Form)
 	}
 	if err != nil {

@@ -303,8 +303,8 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 		return commit, err
 	}
 	form, err := l.rows.IDForm(stored)
-	if l.options.Delete { // it stores no ID
-		form.Signed, form.Unsigned, form.Mixed = stored.Signed, stored.Unsigned, stored.Mixed
+	if l.options.Delete || form.Mixed && !ticket.SeesCounts { // a deletion stores no ID, and a token vouches only for its file
+		form = form.WithSignOf(stored)
 	}
 	if err == nil && addsTo(stored, form, ticket.IsUpgraded) {
 		commit.IDForm, err = json.Marshal(form)
@@ -313,5 +313,5 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 }
 
 func addsTo(stored, form ingest.IDForm, maySettleSign bool) bool {
-	return form.Form != stored.Form || maySettleSign && (form.Signed != stored.Signed || form.Unsigned != stored.Unsigned || form.Mixed != stored.Mixed)
+	return form.Form != stored.Form || maySettleSign && !form.HasSignOf(stored)
 }

@@ -21,10 +21,10 @@ import (
 type IDForm struct {
 	Form  string `json:"form,omitempty"`  // or several, with | between them; it only grows
 	Exact bool   `json:"exact,omitempty"` // case and leading zeros tell patients apart; it never changes
-	// Signed or Unsigned says how the first load wrote 64-bit numbers: see idSigns.
+	// Signed or Unsigned says how the first load or erasure wrote 64-bit numbers: see idSigns.
 	Signed   bool `json:"signed,omitempty"`
 	Unsigned bool `json:"unsigned,omitempty"`
-	// Mixed says that a file had both, and was vouched for.
+	// Mixed says that both were loaded, and that a steward has vouched for them.
 	Mixed bool `json:"mixed,omitempty"`
 	// Shapes is release 0.3's description of the IDs. A node of that release stores no IDForm without one.
 	Shapes []json.RawMessage `json:"shapes,omitempty"`
@@ -203,9 +203,7 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, unit) {
 		return stored, ErrFormChanged
 	}
-	if signs := &d.plan.signs; !stored.Signed && !stored.Unsigned && !stored.Mixed {
-		signs.settle(&next)
-	} else if (stored.Signed && signs.unsigned.Load() || stored.Unsigned && signs.signed.Load()) && !read.Signed && !read.Unsigned {
+	if next = d.plan.signs.addTo(next); next.Mixed && !stored.Mixed && !read.HasSignOf(stored) {
 		return stored, ErrFormChanged
 	}
 	return next, nil

@@ -11,10 +11,10 @@ import (
 // <number>, so the first load that shows one of the two also settles that.
 type idSigns struct{ signed, unsigned atomic.Bool }
 
-var errTwoSigns = errors.New("and some of the dataset's IDs are 64-bit numbers with a sign while others have none, so one person " +
-	"could be stored as two; export them all in one way, or give --trust-ids if these are other people")
+var errTwoSigns = errors.New("and some of the dataset's IDs, loaded or erased, are 64-bit numbers with a sign while others have none, so one person " +
+	"could be stored as two; export them all in one way, or give --trust-ids if these are other people. After a steward's load with that flag, no other needs it")
 
-// checkSign fails once the stored IDs and the file's have shown both spellings.
+// checkSign fails once the stored IDs and the file's have shown both spellings, unless somebody has vouched for that.
 func (c *coder) checkSign(written []byte) error {
 	const leastBytes, twoTo63, twoTo64 = 19, "9223372036854775808", "18446744073709551616"
 	if len(written) < leastBytes || len(written) > len(twoTo64) {
@@ -33,21 +33,31 @@ func (c *coder) checkSign(written []byte) error {
 	if !shown.Load() {
 		shown.Store(true)
 	}
-	if stored := c.plan.ids; (stored.Signed || signs.signed.Load()) && (stored.Unsigned || signs.unsigned.Load()) && !c.ids.vouched {
+	if stored := c.plan.ids; !stored.Mixed && !c.ids.vouched && signs.addTo(stored).Mixed {
 		return errTwoSigns
 	}
 	return nil
 }
 
-// AddsOnlySign reports whether f is an earlier IDForm that had no sign, apart from its sign.
+// AddsOnlySign reports whether f is an earlier IDForm that had no sign, apart from its one sign.
 func (f IDForm) AddsOnlySign(earlier IDForm) bool {
-	hasOne := f.Signed != f.Unsigned || f.Mixed
-	f.Signed, f.Unsigned, f.Mixed = false, false, false
-	return hasOne && reflect.DeepEqual(f, earlier)
+	return f.Signed != f.Unsigned && !f.Mixed && reflect.DeepEqual(f.WithSignOf(IDForm{}), earlier)
 }
 
-// settle records the one spelling that a file showed.
-func (s *idSigns) settle(form *IDForm) {
-	signed, unsigned := s.signed.Load(), s.unsigned.Load()
+// WithSignOf returns f with another IDForm's record of signs.
+func (f IDForm) WithSignOf(other IDForm) IDForm {
+	f.Signed, f.Unsigned, f.Mixed = other.Signed, other.Unsigned, other.Mixed
+	return f
+}
+
+// HasSignOf reports whether two IDForms have the same record of signs.
+func (f IDForm) HasSignOf(other IDForm) bool {
+	return f.Signed == other.Signed && f.Unsigned == other.Unsigned && f.Mixed == other.Mixed
+}
+
+// addTo returns an IDForm that also records the spellings which the file has shown.
+func (s *idSigns) addTo(form IDForm) IDForm {
+	signed, unsigned := form.Mixed || form.Signed || s.signed.Load(), form.Mixed || form.Unsigned || s.unsigned.Load()
 	form.Signed, form.Unsigned, form.Mixed = signed && !unsigned, unsigned && !signed, signed && unsigned
+	return form
 }

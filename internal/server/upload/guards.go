@@ -124,7 +124,7 @@ func (c *candidate) newIDForm(dataset *catalog.Dataset) ([]byte, error) {
 		return nil, nil
 	case !isReadable || !form.Keeps(stored, dataset.Schema.Unit):
 		return nil, stop(apitypes.CodeBadIDForm, "a load may only add to the dataset's form of IDs: use the ration command of this cluster's version")
-	case !seesCounts(c.user) && stored.IsSettled() && !form.AddsOnlySign(stored):
+	case !seesCounts(c.user) && (form.Mixed || stored.IsSettled() && !form.AddsOnlySign(stored)):
 		return nil, stop(apitypes.CodeStewardOnly, "the form of IDs concerns the whole dataset, so only a steward may add to it")
 	}
 	return text, nil

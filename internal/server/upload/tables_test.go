@@ -131,3 +131,59 @@ func TestNeitherADeletionNorOneOfTwoTrustedSpellingsSettlesTheSign(t *testing.T)
 		c.loaded(c.load(t.Context(), 1, true, row))
 	}
 }
+
+const signedRow, unsignedRow = "-4611686018427387903,2020-12-01,1", "13835058055282163713,2020-12-01,1"
+
+func (c *cluster) stopsAtSign(rows ...string) {
+	c.Helper()
+	if _, err := c.load(c.Context(), 1, true, rows...); !strings.Contains(fmt.Sprint(err), "with a sign") {
+		c.Errorf("got %v, want a stop at the sign of IDs", err)
+	}
+}
+
+func TestAStewardTrustsASecondSignOnce(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	c.loaded(c.load(t.Context(), 1, true, signedRow))
+	c.stopsAtSign(unsignedRow)
+	c.options.TrustIDs = true
+	c.loaded(c.load(t.Context(), 1, true, unsignedRow))
+	c.options.TrustIDs = false
+	for _, rows := range [][]string{{unsignedRow}, {signedRow}, {signedRow, unsignedRow}} {
+		c.loaded(c.load(t.Context(), 1, true, rows...))
+	}
+}
+
+func TestATokenTrustsASecondSignOnlyInItsFile(t *testing.T) {
+	t.Parallel()
+	for _, isSettled := range []bool{false, true} {
+		c := newClusterWith(t, `protect: day, id_form: ""`)
+		if c.useSourcesToken(); isSettled {
+			c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,1"))
+		}
+		c.options.TrustIDs = true
+		for _, rows := range [][]string{{signedRow, unsignedRow}, {signedRow}, {unsignedRow}} {
+			c.loaded(c.load(t.Context(), 1, true, rows...))
+		}
+		c.options.TrustIDs = false
+		c.stopsAtSign(unsignedRow)
+	}
+}
+
+func TestAnErasedPatientDoesNotReturnWithTheOtherSign(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,1"))
+	_, err := load.Erase(t.Context(), c.client, "visits", c.write([]string{signedRow}), load.EraseOptions{})
+	c.check(err)
+	c.stopsAtSign(unsignedRow)
+}
+
+func TestErasingBothSpellingsLeavesTheCheckOfSigns(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	_, err := load.Erase(t.Context(), c.client, "visits", c.write([]string{signedRow, unsignedRow}), load.EraseOptions{TrustIDs: true})
+	c.check(err)
+	c.loaded(c.load(t.Context(), 1, true, signedRow))
+	c.stopsAtSign(unsignedRow)
+}
