@@ -36,6 +36,7 @@ type chooser struct {
 	kept   []int32
 	spare  []uint32
 	ranks  []uint64
+	byKey  []*row
 }
 
 type patientKey struct {

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/day"
@@ -13,9 +14,7 @@ import (
 // A changed span claims no place if the year before has dropped it, since no job would see it from there.
 func (c *chooser) takeClaims(patient uint64) []row {
 	pairOff(c.leaving, c.rivals, c.visitColumns)
-	pairWhere(c.leaving, c.rivals, func(stored, sent row) bool {
-		return hasSameKey(stored, sent) && (len(c.lostSpans) == 0 || c.lostSpans[c.spanHash(patient, sent)] == 0)
-	})
+	c.pairByKey(c.rivals, func(sent row) bool { return len(c.lostSpans) == 0 || c.lostSpans[c.spanHash(patient, sent)] == 0 })
 	c.claims = c.claims[:0]
 	for _, r := range c.rivals {
 		if r.paired {
@@ -86,7 +85,27 @@ func (c *chooser) changesAtMost(values int, stored, sent row) bool {
 	return true
 }
 
-func hasSameKey(stored, sent row) bool { return stored.key() != 0 && stored.key() == sent.key() }
+// pairByKey gives each unpaired row of a load that passes a test, in order, the first unpaired leaving row with its key.
+func (c *chooser) pairByKey(sent []row, test func(sent row) bool) {
+	c.byKey = c.byKey[:0]
+	for i, stored := range c.leaving {
+		if !stored.paired && stored.key() != 0 {
+			c.byKey = append(c.byKey, &c.leaving[i])
+		}
+	}
+	slices.SortStableFunc(c.byKey, func(a, b *row) int { return cmp.Compare(a.key(), b.key()) })
+	for j, r := range sent {
+		i, found := slices.BinarySearchFunc(c.byKey, r.key(), func(stored *row, key uint64) int {
+			if stored.paired && stored.key() == key { // of rows with one key, the paired ones come first
+				return -1
+			}
+			return cmp.Compare(stored.key(), key)
+		})
+		if found && !r.paired && test(r) {
+			c.byKey[i].paired, sent[j].paired = true, true
+		}
+	}
+}
 
 // revises is false of a span that an earlier year has stored as it is. That one is its own successor, also in a year that had no room for it.
 func (c *chooser) revises(stored, sent row) bool {
@@ -147,14 +166,15 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 		c.noteGoneSpans(tally)
 	}
 	c.leaving = slices.DeleteFunc(c.leaving, row.isPaired)
-	if pairWhere(c.leaving, winners, hasSameKey); lasts {
+	if c.pairByKey(winners, func(row) bool { return true }); lasts {
 		c.noteBusySpans(winners)
 	}
-	pairWhere(c.leaving, winners, c.revises)
+	if slices.ContainsFunc(c.leaving, func(r row) bool { return r.key() == 0 }) {
+		pairWhere(c.leaving, winners, c.revises)
+	}
+	tally.Unlike += c.countUnlike(winners)
 	for _, r := range c.leaving {
-		if tally.noteGone(r.source()); r.paired && c.isUnlike(r, winners) {
-			tally.Unlike++
-		}
+		tally.noteGone(r.source())
 		if r.paired && (!lasts || r.key() != 0) { // countRevisedSpans decides on the others
 			tally.Changed++
 			continue
