@@ -30,7 +30,7 @@
 | A token with `--trust-ids` can record both signs while none is recorded. | [Fixed](bugs/token-ends-the-check-of-signs.md) | Its test |
 | After an update of the key, a token's deletion stops if its row was dropped or erased. | True. It is one more way to put [the known probes](what-a-token-is-told.md). | Reading; not run |
 | `--only-unnamed` doubles a source's months that have no key, if its file has them with corrected values. | [Fixed](bugs/only-unnamed-doubles-a-corrected-month.md) | Its test |
-| A deletion of spans needs the column of their ends, which the manual doesn't say. | Open | A tester's word; not run |
+| A deletion of spans needs the column of their ends, which the manual doesn't say. | [Fixed](bugs/deletion-of-spans-needs-their-ends.md) | Its test |
 | A second sign of IDs that was trusted in a file of its own stops again the next night, where 0.4.0 took it. | [Fixed](bugs/trusted-sign-stops-again.md) | Its test |
 | A wrongly dated stop bars a token for years. | [Fixed](bugs/wrong-clock-bars-a-token.md) | Its test |
 | A few foreign midnights, a rounded ID, and two people with one ID | Each script's files are, byte for byte, those of a sound feed: two visits at 23:00 UTC, two patients with near IDs, and a correction of every age. A rule that stops the one stops the other. | Reading; no new code was tried |

@@ -205,6 +205,9 @@ func (c *coder) codeFields(first int) error {
 			}
 			if problem != 0 {
 				if c.batch.Kinds[f] == table.Absent {
+					if c.plan.options.OnlyKeys { // nothing is stored
+						continue
+					}
 					problem = NoColumn
 				}
 				c.findings[f].note(problem, c.batch.Lines[row], texts[row])

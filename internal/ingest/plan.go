@@ -147,6 +147,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 				date := field{nullable: column.Nullable || options.OnlyKeys, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0}
 				if column.Name == s.Day.Span.End && column.Name != s.Day.Span.Start {
 					date.latest = new(day.Day(column.Max))
+					date.optional = date.optional || options.OnlyKeys // a key is deleted from all years
 				}
 				if date.dates, date.ownDates, err = p.dateParsers(column, source); err != nil {
 					return nil, err

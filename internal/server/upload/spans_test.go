@@ -254,3 +254,22 @@ func TestASpanThatIsPutOffWipesNoEnd(t *testing.T) {
 	}
 	c.loaded(c.loadMembers(load.Options{Correct: true}, end, rows...))
 }
+
+func TestADeletionOfSpansNeedsNoEnds(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, keyedSpans, "id,began,ended,plan")
+	var stored, deleted []string
+	for id := range 9 {
+		stored = append(stored, fmt.Sprintf("%d,2018-02-01,2019-06-30,A%[1]d", id), fmt.Sprintf("%d,2019-07-01,,B%[1]d", id))
+		deleted = append(deleted, fmt.Sprintf("%d,2018-02-01,A%[1]d", id))
+	}
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, stored...))
+	c.header = "id,began,plan"
+	_, err := c.loadMembers(load.Options{Correct: true}, endOf2020, deleted...)
+	c.equal(strings.Contains(fmt.Sprint(err), "ended"), true)
+	report := c.loaded(c.loadMembers(load.Options{Delete: true}, endOf2020, append(deleted, "")...))
+	c.equal(fmt.Sprint(report.Removed, report.Findings), "18 []")
+	for year, want := range map[int]int{2018: 0, 2019: 9, 2020: 9} {
+		c.equal(len(c.values(c.members(), day.Date(year, 1, 1))), want)
+	}
+}
