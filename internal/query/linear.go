@@ -36,7 +36,7 @@ func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 		}
 		unit := expr.Fraction(1, expr.PowerOfTen(p.table.Columns[n.Reads-1].Places))
 		return linear{p.decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
-	case (n.Function == expr.ToFloat || n.Function == expr.ToNumeric) && floats:
+	case (n.Function == expr.ToFloat || n.Function == expr.ToNearestFloat || n.Function == expr.ToNumeric) && floats:
 		return p.linearize(n.Args[0], floats)
 	case n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.Times && n.Function != expr.Over && !n.AddsDays():
 		return form, false

@@ -21,6 +21,7 @@ import (
 )
 
 // wantOutdated checks that no answer which release 0.4.0 gave to a query can be reused, and that no new job runs under its rules.
+
 func wantOutdated(t *testing.T, statement *Statement, dataset *schema.Dataset) {
 	t.Helper()
 	older := must(Prepare(statement.Under(SamplerBeside040), dataset, wardDays, hugeRho))
@@ -208,6 +209,7 @@ func TestAJoinThatSampler3TookForSmallFailsItsJob(t *testing.T) {
 }
 
 // FuzzCohortQuery is FuzzQuery for a dataset of several tables. A plan must also be made again as it was charged.
+
 func FuzzCohortQuery(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(randomCohortQuery(seed))
@@ -325,6 +327,7 @@ func TestAPatientOnAThresholdStaysOnItThroughArithmetic(t *testing.T) {
 }
 
 // countOfOnePatient applies a test to a patient with three drugs: a, a and b, each with an amount of 1.
+
 func countOfOnePatient(test string) string {
 	rows := cohort.Memory{2: nil}
 	for i, code := range []uint32{0, 0, 1} {
@@ -424,6 +427,23 @@ func TestAFloatOf17DigitsIsRoundedOnce(t *testing.T) {
 	wantOutdated(t, must(Parse(queries[0])), ward)
 }
 
+func TestAComputedNumberOf17DigitsIsRoundedOnce(t *testing.T) {
+	t.Parallel()
+	var queries []string
+	for _, tail := range []string{
+		" WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37 END",
+		" WHERE 100000.0::float >= CASE WHEN code = 'c' THEN 100000.00000000001 ELSE 37 END",
+		" WHERE amount::float >= 37.3 + 4e-15",
+		" WHERE (amount + 4e-15)::float <= 37.3",
+		", (VALUES (37.300000000000004)) v(least) WHERE amount::float >= v.least",
+		" JOIN (VALUES ('c', 37.300000000000004), ('a', 37)) v(code, least) USING (code) WHERE amount::float >= v.least",
+	} {
+		queries = append(queries, "SELECT COUNT(*) FROM visits"+tail)
+		wantOutdated(t, must(Parse(queries[len(queries)-1])), ward)
+	}
+	requireAnswers(t, ward, wardDays, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}, queries)
+}
+
 func TestAQuotedTruthInAnAggregateIsRefused(t *testing.T) {
 	if got := countOfOnePatient("BOOL_OR('true')"); !strings.Contains(got, "without quotes") {
 		t.Error(got)
@@ -437,12 +457,4 @@ func TestALongIDThatNoiseChoosesIsNotShownRounded(t *testing.T) {
 			t.Errorf("%s: got %v", item, err)
 		}
 	}
-}
-
-func TestKnownAChosenNumberOf17DigitsIsRoundedTwice(t *testing.T) {
-	const sql = "SELECT COUNT(*) FROM visits WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37 END"
-	if got := runExactly(planWard(sql, Limits{}), ward, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}).Rows[0][0]; got == 0.0 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: a row with 37.3 is counted")
 }

@@ -6,6 +6,8 @@
 
 **Cause.** The literal is kept as a fraction. Its numerator was rounded to a float, and then the quotient.
 
-**Fix.** Under sampler 4 such a literal is marked, and rounded once when it becomes a float. One that first passes through `CASE`, `VALUES` or a sum is **still** rounded twice. Mending the conversion itself would change the bytes of older samplers.
+**Fix.** Under sampler 4 such a number is rounded once. At first only a literal was, and one that came from `CASE`, `VALUES` or a sum stayed wrong. The rule now goes by the bounds on a number's numerator and denominator, which every expression has. Mending the conversion itself would change the bytes of older samplers, so it has a twin.
 
-**Test.** `TestAFloatOf17DigitsIsRoundedOnce`.
+**Cost.** An answer of 0.4.0 is not reused if it made a float of a decimal that can have 16 digits. That changed none of 12,000 random queries.
+
+**Tests.** `TestAFloatOf17DigitsIsRoundedOnce` and `TestAComputedNumberOf17DigitsIsRoundedOnce`.

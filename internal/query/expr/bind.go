@@ -43,6 +43,7 @@ func (b Binder) Bind(e *syntax.Expr) *Node {
 	n := inner.bind(e)
 	b.spend(e, n.folding+max(0, n.Size-(before-*b.Steps)))
 	n.folding = 0
+	b.noteFloats(n)
 	if b.CheckCast != nil {
 		b.refuseUnfaithful(e)
 	}
@@ -67,9 +68,9 @@ func (b Binder) bind(e *syntax.Expr) *Node {
 			b.spend(e, floatSteps)
 		}
 		b.spend(e, len(e.Text)/8)
-		return b.noteMisreading(n, e.Text)
+		return n
 	case syntax.String:
-		return b.noteMisreading(NewConstant(String(e.Text), Untyped, e.Offset), e.Text)
+		return NewConstant(String(e.Text), Untyped, e.Offset)
 	case syntax.Boolean:
 		return NewConstant(Bool(e.Text == "true"), Boolean, e.Offset)
 	case syntax.Null:

@@ -52,6 +52,9 @@ var (
 	Over    = &Function{apply: Divide, monotone: divisorIsNotZero}
 	ToFloat = unary(func(v Value) Value { return Real(v.Float()) }, always)
 	Like    = &Function{apply: func(a, b Value) Value { return Bool(like(a.text, b.text)) }}
+
+	// ToNearestFloat is ToFloat for a number with many places.
+	ToNearestFloat = unary(nearestFloat, always)
 )
 
 var (

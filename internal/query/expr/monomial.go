@@ -17,7 +17,7 @@ func (n *Node) AsMonomial() (Monomial, bool) {
 		return Monomial{Factor: n.Value.Float()}, !n.Value.IsNull()
 	case n.Op == Variable:
 		return Monomial{Factor: 1, Above: []int{n.Reads}}, true
-	case n.Function == ToFloat || n.Function == ToNumeric || n.Function == toWhole || n.Function == roundAt:
+	case n.Function == ToFloat || n.Function == ToNearestFloat || n.Function == ToNumeric || n.Function == toWhole || n.Function == roundAt:
 		return n.Args[0].AsMonomial()
 	case n.Op == Case && len(n.Args) == 3 && n.Args[1].Op == Constant && n.Args[1].Value.IsNull():
 		return n.Args[2].AsMonomial()
@@ -52,6 +52,6 @@ func (n *Node) isArithmetic(noisy func(*Node) bool) bool {
 	case n.Op == Case && len(n.Args) == 3 && n.Args[1].Op == Constant && n.Args[1].Value.IsNull(): // NULLIF
 		return n.Args[2].isArithmetic(noisy)
 	}
-	return slices.Contains([]*Function{Plus, Minus, Times, Over, ToFloat, ToNumeric}, n.Function) &&
+	return slices.Contains([]*Function{Plus, Minus, Times, Over, ToFloat, ToNearestFloat, ToNumeric}, n.Function) &&
 		!slices.ContainsFunc(n.Args, func(arg *Node) bool { return !arg.isArithmetic(noisy) })
 }

@@ -21,13 +21,16 @@ type Doubt struct {
 	// Long is set if a number was written with too many digits for a fraction, and wide if
 	// that is a bigint in PostgreSQL.
 	Long, wide bool
-	// misreads is set if a number was written whose fraction Value.Float does not take to the nearest float.
-	misreads bool
-	stepped  bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
+	// misread is set if a number became a float although ToFloat can miss its nearest, and roundsOnce if the sampler mends that.
+	misread, roundsOnce bool
+	stepped             bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
 }
 
 func (d Doubt) and(other Doubt) Doubt {
-	return Doubt{Wrong: d.Wrong || other.Wrong, Work: min(d.Work+other.Work, mostWork), Long: d.Long || other.Long, wide: d.wide || other.wide, misreads: d.misreads || other.misreads}
+	return Doubt{
+		Wrong: d.Wrong || other.Wrong, Work: min(d.Work+other.Work, mostWork), Long: d.Long || other.Long, wide: d.wide || other.wide,
+		misread: d.misread || other.misread, roundsOnce: d.roundsOnce || other.roundsOnce,
+	}
 }
 
 // Recheck returns the truth of n over some ranges, for all of which Eval or Bound gave one value.
@@ -73,7 +76,7 @@ func (n *Node) Means(v Value) bool { return n.truth == nil || *n.truth == Only(v
 // Scales reports whether n only multiplies, divides, rounds or passes on its arguments, so that an
 // error in their last digits stays in its own last digit.
 func (n *Node) Scales() bool {
-	return n.Op == Case || n.Op == IsNull || n.Type == Text || slices.Contains([]*Function{Times, Over, ToFloat, toWhole, roundAt}, n.Function)
+	return n.Op == Case || n.Op == IsNull || n.Type == Text || slices.Contains([]*Function{Times, Over, ToFloat, ToNearestFloat, toWhole, roundAt}, n.Function)
 }
 
 // SameDigits reports whether the constants of two expressions of one shape agree in every digit.

@@ -33,27 +33,45 @@ func (b Binder) convert(n *Node, to Type) *Node {
 	return converted
 }
 
-// noteMisreading marks a literal such as 37.300000000000004, whose numerator a float cannot hold.
-func (b Binder) noteMisreading(n *Node, text string) *Node {
-	const fewestBytes, mostBytes = 16, 40
-	if len(text) >= fewestBytes && len(text) <= mostBytes {
-		v := readNumber(String(text))
-		n.Folded.misreads = v.denominator > 0 && nearestFloat(v) != Real(v.Float()) && cmp.Or(b.OfQuery, b.Rules).Mends(Sampler050)
+// mayMisread reports whether a number has so many digits that ToFloat can miss the nearest float.
+func (n *Node) mayMisread() bool {
+	if n.Op == Constant {
+		return n.Value.denominator > 0 && nearestFloat(n.Value) != Real(n.Value.Float())
 	}
-	return n
+	largest := max(n.terms.above, n.terms.below)
+	return n.Type == Numeric && n.terms.below > 1 && largest >= 1<<53 && !math.IsInf(largest, 1)
 }
 
+// noteFloats lets a number become the nearest float under the samplers that do so, and records that one has.
+func (b Binder) noteFloats(n *Node) {
+	rules := cmp.Or(b.OfQuery, b.Rules)
+	if n.Folded.misread {
+		rules.ChangedIn(Sampler050)
+	}
+	if rules.Has(Sampler050) && (n.mayMisread() || n.Type == Untyped && n.Width >= numericDigits) {
+		n.Folded.roundsOnce = true
+	}
+}
+
+// nearestFloat rounds once, where Value.Float rounds a long numerator and then the quotient.
 func nearestFloat(v Value) Value {
+	if v.denominator <= 1 || max(magnitude(v.numerator), uint64(v.denominator)) <= 1<<53 {
+		return Real(v.Float())
+	}
 	nearest, _ := v.rat().Float64()
 	return Real(nearest)
 }
 
 // asFloat converts a number.
 func asFloat(n *Node) *Node {
-	if n.Op == Constant && n.Folded.misreads && n.Value.denominator > 0 {
-		return NewConstant(nearestFloat(n.Value), Float, n.Offset)
+	if !n.mayMisread() {
+		return apply(ToFloat, Float, n)
 	}
-	return apply(ToFloat, Float, n)
+	marked := *n
+	if marked.Folded.misread = true; n.Folded.roundsOnce {
+		return apply(ToNearestFloat, Float, &marked)
+	}
+	return apply(ToFloat, Float, &marked)
 }
 
 // isShort reports whether a float is known to keep all of a number's digits.

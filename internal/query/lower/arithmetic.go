@@ -24,6 +24,8 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(c.forSteps(args[0], 1)) },
 	expr.ToWhole:   func(c compiler, args []value) value { return c.roundedAt(args[0], cohort.Number(0)) },
 	expr.RoundAt:   func(c compiler, args []value) value { return c.roundedAt(args[0], args[1].number) },
+
+	expr.ToNearestFloat: func(_ compiler, args []value) value { return args[0] },
 }
 
 // isArithmetic reports whether an expression of one column is better computed than looked up.
