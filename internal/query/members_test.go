@@ -417,6 +417,15 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"COUNT(*) FROM enrolment WHERE (start_day, COALESCE(end_day, '9999-12-31')) OVERLAPS (DATE '2026-01-01', DATE '2026-07-01')":                                                     false,
 		"COUNT(*) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE (a.start_day, COALESCE(a.end_day, '9999-12-31')) OVERLAPS (b.start_day, COALESCE(b.end_day, '9999-12-31'))": false,
 
+		"AVG(LEAST(end_day, next) - start_day)" + spans + " WHERE next IS NOT NULL":                                 false,
+		"MEDIAN(LEAST(end_day, next) - start_day)" + spans + " WHERE next > start_day":                              false,
+		"AVG(CASE WHEN next <= end_day THEN next ELSE end_day END - start_day)" + spans + " WHERE next IS NOT NULL": false,
+		"AVG(LEAST(end_day, next) - start_day)" + spans + " WHERE next IS NOT NULL OR code = 'a'":                   true,
+
+		"AVG(LEAST(e.end_day, v.end_day) - start_day) FROM enrolment e LEFT JOIN visits v USING (patient_id) WHERE v.end_day IS NOT NULL":           false,
+		"AVG(LEAST(e.end_day, v.end_day) - start_day) FROM enrolment e LEFT JOIN visits v ON v.patient_id = e.patient_id AND v.end_day IS NOT NULL": true,
+		"AVG(n - start_day) FROM (SELECT *, MAX(LEAST(end_day, next)) OVER (PARTITION BY patient_id) n" + spans + ") u WHERE next IS NOT NULL":      true,
+
 		// The job's last day is 479 days before max.
 		"AVG(LEAST(" + length + ", 730)) FROM enrolment":                                                                                true,
 		"SUM(LEAST(end_day, '2099-12-31') - start_day) FROM enrolment":                                                                  true,

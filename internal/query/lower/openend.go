@@ -263,7 +263,8 @@ func (l *lowering) mayBeNullUnless(n *expr.Node, hasValue func(*tree.Column) boo
 	case n.Op == expr.Constant:
 		return n.Value.IsNull()
 	case n.Op == expr.Variable:
-		return !hasValue(l.columns[n.Reads]) && l.columnMayBeNull(l.columns[n.Reads])
+		c := l.columns[n.Reads]
+		return !hasValue(c) && l.columnMayBeNull(c) && !l.aggregate.DropsNull(c)
 	case n.Op != expr.Case:
 		return slices.ContainsFunc(n.Args, mayBeNull)
 	case isExtreme(n.Args):

@@ -17,10 +17,7 @@ type KeyTest struct {
 
 // KeyTests lists those of the aggregate.
 func (a *Aggregate) KeyTests() (tests []KeyTest) {
-	conditions := a.Input.conditionsOnEveryRow()
-	if a.Select.Where != nil {
-		conditions = append(conditions, conjuncts(a.Select.Where)...)
-	}
+	conditions := a.Conditions()
 	if len(conditions) == 0 || len(a.Select.GroupBy) == 0 {
 		return nil
 	}
@@ -59,6 +56,36 @@ func (t KeyTest) ReadsOneColumn() bool {
 		first = cmp.Or(first, ColumnOf(part))
 		return ColumnOf(part) != nil && ColumnOf(part) != first
 	}) == nil
+}
+
+// Conditions lists some that each of the aggregate's rows passes.
+func (a *Aggregate) Conditions() []*Expr {
+	return append(a.Input.conditionsOnEveryRow(), a.ownConditions()...)
+}
+
+func (a *Aggregate) ownConditions() []*Expr {
+	if a.Select.Where == nil {
+		return nil
+	}
+	return conjuncts(a.Select.Where)
+}
+
+// DropsNull reports whether a condition drops the rows on which a column is NULL, before they can affect any other row.
+func (a *Aggregate) DropsNull(c *Column) bool {
+	conditions := a.ownConditions()
+	for r := a.Input; r != c.Of; {
+		i := slices.IndexFunc(r.Inputs, func(input *Relation) bool { return input.contains(c.Of) })
+		switch {
+		case i < 0 || r.Op == Join && (r.Kind == Full || r.Kind == Left && i == 1):
+			return false
+		case r.Op == Filter || r.Op == Join && (r.Kind == Inner || r.Kind == Semi || i == 1):
+			conditions = slices.Concat(conditions, r.Conditions)
+		case r.Op != Join:
+			conditions = nil
+		}
+		r = r.Inputs[i]
+	}
+	return rejectsNull(conditions, func(other *Column) bool { return other == c })
 }
 
 func (r *Relation) conditionsOnEveryRow() (conditions []*Expr) {
