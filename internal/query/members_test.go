@@ -307,6 +307,7 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 	const (
 		spans  = " FROM (SELECT *, LAG(end_day) OVER w prior, LEAD(start_day) OVER w next, LEAD(start_day, 1, '9999-12-31') OVER w later FROM enrolment WINDOW w AS (PARTITION BY patient_id ORDER BY start_day)) t"
 		ends   = " FROM (SELECT MIN(start_day) s, MIN(end_day) first, MAX(end_day) last, AVG(end_day - start_day) mean, SUM(amount) total FROM enrolment GROUP BY patient_id) t"
+		pairs  = " FROM enrolment a JOIN enrolment b USING (patient_id)"
 		months = " FROM enrolment, generate_series(date_trunc('month', start_day), end_day, '1 month') m"
 	)
 	windowed := func(call, order string) string {
@@ -417,6 +418,15 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"COUNT(*) FROM enrolment WHERE (start_day, COALESCE(end_day, '9999-12-31')) OVERLAPS (DATE '2026-01-01', DATE '2026-07-01')":                                                     false,
 		"COUNT(*) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE (a.start_day, COALESCE(a.end_day, '9999-12-31')) OVERLAPS (b.start_day, COALESCE(b.end_day, '9999-12-31'))": false,
 
+		"AVG(b.end_day - b.start_day)" + pairs + " WHERE a.end_day - b.end_day >= 0":                             true,
+		"AVG(b.end_day - b.start_day)" + pairs + " WHERE ABS(a.end_day - b.end_day) < 30":                        true,
+		"AVG(a.end_day - b.end_day)" + pairs + " WHERE a.end_day - b.end_day BETWEEN 0 AND 30":                   false,
+		"AVG(n - start_day)" + windowed("LAG(start_day, 1, end_day)", "start_day") + " WHERE end_day - n < 90":   true,
+		"AVG(" + length + ")" + windowed("LAG(end_day, 1, end_day)", "start_day") + " WHERE end_day - n IS NULL": true,
+
+		"COUNT(*) FROM enrolment WHERE LEAST(COALESCE(end_day, start_day), '2028-06-30') < end_day":                true,
+		"COUNT(*) FROM (SELECT 1 FROM enrolment GROUP BY patient_id HAVING SUM(9000 / (" + length + ")) >= 365) t": true,
+
 		"AVG(LEAST(end_day, next) - start_day)" + spans + " WHERE next IS NOT NULL":                                 false,
 		"MEDIAN(LEAST(end_day, next) - start_day)" + spans + " WHERE next > start_day":                              false,
 		"AVG(CASE WHEN next <= end_day THEN next ELSE end_day END - start_day)" + spans + " WHERE next IS NOT NULL": false,
@@ -469,6 +479,13 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		if older, err := Prepare(statement.Under(SamplerBeside040), members, memberDays, hugeRho); err != nil || refused && !older.IsOutdated() {
 			t.Errorf("%s: sampler 3 does not mark it as outdated: %v", tail, err)
 		}
+	}
+}
+
+func TestABoundOnALengthInMonthsLeavesOpenSpansOut(t *testing.T) {
+	const sql = "SELECT AVG(e - s) FROM spans WHERE EXTRACT(year FROM AGE(e, s)) * 12 + EXTRACT(month FROM AGE(e, s)) < 12"
+	if _, err := Prepare(must(Parse(sql)), openSpans, day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}, hugeRho); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -24,9 +24,9 @@ A tester then found `OVERLAPS` of two spans refused under `COALESCE(end_date, '9
 | `CASE WHEN death_date < end_date THEN death_date ELSE end_date END` | `ELSE` was taken for a false test. | It may also be a NULL one. |
 | `LEAD(start_date, 1, end_date)`, and a cap by a window with an empty frame | A default and a frame were not read. | They are. |
 
-**A random comparison** with PostgreSQL, on rows that end on 9999-12-31, then found more: `ABS` of a length, `LEAST(a, b) < date` as a bound on both, and a `WHERE` that comes after a window. So a key is now refused unless it is shown to keep its order, and a value that only some open spans move bounds nothing. Of 30,000 queries, 19,064 ran and four were wrong, each of which compares an end with a capped or rounded copy of itself (`TestRandomQueriesOfOpenSpansAgreeWithPostgreSQLOrAreRefused`).
+**A random comparison** with PostgreSQL, on rows that end on 9999-12-31, then found more: `ABS` of a length, `LEAST(a, b) < date` as a bound on both, and a `WHERE` that comes after a window. So a key is now refused unless it is shown to keep its order, and a value that only some open spans move bounds nothing. Of 30,000 queries, 19,064 ran and four were wrong, each of which compares an end with a capped or rounded copy of itself (`TestRandomQueriesOfOpenSpansAgreeWithPostgreSQLOrAreRefused`). Those are [now refused](two-open-ends-cancel.md).
 
-**Cost.** Some sound queries are refused, such as `LEAST(end_date, death_date)` under `death_date IS NOT NULL`. A further cap makes them run. Of a tester's 175 queries, four that 0.4.0 answers rightly are refused so.
+**Cost.** Some sound queries are refused, such as `LEAST(end_date, death_date)` under `FILTER (WHERE death_date IS NOT NULL)`, though [no longer under `WHERE`](cap-that-cannot-be-null-is-refused.md). A further cap makes them run. Of a tester's 175 queries, four that 0.4.0 answers rightly were refused so.
 
 **Still open.** Other stored dates are taken to lie at most two years after the job's last day. Their whole declared range was tried. It passed the sample questions, but it must refuse `discharge + 30 <= end_date` wherever both columns have one `max`, which is plain use. No rule on stored rows can be right for both, since a span that ends on `max` and one that ends on 9999-12-31 are stored alike.
 

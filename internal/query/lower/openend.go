@@ -130,8 +130,11 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 		if len(c.Value.Args) == 3 { // the default of LAG or LEAD, which is of the row itself
 			drifts = together(drifts, partial(l.driftsOfExpr(c.Value.Args[2]), c.Variable))
 		}
-		if c.Value.Text == "avg" {
+		switch c.Value.Text {
+		case "avg":
 			l.dilute(drifts, c)
+		case "sum":
+			addUp(drifts)
 		}
 	default:
 		drifts = l.driftsOfExpr(c.Value)
@@ -164,10 +167,12 @@ func (l *lowering) findDrifts(n *expr.Node) (drifts []drift) {
 	}
 	isNegative := func(arg *expr.Node) bool { return arg.Op == expr.Constant && arg.Value.Float() < 0 }
 	negates := (n.Function == expr.Times || n.Function == expr.Over) && slices.ContainsFunc(n.Args, isNegative)
+	var pulls []drift
 	for i, arg := range n.Args {
 		for _, own := range l.driftsOf(arg) {
 			own.rises = own.rises != (negates || i == 1 && (n.Function == expr.Minus || n.Function == expr.Over || n.Function == expr.Quotient))
 			own.isBent = own.isBent || n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.AddDays
+			pulls = append(pulls, own)
 			for _, others := range l.rangesBeside(n, i) {
 				if d := l.throughBoth(own, n, i, others); !d.isSettled() {
 					drifts = together(drifts, []drift{d})
@@ -175,7 +180,19 @@ func (l *lowering) findDrifts(n *expr.Node) (drifts []drift) {
 			}
 		}
 	}
+	if slices.ContainsFunc(pulls, func(d drift) bool { return slices.ContainsFunc(pulls, d.mayCancel) }) {
+		return partial(drifts, n)
+	}
 	return drifts
+}
+
+// mayCancel reports whether two open ends can leave a value where it was, as in a.end_date - b.end_date.
+func (d drift) mayCancel(other drift) bool {
+	return d.rises != other.rises && (!d.isOfSameSpan(other) || !d.isPartialLike(other))
+}
+
+func (d drift) isOfSameSpan(other drift) bool {
+	return d.end == other.end && slices.Equal(d.via, other.via)
 }
 
 // driftsOfExtreme is for LEAST or GREATEST of two values. One caps the other unless it drifts the same way, or lies beyond the stored end.
@@ -281,7 +298,7 @@ func (l *lowering) mayBeNullUnless(n *expr.Node, hasValue func(*tree.Column) boo
 // mayBeNullBeside is mayBeNull, on a row where a drift's end is open.
 func (l *lowering) mayBeNullBeside(d drift, n *expr.Node) bool {
 	return l.mayBeNullUnless(n, func(c *tree.Column) bool {
-		return slices.ContainsFunc(l.driftsOfColumn(c), func(own drift) bool { return own.end == d.end && slices.Equal(own.via, d.via) })
+		return slices.ContainsFunc(l.driftsOfColumn(c), func(own drift) bool { return own.isOfSameSpan(d) && (own.partialIn == nil || own.isPartialLike(d)) })
 	})
 }
 
@@ -353,7 +370,10 @@ func (l *lowering) givenEither(drifts []drift, test *expr.Node, outcome, orNull 
 				return d.rises != isLower || orNull && l.mayBeNullBeside(d, test) || slices.ContainsFunc(l.driftsOf(test.Args[1-i]), keepsPace) ||
 					slices.ContainsFunc(l.rangesBeside(test, i), liesBeyond) || l.decides(d, test, i)
 			}
-			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), mayPass)...)
+			mayPassOtherwise := func(d drift) bool { // on the rows that it does not move, as in ABS
+				return d.partialIn != nil && slices.ContainsFunc(l.driftsOf(side), func(other drift) bool { return other.isOfSameSpan(d) && other.isPartialLike(d) && mayPass(other) })
+			}
+			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), func(d drift) bool { return mayPass(d) || mayPassOtherwise(d) })...)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
@@ -416,7 +436,7 @@ func together(a, b []drift) []drift {
 	both := slices.Clone(a)
 	for _, d := range b {
 		if i := slices.IndexFunc(both, func(other drift) bool {
-			return other.end == d.end && other.rises == d.rises && other.isPartialLike(d) && slices.Equal(other.via, d.via)
+			return other.isOfSameSpan(d) && other.rises == d.rises && other.isPartialLike(d)
 		}); i < 0 {
 			both = append(both, d)
 		} else {

@@ -38,6 +38,13 @@ func (l *lowering) usualRange(n *expr.Node) expr.Range {
 	if l.isOwnLength(n) {
 		r.Low = expr.Whole(0)
 	}
+	if _, isCap := extremes[n.Function]; isCap { // which an open span reaches
+		for i, side := range n.Args {
+			if !isLastDay(n.Args[1-i]) && slices.ContainsFunc(l.driftsOf(side), func(d drift) bool { return d.rises == (n.Function == expr.Smaller) }) {
+				r = r.Union(args[1-i])
+			}
+		}
+	}
 	return r
 }
 
@@ -167,6 +174,16 @@ func (l *lowering) dilute(drifts []drift, mean *tree.Column) {
 			usual = expr.Between(mixed(usual.Low, d.stored.Low), mixed(usual.High, d.stored.High))
 		}
 		d.stored = d.stored.Union(usual)
+	}
+}
+
+// addUp widens, in place, the drifts of a patient's total, since their other spans take it further from 0.
+func addUp(drifts []drift) {
+	many := expr.Whole(1_000_000)
+	for i, d := range drifts {
+		if one := d.stored.Union(d.actual); isKnown(one) {
+			drifts[i].actual = d.actual.Union(expr.Between(expr.Multiply(one.Low, many), expr.Multiply(one.High, many)))
+		}
 	}
 }
 
@@ -307,7 +324,7 @@ func (l *lowering) throughBoth(d drift, n *expr.Node, argument int, usual []expr
 		}
 		var own drift
 		for _, other := range l.driftsOf(arg) {
-			if other.end == d.end && other.partialIn == nil && slices.Equal(other.via, d.via) {
+			if other.isOfSameSpan(d) && other.partialIn == nil {
 				own.stored, own.actual = own.stored.Union(other.stored), own.actual.Union(other.actual)
 				stored[i], actual[i] = own.stored, own.actual
 			}
