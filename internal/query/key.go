@@ -100,6 +100,28 @@ func omitRuledOut(p *planner, classes []class, variable int) {
 		c := &classes[i]
 		c.listed = c.listed && (overlaps(allowed, c.span) || variable < 0 && p.all(p.where, c.when) != noRow)
 	}
+	if variable == expr.ManyVariables && p.statement.isPart && p.where != everyRow {
+		p.omitUnreachable(classes)
+	}
+}
+
+// omitUnreachable also sees that a test of a sum of columns rules out a band of that sum. That takes a search, so it
+// is only for the groups that an outer query would count. A search that is too long leaves the remaining groups in.
+func (p *planner) omitUnreachable(classes []class) {
+	isEmpty, hasRows := make([]bool, len(classes)), map[expr.Value]bool{}
+	p.search(maxSteps/4, func() {
+		for i, c := range classes {
+			if c.listed && !hasRows[c.tuple[0]] {
+				isEmpty[i] = !p.mayPass(p.where, c.when)
+				hasRows[c.tuple[0]] = !isEmpty[i]
+			}
+		}
+	})
+	for i, c := range classes {
+		if isEmpty[i] && !hasRows[c.tuple[0]] && p.rules.Mends(expr.Sampler050) {
+			classes[i].listed = false
+		}
+	}
 }
 
 // class is a set of rows that agree on some expressions.

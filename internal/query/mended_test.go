@@ -397,6 +397,10 @@ func TestAnOuterQueryCountsNoGroupThatWhereRulesOut(t *testing.T) {
 		{"code, day", "(code, day) IN (('a', '2027-01-01'), ('b', '2027-01-02'))", 2},
 		{"EXTRACT(day FROM COALESCE(end_day, day))::int", "EXTRACT(day FROM COALESCE(end_day, day)) / 2 <= 2", 4},
 		{"NULLIF(code, 'a')", "NULLIF(code, 'a') = 'b'", 1},
+		{"(end_day - day) / 30", "end_day - day BETWEEN 30 AND 89", 2},
+		{"(end_day - day) / 30 * 30 || '+'", "COALESCE(end_day - day, 30) IN (30, 90)", 3},
+		{"FLOOR(date_part('month', AGE(end_day, day)) / 2) * 2", "date_part('month', AGE(end_day, day)) BETWEEN 2 AND 3", 1},
+		{"CASE WHEN end_day - day < 3 THEN 'short' WHEN end_day - day < 9 THEN 'usual' ELSE 'long' END", "end_day - day >= 3", 2},
 	} {
 		for _, source := range []string{"visits", "visits JOIN (SELECT DISTINCT patient_id FROM drugs) d USING (patient_id)"} {
 			sql := fmt.Sprintf("SELECT COUNT(*), SUM(n) FROM (SELECT %s, COUNT(*) n FROM %s WHERE %s GROUP BY %[1]s) t", c.key, source, c.where)
@@ -407,8 +411,16 @@ func TestAnOuterQueryCountsNoGroupThatWhereRulesOut(t *testing.T) {
 	}
 }
 
+func TestAnOuterQueryCountsNoBandOfAPlainScanThatWhereRulesOut(t *testing.T) {
+	data := clinicData(7, 1)
+	plan := data.plan(t, "SELECT COUNT(*), SUM(n) FROM (SELECT (age + stay) / 10, COUNT(*) n FROM visits WHERE age + stay BETWEEN 30 AND 49 GROUP BY 1) t", hugeRho)
+	if got := decodeAnswer(plan.ReleaseParts(data.scanParts(plan), privacy.Seed{}, nil)).Rows[0][0]; got != 2.0 {
+		t.Errorf("got %v bands", got)
+	}
+}
+
 func TestKnownAnOuterQueryCountsBandsThatWhereRulesOut(t *testing.T) {
-	const sql = "SELECT COUNT(*), SUM(n) FROM (SELECT (a.amount + b.amount) / 10, COUNT(*) n FROM drugs a JOIN drugs b USING (patient_id) WHERE a.amount + b.amount BETWEEN 30 AND 39 GROUP BY 1) t"
+	const sql = "SELECT COUNT(*), SUM(n) FROM (SELECT (a.amount + b.amount) / 10, COUNT(*) n FROM drugs a JOIN drugs b USING (patient_id) WHERE a.amount < 10 - b.amount GROUP BY 1) t"
 	if got := runExactly(planWard(sql, Limits{}), ward, make(cohort.Memory, len(ward.Tables))).Rows[0][0]; got == 1.0 {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}

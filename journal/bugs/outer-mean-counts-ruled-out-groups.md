@@ -6,7 +6,7 @@
 
 **Cause.** A cohort's derived table kept only the two ends of its days. And a planner sees what `WHERE` leaves of a column, but not of a computed key.
 
-**Fix.** Under an outer query, the derived table keeps the gaps in its days, and each condition that is a test of the keys is also applied to the groups. One pinned answer of sampler 4, a `CUBE` over three days, lost its empty rows. A condition on a part of such a key is still not seen.
+**Fix.** Under an outer query, the derived table keeps the gaps in its days, and each condition that is a test of the keys is also applied to the groups. One pinned answer of sampler 4, a `CUBE` over three days, lost its empty rows. A condition on a part of such a key [came later](mean-over-bands-counts-those-ruled-out.md).
 
 **Test.** `TestAnOuterQueryCountsNoGroupThatWhereRulesOut`.
 

@@ -88,6 +88,11 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	if l.omitsGroups {
 		derived.KeyTests = slices.DeleteFunc(l.aggregate.KeyTests(), d.isNeedless)
+		for position, key := range d.keys {
+			if values := d.valuesRuledOut(key); values != nil {
+				derived.KeyTests = append(derived.KeyTests, tree.Excluding(key, position, values))
+			}
+		}
 	}
 	s.Having = d.ofGroup(d.withPlaces(s.Having))
 

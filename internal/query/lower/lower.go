@@ -78,7 +78,8 @@ type lowering struct {
 	rules       *expr.Rules
 	analysis    *bounding.Analysis
 	spend       func(steps int)
-	outer       outerQuery // around the relation that is being lowered
+	report      func(steps int) // is spend, for work that has a limit of its own
+	outer       outerQuery      // around the relation that is being lowered
 	notes       []string
 
 	undeclared Undeclared
@@ -101,7 +102,7 @@ type lowering struct {
 func newLowering(request Request) *lowering {
 	steps := 0
 	l := &lowering{
-		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules, omitsGroups: request.OmitsGroups,
+		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules, omitsGroups: request.OmitsGroups, report: request.Spend,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
 		drifts: map[*tree.Column][]drift{}, driftsByNode: map[*expr.Node][]drift{},
 		usual: map[*tree.Column]expr.Range{}, totals: map[*tree.Column]expr.Range{}, fractions: map[value]fraction{},

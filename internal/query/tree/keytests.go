@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
 
@@ -47,6 +48,13 @@ func (a *Aggregate) KeyTests() (tests []KeyTest) {
 		}
 	}
 	return tests
+}
+
+// Excluding returns the test that a key has none of some values. They ascend, and NULL comes last.
+func Excluding(key *Expr, position int, values []expr.Value) KeyTest {
+	hasNull := values[len(values)-1].IsNull()
+	among := expr.ComputedSet(slices.DeleteFunc(values, expr.Value.IsNull)).Of(key.Offset, key)
+	return KeyTest{operator("not", call("coalesce", among, boolean(hasNull, key.Offset))), map[*Expr]int{key: position}}
 }
 
 // ReadsOneColumn reports whether a planner can see by itself what the test leaves of a column's values.
