@@ -501,6 +501,19 @@ func TestKnownATestAgainstADateNearMaxSeesMax(t *testing.T) {
 	t.Skip("KNOWN BUG: this runs, though an open span fails it for a stay that ends in June 2028")
 }
 
+func TestKnownSomeSoundQueriesOfSpansAreRefused(t *testing.T) {
+	for _, sql := range []string{
+		"SELECT MEDIAN(end_day - start_day) FROM enrolment", // which is sound only while under half of the spans are open
+		"SELECT AVG(LEAST(e.end_day, v.end_day) - start_day) FILTER (WHERE v.end_day IS NOT NULL) FROM enrolment e JOIN visits v USING (patient_id)",
+		"SELECT AVG(a.end_day - a.start_day) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE a.end_day < b.end_day",
+	} {
+		if _, err := Prepare(must(Parse(sql)), members, memberDays, hugeRho); !strings.Contains(fmt.Sprint(err), "would count open spans") {
+			t.Fatal("the bug has gone, so take it out of the README's known issues:", sql, err)
+		}
+	}
+	t.Skip("KNOWN BUG: these are refused, and release 0.4.0 answered them")
+}
+
 func TestAYearsMemberMonthsAreNotTooSlow(t *testing.T) {
 	dataset := must(schema.ParseDataset([]byte(`{name: health, cap: {rho: 1}, unit: {column: patient_id, days_per_year: 24}, tables: {enrolment: {span: {start: s, end: e},
 		rows_per_year: 2, columns: {s: {type: date, min: 2000-01-01, max: 2039-12-31}, e: {type: date, min: 2000-01-01, max: 2039-12-31, nullable: true}}}}}`)))

@@ -21,7 +21,6 @@ import (
 )
 
 // wantOutdated checks that no answer which release 0.4.0 gave to a query can be reused, and that no new job runs under its rules.
-
 func wantOutdated(t *testing.T, statement *Statement, dataset *schema.Dataset) {
 	t.Helper()
 	older := must(Prepare(statement.Under(SamplerBeside040), dataset, wardDays, hugeRho))
@@ -209,7 +208,6 @@ func TestAJoinThatSampler3TookForSmallFailsItsJob(t *testing.T) {
 }
 
 // FuzzCohortQuery is FuzzQuery for a dataset of several tables. A plan must also be made again as it was charged.
-
 func FuzzCohortQuery(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(randomCohortQuery(seed))
@@ -327,7 +325,6 @@ func TestAPatientOnAThresholdStaysOnItThroughArithmetic(t *testing.T) {
 }
 
 // countOfOnePatient applies a test to a patient with three drugs: a, a and b, each with an amount of 1.
-
 func countOfOnePatient(test string) string {
 	rows := cohort.Memory{2: nil}
 	for i, code := range []uint32{0, 0, 1} {
@@ -359,6 +356,8 @@ func TestAThresholdIsExactOrRefused(t *testing.T) {
 		{"AVG(1 / (1 + EXP(8 - 1.1 * amount))) >= 0.8", fails},
 		{"AVG(1 / (1 + EXP(-30.5 + amount))) >= 0.8", passes},
 		{"AVG(1 / (1 + EXP(-30.5 + amount))) >= 1", refused},
+		{"AVG(ROUND((1 / (1 + EXP(5 - amount)))::numeric, 8)) >= 0.8", fails},
+		{"SUM(1.0 / (amount + 5)) >= 0.5 * SUM(2.0 / (amount + 5))", passes},
 	} {
 		if got := countOfOnePatient(c.test); !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %s, want %s", c.test, got, c.want)
@@ -373,6 +372,30 @@ func TestKnownAnInexactValueNextToAThresholdCountsAsOnIt(t *testing.T) {
 		}
 	}
 	t.Skip("KNOWN BUG: a patient who passes each of these tests is not counted")
+}
+
+func TestKnownSomeThresholdsThatSeldomTieAreRefused(t *testing.T) {
+	// Each has the amounts of a patient whom release 0.4.0 put on the wrong side.
+	for _, c := range []struct {
+		test    string
+		amounts []uint32
+		want    float64
+	}{
+		{"AVG(1 / (1 + EXP(5 - amount))) >= 0.8", []uint32{30, 30, 30, 5, 5}, 0},
+		{"SUM(1.0 / amount) / SUM(2.0 / amount) >= 0.5", []uint32{6}, 1},
+	} {
+		statement, rows := must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+c.test+") t")), cohort.Memory{2: nil}
+		for i, amount := range c.amounts {
+			rows[1] = append(rows[1], cohort.Row{Day: wardDays.First + day.Day(20*i), Codes: []uint32{0, amount - 1, 0}})
+		}
+		if runExactly(must(Prepare(statement.Under(SamplerBeside040), ward, wardDays, hugeRho)), ward, rows).Rows[0][0] == c.want {
+			t.Fatal("release 0.4.0 was right:", c.test)
+		}
+		if _, err := Prepare(statement, ward, wardDays, hugeRho); err == nil {
+			t.Fatal("the bug has gone, so take it out of the README's known issues:", c.test)
+		}
+	}
+	t.Skip("KNOWN BUG: these are refused even if no patient is near the threshold")
 }
 
 func TestASmallQuotientByAMeanIsNotTakenForZero(t *testing.T) {
