@@ -8,6 +8,6 @@
 
 **Fix.** Such a job states its size, and each node's report states the largest that it can work on. Once every node says that it is too small, a waiting job is cancelled uncharged. A charged one is named in the status, and `ration abandon` takes it. That is left to a steward, since more memory would still answer it.
 
-**Limits.** A silent node counts as large enough, so a job may be charged and wait until that node is back or removed. A job that 0.4.0 queued gets its size when it is planned again, which a second tester found missing. One that 0.4.0 planned, and that was charged before the upgrade ended, is abandoned unasked.
+**Limits.** A silent node counts as large enough, so a job may be charged and wait until that node is back or removed. A job that 0.4.0 queued gets its size when it is planned again, which a second tester found missing. One that 0.4.0 planned, and that was charged before the upgrade ended, gets it [from the nodes that decline it](giant-job-is-abandoned-unasked.md).
 
 **Tests.** `TestAWaitingJobThatNoNodeHasMemoryForEndsUncharged`, `TestAChargedJobThatNoNodeHasMemoryForCanBeAbandoned`

@@ -31,6 +31,13 @@ type Work func(publish func(Answer), end func(StoredAnswer, error))
 // ErrHopeless ends a Work that would fail alike on every node. The job is then abandoned.
 var ErrHopeless = errors.New("the job's answer cannot be computed")
 
+// TooLargeError ends a Work whose result has so many cells that this node lacks the memory for it.
+type TooLargeError int
+
+func (TooLargeError) Error() string {
+	return "the job was taken by a node with more memory, and needs such a one"
+}
+
 // Worker is the rest of a node, as the ledger needs it.
 type Worker interface {
 	// WorkOn returns the work for a draw that a home has passed to this node.
@@ -154,7 +161,7 @@ func (c *Client) endWork(computation *Computation, draw *Draw, stored StoredAnsw
 	case errors.Is(err, ErrHopeless):
 		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Abandon{Abandon: draw.Request.key()}})
 	case err != nil:
-		c.reportUnable(draw)
+		c.reportUnable(draw, err)
 	case !waiterReports:
 		c.reportStored(draw, stored)
 	}
@@ -198,8 +205,9 @@ func (c *Client) tellHome(draw *Draw, notice *pb.Request) {
 }
 
 // reportUnable has a charge's home lease it to another node.
-func (c *Client) reportUnable(draw *Draw) {
-	c.tellHome(draw, &pb.Request{Kind: &pb.Request_Unable{Unable: draw.Request.key()}})
+func (c *Client) reportUnable(draw *Draw, cause error) {
+	cells, _ := errors.AsType[TooLargeError](cause)
+	c.tellHome(draw, &pb.Request{Cells: uint32(cells), Kind: &pb.Request_Unable{Unable: draw.Request.key()}})
 }
 
 // reportStored lets a charge's home drop its seed.
@@ -226,7 +234,7 @@ func (c *Client) finishOverdue(record *pb.Record) {
 		c.reportStored(draw, *computation.Stored)
 	case started:
 	case c.giveUpIfStalled(computation, worker.Advanced()):
-		c.reportUnable(draw)
+		c.reportUnable(draw, nil)
 	default:
 		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Working{Working: draw.Request.key()}})
 	}

@@ -161,12 +161,12 @@ func (l *leader) noteWorking(from caller, key pb.Key) {
 
 // noteUnable passes a job on at once if the node had asked for it. That node's client will ask
 // again, perhaps before each rest is over, and no other node would ever have a turn.
-func (l *leader) noteUnable(from caller, key pb.Key) {
+func (l *leader) noteUnable(from caller, key pb.Key, cells uint32) {
 	e := l.leaseOf(key)
 	if e == nil || e.node != from.node || e.stored != nil {
 		return
 	}
-	e.cells = l.Record(key).Job.Cells
+	e.cells = max(e.cells, cells, l.Record(key).Job.Cells)
 	others := slices.DeleteFunc(slices.Clone(l.env.Nodes()), func(node uint32) bool { return node == from.node })
 	if e.handed || len(others) == 0 || l.canSleep(e) {
 		l.fail(e)

@@ -160,7 +160,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	if request.AwaitsFree {
 		given = &pb.Obstacle{Unchecked: true}
 	}
-	switch request := request.Kind.(type) {
+	switch cells := request.Cells; request := request.Kind.(type) {
 	case *pb.Request_Submit:
 		l.submit(from, request.Submit, given)
 	case *pb.Request_SubmitDataless:
@@ -179,7 +179,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Working:
 		l.noteWorking(from, request.Working.Key())
 	case *pb.Request_Unable:
-		l.noteUnable(from, request.Unable.Key())
+		l.noteUnable(from, request.Unable.Key(), cells)
 	case *pb.Request_Abandon:
 		l.abandon(from, request.Abandon.Key())
 	case *pb.Request_NumberComputation:

@@ -20,8 +20,6 @@ import (
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
 const stackBytes = 10 << 10
 
-var errNeedsMemory = errors.New("the job was taken by a node with more memory, and needs such a one")
-
 // computeCharged starts on a job that this request was charged for, and ends its turn.
 // The work is put off only if the token is revoked.
 func (s *Service) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
@@ -59,10 +57,7 @@ func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, 
 		plan, err = s.replan(t.ctx, draw)
 	}
 	if err == nil && plan.Cells > scanning.MostCells(s.Admission) {
-		err = errNeedsMemory
-		if draw.Request.Cells == 0 && plan.Cells > s.MostCellsOfAny(t.ctx) { // release 0.4.0 stated no size, so no steward is shown the job
-			err = fmt.Errorf("%w: %w", client.ErrHopeless, err)
-		}
+		err = client.TooLargeError(plan.Cells)
 	}
 	if err == nil {
 		err = s.reserveMemory(t.ctx, t, plan)

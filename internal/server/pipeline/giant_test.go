@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -103,18 +102,31 @@ func TestAGiantJobThatStatedNoSizeGetsOneWhenItIsPlannedAgain(t *testing.T) {
 	}
 }
 
-func TestAChargedGiantJobThatStatedNoSizeIsGivenUpIfNoNodeIsLargeEnough(t *testing.T) {
+// shrinkNodes starts every node again, with too little memory for giantRequest.
+func (f *fixture) shrinkNodes() {
+	for i, node := range f.nodes {
+		config := node.Config
+		config.Admission = admission.New(admission.Config{Cores: 2, Processors: 2, MemoryBytes: 4 << 30, Descriptors: 1 << 16})
+		config.MostCellsOfAny = func(context.Context) int { return config.Admission.MostCells() }
+		f.nodes[i] = New(config)
+		f.t.Cleanup(f.nodes[i].Close)
+	}
+}
+
+func TestOnlyAStewardGivesUpAChargedGiantJobThatStatedNoSize(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
 	f.must(err)
 	request := p.request(f.user, "job")
 	request.Cells = 0
-	for most, isHopeless := range map[int]bool{p.Cells - 1: true, p.Cells: false} {
-		node := &Service{Config: f.nodes[1].Config}
-		node.Admission = admission.New(admission.Config{Cores: 2, Processors: 2, MemoryBytes: 4 << 30, Descriptors: 1 << 16})
-		node.MostCellsOfAny = func(context.Context) int { return most }
-		if _, err := node.prepareCharged(&client.Draw{Request: *request, Data: request.Data}, &turn{ctx: t.Context()}); errors.Is(err, client.ErrHopeless) != isHopeless {
-			t.Errorf("if a node has room for %d totals, a small one says %v", most, err)
+	f.shrinkNodes()
+	_, err = f.nodes[0].Ledger.Submit(t.Context(), f.user, request)
+	f.must(err)
+	f.await("a stranded job", func() bool {
+		if job, err := f.nodes[1].Ledger.Find(t.Context(), f.user, "job"); err == nil && job.State == client.Abandoned {
+			t.Fatal("the job was abandoned, though more memory would answer it")
 		}
-	}
+		stranded, _ := f.nodes[1].Stranded(t.Context())
+		return len(stranded.Jobs) == 1
+	})
 }

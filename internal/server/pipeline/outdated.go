@@ -59,7 +59,7 @@ var errMissesRows = errors.New("the job's days may have values that its schema l
 func (w worker) Replan(job *client.Request, dataVersion uint64) bool {
 	err := replanWaiting(w.Catalog.View(), job, dataVersion)
 	if err == nil && job.Cells > scanning.MostCells(w.Admission) && job.Cells > w.MostCellsOfAny(w.ctx) {
-		err = errNeedsMemory
+		err = client.TooLargeError(job.Cells)
 	}
 	if err != nil {
 		w.Logger.Debug("a job that has waited cannot be answered rightly", "analyst", job.Claim.Analyst, "job", job.ID)

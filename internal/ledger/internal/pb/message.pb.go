@@ -353,6 +353,8 @@ type Request struct {
 	Bearer *Bearer `protobuf:"bytes,19,opt,name=bearer,proto3" json:"bearer,omitempty"`
 	// Of a submission: the job would be free, but its node cannot read the whole answer or the shared table for that.
 	AwaitsFree bool `protobuf:"varint,110,opt,name=awaits_free,json=awaitsFree,proto3" json:"awaits_free,omitempty"`
+	// With unable: the size of the job's result, if the sender has too little memory for it. A job of release 0.4.0 states none.
+	Cells uint32 `protobuf:"varint,131,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
@@ -438,6 +440,13 @@ func (x *Request) GetAwaitsFree() bool {
 		return x.AwaitsFree
 	}
 	return false
+}
+
+func (x *Request) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -2953,12 +2962,13 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\x98\v\n" +
+	"\x06_shard\"\xaf\v\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
 	"\vawaits_free\x18n \x01(\bR\n" +
-	"awaitsFree\x12\x18\n" +
+	"awaitsFree\x12\x15\n" +
+	"\x05cells\x18\x83\x01 \x01(\rR\x05cells\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
 	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12,\n" +
 	"\x11submit_reuse_only\x18\x1e \x01(\fH\x00R\x0fsubmitReuseOnly\x12/\n" +

@@ -203,6 +203,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Cells != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cells))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.AwaitsFree {
 		i--
 		if m.AwaitsFree {
@@ -3032,6 +3039,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.AwaitsFree {
 		n += 3
 	}
+	if m.Cells != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cells))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5746,6 +5756,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsFree = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			m.Cells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cells |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12360,6 +12389,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsFree = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			m.Cells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cells |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
