@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"ration/client"
@@ -135,4 +136,38 @@ func TestASilentNodeIsNotRemovedWhenTheOtherCopyIsGone(t *testing.T) {
 			c.AwaitHealthy()
 		})
 	}
+}
+
+func TestAnAcknowledgementEndsTheWaitForADamagedOnlyCopy(t *testing.T) {
+	t.Parallel()
+	c := lateAnswers{Cluster: clustertest.Start(t, clustertest.Options{}), t: t}
+	c.days = c.LoadVisits(synth.Schema(), synth.Spec{From: day.Date(2026, 1, 1), Days: 2, Rows: 100})
+	c.storeAnAnswer("job")
+	file := func(id int) string { return filepath.Join(c.Node(id).Dir, "answers", "0000000001.answers") }
+	for id := 1; id <= 3; id++ {
+		clustertest.Await(t, func() error {
+			if data, err := os.ReadFile(file(id)); len(data) == 0 {
+				return fmt.Errorf("node %d has no copy: %w", id, err)
+			}
+			return nil
+		})
+	}
+	for id := 1; id <= 3; id++ { // so that no write is under way, and none is repeated from memory
+		c.Stop(id)
+		c.Restart(id)
+	}
+	c.AwaitHealthy()
+	for id := 1; id <= 3; id++ {
+		c.Signal(id, syscall.SIGSTOP)
+	}
+	for id := 1; id <= 3; id++ {
+		must(t, os.Remove(file(id)))
+	}
+	for id := 1; id <= 3; id++ {
+		c.Signal(id, syscall.SIGCONT)
+	}
+	wantUnavailable(t, c.Cluster, 1, client.JobRequest{SQL: countSQL, From: c.days.First, To: c.days.Last, Rho: "0.001", Reuse: new(false)})
+	awaitProblem(t, c.Admin, "some stored answers have lost every copy: 1, charged")
+	c.Run("cluster", "acknowledge")
+	c.AwaitHealthy()
 }

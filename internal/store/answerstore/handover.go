@@ -35,20 +35,20 @@ func (r *round) handOverListed(chosen selection) (droppedAll bool) {
 		if r.shelf.checked(err) != nil {
 			return false
 		}
-		offers := map[transport.NodeID][]recordKey{}
-		for _, key := range page {
+		offers, held := map[transport.NodeID][]recordKey{}, without(page, r.beyondRepair)
+		for _, key := range held {
 			for _, node := range r.layout.Keepers(key.stripe()) {
 				offers[node] = append(offers[node], key)
 			}
 		}
-		safe := page
+		safe := held
 		for node, keys := range offers {
 			safe = without(safe, r.offer(node, keys))
 		}
 		if r.shelf.remove(safe) != nil {
 			return false
 		}
-		if droppedAll = droppedAll && len(safe) == len(page); len(page) < pageKeys || len(safe) == 0 {
+		if droppedAll = droppedAll && len(safe) == len(held); len(page) < pageKeys || len(safe) == 0 && len(held) > 0 {
 			return droppedAll
 		}
 		r.status.Surplus = max(1, r.status.Surplus-len(safe))

@@ -82,6 +82,8 @@ type round struct {
 	status Status
 	// keptSurplus says that some answer could not be handed over.
 	keptSurplus bool
+	// beyondRepair has the unreadable copies that no keeper can replace. They count as neither held nor missing.
+	beyondRepair []recordKey
 }
 
 // A comparison is when this node last found that it had all of another keeper's answers, or they all of its surplus.
@@ -216,6 +218,11 @@ func (r *round) tallies(chosen selection, level int) map[tally.Period]tally.Tall
 func (r *round) count(chosen stripeSet) (count int) {
 	for _, t := range r.tallies(allTime(chosen), tally.TopLevel) {
 		count += int(t.Count)
+	}
+	for _, key := range r.beyondRepair {
+		if count > 0 && chosen.has(key.stripe()) {
+			count--
+		}
 	}
 	return count
 }

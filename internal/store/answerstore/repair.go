@@ -57,8 +57,9 @@ func (r *round) fetchListed(node transport.NodeID, chosen selection, expected in
 		if err != nil {
 			return err
 		}
-		left := r.fetch(node, lacking)
-		r.status.Missing += len(left)
+		if left, denied := r.fetch(node, lacking); !denied { // a list also has the copies that can't be read
+			r.status.Missing += len(left)
+		}
 		if r.status.Fault != nil || len(page) < pageKeys {
 			return r.status.Fault
 		}
@@ -67,8 +68,8 @@ func (r *round) fetchListed(node transport.NodeID, chosen selection, expected in
 	}
 }
 
-// fetch copies answers from a node, and returns the keys that it did not get.
-func (r *round) fetch(node transport.NodeID, keys []recordKey) []recordKey {
+// fetch copies answers from a node, and returns the keys that it did not get. denied says that the node has no intact copy of those.
+func (r *round) fetch(node transport.NodeID, keys []recordKey) (left []recordKey, denied bool) {
 	for len(keys) > 0 && r.status.Fault == nil {
 		reply, err := r.call(node, &pb.Request{Verb: pb.Request_FETCH, Keys: encodeKeys(keys)})
 		if err != nil {
@@ -76,7 +77,7 @@ func (r *round) fetch(node transport.NodeID, keys []recordKey) []recordKey {
 		}
 		records, err := splitRecords(reply.Records)
 		if err != nil || len(records) == 0 {
-			break
+			return keys, err == nil
 		}
 		if err := r.shelf.write(records); err != nil {
 			r.noteFault(err)
@@ -84,18 +85,26 @@ func (r *round) fetch(node transport.NodeID, keys []recordKey) []recordKey {
 		}
 		keys = without(keys, keysOf(records))
 	}
-	return keys
+	return keys, false
 }
 
-// repairDamage replaces unreadable copies with their keepers'.
+// repairDamage replaces unreadable copies with their keepers'. If every keeper denies one, waiting for it would never end.
+// It is then for a Checker to report, and each round still tries it.
 func (r *round) repairDamage() {
-	for _, keys := range byStripe(r.shelf.stillDamaged()) {
+	damaged := r.shelf.stillDamaged()
+	for _, keys := range byStripe(damaged) {
+		isBeyondRepair := len(damaged) < maxDamaged // or else they hide other damage
 		for _, node := range r.layout.Keepers(keys[0].stripe()) {
 			if node != r.store.self {
-				keys = r.fetch(node, keys)
+				left, denied := r.fetch(node, keys)
+				keys, isBeyondRepair = left, isBeyondRepair && denied
 			}
 		}
-		r.status.Missing += len(keys)
+		if isBeyondRepair {
+			r.beyondRepair = append(r.beyondRepair, keys...)
+		} else {
+			r.status.Missing += len(keys)
+		}
 	}
 }
 

@@ -224,7 +224,7 @@ type Status struct {
 	// a draining node still takes writes.
 	Version uint64
 	Answers int   // copies held
-	Missing int   // wanted here, and absent or unreadable; an estimate while many are being fetched
+	Missing int   // wanted here, and absent or unreadable, unless every keeper denies it; an estimate while many are being fetched
 	Surplus int   // not wanted here, and not yet safe elsewhere
 	Fault   error // why the disk took no writes, if it didn't
 	Closed  bool  // by that fault, so that it cannot be read either
