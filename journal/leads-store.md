@@ -19,4 +19,4 @@
 | The store's tests take 730 s, since scans wait for a tick. | Those ticks are virtual, and the tests take 15 to 35 s. The race detector's one thread took the rest, so four processes now share that. They took 182 s on four cores. | Timing each test |
 | A node does not start while its folder `blocks` can't be listed. | True. [One fix failed](failed-fixes-of-the-vault.md). | The simulation |
 | The shards' copies take the room that an erasure needs. | True, and **not mended.** A node keeps them until under twice its reserve is free, so a larger rewrite may be refused beside them. | Reading `shardCopies` |
-| A giant answer with no copy keeps later ones out of the vault, while a node with too little memory leads its shard. | True, and **not mended.** Their seeds are kept meanwhile, and the status counts them. | Reading `SaveUnvaulted` |
+| A giant answer with no copy keeps later ones out of the vault, while a node with too little memory leads its shard. | True, and [a known issue](bugs/giant-answer-blocks-the-vaults-queue.md) | Its test |
