@@ -3,11 +3,14 @@ package restore
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"ration/client"
@@ -130,4 +133,36 @@ func TestAnInterruptedRestartKeepsTheJobsOfItsSurvivor(t *testing.T) {
 	restartShard(t, cluster)
 	w.checkOldIDs(cluster.Admin)
 	w.checkAudit(cluster)
+}
+
+// silenceSurvivor freezes the shard, and then stops its survivor, on which it is no longer placed.
+func silenceSurvivor(t *testing.T) (*clustertest.Cluster, *witness, int) {
+	cluster, w, survivor := freezeAfter(t, func(*clustertest.Cluster) {})
+	cluster.Run("cluster", "drain", fmt.Sprint(survivor))
+	await(t, func() error { // or the catalog could need that node's vote
+		status, err := cluster.Admin.Status(t.Context())
+		if said := strings.Join(status.Problems, "; "); strings.Contains(said, "the catalog") || strings.Contains(said, "last changes") {
+			return errors.New(said)
+		}
+		return err
+	})
+	cluster.Kill(survivor)
+	awaitProblem(t, cluster.Admin, "frozen")
+	return cluster, w, survivor
+}
+
+func TestARestartWaitsForASilentSurvivor(t *testing.T) {
+	t.Parallel()
+	cluster, w, survivor := silenceSurvivor(t)
+	refused(t, cluster, "", "cluster", "restart-shard", "0", "--yes", "--retry-for", "3s")
+	cluster.Restart(survivor)
+	restartShard(t, cluster)
+	w.checkOldIDs(cluster.Admin)
+}
+
+func TestARestartDoesWithoutARemovedSurvivor(t *testing.T) {
+	t.Parallel()
+	cluster, _, survivor := silenceSurvivor(t)
+	cluster.Run("cluster", "remove", fmt.Sprint(survivor), "--lose", "answers,replicas", "--wait", "2m")
+	restartShard(t, cluster)
 }

@@ -21,9 +21,10 @@ import (
 // its best survivor has, and with each day that is loaded by then spent to its cap.
 func (n *node) RestartShard(ctx context.Context, actor string, shard int, dryRun bool) (apitypes.Restart, error) {
 	view := n.catalog.View()
-	err := n.checkRestart(ctx, view, shard)
+	reports := n.gather(ctx, view)
+	err := n.checkRestart(ctx, view, shard, reports)
 	if err == nil && !dryRun {
-		err = n.restartShard(ctx, actor, view, shard)
+		err = n.restartShard(ctx, actor, view, shard, reports)
 	}
 	return apitypes.Restart{Restarted: !dryRun, Forfeits: forfeits(n.catalog.View(), shard)}, err
 }
@@ -46,7 +47,7 @@ func forfeits(view *catalog.View, shard int) []apitypes.Forfeit {
 	return forfeits
 }
 
-func (n *node) restartShard(ctx context.Context, actor string, view *catalog.View, shard int) error {
+func (n *node) restartShard(ctx context.Context, actor string, view *catalog.View, shard int, reports []report) error {
 	group := catalog.ShardGroup(shard)
 	epoch, err := view.Epoch(shard).Next(rand.Uint64())
 	if err != nil {
@@ -57,7 +58,7 @@ func (n *node) restartShard(ctx context.Context, actor string, view *catalog.Vie
 			return err
 		}
 	}
-	survivor, remains := bestSurvivor(group.In(view.Epoch(shard)), n.gather(ctx, view))
+	survivor, remains := bestSurvivor(group.In(view.Epoch(shard)), reports)
 	return n.host.Found(replica.Restoration{Group: group, Epoch: epoch, Index: 1, Term: 1, Fill: func(store kv.Store, flush func()) error {
 		if survivor != 0 { // it deletes its replica once the new epoch has a leader
 			if err := n.host.Survivor(ctx, survivor, remains)(store, flush); err != nil {
@@ -94,8 +95,8 @@ func bestSurvivor(present replica.GroupID, reports []report) (node transport.Nod
 	return node, best
 }
 
-// checkRestart only keeps an operator from giving up budget for nothing. A restart is safe even if the old group lives.
-func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int) error {
+// checkRestart keeps an operator from giving up budget or jobs for nothing. No cap rests on it, even if the old group lives.
+func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int, reports []report) error {
 	group := catalog.ShardGroup(shard)
 	switch {
 	case shard < 0 || shard >= view.Shards:
@@ -106,13 +107,17 @@ func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int) 
 		return replicasStopped(n.host.Err())
 	case n.host.Lineage() == 0:
 		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "this node is still joining the cluster: use another")
-	case n.host.Leader(group) != 0 || !frozen(view, group, n.gather(ctx, view)):
+	case n.host.Leader(group) != 0 || !frozen(view, group, reports):
 		return apitypes.Errorf(http.StatusConflict, "shard_not_frozen",
 			"shard %d is not known to have lost most of its disks: start the nodes that are down, with empty disks if theirs are lost", shard)
 	case view.Vault != nil:
 		if restorable, err := shipping.CanRestore(restore.Files(ctx, n.vault), shipping.Group(group)); err != nil || restorable {
 			return apitypes.Errorf(http.StatusConflict, catalog.CodeVaultExists, `the vault may have shard %d: use "ration restore", which keeps its jobs`, shard)
 		}
+	}
+	if silent := unready(view, reports); len(silent) > 0 {
+		return apitypes.Errorf(http.StatusServiceUnavailable, "survivor_unavailable",
+			"nothing was changed, since nodes %v are not ready, and may have the last copy of shard %d: start them, or remove them if they are gone for good", silent, shard)
 	}
 	return nil
 }
