@@ -122,6 +122,15 @@ func (d *Dataset) HasFed(table int, source uint32, days day.Range) bool {
 	return false
 }
 
+// HasArrived is HasFed for one day, except that a deletion doesn't count.
+func (d *Dataset) HasArrived(table int, source uint32, of day.Day) bool {
+	index, found := d.feedNumbers[feedName{table, source}]
+	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
+		return found && loaded.arrived.has(index)
+	}
+	return false
+}
+
 // lastReplaced returns a version by which every feed of a table has replaced its rows of a day, or 0.
 func (d *Dataset) lastReplaced(table int, of day.Day) uint64 {
 	var versions []uint64

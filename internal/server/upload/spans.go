@@ -69,8 +69,11 @@ func (t ticket) lastReplacedDay(dataset *catalog.Dataset) day.Day {
 			last = loaded.Last
 		}
 	}
-	for of := range dataset.FeedDays(int(t.Table), dataset.SourceNumber(t.Source), rest) {
-		last = max(last, of)
+	source := dataset.SourceNumber(t.Source)
+	for of := range dataset.FeedDays(int(t.Table), source, rest) {
+		if dataset.HasArrived(int(t.Table), source, of) {
+			last = max(last, of)
+		}
 	}
 	return last
 }

@@ -273,3 +273,16 @@ func TestADeletionOfSpansNeedsNoEnds(t *testing.T) {
 		c.equal(len(c.values(c.members(), day.Date(year, 1, 1))), want)
 	}
 }
+
+func TestADeletionOfSpansBarsNoShorterReplacement(t *testing.T) {
+	t.Parallel()
+	c, north := newMembers(t, keyedSpans, "id,began,ended,plan"), load.Options{Source: "north"}
+	const a, b = "1,2018-01-01,,A", "2,2018-01-01,,B"
+	later := day.Date(2018, 3, 31)
+	c.loaded(c.loadMembers(north, endOfJanuary, a, b))
+	c.loaded(c.loadMembers(load.Options{Source: "south"}, later))
+	c.loaded(c.loadMembers(load.Options{Source: "north", Delete: true}, later, b))
+	c.loaded(c.loadMembers(north, endOfJanuary, a))
+	_, err := c.loadMembers(north, endOfJanuary-1, a)
+	c.equal(strings.Contains(fmt.Sprint(err), "--to 2018-01-31"), true)
+}
