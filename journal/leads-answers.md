@@ -32,7 +32,7 @@
 
 ## Random queries
 
-Four new seeds ran 15,000 queries of each generator against PostgreSQL, before the changes to thresholds and to caps of open spans. One wrong number was the test's own fault: it ran a cohort's scan on the stored table. One query was refused as needing over 18 digits, under a code that the test did not allow. That refusal is right, since `FLOOR(LOG(x)) * 1.2` goes on in floats and would miss 3.6. The test now allows that one message.
+Four new seeds ran 15,000 queries of each generator against PostgreSQL, before the changes to thresholds and to caps of open spans. One wrong number was the test's own fault: it ran a cohort's scan on the stored table. One query was refused as needing over 18 digits, under a code that the test did not allow. That refusal is right, since `FLOOR(LOG(x)) * 1.2` goes on in floats and would miss 3.6. The test allowed that message for a while, but later runs have not needed it.
 
 ## Planted panics
 

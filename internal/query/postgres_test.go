@@ -145,8 +145,7 @@ func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 		_, err := prepare(sql, clinic, clinicDays, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			// A query may be too much for Ration, but never wrong in its eyes.
-			isTooLong := strings.Contains(refusal.Message, "needs more than 18 digits")
-			if outcomes[refusal.Code]++; !isTooLong && !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays, syntax.NoRows}, refusal.Code) {
+			if outcomes[refusal.Code]++; !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays, syntax.NoRows}, refusal.Code) {
 				t.Errorf("%s\n%v", sql, err)
 			}
 			continue
@@ -170,8 +169,5 @@ func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 	}
 	if t.Log(outcomes); outcomes["compared"] < *postgresQueries*8/10 {
 		t.Error("too few queries were compared")
-	}
-	if outcomes[syntax.Unsupported] > *postgresQueries/5000 {
-		t.Error("too many queries need more than 18 digits")
 	}
 }
