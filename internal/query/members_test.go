@@ -489,6 +489,27 @@ func TestABoundOnALengthInMonthsLeavesOpenSpansOut(t *testing.T) {
 	}
 }
 
+func TestAnAnniversaryMayMeetAnEndIfWhereKeepsItBeforeMax(t *testing.T) {
+	const later, from = "died + INTERVAL '54 months'", " FROM spans JOIN people USING (patient_id)"
+	const covered = from + " WHERE " + later + " BETWEEN s AND e"
+	for tail, refused := range map[string]bool{
+		covered:                                                              true,
+		covered + " AND died <= '2026-06-30'":                                false,
+		covered + " AND died <= '2026-07-01'":                                true,
+		covered + " AND (died <= '2026-06-30' OR n = 1)":                     true,
+		covered + " AND EXTRACT(month FROM died) = 7":                        true,
+		covered + " AND EXTRACT(year FROM died) = 2025":                      false,
+		covered + " AND " + later + " BETWEEN '2030-01-01' AND '2030-12-31'": false,
+
+		" FROM (SELECT died, BOOL_OR(" + later + " <= e) OVER (PARTITION BY patient_id) b" + from + ") t WHERE b AND died <= '2026-06-30'": true,
+	} {
+		_, err := Prepare(must(Parse("SELECT COUNT(*)"+tail)), openSpans, day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}, hugeRho)
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "would count open spans") {
+			t.Errorf("%s: got %v", tail, err)
+		}
+	}
+}
+
 func TestKnownATestAgainstADateNearMaxSeesMax(t *testing.T) {
 	const sql = "SELECT COUNT(*) FROM enrolment e JOIN visits v USING (patient_id) WHERE v.end_day + 30 <= e.end_day"
 	dataset, visits := *members, *members.Tables[0]

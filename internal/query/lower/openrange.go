@@ -3,6 +3,7 @@ package lower
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"ration/internal/day"
 	"ration/internal/query/expr"
@@ -293,10 +294,29 @@ func (l *lowering) usualRangeOfStored(c *tree.Column) expr.Range {
 	}
 	declared := &c.Of.Table.Columns[c.Position-tree.FirstDeclared]
 	if declared.Type == schema.Date {
+		if l.endIn(c) == nil {
+			last = l.latestPassing(c, min(declared.Min, last), min(declared.Max, last))
+		}
 		return expr.Between(expr.Whole(min(declared.Min, last)), expr.Whole(min(declared.Max, last)))
 	}
 	scale := expr.PowerOfTen(declared.Places)
 	return expr.Between(expr.Fraction(declared.Min, scale), expr.Fraction(declared.Max, scale))
+}
+
+// latestPassing returns a day of some range, after which no date of a column passes the query's conditions on that column alone.
+func (l *lowering) latestPassing(c *tree.Column, first, last int64) int64 {
+	for _, condition := range l.aggregate.EarlyConditions(c) {
+		if !slices.Equal(columnsOf(condition), []*tree.Column{c}) {
+			continue
+		}
+		test, ranges := l.bind(condition), make([]expr.Range, c.Number+1)
+		last = first + int64(sort.Search(int(last-first), func(days int) bool {
+			l.spend(test.Size)
+			ranges[c.Number] = expr.Between(expr.Whole(first+int64(days)+1), expr.Whole(last))
+			return test.Bound(ranges).Truths()&expr.True == 0
+		}))
+	}
+	return last
 }
 
 // through returns what an operation makes of the drift of one argument, given the usual ranges of all.
