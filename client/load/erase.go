@@ -46,9 +46,6 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 	}
 	list, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
 	request := client.EraseRequest{Patients: list.Hashes, Load: ticket.ID, Restore: options.Restore}
-	if list.Form.Mixed { // a list may well spell one person in both ways
-		list.Form = list.Form.WithSignOf(reading.IDForm)
-	}
 	if err == nil && addsTo(reading.IDForm, list.Form, ticket.IsUpgraded) {
 		request.IDForm, err = json.Marshal(list.Form)
 	}

@@ -303,7 +303,8 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 		return commit, err
 	}
 	form, err := l.rows.IDForm(stored)
-	if l.options.Delete || form.Mixed && !ticket.SeesCounts { // a deletion stores no ID, and a token vouches only for its file
+	hasSecondSign := form.Mixed || stored.Listed && form.Signed != stored.Signed
+	if l.options.Delete || hasSecondSign && !ticket.SeesCounts { // a deletion stores no ID, and a token vouches only for its file
 		form = form.WithSignOf(stored)
 	}
 	if err == nil && addsTo(stored, form, ticket.IsUpgraded) {

@@ -26,6 +26,8 @@ type IDForm struct {
 	Unsigned bool `json:"unsigned,omitempty"`
 	// Mixed says that both were loaded, and that a steward has vouched for them.
 	Mixed bool `json:"mixed,omitempty"`
+	// Listed says that only a list to erase has shown the sign. The first load that shows one has the last word.
+	Listed bool `json:"listed,omitempty"`
 	// Shapes is release 0.3's description of the IDs. A node of that release stores no IDForm without one.
 	Shapes []json.RawMessage `json:"shapes,omitempty"`
 }
@@ -205,6 +207,9 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	}
 	if next = d.plan.signs.addTo(next); next.Mixed && !stored.Mixed && !read.HasSignOf(stored) {
 		return stored, ErrFormChanged
+	}
+	if own := d.plan.signs.addTo(IDForm{}); stored.Listed && own.hasSign() {
+		next = next.WithSignOf(own)
 	}
 	return next, nil
 }

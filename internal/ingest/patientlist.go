@@ -64,6 +64,7 @@ func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey
 	slices.Sort(list.Hashes)
 	list.Hashes, list.Column = slices.Compact(list.Hashes), layout.key
 	list.Form, err = (&Days{plan: p, hasIDs: true}).IDForm(options.IDForm)
+	list.Form = list.Form.asOfList(options.IDForm)
 	return list, err
 }
 

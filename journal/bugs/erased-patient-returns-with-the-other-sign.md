@@ -6,8 +6,10 @@
 
 **Cause.** An erasure recorded its sign only before the first load. Rows of an earlier release may have the other sign, and a list would then have barred their feed for good.
 
-**Fix.** Any erasure records it, once every node is upgraded. If the feed has the other sign, the list has missed its patients, and only that stop shows it. [One trusted load](trusted-sign-stops-again.md) now ends the stop.
+**Fix.** Any erasure records it, once every node is upgraded. If the feed has the other sign, the list has missed its patients, and only that stop shows it. One trusted load by a steward ends the stop.
 
-**Cost.** A misspelt list, given before any load has recorded the sign, stops the feed until a steward acts. The dataset then has no check of signs, as in 0.4.0.
+At first that load recorded both signs, and a tester's next misspelt list erased nobody. So a sign that only a list has shown is marked, and gives way to the load's.
 
-**Test.** `TestAnErasedPatientDoesNotReturnWithTheOtherSign`.
+**Cost.** A misspelt list, given before any load has recorded the sign, stops the feed until a steward acts.
+
+**Tests.** `TestAnErasedPatientDoesNotReturnWithTheOtherSign`, `TestAMisspeltListEndsNoCheckOfSigns` and `TestATokensLoadConfirmsTheSignOfAList`.

@@ -187,3 +187,42 @@ func TestErasingBothSpellingsLeavesTheCheckOfSigns(t *testing.T) {
 	c.loaded(c.load(t.Context(), 1, true, signedRow))
 	c.stopsAtSign(unsignedRow)
 }
+
+func TestAMisspeltListEndsNoCheckOfSigns(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	steward := c.client
+	erase := func(row string, trusts bool) error {
+		_, err := load.Erase(t.Context(), steward, "visits", c.write([]string{row}), load.EraseOptions{TrustIDs: trusts})
+		return err
+	}
+	c.check(erase(signedRow, false))
+	c.useSourcesToken()
+	c.options.TrustIDs = true
+	c.loaded(c.load(t.Context(), 1, true, unsignedRow))
+	c.options.TrustIDs = false
+	_, err := c.load(t.Context(), 1, true, unsignedRow)
+	c.equal(strings.Contains(fmt.Sprint(err), "erase them again"), true)
+
+	c.check(erase(unsignedRow, true))
+	c.client, c.options.TrustIDs = steward, true
+	c.loaded(c.load(t.Context(), 1, true, unsignedRow))
+	c.options.TrustIDs = false
+	c.loaded(c.load(t.Context(), 1, true, unsignedRow))
+	c.stopsAtSign(signedRow)
+	c.equal(strings.Contains(fmt.Sprint(erase(signedRow, false)), "with a sign"), true)
+}
+
+func TestATokensLoadConfirmsTheSignOfAList(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	steward := c.client
+	_, err := load.Erase(t.Context(), steward, "visits", c.write([]string{signedRow}), load.EraseOptions{})
+	c.check(err)
+	c.useSourcesToken()
+	c.loaded(c.load(t.Context(), 1, true, signedRow))
+	c.client, c.options.TrustIDs = steward, true
+	c.loaded(c.load(t.Context(), 1, true, unsignedRow))
+	c.options.TrustIDs = false
+	c.loaded(c.load(t.Context(), 1, true, signedRow))
+}
