@@ -44,7 +44,7 @@ type Options struct {
 	Table string
 	// Source says whose rows these are. The load then replaces, corrects or deletes only that source's rows.
 	Source string
-	// OnlyUnnamed lets a load with no Source replace just the spans, or remove just the events, that have none.
+	// OnlyUnnamed lets a load with no Source replace just the spans that have none.
 	OnlyUnnamed bool
 	// With Correct, each row replaces the stored rows that have its patient and key, or else is added.
 	// With Delete it only removes them. Both look at the days from From to To.

@@ -53,7 +53,7 @@ type LoadRequest struct {
 	To              *day.Day       `json:"to" doc:"Last day, included. It is null for a table of patients."`
 	Table           string         `json:"table,omitempty" doc:"Needed if the dataset has several."`
 	Source          string         `json:"source,omitempty" doc:"Whose rows these are. The load then changes no other source's."`
-	OnlyUnnamed     bool           `json:"only_unnamed,omitempty" doc:"Replace only the spans, or remove only the events, that have no source."`
+	OnlyUnnamed     bool           `json:"only_unnamed,omitempty" doc:"Replace only the spans that have no source."`
 	Revision        *uint64        `json:"revision,omitempty" doc:"Of the schema under which the rows are coded, from an earlier ticket. Default: the newest."`
 	Correct         bool           `json:"correct,omitempty" doc:"Each row replaces the stored rows that have its patient and key, or else is added."`
 	Delete          bool           `json:"delete,omitempty" doc:"Each row removes the stored rows that have its patient and key."`

@@ -156,16 +156,6 @@ func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) boo
 	return false
 }
 
-// WasCleared reports whether a load with no source has ever replaced a source's rows on one of some days. That is public.
-func (d *Dataset) WasCleared(table int, source uint32, days day.Range) bool {
-	for _, own := range d.FeedDays(table, source, days) {
-		if own.cleared != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // MayHaveRows reports whether a source has given a table rows, as far as the list of loads can tell. Their days may be retired.
 func (d *Dataset) MayHaveRows(table int, source uint32) bool {
 	index, found := d.feedNumbers[feedName{table, source}]

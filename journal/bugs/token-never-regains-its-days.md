@@ -1,21 +1,26 @@
-# A token could never send days of events again after a restore
+# A token can never send days of events again after a restore
+
+This is open. A fix was tried, and undone.
 
 **Found by** a tester of [the fix that stops it there](token-doubles-rows-after-a-restore.md). Release 0.4.0 took such a file.
 
-**How it showed.** A steward replaced a source's days with no source. No command let its token load them again, so a feed that always sends its whole history needed a steward for good.
+**How it shows.** A steward replaces a source's days with no source. No command lets its token load them again, so a feed that always sends its whole history needs a steward for good. No row is lost or doubled.
 
-**Cause.** Only `--only-unnamed --allow-fewer` ends that stop, and tables of events refused the flag.
-
-**Fix.** They take it with a file that has no rows. Afterwards those days have no row without a source, so none can count twice. The stop still follows from the list of loads alone.
+**Cause.** The rows no longer say whose they were.
 
 | Option | Why not |
 |---|---|
 | Compare the token's rows with the stored ones, as 0.4.0 did | That [shows it their values](../rows-that-go.md#what-a-sources-token-is-compared-with). |
 | Let the token replace the rows with no source | They may be other senders'. |
-| Let the steward's file have rows, as for spans | A tester's file still had the source's rows, which then doubled. |
+| Skip those days in its file | Its corrections would be lost, with exit 0. |
+| Let a steward's `--only-unnamed --allow-fewer` end the stop, as for spans | A tester's file still had the source's rows, which then doubled. |
+| The same, with a file that must have no rows | See below. |
 
-The token's stop at rows that emptied days crowd out now goes by whether its day was ever replaced, so giving the day back does not end that one.
+**The attempt.** The last option was built. It removed all rows with no source from those days, and each source was to send its own again. One source that sent one file got back just its 99,896 rows. A tester then found two faults:
 
-**Cost.** A steward must act once, and jobs miss those rows until they are sent again.
+- The step also removed a second source's rows, and its days still counted as loaded. An answer had 30 rows of 60, with no note.
+- A token that sent a file for each day was stopped on quiet days, since the emptied days looked like misdated ones. So its rows stayed missing. Without that stop, rows that really were misdated would crowd out their corrections.
 
-**Tests.** `TestAStewardReturnsDaysOfEventsToAToken` and `TestATokenStopsAtDaysThatAStewardHasEmptied`.
+Both come from removing rows before their successors are there, and are worse than a refusal. A sound fix would let a steward's load give stored rows back to their source in one step. That needs a new rule for applying loads.
+
+**Test.** [`token-never-regains-its-days`](../../test/known/cases/token-never-regains-its-days.py), which is expected to fail.

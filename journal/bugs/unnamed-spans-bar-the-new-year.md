@@ -8,6 +8,6 @@
 
 **Fix.** With `--only-unnamed`, it replaces just those that have none. The job's refusal and the load's stop both name the flag. It can't be the default, since a steward's file of all senders would then leave their old rows beside its corrections.
 
-At first its rows were skipped as repeats if a source had equal ones, as a tester found. Comparing it with none then doubled their keyed rows. So it now guesses nothing: it stops at either, also if an update has changed how the row is read, and `--repeats keep` says that both count. After three testers had each found a fault in it, it was limited to tables of spans, and to [removing events](token-never-regains-its-days.md).
+At first its rows were skipped as repeats if a source had equal ones, as a tester found. Comparing it with none then doubled their keyed rows. So it now guesses nothing: it stops at either, also if an update has changed how the row is read, and `--repeats keep` says that both count. After three testers had each found a fault in it, it was limited to tables of spans, which alone need it.
 
 **Tests.** `TestSpansWithNoSourceReachANewYearBesideASources` and `TestOnlyUnnamedGuessesNothingAboutASourcesRows`.

@@ -91,7 +91,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeFewerRows, "--only-unnamed works once every node is upgraded, and restores no lost day")
 	case !seesCounts(c.user) && c.Kind != bucket.AppendRepeats && !c.load.IsUndated() && dataset.MayHaveTakenRows(c.load.Table, c.load.Source, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "a load without --source has since replaced this source's rows of some of these days, so they may be stored with no source, "+
-			"and would count twice; load only other days, or have a steward load the file. To end this stop, a steward can take them out with --only-unnamed --allow-fewer")
+			"and would count twice; load only other days, or have a steward load the file. If they are spans, a steward can also take them out with --only-unnamed --allow-fewer")
 	case !c.mayOwnUnnamed() || c.Kind == bucket.AppendRepeats:
 	case dataset.HasFed(c.load.Table, 0, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
@@ -105,18 +105,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFinal(), t.checkUnnamedEvents(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
-}
-
-// checkUnnamedEvents lets --only-unnamed do nothing to events but remove them. It ends the stop on a token whose rows have lost their source,
-// and nothing could show that a file has none of those.
-func (t *trial) checkUnnamedEvents() error {
-	counts := t.load.Counts
-	if t.replacesOnlyUnnamed() && t.table(t.dataset).HasEvents() && counts.Stored+counts.Repeated+counts.Erased+counts.BeyondRows+counts.BeyondDays > 0 {
-		return stop(apitypes.CodeFewerRows, "in a table of events, --only-unnamed can only remove all rows that have no source, and its file must have only a header; "+
-			"to load rows beside a source's, give --source or --append")
-	}
-	return nil
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only

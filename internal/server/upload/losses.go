@@ -55,7 +55,7 @@ func (t *trial) removedNearby() (rows int64) {
 	for _, load := range t.dataset.UnreclaimedRemovals(nearby) {
 		if seesCounts(t.user) || load.Source == t.load.Source {
 			rows += load.Counts.Removed
-		} else if load.Source == 0 && t.dataset.WasCleared(load.Table, t.load.Source, load.Days) {
+		} else if load.Source == 0 && t.dataset.MayHaveTakenRows(load.Table, t.load.Source, load.Days) {
 			rows += t.crowdedOut // that load's own count includes other sources' rows
 		}
 	}

@@ -137,8 +137,8 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 			`%s takes loads again once every node is upgraded and its rows have migrated: see "ration status"`, dataset.Schema.Name)
 	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll || t.Kind == bucket.ReplaceAll && t.Source != "":
 		return errUnknownLoad
-	case t.replacesOnlyUnnamed() && t.table(dataset).IsUndated():
-		return apitypes.Errorf(http.StatusBadRequest, "bad_request", "--only-unnamed is not for a table of patients")
+	case t.replacesOnlyUnnamed() && !t.table(dataset).HasSpans():
+		return apitypes.Errorf(http.StatusBadRequest, "bad_request", "--only-unnamed is for a table of spans or months")
 	case t.Kind.GoesByKey() && !t.table(dataset).HasKey():
 		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
 	case t.table(dataset).IsUndated() && t.Days != day.UndatedRange:

@@ -25,36 +25,9 @@ func TestOnlyUnnamedGuessesNothingAboutASourcesRows(t *testing.T) {
 	c.loaded(c.loadMembers(load.Options{OnlyUnnamed: true, Repeats: load.KeepRepeats}, endOfJanuary, open))
 	c.equal(len(c.values(c.members(), endOfJanuary.NewYear(0))), 2)
 
-	c = newMembers(t, patientsTable, "id,n")
-	_, err := load.File(t.Context(), c.client, "members", c.write(nil), load.Options{OnlyUnnamed: true, Undated: true})
+	c.options.OnlyUnnamed = true
+	_, err := c.load(t.Context(), 1, false)
 	c.equal(apitypes.HasCode(err, "bad_request"), true)
-}
-
-func TestAStewardReturnsDaysOfEventsToAToken(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	steward := c.client
-	c.useSourcesToken()
-	token := c.client
-	send := func(as *client.Client, options load.Options, days int, rows ...string) (*load.Report, error) {
-		c.client, c.options = as, options
-		return c.load(t.Context(), days, false, rows...)
-	}
-	const a, b = "a,2020-12-01,1", "b,2020-12-02,2"
-	beside, empties := load.Options{BesideUnnamed: true}, load.Options{OnlyUnnamed: true, AllowFewer: true}
-	c.loaded(send(token, load.Options{}, 2, a, b))
-	c.loaded(send(steward, load.Options{AllowFewer: true}, 2, a, b))
-	c.loaded(send(steward, load.Options{Source: "south"}, 1, "c,2020-12-01,3"))
-	c.wouldRemove(send(steward, empties, 1, a))
-	c.wouldRemove(send(steward, load.Options{OnlyUnnamed: true}, 1))
-	_, err := send(token, beside, 1, a)
-	c.stopsAsUnsure("--only-unnamed --allow-fewer", err)
-
-	c.loaded(send(steward, empties, 1))
-	_, err = send(token, beside, 2, a, b)
-	c.stopsAsUnsure("has since replaced", err)
-	c.loaded(send(token, beside, 1, a))
-	c.expect("[[1 3] [2]]")
 }
 
 func TestOnlyUnnamedDoublesNoSourcesRowAfterAnUpdate(t *testing.T) {
@@ -139,11 +112,7 @@ func TestATokenStopsAtDaysThatAStewardHasEmptied(t *testing.T) {
 	c.loaded(c.loadDay(first, false, visits(first, 1, 9, 1)))
 	c.options = load.Options{AllowFewer: true}
 	c.loaded(c.loadDay(first, false))
-	steward := c.client
 	c.useSourcesToken()
 	c.options = load.Options{}
-	c.wouldRemove(c.loadDay(first+1, false, visits(first+1, 1, 9, 1)))
-
-	c.loaded(load.File(t.Context(), steward, "visits", c.write(nil), load.Options{From: first, To: first, OnlyUnnamed: true, AllowFewer: true}))
 	c.wouldRemove(c.loadDay(first+1, false, visits(first+1, 1, 9, 1)))
 }
