@@ -76,6 +76,7 @@ type simulatedNode struct {
 	isCutOff, diskHangs, standsBy            atomic.Bool
 	writesHang, diskIsFull, diskIsNearlyFull atomic.Bool
 	readBytes                                atomic.Int64
+	roomBytes                                atomic.Int64 // if set, for all of its files, with no reserve
 	readNanoseconds                          atomic.Int64 // that each read takes
 	folderHangs                              atomic.Bool
 	systemCalls                              atomic.Int64 // under way

@@ -31,7 +31,19 @@ func (n *simulatedNode) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if n.diskIsNearlyFull.Load() {
 		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: mostReservedBytes / 4}, nil
 	}
+	if room := n.roomBytes.Load(); room > 0 {
+		return vfs.DiskUsage{AvailBytes: uint64(max(0, room-n.usedBytes()))}, nil
+	}
 	return n.MemFS.GetDiskUsage(path)
+}
+
+func (n *simulatedNode) usedBytes() (used int64) {
+	for _, name := range must(n.MemFS.List("/blocks")) {
+		if info, err := n.MemFS.Stat(n.PathJoin("/blocks", name)); err == nil {
+			used += info.Size()
+		}
+	}
+	return used
 }
 
 func TestLoadsPassAKeeperWhoseWritesHang(t *testing.T) {

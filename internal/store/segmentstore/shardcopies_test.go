@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 )
 
@@ -37,4 +38,24 @@ func TestAShardsNodeDropsItsCopiesWhenItsDiskFills(t *testing.T) {
 		c.eventually("the node made room", func() bool { return len(n.store.shelf.list()) < before })
 		c.settle()
 	})
+}
+
+func TestAShardsCopiesMakeWayForARewrite(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]bucket.Kind{"an erasure": bucket.Erase, "a large load": bucket.Replace} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 5, 1, func(c *cluster) {
+				c.fill()
+				n := c.node(c.view().Placement[catalog.ShardGroup(0)][0])
+				all, load := n.store.Status().Segments, must(c.put(n.id, allDays, kind))
+				n.roomBytes.Store(n.usedBytes() * 21 / 20) // it keeps a fifth of the rows
+				c.must(c.finish(n.id, load))
+				c.settle()
+				c.scanEverywhere(c.view(), allDays)
+				n.roomBytes.Store(0)
+				time.Sleep(10 * time.Minute)
+				c.eventually("the copies are back", func() bool { return n.store.Status().Segments == all })
+			})
+		})
+	}
 }

@@ -138,8 +138,9 @@ type Store struct {
 	damagedInVault sync.Map // has the key of each file that this node could not read there
 
 	steering    atomic.Pointer[steering]
-	report      atomic.Pointer[Status] // what maintenance last counted
-	whole       wholeness              // only maintenance uses it
+	report      atomic.Pointer[Status]    // what maintenance last counted
+	whole       wholeness                 // only maintenance uses it
+	lastRefusal atomic.Pointer[time.Time] // by checkRoom
 	fetched     atomic.Uint64
 	lackedRoom  atomic.Bool    // for the last merge
 	cannotStore rate.Sometimes // limits the log lines about a full disk
