@@ -20,7 +20,7 @@ These follow [the first ones](leads-about-the-vault.md).
 | With one replica, an answer lands on a node as it is removed. | Refuted for a running node, which refuses it: see `TestADrainedNodeNeverTakesAnAnswersOnlyCopy`. With several replicas and two drained nodes it was true, and is [fixed](bugs/answer-lands-on-two-drained-nodes.md). |
 | With `disks: temporary`, answers on a bare mount point are hidden by the mount. | Reproduced, and [fixed](bugs/late-mount-hides-answers.md) for a running node |
 | A second fault delays a paid job while another table's file is lost. | True, and [fixed](bugs/paid-job-waits-for-another-tables-file.md#after-a-second-fault) |
-| An erasure's rewrite can fill the vault, and a migration the disks. | True for a vault with room for half its rows, and not mended. The merge filled it and waited, and the status named only the merge. A job was still answered rightly. Once there was room, the cluster was healthy and a drill passed. The migration was not tried. |
+| An erasure's rewrite can fill the vault, and a migration the disks. | True for a vault with room for half its rows. The merge filled it and waited, and the status named only the merge. [That last is fixed](bugs/erasure-fills-the-vault.md). A job was still answered rightly. Once there was room, the cluster was healthy and a drill passed. The migration was not tried. |
 | Some states end only by hand. | `fetching answers` without end showed once, after a running node's file with the only copies was deleted. That is [fixed](bugs/node-fetches-lost-answers-without-end.md). Of the others, only the interrupted restore was tried. |
 | A vault in a folder may confirm a file whose new folder is not synced. | Reproduced under `durabletest`, and [fixed](bugs/folder-that-exists-counts-as-synced.md) |
 | `ration status --config` fails beside paused peers, or peers of 0.4.0. | Refuted on five nodes. It answered at once beside four of 0.4.0, and in 2 s with one, two or four paused. Its own node must be upgraded. |

@@ -91,6 +91,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	r.Node.AnswersMissing = r.Answers.Missing
 	r.OutOfTouch = !n.catalog.IsRecent()
 	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
+	r.Vault.RefusesMerge = blocks.VaultRefusesMerge
 	if _, err := n.Readiness(); err != nil {
 		r.Node.NotReady = err.Error()
 	}

@@ -21,6 +21,8 @@ type vaultReport struct {
 	Unknown bool
 	// Lacks names what the node has found missing or damaged there, and is being copied again.
 	Lacks []string
+	// RefusesMerge is segmentstore.Status.VaultRefusesMerge. A full vault may still take the small files of a log.
+	RefusesMerge bool
 	// HolderKey is the public key to which the vault's key is sealed for the node.
 	HolderKey ed25519.PublicKey
 
@@ -87,6 +89,9 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 		status.LagEntries += r.Vault.LagEntries
 		status.AnswersBehind += r.Vault.AnswersBehind
 		status.LagSeconds = max(status.LagSeconds, r.Vault.Lag.Round(time.Millisecond).Seconds())
+		if r.Vault.RefusesMerge {
+			found.add(nothing, "the vault does not take the files of a merge, so replaced and erased rows stay: make room there, or see the log of node %d", i+1)
+		}
 		if r.Vault.Fault != "" {
 			status.OutOfReach, fault = append(status.OutOfReach, uint32(i+1)), r.Vault.Fault
 			status.OutageSeconds = max(status.OutageSeconds, r.Vault.Outage.Round(time.Second).Seconds())

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,7 +55,9 @@ func (c *checkpointer) step() (pause time.Duration) {
 		s.loops.Go(func() {
 			defer c.busy.Delete(dataset.ID)
 			mergeTime, _ := c.mergeTimes.LoadOrStore(dataset.ID, new(time.Duration))
-			if err := s.advance(dataset.ID, mergeTime.(*time.Duration)); err != nil && s.ctx.Err() == nil {
+			err := s.advance(dataset.ID, mergeTime.(*time.Duration))
+			s.refusedByVault.Store(dataset.ID, err != nil && strings.Contains(err.Error(), errVaultRefuses.Error())) // a call returns only an error's text
+			if err != nil && s.ctx.Err() == nil {
 				c.warning.Do(func() {
 					s.config.Logger.Warn("cannot yet merge recent loads", "dataset", dataset.Schema.Name, "error", err)
 				})

@@ -136,6 +136,7 @@ type Store struct {
 	convoys       *scanning.Convoys
 
 	damagedInVault sync.Map // has the key of each file that this node could not read there
+	refusedByVault sync.Map // from a dataset's ID to whether this node's last try at its checkpoint failed so
 
 	steering    atomic.Pointer[steering]
 	report      atomic.Pointer[Status]    // what maintenance last counted
@@ -285,6 +286,8 @@ type Status struct {
 	Missing int
 	// AwaitsMerge says that none of those can be fetched yet, since a large merge or a cut has to make them.
 	AwaitsMerge bool
+	// VaultRefusesMerge says that this node leads, and that its last try at some dataset's checkpoint failed in a write to the vault.
+	VaultRefusesMerge bool
 	// Whole is a version of the catalog whose large loads are merged, and whose rows the node has all had. Whatever is Missing came later.
 	Whole uint64
 	// Fault is why the disk did not take the files that were last fetched, or those of that merge.
@@ -315,6 +318,10 @@ func (s *Store) Status() Status {
 	if status.AwaitsMerge && status.Fault == nil && s.lackedRoom.Load() {
 		status.Fault = errNoRoom
 	}
+	status.VaultRefusesMerge = slices.ContainsFunc(datasetsOf(s.view()), func(dataset *catalog.Dataset) bool {
+		isRefused, _ := s.refusedByVault.Load(dataset.ID)
+		return isRefused == true && s.config.Leads()
+	})
 	return status
 }
 

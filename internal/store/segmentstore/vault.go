@@ -161,9 +161,14 @@ func (s *Store) serveShip(ctx context.Context, manifests []key) error {
 		if err != nil {
 			return err
 		}
-		return s.config.Vault.Put(ctx, file.vaultName(), data)
+		if err := s.config.Vault.Put(ctx, file.vaultName(), data); err != nil {
+			return fmt.Errorf("%w: %w", errVaultRefuses, err)
+		}
+		return nil
 	})
 }
+
+var errVaultRefuses = errors.New("the vault did not take a new file")
 
 // FillVault gives the vault every live file that it lacks or is known to have damaged, unless all copies are lost.
 func (s *Store) FillVault(ctx context.Context) (err error) {

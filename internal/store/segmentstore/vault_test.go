@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -234,4 +235,38 @@ func TestALoadSoonLearnsThatWritesToTheVaultHang(t *testing.T) {
 			c.t.Errorf("after %v it gets %v", time.Since(began), err)
 		}
 	})
+}
+
+// eraseIntoAFullVault commits an erasure, and returns once the vault has refused its new files.
+func (c *cluster) eraseIntoAFullVault() {
+	c.attachVault()
+	c.fill()
+	c.vault.SetFault(func(operation vault.Operation, name string) (bool, error) {
+		if operation == vault.Put && strings.Contains(name, "checkpoint_") {
+			return false, syscall.ENOSPC
+		}
+		return false, nil
+	})
+	c.must(c.load(1, allDays, bucket.Erase))
+	c.eventually("the status named the vault", func() bool { return c.node(1).store.Status().VaultRefusesMerge })
+}
+
+func TestTheStatusNamesAVaultThatRefusesAMerge(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.eraseIntoAFullVault()
+		c.vault.SetFault(nil)
+		c.settle()
+		c.eventually("the report ended", func() bool { return !c.node(1).store.Status().VaultRefusesMerge })
+	})
+}
+
+func TestKnownAnErasureWaitsForRoomInTheVault(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.eraseIntoAFullVault()
+		s := c.node(1).store
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
+		c.scanEverywhere(c.view(), allDays)
+		c.expectPurged(false, "the bug has gone, so take it out of the README's known issues")
+	})
+	t.Skip("KNOWN BUG: the vault keeps an erasure's old files until it has had room for all of the new ones")
 }
