@@ -44,6 +44,7 @@ const (
 // file is a node's copy of the catalog on disk. The original is the group's Raft log,
 // so a torn or damaged tail is cut off and fetched again.
 type file struct {
+	disk          vfs.FS
 	dir           string
 	entries, mark raftlog.File
 
@@ -78,7 +79,7 @@ func openFileOn(disk vfs.FS, truncate func(string, int64) error, config Config, 
 	if err := disk.RemoveAll(filepath.Join(config.Dir, draftName)); err != nil {
 		return nil, err
 	}
-	f, version := &file{dir: config.Dir}, uint64(1)
+	f, version := &file{disk: disk, dir: config.Dir}, uint64(1)
 	var sizeBytes int64
 	if f.entries, sizeBytes, err = folder.Open(entriesName); err != nil {
 		return nil, err
@@ -186,7 +187,7 @@ func (f *file) save() error {
 		return err
 	}
 	if f.isRenamed {
-		if err := durable.SyncFolder(vfs.Default, f.dir); err != nil {
+		if err := durable.SyncFolder(f.disk, f.dir); err != nil {
 			return err
 		}
 		f.isRenamed = false

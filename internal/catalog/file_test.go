@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica/raftlog"
 )
@@ -38,6 +40,31 @@ func TestAFailedWriteLeavesNoHole(t *testing.T) {
 	f, err = openFile(config, func(entry []byte, _ *catalogpb.Entry) { entries = append(entries, entry) })
 	if err != nil || len(entries) != 2 || f.close() != nil {
 		t.Errorf("the file has %d entries: %v", len(entries), err)
+	}
+}
+
+func TestNoEntryIsConfirmedUntilAThinnedFilesNameIsDurable(t *testing.T) {
+	config := Config{Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Release: ThisRelease}
+	f, err := openFile(config, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var fault error = syscall.EIO
+	f.disk = errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync { // of the folder, as the files are open already
+			return fault
+		}
+		return nil
+	}))
+	if isReplaced, err := f.rewrite(t.Context(), nil); !isReplaced || !errors.Is(err, fault) {
+		t.Fatalf("the thinning gave %v, %v", isReplaced, err)
+	}
+	if f.append([][]byte{encode(&catalogpb.Entry{Version: 2, Change: &catalogpb.Entry_Settle{}})}, 2) == nil {
+		t.Error("an entry was confirmed in a file that a power cut could take")
+	}
+	fault = nil
+	if err := errors.Join(f.append(nil, 2), f.close()); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -14,4 +14,4 @@
 
 **Cost.** A lone write of 1 KB, three folders deep, took 1.9, 2.4 and 2.6 ms, against 1.6, 1.8 and 2.8, in turn on a shared machine. Listings and the catalog's start were not timed.
 
-**Tests.** `TestWhatIsConfirmedOutlivesAnyFailedWriteAndAPowerCut` in `vault` and in `catalog`, `TestAConfirmedDeletionOutlivesAnyFailedWriteAndAPowerCut`, and `TestAFolderWhoseMakerDiedBeforeItsSyncIsMadeDurable`. The thinning has none.
+**Tests.** `TestWhatIsConfirmedOutlivesAnyFailedWriteAndAPowerCut` in `vault` and in `catalog`, `TestAConfirmedDeletionOutlivesAnyFailedWriteAndAPowerCut`, and `TestAFolderWhoseMakerDiedBeforeItsSyncIsMadeDurable`. The thinning's is `TestNoEntryIsConfirmedUntilAThinnedFilesNameIsDurable`.

@@ -7,8 +7,8 @@
 **Fix.** Each write or deletion by the store of rows needs a reading of the catalog's record that is under 2 seconds old, and shows no later epoch than the node's.
 
 **What is left.** A write that has passed that check, and is then paused, still lands. No store can make one file's write depend on another file. Deleting it afterwards could take a file that the restored cluster needs.
-That cluster deletes it at its next merge, or within an hour.
+That cluster deletes it after its next listing of the vault, in about 30 seconds.
 
 **Cost.** A node that writes rows reads the catalog's record every 2 seconds. That was not measured.
 
-**Test.** `TestMachinesThatOutliveARestoreChangeNoRowsInTheVault`.
+**Tests.** `TestMachinesThatOutliveARestoreChangeNoRowsInTheVault`, and `TestARestoredClusterDeletesAnOldFileThatReturnsToTheVault` for that deletion.
