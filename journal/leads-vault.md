@@ -14,7 +14,7 @@ These follow [the first ones](leads-about-the-vault.md).
 | A snapshot from before the vault loses a reclaim, and after any change the running nodes refuse the restore. | [The earlier trials](regaining-loads.md#a-reclaim-needs-a-vault) stand. The manual's steps were run once more on three nodes, with a lost load and no reclaim. They brought back every row, and health. There is still no test of it. |
 | Replacing a zone puts majorities in one zone. | The placement is sound: see `TestReplacingADeadZoneSpreadsEveryGroupAgain`. The way there was not, and is [fixed](bugs/replacement-gives-one-zone-a-majority.md). |
 | `cluster add` copies a removed node's `vault.yaml`. | [Fixed](bugs/new-node-gets-a-removed-nodes-vault.md) |
-| Old machines that are cut off from a restored cluster and its vault serve a stale policy. | True, on one node's old disks with the vault away. A token that was revoked after the restore read the dataset's description, and its job waited. They can't tell that from an outage of the vault, in which reads go on. The manual says to switch them off. |
+| Old machines that are cut off from a restored cluster and its vault serve a stale policy. | True, on one node's old disks with the vault away. A token that was revoked after the restore read the dataset's description, and its job waited. It is [a known issue](bugs/old-machines-accept-a-revoked-token.md). |
 | Jobs wait in an outage although an allowance covers them: on a shard that was just restored, or whose leader died before it shipped a higher ceiling. | Not reproduced on one node, whose vault was taken away as soon as the restore had returned. The leader's death was not run. A restore writes off only the ceilings that the vault has, so spending beyond them could sell a cap twice. |
 | The status ends an outage before its jobs are shipped. | Mended earlier. `TestAfterRandomFaultsOfTheVaultHealthyMeansRestorable` passes. |
 | With one replica, an answer lands on a node as it is removed. | Refuted for a running node, which refuses it: see `TestADrainedNodeNeverTakesAnAnswersOnlyCopy`. With several replicas and two drained nodes it was true, and is [fixed](bugs/answer-lands-on-two-drained-nodes.md). |

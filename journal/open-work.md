@@ -40,7 +40,7 @@ One ID for two requests, the list that omits a paid job, and the stops that leak
 ## Next, in order
 
 1. The open regressions and leads under [what the latest testers found](#what-the-latest-testers-found), and a tester for each commit that is named there.
-2. Tests for [the README's last group](../README.md#seen-with-no-test-yet). Then the leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md), [answers](leads-answers.md) and [free answers](leads-shared.md). Most have no test and no line in the README.
+2. Tests for the README's last group. Then the leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md), [answers](leads-answers.md) and [free answers](leads-shared.md). Most have no test and no line in the README.
 3. The final check of every promise on the last code, for [its entry](final-check.md). Also the README's tests on two cores, the scheduler's figures, and the whole older checker with a second reader.
 4. Before 0.5.0 is tagged: its archive in `test/upgrade/testdata`, which must be written by the last commit.
 5. Tests that are missing: the console's `finishing` and `abandoned` on real nodes, and [what no model of loads has](leads-loads.md#what-the-models-cover). Then [the weaker ones](#scripts-and-tests-that-were-changed).

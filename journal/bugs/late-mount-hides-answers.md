@@ -8,6 +8,12 @@
 
 **Cost.** That restart takes as long as the copy, which was not timed.
 
-A disk that is mounted while its node is stopped replaces one that the operator had called new, and no process can see what lies under it. The status reports such a loss, and the manual says how to copy the files back.
-
 **Test.** `TestALateMountHidesNoAnswerOfATemporaryDisk`, in which two renames stand for the mount.
+
+## While the node is stopped
+
+A disk that is mounted while its node is stopped replaces one that the operator had called new, and only root can see what lies under it. The status reports such a loss, and the manual says how to copy the files back.
+
+The node could refuse to store answers in an empty folder, but that is the default setting. It could keep a second copy elsewhere in `data_dir`, but that would put all answers on the disk that they were meant to stay off. No code was tried.
+
+**Open.** `test/known/cases/late-mount-hides-a-stopped-nodes-answers.py` shows it.

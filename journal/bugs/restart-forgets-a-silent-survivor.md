@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools.
 
-**How it showed.** The node that had restarted a shard was killed a second later, with its disk whole. The status called the shard frozen, so the operator repeated the command. That began from nothing and exited 0, and the node deleted the only copy of the jobs when it returned. One command did the same while a draining survivor was paused.
+**How it showed.** The node that had restarted a shard was killed a second later, with its disk whole. The status called the shard frozen, so the operator repeated the command. That began from nothing and exited 0, and the node deleted the only copy of the jobs when it returned. One command did the same while a draining survivor was paused. With five replicas, it copied a stale survivor while a better one was paused.
 
 **Cause.** If no node reported a replica, the command asked only that the nodes on which the shard is placed had answered. Neither a draining survivor nor a restart's first node need be among them. It also asked the nodes twice, and chose the survivor from replies that it had not checked.
 

@@ -23,3 +23,11 @@ Under 12 and 4, with 215 unretired days, 30 of 40 patients got their only visit 
 
 **A second reading** agrees with the argument, and found one gap in its code. A loss finds the retirement as the last load of the oldest day. But a reclaim checked its days only on arrival, so one that a retirement overtook could become that load.
 It now checks them at each attempt: `TestAReclaimThatARetirementOvertakesIsRefused`.
+
+## Why the cost stays
+
+A tester showed it on real processes. After 30 days were retired, a restore kept 30 of 200 visits, though each patient had only one.
+
+Take any one of those patients, and a second history in which they also used up their limit on the last retired days. Jobs may have read those days. Once the record is lost, neither the cluster nor the steward's file tells the two histories apart. So keeping that visit in the first passes the limit in the second. The earlier code did just that.
+
+**Open.** `test/known/cases/restore-after-a-retirement-drops-rare-patients.py` shows it.
