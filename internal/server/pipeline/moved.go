@@ -22,13 +22,17 @@ import (
 // mostEarlierPlans bounds the work of finding those homes. Beyond it, every shard of the request's range counts as one.
 const mostEarlierPlans = 64
 
+// mayHaveMoved reports whether an update may have given a request another home.
+func (s *Service) mayHaveMoved(request apitypes.JobRequest, dataset *catalog.Dataset) bool {
+	return s.Ledger.Shards() > 1 && dataset.Revision != 0 && len(lookupsNamedIn(request.SQL, dataset.Schema)) > 0
+}
+
 // ruleOutEarlierHomes returns nil only if no other shard has the job, or can still take it, under an earlier meaning.
 func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, sent apitypes.JobRequest, p prepared, job *client.Request) error {
-	shards := s.Ledger.Shards()
-	if shards == 1 || p.dataset.Revision == 0 || len(lookupsNamedIn(sent.SQL, p.dataset.Schema)) == 0 {
+	if !s.mayHaveMoved(sent, p.dataset) {
 		return nil
 	}
-	named := sent.Days()
+	shards, named := s.Ledger.Shards(), sent.Days()
 	if lacksRange(sent) {
 		named = day.Range{Last: day.Day(shards * day.RunDays)}
 	}

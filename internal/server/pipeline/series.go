@@ -41,8 +41,17 @@ func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request
 		return idInSeries(asked, number)
 	}
 	for {
+		meanings := s.Catalog.View().Meanings()
 		stored, err := s.submitCaughtUp(ctx, user, id, request)
-		isObsolete := errors.Is(err, client.ErrConflict) // the ID's job has another home
+		isObsolete := errors.Is(err, client.ErrConflict)
+		if isObsolete { // the ID's job has another home, so either it or this try has an earlier meaning
+			if err := s.Accounts.ConfirmDays(ctx, user, asked.Days()); err != nil {
+				return Outcome{}, known(err)
+			}
+			if s.Catalog.View().Meanings() != meanings {
+				continue
+			}
+		}
 		if err == nil && !stored.Created && (stored.Draw != nil || stored.State == client.Waiting) {
 			err = s.Accounts.ConfirmDays(ctx, user, stored.Claim.Days) // or a node that missed a load or an update would give an old answer
 		}
@@ -99,10 +108,21 @@ func idInSeries(request apitypes.JobRequest, number int) string {
 	return apitypes.BindID(fmt.Sprintf("%s%x-%d", seriesPrefix, hash[:10], number), request)
 }
 
-// findInSeries returns nil if the ID is unused. It is bound to its days, so their home alone can say.
+// findInSeries returns nil if the ID is unused. It needs only the home of the days that the request reads now.
+// So it may miss a job on an earlier home that is out of reach, but a submission does not.
 func (s *Service) findInSeries(ctx context.Context, user *catalog.User, asked apitypes.JobRequest, number int) (stored *client.Job, isObsolete bool, err error) {
+	now, unplanned := s.resolve(ctx, s.Catalog.View(), user, asked)
 	stored, err = s.inTurn(ctx, user, idInSeries(asked, number), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
-		return s.Ledger.FindAtHome(ctx, user, id, asked.Days())
+		if unplanned != nil {
+			return s.Ledger.Find(ctx, user, id)
+		}
+		atHome, err := s.Ledger.FindAtHome(ctx, user, id, now.Days)
+		if errors.Is(err, client.ErrUnknownJob) && s.mayHaveMoved(asked, now.dataset) {
+			if elsewhere, err := s.Ledger.Find(ctx, user, id); err == nil {
+				return elsewhere, nil
+			}
+		}
+		return atHome, err
 	})
 	if errors.Is(err, client.ErrUnknownJob) {
 		return nil, false, nil

@@ -54,6 +54,8 @@ type fixture struct {
 	// disconnected says that no database connection waits for any job.
 	disconnected    atomic.Bool
 	askedForWaiters atomic.Int32
+	// afterPlanning runs once, between the planning and the submission of the next job.
+	afterPlanning atomic.Pointer[func()]
 	// panicsIn names a method that panics.
 	panicsIn atomic.Value
 	// A test that locks one of these holds up all scans, or all writes of answers.
@@ -130,6 +132,9 @@ func (f *fixture) mayPanic(method string) {
 
 func (f *fixture) ScanBytes(column.Cost) int64 {
 	f.mayPanic("ScanBytes")
+	if meanwhile := f.afterPlanning.Swap(nil); meanwhile != nil {
+		(*meanwhile)()
+	}
 	return 1 << 10
 }
 
