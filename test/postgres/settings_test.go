@@ -224,10 +224,16 @@ func TestNoIntervalIsAddedToADayThatHasNoMidnight(t *testing.T) {
 		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', DATE '2024-09-30', '1 day'))":                                           "0A000",
 		"SELECT COUNT(*) FROM (SELECT visit_date::timestamptz AS at FROM visits WHERE visit_date = '2024-09-08') t WHERE at - interval '1 week' = '2024-09-01'": "0A000",
 
+		late + "AND EXTRACT(year FROM AGE(visit_date + 365, make_date(2024, 9, 8))) = 1":               "0A000",
+		late + "AND EXTRACT(year FROM AGE(visit_date + 365, to_date('09/08/2024', 'MM/DD/YYYY'))) = 1": "0A000",
+
 		count + next: "",
-		late + "AND visit_date + interval '1 day' = '2024-09-09'":                                                                                 "",
-		late + "AND visit_date <= date_trunc('month', visit_date) + interval '1 month' - interval '1 day'":                                        "",
-		late + "AND date_trunc('month', visit_date) IN (SELECT * FROM generate_series(DATE '2024-01-01', DATE '2024-12-01', interval '1 month'))": "",
+		late + "AND EXTRACT(year FROM AGE(visit_date, make_date(2020, 1, 1))) = 4":                                                                       "",
+		late + "AND EXTRACT(year FROM AGE(visit_date, to_date('20200101', 'YYYYMMDD'))) = 4":                                                             "",
+		late + "AND date_trunc('month', visit_date) IN (SELECT * FROM generate_series(make_date(2024, 1, 1), make_date('2024'::int, 12, 1), '1 month'))": "",
+		late + "AND visit_date + interval '1 day' = '2024-09-09'":                                                                                        "",
+		late + "AND visit_date <= date_trunc('month', visit_date) + interval '1 month' - interval '1 day'":                                               "",
+		late + "AND date_trunc('month', visit_date) IN (SELECT * FROM generate_series(DATE '2024-01-01', DATE '2024-12-01', interval '1 month'))":        "",
 	} {
 		if _, err := f.exec(c, sql); stateOf(err) != state || err != nil && !strings.Contains(err.Error(), "2024-09-08 has no midnight") {
 			t.Errorf("%s: got %v", sql, err)

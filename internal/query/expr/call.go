@@ -212,13 +212,16 @@ func makeDate(args []*Node) *Node {
 var dateLayouts = map[string]string{"YYYYMMDD": "20060102", "YYYY-MM-DD": "2006-1-2", "MM/DD/YYYY": "1/2/2006", "DD/MM/YYYY": "2/1/2006"}
 
 func toDate(args []*Node) *Node {
-	text, layout := Coerce(args[0], Text), dateLayouts[strings.ToUpper(pattern(args[1]).Value.text)]
+	text, layout := Coerce(args[0], Text), DateLayout(pattern(args[1]).Value.text)
 	parsed, err := time.Parse(layout, text.Value.text)
 	if text.Op != Constant || layout == "" || err != nil {
 		syntax.Refuse(syntax.Unsupported, text.Offset, "to_date needs a quoted date in one of the formats %s: write it so, or use a cast", strings.Join(slices.Sorted(maps.Keys(dateLayouts)), ", "))
 	}
 	return NewConstant(date(int64(day.Of(parsed))), Date, text.Offset)
 }
+
+// DateLayout returns Go's layout for a format of to_date, or nothing if it is unknown.
+func DateLayout(format string) string { return dateLayouts[strings.ToUpper(format)] }
 
 func formatted(args []*Node) *Node {
 	format := pattern(args[1])

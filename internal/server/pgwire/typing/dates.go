@@ -26,6 +26,36 @@ func Between(first, last day.Day) Dates { return Dates{fixed: &day.Range{First: 
 
 var anyDates = Between(day.Date(1, 1, 1), expr.LastDay)
 
+func only(of day.Day) Dates {
+	dates := Between(of, of)
+	if of.Time().Day() == 1 {
+		dates.unit = "month"
+	} else if of.Time().Weekday() == time.Monday {
+		dates.unit = "week"
+	}
+	return dates
+}
+
+// parsed returns anyDates unless a text spells one.
+func parsed(layout, text string) Dates {
+	moment, err := time.Parse(layout, text)
+	if layout == "" || err != nil {
+		return anyDates
+	}
+	return only(day.Of(moment))
+}
+
+// constantOf returns the text of a literal, whatever it is cast to, and nothing for any other expression.
+func constantOf(e *syntax.Expr) string {
+	for e.Kind == syntax.Cast && len(e.Args) == 1 {
+		e = e.Args[0]
+	}
+	if e.Kind != syntax.Number && e.Kind != syntax.String {
+		return ""
+	}
+	return e.Text
+}
+
 // Or is for a value that is one of two.
 func (d Dates) Or(other Dates) Dates {
 	switch {
@@ -97,11 +127,7 @@ func (t *typer) datesOf(e *syntax.Expr) (dates Dates) {
 	switch {
 	case e.Kind == syntax.String:
 		if of, err := day.Parse(e.Text[:min(len(e.Text), len(time.DateOnly))]); err == nil {
-			if dates = Between(of, of); of.Time().Day() == 1 {
-				dates.unit = "month"
-			} else if of.Time().Weekday() == time.Monday {
-				dates.unit = "week"
-			}
+			dates = only(of)
 		}
 	case !isTime(e):
 	case e.Kind == syntax.Operator && len(e.Args) == 2:
@@ -114,6 +140,10 @@ func (t *typer) datesOf(e *syntax.Expr) (dates Dates) {
 			dates = anyDates
 		}
 		dates.slack, dates.unit = dates.slack+cut.slack, cut.unit
+	case e.Text == "make_date" && len(e.Args) == 3:
+		dates = parsed("2006 1 2", constantOf(e.Args[0])+" "+constantOf(e.Args[1])+" "+constantOf(e.Args[2]))
+	case e.Text == "to_date" && len(e.Args) == 2:
+		dates = parsed(expr.DateLayout(constantOf(e.Args[1])), constantOf(e.Args[0]))
 	case e.Text == "generate_series" && len(e.Args) == 3:
 		first := t.datesOf(e.Args[0])
 		dates = first.Or(t.datesOf(e.Args[1]))
