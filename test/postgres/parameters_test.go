@@ -142,6 +142,8 @@ func TestParametersRunWhereverTheirValuesDo(t *testing.T) {
 	}{
 		{"SELECT date_trunc($1::VARCHAR, visit_date), COUNT(*)" + week + "GROUP BY 1", "month", 0},
 		{"SELECT width_bucket(age, $1::INTEGER, $2::INTEGER, $3::INTEGER), COUNT(*)" + week + "GROUP BY 1", "0|100|5", 0},
+		{count + "AND visit_date BETWEEN $1 - 6 AND $2", "2024-01-07 -05|2024-01-07 -05", 0}, // as JDBC's setDate sends them
+		{count + "AND 1 + $1 - 7 <= visit_date AND visit_date <= $1 AND age > $2 - 6", "2024-01-07|30", 0},
 		{count + "AND visit_date >= to_date($1, 'MM/DD/YYYY')", "01/02/2024", 0},
 		{"SELECT age, COUNT(*)" + week + "GROUP BY 1 ORDER BY 1 FETCH FIRST $1 ROWS ONLY", "2", 0},
 		{"SELECT age, SUM(COUNT(*)) OVER (ORDER BY age ROWS BETWEEN $1 PRECEDING AND $2 FOLLOWING)" + week + "GROUP BY 1", "6|1", pgtype.Int4OID},

@@ -138,7 +138,27 @@ func (t *typer) compare(sides []*syntax.Expr, in *scope) {
 			rows[i] = append(rows[i], Column{Type: v.kind, value: v.Expr})
 		}
 	}
+	if slices.ContainsFunc(rows, func(row []Column) bool { return len(row) == 1 && slices.Contains(times, row[0].Type) }) {
+		for i, side := range sides {
+			if parameter := t.shifted[side]; parameter != nil {
+				*t.parameterAt(parameter), t.Places[parameter.Offset] = date, Place{Type: date}
+				t.typed[side], rows[i][0].Type = date, date
+			}
+		}
+	}
 	t.stacked(rows...)
+}
+
+// noteShift records the parameter of a sum such as $1 - 6, if only that sum makes it an integer. PostgreSQL would refuse to
+// compare it with a date. The planner takes that, so compare then makes the parameter a date.
+func (t *typer) noteShift(e *syntax.Expr, from, by value) {
+	switch {
+	case e.Text != "+" && e.Text != "-" || by.kind != int4:
+	case from.kind == unknown && t.parameterAt(from.Expr) != nil:
+		t.shifted[e] = from.Expr
+	case t.shifted[from.Expr] != nil:
+		t.shifted[e] = t.shifted[from.Expr]
+	}
 }
 
 // list types IN. The items that read no column get one type, and each other item is compared by itself.
@@ -199,6 +219,9 @@ func (t *typer) arithmetic(e *syntax.Expr, a, b value) uint32 {
 	case isTime(a):
 		t.settle(b, interval)
 		return a.kind
+	}
+	if t.noteShift(e, a, b); e.Text == "+" {
+		t.noteShift(e, b, a)
 	}
 	return t.settleAll([]value{a, b}, widest(numeric, a, b))
 }

@@ -76,6 +76,7 @@ type typer struct {
 	overlaps   map[*syntax.Expr][]*syntax.Expr
 	reading    map[*syntax.Expr]bool // see readsColumn
 	dates      map[*syntax.Expr]Dates
+	shifted    map[*syntax.Expr]*syntax.Expr // see noteShift
 }
 
 // StandIn is the text of a quoted literal that takes a parameter's place. The parser takes it even as a range's bounds.
@@ -87,6 +88,7 @@ func Of(statement *syntax.Select, columnsOf func(table string) []Column, paramet
 	t := typer{
 		Types: Types{Places: map[int]Place{}}, columnsOf: columnsOf, parameters: parameters, overlaps: statement.Overlaps,
 		typed: map[*syntax.Expr]uint32{}, commons: map[*syntax.Common][]Column{}, reading: map[*syntax.Expr]bool{}, dates: map[*syntax.Expr]Dates{},
+		shifted: map[*syntax.Expr]*syntax.Expr{},
 	}
 	t.query(statement, nil)
 	return t.Types
