@@ -141,7 +141,7 @@ func (f *Folder) Processes(binary string) (processes []Process, err error) {
 		processes = append(processes, Process{
 			ID: id, URL: config.URL, Dir: config.DataDir, Log: filepath.Join(f.Dir, "logs", nodeName(id)+".log"),
 			Command: f.nodeCommand(binary, id, len(ids)), Postgres: postgresURL(config),
-			configDir: f.ConfigDir(id), addresses: []string{config.Listen, config.PeerListen},
+			configDir: f.ConfigDir(id), addresses: []string{config.Listen, config.PeerListen}, postgresAddress: config.PostgresListen,
 		})
 	}
 	return processes, err

@@ -26,8 +26,9 @@ type Process struct {
 	Command  []string         `json:"command"`
 	Postgres string           `json:"postgres,omitempty"` // a URL for PostgreSQL's clients
 
-	configDir string
-	addresses []string // that it listens on
+	configDir       string
+	addresses       []string // that it must listen on
+	postgresAddress string
 }
 
 // Start runs p.Command with its output in p.Log, and sets p.PID. The node is

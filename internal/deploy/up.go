@@ -150,6 +150,9 @@ func (c *Cluster) start(folder *Folder, binary string) error {
 	exits := make(chan Exit, len(processes))
 	c.Exits, c.AdminToken = exits, folder.AdminToken()
 	for _, process := range processes {
+		if process.Postgres != "" && checkFree(process.postgresAddress) != nil {
+			process.Postgres = "" // or its clients would send their tokens to another program
+		}
 		command, err := process.Start(alive)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -139,6 +140,19 @@ func TestUp(t *testing.T) {
 	if isRunning(manifest.Nodes[0]) {
 		t.Error("a node outlived up")
 	}
+}
+
+func TestUpListsNoPostgreSQLAddressThatAnotherProgramHolds(t *testing.T) {
+	const nodes = 2
+	port := clustertest.FreePort(t, nodes)
+	other, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+2*nodes))
+	must(t, err)
+	defer other.Close()
+	manifest, stop := up(t, t.TempDir(), "--nodes", fmt.Sprint(nodes), "--replicas", "1", "--port", fmt.Sprint(port))
+	if taken, free := manifest.Nodes[0].Postgres, manifest.Nodes[1].Postgres; taken != "" || free == "" {
+		t.Errorf("the manifest lists %q and %q", taken, free)
+	}
+	stop()
 }
 
 func TestInitServesClientsOverTLSOnly(t *testing.T) {
