@@ -119,6 +119,9 @@ func (c *chooser) countOverlapping() (count int) {
 		return 0
 	}
 	for _, rival := range c.rivals {
+		if c.resentSpans[c.spanHash(uint64(rival.number()), rival)] { // an earlier year has stored it
+			continue
+		}
 		dates := c.datesOf(rival)
 		if slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored).Intersect(dates).Len() > 0 }) {
 			count++

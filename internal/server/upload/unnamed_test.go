@@ -57,6 +57,16 @@ func TestOnlyUnnamedDoublesNoCorrectionOfASourcesRow(t *testing.T) {
 	}
 }
 
+func TestOnlyUnnamedCarriesAStoredSpanIntoANewYear(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, strings.Replace(spansTable, "rows_per_year: 1", "rows_per_year: 2", 1), "id,began,ended")
+	const own = "1,2018-01-15,"
+	c.loaded(c.loadMembers(load.Options{}, endOfJanuary, own))
+	c.loaded(c.loadMembers(load.Options{Source: "south", Repeats: load.SkipRepeats}, endOf2020, "1,2018-01-01,"))
+	c.loaded(c.loadMembers(load.Options{OnlyUnnamed: true}, endOf2020, own))
+	c.equal(len(c.values(c.members(), endOf2020.NewYear(0))), 2)
+}
+
 func TestOnlyUnnamedDoublesNoSourcesRowUnderANewKey(t *testing.T) {
 	t.Parallel()
 	c := newMembers(t, keyedSpans, "id,began,ended,plan,contract")
