@@ -126,6 +126,12 @@ func TestTheJobOfADeadNodesConnectionIsNotCharged(t *testing.T) {
 
 func TestAQueryOnAHungNodeStaysCancelled(t *testing.T) {
 	t.Parallel()
+	t.Run("by its ID", func(t *testing.T) { checkHungQuery(t, true) })
+	t.Run("on another connection", func(t *testing.T) { checkHungQuery(t, false) })
+}
+
+func checkHungQuery(t *testing.T, byID bool) {
+	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
 	ask := func(args ...string) (output []byte) { // of a node that runs
 		clustertest.Await(t, func() (err error) {
@@ -151,15 +157,21 @@ func TestAQueryOnAHungNodeStaysCancelled(t *testing.T) {
 		f.Kill(node)
 		f.Restart(node)
 	}
+	if !byID {
+		ask("jobs") // until the node serves
+		f.expect(f.connect(1, "SET ration.rho = 8000; SET statement_timeout = 3000"), count, "57014")
+	}
 	ask("dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1")
-	var listed string
-	clustertest.Await(t, func() error {
-		if listed = string(ask("jobs", "--json")); !strings.Contains(listed, "PostgreSQL connection") {
-			return errors.New("the job's turn has not come: " + listed)
-		}
-		return nil
-	})
-	ask("jobs", "cancel", regexp.MustCompile(`pg-[\w-]+`).FindString(listed))
+	if byID {
+		var listed string
+		clustertest.Await(t, func() error {
+			if listed = string(ask("jobs", "--json")); !strings.Contains(listed, "PostgreSQL connection") {
+				return errors.New("the job's turn has not come: " + listed)
+			}
+			return nil
+		})
+		ask("jobs", "cancel", regexp.MustCompile(`pg-[\w-]+`).FindString(listed))
+	}
 	f.Signal(3, syscall.SIGCONT)
 	if err := <-ended; err == nil {
 		t.Error("the cancelled query was answered")

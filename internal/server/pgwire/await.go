@@ -14,12 +14,16 @@ import (
 // waitStep is how long a session waits for a job before it checks its token again.
 const waitStep = 5 * time.Second
 
+// errJoinedTooLate is for a session that joined a job just as its last one left.
+var errJoinedTooLate = errors.New("the job was already being cancelled")
+
 func isFinishing(err error) bool { return apitypes.HasCode(err, apitypes.CodeFinishing) }
 
 // await follows a job to its end. Until the job has paid, it is cancelled once no session wants it.
 func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome pipeline.Outcome, err error) {
 	job := awaitedJob{User: s.user.Name, ID: id}
 	s.Waiters.add(job, 1)
+	joinedAt := time.Now()
 	leave := sync.OnceValue(func() int { return s.Waiters.add(job, -1) })
 	defer leave()
 	for {
@@ -31,14 +35,17 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 		if err != nil && (isPaid || !isGone) {
 			return pipeline.Outcome{}, err
 		}
-		isCut := false
+		isCut, now := false, time.Now()
 		switch {
 		case wanted.Err() == nil && !isGone:
 			outcome, isCut, err = s.waitOnce(wanted, id)
+			if err == nil && outcome.State == apitypes.Cancelled && wanted.Err() == nil && !s.isGone() && s.wasGivenUpBefore(id, joinedAt) {
+				return outcome, errJoinedTooLate
+			}
 		case leave() > 0 || s.Waiters.isAwaitedElsewhere(s.request.ctx, job):
 			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
 		default:
-			s.Waiters.giveUp(job)
+			s.Waiters.giveUp(job, now)
 			if outcome, err = s.Jobs.Cancel(s.request.ctx, s.user, id); !isFinishing(err) {
 				return outcome, err
 			}

@@ -137,8 +137,8 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 	} else if err == nil && outcome.State == apitypes.Waiting {
 		s.notice("Job %s waits. %s", outcome.ID, outcome.Reason.Message+s.advice(request))
 		outcome, err = s.await(wanted, outcome.ID, false)
-		if err == nil && outcome.State == apitypes.Cancelled && wanted.Err() == nil && !s.isGone() && s.wasGivenUp(outcome.ID) {
-			return s.runJob(wanted, request) // this session joined the job just as its last one left
+		if errors.Is(err, errJoinedTooLate) {
+			return s.runJob(wanted, request)
 		}
 	}
 	if err != nil || outcome.State == apitypes.Answered {

@@ -18,6 +18,8 @@ type Waiters struct {
 
 	mutex  sync.Mutex
 	counts map[awaitedJob]int
+	// givenUp has the jobs that sessions have lately cancelled, and when each began to look for other sessions.
+	givenUp sync.Map
 }
 
 // NewWaiters returns those of a node, which also answer the other nodes.
@@ -35,21 +37,33 @@ func (w *Waiters) IsAwaited(ctx context.Context, user, id string) bool {
 
 type awaitedJob struct {
 	User, ID string
-	// GivenUp counts the sessions that have lately cancelled the job, in place of those that wait for it.
-	GivenUp bool
 }
 
-// giveUp notes that a session is about to cancel a job, since it found no other that waits.
-func (w *Waiters) giveUp(job awaitedJob) {
-	job.GivenUp = true
-	w.add(job, 1)
-	time.AfterFunc(time.Minute, func() { w.add(job, -1) })
+// waitersQuestion asks a node whether a session waits for a job.
+type waitersQuestion struct {
+	awaitedJob
+	// GivenUpFor, unless it is 0, asks instead whether one gave the job up at least so long ago.
+	GivenUpFor time.Duration
 }
 
-// wasGivenUp reports whether a session of any node has lately cancelled a job.
-func (s *session) wasGivenUp(id string) bool {
-	job := awaitedJob{User: s.user.Name, ID: id, GivenUp: true}
-	return s.Waiters.add(job, 0) > 0 || s.Waiters.isAwaitedElsewhere(s.request.ctx, job)
+// giveUp notes that a session is about to cancel a job, since it has found no other that waited when it left.
+func (w *Waiters) giveUp(job awaitedJob, leftAt time.Time) {
+	w.givenUp.Store(job, leftAt)
+	time.AfterFunc(time.Minute, func() { w.givenUp.CompareAndDelete(job, leftAt) })
+}
+
+// wasGivenUpBefore reports whether a job was cancelled by a session that had left before this one joined, and so could not know of it.
+func (s *session) wasGivenUpBefore(id string, joinedAt time.Time) bool {
+	asked := waitersQuestion{awaitedJob{s.user.Name, id}, max(1, time.Since(joinedAt))}
+	return s.Waiters.affirms(asked) || s.Waiters.othersAffirm(s.request.ctx, asked)
+}
+
+func (w *Waiters) affirms(asked waitersQuestion) bool {
+	if asked.GivenUpFor == 0 {
+		return w.add(asked.awaitedJob, 0) > 0
+	}
+	leftAt, isGivenUp := w.givenUp.Load(asked.awaitedJob)
+	return isGivenUp && time.Since(leftAt.(time.Time)) >= asked.GivenUpFor
 }
 
 // add returns the job's count after the change.
@@ -66,10 +80,10 @@ func (w *Waiters) add(job awaitedJob, change int) int {
 	return count
 }
 
-// serve tells another node, with any byte, that a session here waits for a job.
+// serve says yes to another node with any byte.
 func (w *Waiters) serve(_ context.Context, _ transport.NodeID, question []byte) ([]byte, error) {
-	var job awaitedJob
-	if err := json.Unmarshal(question, &job); err != nil || w.add(job, 0) == 0 {
+	var asked waitersQuestion
+	if err := json.Unmarshal(question, &asked); err != nil || !w.affirms(asked) {
 		return nil, err
 	}
 	return []byte{1}, nil
@@ -78,6 +92,10 @@ func (w *Waiters) serve(_ context.Context, _ transport.NodeID, question []byte) 
 // isAwaitedElsewhere reports whether a session of another node waits for a job. A session asks only once it has left, so
 // the last of several finds none. A node that does not answer counts as none, since a cancelled job costs nothing.
 func (w *Waiters) isAwaitedElsewhere(ctx context.Context, job awaitedJob) bool {
+	return w.othersAffirm(ctx, waitersQuestion{awaitedJob: job})
+}
+
+func (w *Waiters) othersAffirm(ctx context.Context, asked waitersQuestion) bool {
 	const patience = 2 * time.Second
 	view := w.catalog.View()
 	if !view.Allows(catalog.Release050) {
@@ -85,7 +103,7 @@ func (w *Waiters) isAwaitedElsewhere(ctx context.Context, job awaitedJob) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	question, _ := json.Marshal(job) // it has only texts
+	question, _ := json.Marshal(asked) // no field can fail
 	var calls sync.WaitGroup
 	var found atomic.Bool
 	for node := range view.Peers() {
