@@ -2,6 +2,7 @@ package answerstore
 
 import (
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"ration/internal/catalog"
@@ -60,6 +61,21 @@ func TestAnUnreadableAnswerIsMissingWhileAKeeperIsSilent(t *testing.T) {
 	c.eventually("the node misses them", func() bool { return c.stores[2].Status().Missing == 5 })
 	c.isolate(3, false)
 	c.awaitNothingLeftToDo()
+}
+
+func TestAFileThatIsGoneStartsAScrubAfterAnEarlierLoss(t *testing.T) {
+	s := newRealShelf(t)
+	first, lost := s.store(), s.store()
+	must(t, os.Truncate(s.segments.path(1), int64(len(first))))
+	s.intact(keysOf([]record{lost}))
+	must(t, os.Remove(s.segments.path(1)))
+	if s.intact(keysOf([]record{first})); s.damagedCount() != 2 || len(s.scrubDue) == 0 {
+		t.Fatalf("%d records count as damaged, and %d scrubs are due", s.damagedCount(), len(s.scrubDue))
+	}
+	<-s.scrubDue
+	if s.scrub(); len(s.scrubDue) > 0 {
+		t.Error("damage that was known has started another scrub")
+	}
 }
 
 func TestKnownANodeFetchesWithoutEndAfterLosingVeryManyOnlyCopies(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"golang.org/x/time/rate"
 
 	"ration/internal/cluster/database"
 	"ration/internal/stall"
@@ -56,6 +57,8 @@ type shelf struct {
 
 	mutex   sync.Mutex
 	damaged map[recordKey]bool // could not be read. They stay in the index, since the fault may pass.
+
+	damageAlarm rate.Sometimes
 }
 
 // openShelf reads only the records that the index has not seen. An error that is
@@ -64,6 +67,7 @@ func openShelf(ctx context.Context, config Config, segmentBytes uint32, nudge fu
 	s := &shelf{
 		segments: &segments{fs: config.FS, dir: config.Dir, maxBytes: segmentBytes},
 		logger:   config.Logger, nudge: nudge, damaged: map[recordKey]bool{}, scrubDue: make(chan struct{}, 1),
+		damageAlarm: rate.Sometimes{Interval: readWarningGap},
 	}
 	var err error
 	s.folder, err = makeFolder(config.FS, config.Dir)
@@ -185,15 +189,16 @@ func (s *shelf) read(v *visit, key recordKey) record {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.damaged) == 0 {
-		s.logger.Error("an answer is unreadable, and will be fetched again", "file", s.segments.path(at.segment), "error", err)
-		s.nudge()
-		if errors.Is(err, os.ErrNotExist) {
-			s.scrubSoon()
-		}
+	if s.damaged[key] || len(s.damaged) >= maxDamaged {
+		return nil
 	}
-	if len(s.damaged) < maxDamaged {
-		s.damaged[key] = true
+	s.damaged[key] = true
+	s.damageAlarm.Do(func() {
+		s.logger.Error("an answer is unreadable, and will be fetched again", "file", s.segments.path(at.segment), "error", err)
+	})
+	s.nudge()
+	if errors.Is(err, os.ErrNotExist) {
+		s.scrubSoon()
 	}
 	return nil
 }
