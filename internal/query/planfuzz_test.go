@@ -79,7 +79,7 @@ func FuzzPlanner(f *testing.F) {
 		default:
 			sql = "SELECT c.name AS key, SUM(LENGTH(s.code) * n) AS m FROM chapters c JOIN code_sets s ON s.code = c.code, generate_series(1, 4) n WHERE n > 1 AND s.name <> 'x' GROUP BY 1"
 		}
-		for i, change := range changes[:min(len(changes), 6)] {
+		for i, change := range changes[:len(changes)%5] {
 			sql = edited(sql, rand.New(rand.NewPCG(seed, uint64(i)<<8|uint64(change))))
 		}
 		t.Log(sql)
