@@ -10,4 +10,6 @@
 
 **Cost.** An answer of 0.4.0 is not reused if it made a float of a decimal that can have 16 digits. That changed none of 12,000 random queries.
 
+**A tester of this fix** found that 0.4.0's wrong answer to `x::float IN (37.300000000000004, 36)` was reused, since a list drops its constants' marks. Such a constant again ends reuse wherever it stands.
+
 **Tests.** `TestAFloatOf17DigitsIsRoundedOnce` and `TestAComputedNumberOf17DigitsIsRoundedOnce`.

@@ -36,7 +36,12 @@ func (b Binder) convert(n *Node, to Type) *Node {
 // mayMisread reports whether a number has so many digits that ToFloat can miss the nearest float.
 func (n *Node) mayMisread() bool {
 	if n.Op == Constant {
-		return n.Value.denominator > 0 && nearestFloat(n.Value) != Real(n.Value.Float())
+		const fewestBytes, mostBytes = 16, 40
+		v := n.Value
+		if len(v.text) >= fewestBytes && len(v.text) <= mostBytes {
+			v = readNumber(v)
+		}
+		return v.denominator > 0 && nearestFloat(v) != Real(v.Float())
 	}
 	largest := max(n.terms.above, n.terms.below)
 	return n.Type == Numeric && n.terms.below > 1 && largest >= 1<<53 && !math.IsInf(largest, 1)
@@ -45,10 +50,11 @@ func (n *Node) mayMisread() bool {
 // noteFloats lets a number become the nearest float under the samplers that do so, and records that one has.
 func (b Binder) noteFloats(n *Node) {
 	rules := cmp.Or(b.OfQuery, b.Rules)
-	if n.Folded.misread {
+	mayMisread := n.mayMisread()
+	if n.Folded.misread || mayMisread && n.Op == Constant { // since a list keeps only the values of its constants
 		rules.ChangedIn(Sampler050)
 	}
-	if rules.Has(Sampler050) && (n.mayMisread() || n.Type == Untyped && n.Width >= numericDigits) {
+	if mayMisread && rules.Has(Sampler050) {
 		n.Folded.roundsOnce = true
 	}
 }
