@@ -8,6 +8,10 @@
 
 **Fix.** It reads the one day that `make_date` or `to_date` makes from literals or parameters. One with a computed argument can still fall on any day, so it is still refused, free, in such a zone.
 
+**What it uncovered.** The check read only dates such as `'2023-10-08'`, and the planner also takes `'20231008'` and `'2023-10-8'`. A series up to one of those passed a skipped midnight unseen, and counted 200 where PostgreSQL counts 0. Release 0.4.0 did so too, and the refusal of `make_date` had hidden some cases. A tester of this fix found that, and the check now reads a date as the planner does.
+
+**Still open.** The check also refuses sound queries that add an interval to `date_trunc` of a column, if any day of its declared range could lack a midnight. Only the rows can tell, and a free refusal must not depend on them. A zone's name in another case is unknown too. That was found too late to fix.
+
 **Cost.** None.
 
 **Test.** `TestNoIntervalIsAddedToADayThatHasNoMidnight`.

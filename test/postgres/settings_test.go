@@ -224,8 +224,10 @@ func TestNoIntervalIsAddedToADayThatHasNoMidnight(t *testing.T) {
 		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', DATE '2024-09-30', '1 day'))":                                           "0A000",
 		"SELECT COUNT(*) FROM (SELECT visit_date::timestamptz AS at FROM visits WHERE visit_date = '2024-09-08') t WHERE at - interval '1 week' = '2024-09-01'": "0A000",
 
-		late + "AND EXTRACT(year FROM AGE(visit_date + 365, make_date(2024, 9, 8))) = 1":               "0A000",
-		late + "AND EXTRACT(year FROM AGE(visit_date + 365, to_date('09/08/2024', 'MM/DD/YYYY'))) = 1": "0A000",
+		late + "AND EXTRACT(year FROM AGE(visit_date + 365, make_date(2024, 9, 8))) = 1":                            "0A000",
+		late + "AND EXTRACT(year FROM AGE(visit_date + 365, to_date('09/08/2024', 'MM/DD/YYYY'))) = 1":              "0A000",
+		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(make_date(2024, 9, 1), '2024-9-30', '1 day'))": "0A000",
+		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', '20240930', '1 day'))":      "0A000",
 
 		count + next: "",
 		late + "AND EXTRACT(year FROM AGE(visit_date, make_date(2020, 1, 1))) = 4":                                                                       "",

@@ -120,6 +120,14 @@ func parseDate(v Value) Value {
 	return Null
 }
 
+// ParseDay returns the day that the planner takes a text for, if any.
+func ParseDay(text string) (_ day.Day, ok bool) {
+	if parsed := parseDate(Value{text: text}); !parsed.IsNull() {
+		return parsed.Day(), true
+	}
+	return 0, false
+}
+
 // ParseInterval reads such as "1 year 2 months 3 days".
 func ParseInterval(text string) (months, days int64, ok bool) {
 	words := strings.Fields(strings.ToLower(text))

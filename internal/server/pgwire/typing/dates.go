@@ -126,7 +126,9 @@ func (t *typer) datesOf(e *syntax.Expr) (dates Dates) {
 	isTime := func(part *syntax.Expr) bool { return slices.Contains(times, t.typed[part]) }
 	switch {
 	case e.Kind == syntax.String:
-		if of, err := day.Parse(e.Text[:min(len(e.Text), len(time.DateOnly))]); err == nil {
+		if of, isDate := expr.ParseDay(e.Text); isDate {
+			dates = only(of)
+		} else if of, err := day.Parse(e.Text[:min(len(e.Text), len(time.DateOnly))]); err == nil { // as of a time with a zone
 			dates = only(of)
 		}
 	case !isTime(e):
