@@ -12,6 +12,8 @@ This is safe because the mark is the leader's soft state, and only turns an atte
 
 The home used to skip the probe of such a job, so one that could never fit went on waiting. It is now refused.
 
+**What it broke.** A tester opened such a job's page in the console, which waited for it and so let it pay. That page now only looks, every few seconds (`TestOutages/never-waits-for-a-connections-job`).
+
 **Cost.** A dead node's job keeps a place in its analyst's queue until its patience ends, as in 0.4.0. A live one that is heard late misses a pass, and another job may take its room.
 
 **Test.** `TestAJobWhoseTurnComesBeforeItsConnectionIsHeardStillRuns`, `TestAJobThatNoConnectionAwaitsIsRefusedOnceItCanNeverFit` and `TestAQueryOnAHungNodeStaysCancelled`. The fault test is unchanged.

@@ -285,6 +285,22 @@ func TestOutages(t *testing.T) {
 		f.expect("#answer", "Charged")
 	})
 
+	run("never-waits-for-a-connections-job", func(f *form, g *gateway) {
+		var looks, waits atomic.Int32
+		g.failPath("/v1/jobs/pg-job", func(w http.ResponseWriter, r *http.Request) {
+			if wait := r.URL.Query().Get("wait"); wait != "" && wait != "0" {
+				waits.Add(1)
+			}
+			message := map[bool]string{false: "Queued.", true: "Still queued."}[looks.Add(1) > 2]
+			replyWith(http.StatusAccepted, `{"id":"pg-job","state":"waiting","reason":{"code":"no_connection","message":"`+message+`"}}`)(w, r)
+		})
+		f.await(`Boolean(location.hash = "#/jobs/pg-job")`)
+		f.expect("#waiting", "Still queued.")
+		if waits.Load() > 0 {
+			f.t.Error("the page waited for the job, which lets it be charged")
+		}
+	})
+
 	run("pays-nothing-for-keys-that-are-held", func(f *form, _ *gateway) {
 		press := func(repeat string) string {
 			return `document.querySelector("#sql").dispatchEvent(new KeyboardEvent("keydown", { key: "Enter", ctrlKey: true, repeat: ` + repeat + ` }))`

@@ -47,6 +47,8 @@ export async function follow(place, id, { body, maxCost, signal, heard }) {
     if (!place.contains(unended)) fill(place, unended);
   }
 
+  // A PostgreSQL connection's job runs only while somebody waits for it, and a look at its page must not count.
+  const isOfConnection = id.startsWith("pg-");
   let [wait, sendFailure] = [0, ""];
   for (;;) {
     const method = body ? "PUT" : "GET";
@@ -57,9 +59,10 @@ export async function follow(place, id, { body, maxCost, signal, heard }) {
         fill(place, job.withheld ? withheldCard(job) : job.state === "answered" ? answerCard(job) : endedCard(job));
         return job;
       }
-      [body, wait, sendFailure] = [undefined, 10, ""];
+      [body, wait, sendFailure] = [undefined, isOfConnection ? 0 : 10, ""];
       show(job.state, [job.reason.message], "It holds no budget while it waits, and stays queued if you leave this page.", job);
       heard?.(job.state);
+      if (isOfConnection) await sleep(retryMillis, signal);
     } catch (error) {
       signal.throwIfAborted();
       if (error.reason?.code === "id_reused") throw error;
