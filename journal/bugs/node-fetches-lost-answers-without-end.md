@@ -8,7 +8,9 @@
 
 **Fix.** A copy that a node denies is not awaited from that node. One that every other keeper denies counts as neither held nor missing. It stays in the index, and each round still reads it and asks for it.
 
-**Why no loss is hidden.** Nothing is deleted. The comparison with the ledger's list counts only intact copies, so it reports these answers, and refuses a removal, until a steward acknowledges their loss. A silent keeper has denied nothing.
+A tester of that fix found one more way. Once a quarter of a deleted file had been fetched again, each round tried to move the rest, and said that the node `cannot store answers`. A file that is gone is now passed over, as damaged records are: `TestAFileThatIsGoneIsNoFaultOnceMostOfItIsFetchedAgain`.
+
+**Why no loss is hidden.** Nothing is deleted. The comparison with the ledger's list counts only intact copies, so it reports these answers, and refuses a removal, until a steward acknowledges their loss. A silent keeper has denied nothing. At first the fix did [hide later damage](acknowledged-loss-hides-later-damage.md).
 
 Taking such copies out of the index would be simpler. But their file would then be deleted, though it may only have been unreadable for a moment.
 

@@ -78,6 +78,16 @@ func TestAFileThatIsGoneStartsAScrubAfterAnEarlierLoss(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsGoneIsNoFaultOnceMostOfItIsFetchedAgain(t *testing.T) {
+	s := newRealShelf(t)
+	lost, fetched := s.store(), s.store()
+	must(t, os.Rename(s.segments.path(1), s.dir+".away"))
+	must(t, s.write([]record{fetched}))
+	must(t, s.reclaim())
+	must(t, os.Rename(s.dir+".away", s.segments.path(1)))
+	s.want(lost, fetched)
+}
+
 func TestKnownANodeFetchesWithoutEndAfterLosingVeryManyOnlyCopies(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.limits.segmentBytes = standardLimits.segmentBytes

@@ -40,7 +40,9 @@ func (s *shelf) empty(segment uint32) (isEmpty bool, err error) {
 		return err == nil, err
 	}
 	data, err := s.segments.readAll(segment)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) { // so all of its records are damaged
+		return false, s.checkFolder()
+	} else if err != nil {
 		return false, err
 	}
 	v := s.visit()
