@@ -12,7 +12,11 @@ This is safe because the mark is the leader's soft state, and only turns an atte
 
 The home used to skip the probe of such a job, so one that could never fit went on waiting. It is now refused.
 
-**What it broke.** A tester opened such a job's page in the console, which waited for it and so let it pay. That page now only looks, every few seconds (`TestOutages/never-waits-for-a-connections-job`).
+**What it broke.** A tester opened such a job's page in the console, which waited for it and so let it pay. That page now only looks, every second (`TestOutages/never-waits-for-a-connections-job`).
+
+That tester also closed 100 waiting connections while their node was paused. On waking it cancelled only 48, and in 6 runs of 17 many others paid. Each session cancelled under its old request, whose time to queue had passed. The home's own cancellation had hidden that. A session now opens a new request first (`TestAClientThatHasGoneCancelsItsJobUnderANewRequest`).
+
+**Still open.** In 14 more runs, 1,397 of those 1,400 jobs were cancelled. One was charged just before its cancellation, most likely since the waking node repeated its watch. Two stayed queued, uncharged, and were not traced. A home can't tell that watch from a live connection's, and [distrusting watches](closed-connection-leaves-its-job.md) has failed before. The fix stays, since the old rule paid after a confirmed cancellation.
 
 **Cost.** A dead node's job keeps a place in its analyst's queue until its patience ends, as in 0.4.0. A live one that is heard late misses a pass, and another job may take its room.
 

@@ -67,13 +67,14 @@ func (s *session) waitOnce(wanted context.Context, id string) (_ pipeline.Outcom
 	return outcome, ctx.Err() != nil && s.request.ctx.Err() == nil || s.lifetime.Err() != nil, err
 }
 
-// carryOn opens the next request of a long wait.
+// carryOn opens the next request of a long wait. A client that has gone gets one too, since
+// the last may have no time left to queue for the job's cancellation.
 func (s *session) carryOn() error {
-	switch {
-	case s.lifetime.Err() != nil:
+	if s.lifetime.Err() != nil {
 		return errStopping
-	case s.isGone():
-		return errGone
 	}
-	return s.admitStatement()
+	if err := s.admitStatement(); err != nil || !s.isGone() {
+		return err
+	}
+	return errGone
 }
