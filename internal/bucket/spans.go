@@ -119,7 +119,7 @@ func (c *chooser) countOverlapping() (count int) {
 		return 0
 	}
 	for _, rival := range c.rivals {
-		if c.resentSpans[c.spanHash(uint64(rival.number()), rival)] { // an earlier year has stored it
+		if len(c.leaving) == 0 && c.resentSpans[c.spanHash(uint64(rival.number()), rival)] { // a stored span's copy for a new year
 			continue
 		}
 		dates := c.datesOf(rival)

@@ -65,6 +65,8 @@ func TestOnlyUnnamedCarriesAStoredSpanIntoANewYear(t *testing.T) {
 	c.loaded(c.loadMembers(load.Options{Source: "south", Repeats: load.SkipRepeats}, endOf2020, "1,2018-01-01,"))
 	c.loaded(c.loadMembers(load.Options{OnlyUnnamed: true}, endOf2020, own))
 	c.equal(len(c.values(c.members(), endOf2020.NewYear(0))), 2)
+	_, err := c.loadMembers(load.Options{OnlyUnnamed: true}, endOf2020, own, own, "2,2018-01-01,2018-12-31")
+	c.stopsAsUnsure("--repeats keep", err)
 }
 
 func TestOnlyUnnamedDoublesNoSourcesRowUnderANewKey(t *testing.T) {
