@@ -482,6 +482,21 @@ func TestAComputedNumberOf17DigitsIsRoundedOnce(t *testing.T) {
 	requireAnswers(t, ward, wardDays, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}, queries)
 }
 
+func TestKnownSomeNumbersOf17DigitsBecomeTheNextFloat(t *testing.T) {
+	const latest = "(SELECT MAX(code) code, MAX(amount) amount FROM visits GROUP BY patient_id) t"
+	for _, tail := range []string{
+		"visits WHERE amount::float >= ROUND(37.300000000000004, 15)",
+		"visits WHERE amount::float >= (CASE WHEN code = 'c' THEN '37.300000000000004' ELSE '37' END)::float",
+		latest + " WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37::float END",
+	} {
+		plan := planWard("SELECT COUNT(*) FROM "+tail, Limits{})
+		if runExactly(plan, ward, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}).Rows[0][0] == 0.0 {
+			t.Fatal("the bug has gone, so take it out of the README's known issues:", tail)
+		}
+	}
+	t.Skip("KNOWN BUG: a row with 37.3 is counted")
+}
+
 func TestAQuotedTruthInAnAggregateIsRefused(t *testing.T) {
 	if got := countOfOnePatient("BOOL_OR('true')"); !strings.Contains(got, "without quotes") {
 		t.Error(got)
