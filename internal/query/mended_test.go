@@ -512,14 +512,13 @@ func TestALongIDThatNoiseChoosesIsNotShownRounded(t *testing.T) {
 	}
 }
 
-func TestKnownAChargedJobFindsOtherDaysForAPart(t *testing.T) {
+func TestEachPartHasTheDaysThatItsChargedJobWillFind(t *testing.T) {
 	const sql = `SELECT COUNT(*) FROM labs a WHERE day BETWEEN '2026-12-05' AND '2027-02-10'
 		AND NOT EXISTS (SELECT FROM drugs WHERE patient_id = a.patient_id AND day > a.day AND (day < '2026-12-01' OR amount > 30))
 		UNION ALL SELECT COUNT(*) FROM labs WHERE day >= '2026-12-05'`
 	plan := planWard(sql, Limits{})
 	charged, err := PrepareCharged(must(Parse(sql)), ward, Charge{Sampler: Sampler, Days: plan.Days, Noises: plan.Noises, Cost: plan.Cost, Slice: plan.Slice})
-	if err == nil && charged.Hash() == plan.Hash() {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	if err != nil || charged.Hash() != plan.Hash() {
+		t.Errorf("another plan once it is charged: %v", err)
 	}
-	t.Skip("KNOWN BUG: the job has another plan once it is charged")
 }

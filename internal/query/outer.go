@@ -79,6 +79,14 @@ func prepareParts(statement *Statement, asked day.Range, ask privacy.Ask) (_ *Pl
 		}
 	}
 	plan := combine(statement, parts)
+	// A charged job is planned again from all the days that it paid for. A cohort can find other days among those than in a wider range.
+	for i, part := range parts {
+		if part.Program != nil && part.Days != plan.Days && plan.Days != asked {
+			if again, err := Prepare(statements[i], statement.bound.dataset, plan.Days, shareOf(ask, i, len(parts))); err != nil || again.Days != part.Days {
+				return prepareParts(statement, plan.Days, ask)
+			}
+		}
+	}
 	// A receipt lists the noises together, and an auditor prices them so. For Laplace noise that is more than the sum of the parts' prices.
 	plan.Cost = max(plan.Cost, privacy.Price(plan.table.Cap, plan.Noises)+plan.TimeCost)
 	plan.checkOuter(ask)

@@ -6,6 +6,8 @@
 
 **Cause.** A charged job plans each part from the days of all parts. From the whole range, a cohort saw that `day < '2026-12-01' OR amount > 30` left its subquery no rows. From the job's days, which begin later, it did not, and so read that table on more days.
 
-**Still open.** A new job could plan such a part again from the job's days, and start over if they differ.
+**Fix.** A new job plans such a part again from the job's days. If it finds others, the whole query is planned as if those days had been asked for. The planning of charged jobs is unchanged, so one that 0.4.0 charged is not mended.
 
-**Test.** `TestKnownAChargedJobFindsOtherDaysForAPart`.
+**Cost.** A cohort that reads fewer days than its whole job is planned twice.
+
+**Test.** `TestEachPartHasTheDaysThatItsChargedJobWillFind`.
