@@ -527,6 +527,7 @@ func TestKnownSomeSoundQueriesOfSpansAreRefused(t *testing.T) {
 		"SELECT MEDIAN(end_day - start_day) FROM enrolment", // which is sound only while under half of the spans are open
 		"SELECT AVG(LEAST(e.end_day, v.end_day) - start_day) FILTER (WHERE v.end_day IS NOT NULL) FROM enrolment e JOIN visits v USING (patient_id)",
 		"SELECT AVG(a.end_day - a.start_day) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE a.end_day < b.end_day",
+		"SELECT AVG(b.end_day - b.start_day) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE a.end_day < '2027-01-01' AND b.end_day - a.end_day < 30",
 	} {
 		if _, err := Prepare(must(Parse(sql)), members, memberDays, hugeRho); !strings.Contains(fmt.Sprint(err), "would count open spans") {
 			t.Fatal("the bug has gone, so take it out of the README's known issues:", sql, err)

@@ -497,6 +497,14 @@ func TestKnownSomeNumbersOf17DigitsBecomeTheNextFloat(t *testing.T) {
 	t.Skip("KNOWN BUG: a row with 37.3 is counted")
 }
 
+func TestKnownAnOlderAnswerWithAMisreadFloatInItsOuterQueryIsReused(t *testing.T) {
+	const sql = "SELECT * FROM (SELECT amount, COUNT(*) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 380) t WHERE amount::float >= 37.300000000000004"
+	if must(Prepare(must(Parse(sql)).Under(SamplerBeside040), ward, wardDays, hugeRho)).IsOutdated() {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: sampler 3 shows the row of 37.3, and its answer still serves")
+}
+
 func TestAQuotedTruthInAnAggregateIsRefused(t *testing.T) {
 	if got := countOfOnePatient("BOOL_OR('true')"); !strings.Contains(got, "without quotes") {
 		t.Error(got)

@@ -14,7 +14,7 @@
 
 **Result.** The same 50,000 queries now have no wrong answer, and 31,788 of them run. Of 50,000 on another seed one was wrong, which tests an end's distance from `max` itself.
 
-**Cost.** About one in 700 of the queries that ran is now refused, free, and one in 250 if the end can't be NULL. `b.end_date - a.end_date > 30` no longer shows that `a` has ended, which is so only if all open spans have one end.
+**Cost.** About one in 700 of the queries that ran is now refused, free, and one in 250 if the end can't be NULL. `b.end_date - a.end_date > 30` no longer shows that `a` has ended, which is so only if all open spans have one end. A tester found that such a difference also bounds nothing where `WHERE` has closed the other span, which 0.4.0 answered rightly. That refusal stays, since the wrong answers were worse.
 
 **Not mended.** `ORDER BY start_date, COALESCE(end_date, '9999-12-31')` can misplace two spans with one start, of which one has no end and the other is stored as `max`. They tie if that end was 9999-12-31, and not if it was 2099-12-31, so no order of the stored rows is right for both. A refusal would stop the usual query for continuous enrolment.
 
