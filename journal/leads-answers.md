@@ -36,6 +36,35 @@
 
 Four new seeds ran 15,000 queries of each generator against PostgreSQL, before the changes to thresholds and to caps of open spans. One wrong number was the test's own fault: it ran a cohort's scan on the stored table. One query was refused as needing over 18 digits, under a code that the test did not allow. That refusal is right, since `FLOOR(LOG(x)) * 1.2` goes on in floats and would miss 3.6. The test allowed that message for a while, but later runs have not needed it.
 
+At aace7c0b, `go test ./internal/query -run 'Random.*PostgreSQL' -postgres.queries 10000 -postgres.seed 9500000` found no wrong answer. Nor had the seeds 9100000 and 9300000, a few commits earlier.
+
+| Generator | Queries | Compared, the rest being refused |
+|---|---|---|
+| Plain scans | 10,000 | 9,440 |
+| Lookups and outer queries | 10,000 | 8,651 |
+| Cohorts | 10,000 | 9,908 |
+| Members | 10,000 | 8,421 |
+| Open spans | 3,333 | 2,123 |
+| Thresholds | 2,000 | 1,725 |
+
+Larger runs of open spans [did find some](bugs/two-open-ends-cancel.md).
+
+## Fuzzing the planner
+
+The runs were of `go test ./internal/query -run '^$' -fuzz '^FuzzPlanner$' -parallel 3`, as a compiled binary. The target edits queries of events, cohorts, spans and lookups. It plans each, plans it again as charged, and answers it. It does not compare answers.
+
+An addition that is not in the repository capped each query. Over 1 GiB of heap, or over 9 s, counted as a find, and so did a panic. Planning was cancelled after 4 s, and that query was logged.
+
+| Code | Time | Executions | Parsed | Planned | Finds |
+|---|---|---|---|---|---|
+| e5133d42 | 33 minutes | 1,074,819 | 77% | 12% | [A charged job got another plan](bugs/charged-part-finds-other-days.md). |
+| 340b1d6e, with fewer edits to each query | 31 minutes | 784,910 | 89% | 26% | None |
+
+Neither run had a panic, or passed a cap. Some 20 minutes of trials before them did pass both:
+
+- **Memory.** The executor's pooled workers added up over many queries. The later runs collected garbage between queries.
+- **Time.** A power of a patient's mean takes about 2 s to be refused, as under sampler 3, and over 9 s with the fuzzer's counters. The cancelling was added for that. Of the first run's queries, 318 took over 3 s. Without the counters, all were refused within 5.4 s, on a shared machine. So the limit on steps holds, but a step of these costs 10 to 25 times its estimate. **Not mended,** since a higher price would refuse queries that run.
+
 ## Planted panics
 
 The pipeline's tests plant one in planning for a job, a quote, a dry run, PostgreSQL's door and a waiting job, and one in a scan. `scanning` plants one on each core. They also plant one in a cohort's program and in the planning of a charged job, which are abandoned, in the reading of an excerpt's answer, which charges nothing, and in a purchase, which is not bought again. None of those four showed a fault.
