@@ -18,5 +18,5 @@
 | A job's time shows what others have read, even with reuse off. The vault's listing and a draft's bounds follow the rows. | True, and **not mended.** The wait for cold work makes the first easier to see. The manual now says all three. | Reading, and `TestAColdScanTakesAsLongWhateverItsReadsTake` |
 | The store's tests take 730 s, since scans wait for a tick. | Those ticks are virtual, and the tests take 15 to 35 s. The race detector's one thread took the rest, so four processes now share that. They took 182 s on four cores. | Timing each test |
 | A node does not start while its folder `blocks` can't be listed. | True. [One fix failed](failed-fixes-of-the-vault.md). | The simulation |
-| The shards' copies take the room that an erasure needs. | Reproduced, and [fixed](bugs/shards-copies-take-an-erasures-room.md) | The simulation |
+| The shards' copies take the room that an erasure needs. | Reproduced. [One fix was undone](bugs/shards-copies-take-an-erasures-room.md) | The simulation |
 | A giant answer with no copy keeps later ones out of the vault, while a node with too little memory leads its shard. | True, and [a known issue](bugs/giant-answer-blocks-the-vaults-queue.md) | Its test |

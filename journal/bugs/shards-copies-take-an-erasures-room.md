@@ -6,8 +6,6 @@
 
 **Cause.** The node dropped the copies only when it saw that under twice its reserve was free. A large load is refused before it writes, and a refused erasure's files are soon deleted.
 
-**Fix.** For ten minutes after a node has refused any work for lack of room, it wants no such copy. It starts to drop them at once, and a trial is repeated for five seconds. So the same command passes if they are gone by then, and otherwise its repeat does. As before, a copy is dropped only once all of its keepers vouch for theirs.
+**Tried, and undone.** For ten minutes after a node had refused any work for lack of room, it wanted no such copy. Both commands then passed in the simulation, whose disk has no reserve. On real disks, a tester could show no benefit in four layouts, but did see the cost: the copies were still missing 40 seconds after room had returned.
 
-**Cost.** During those minutes, that node can't stand in for a bucket whose keepers are all down. It then fetches the copies again. The refused work need not have fitted without them.
-
-**Test.** `TestAShardsCopiesMakeWayForARewrite`
+**Open.** `TestKnownAShardsCopiesTakeAnErasuresRoom` shows it. It has not been seen on real processes.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,20 +33,9 @@ func (s *Store) checkRoom(sizeBytes int, reserveDivisor uint64) error {
 		return err
 	}
 	if err == nil && disk.AvailBytes < uint64(sizeBytes)+reserveOf(disk)/reserveDivisor {
-		if !s.needsRoom() {
-			defer s.maintenance.ring()
-		}
-		s.lastRefusal.Store(new(time.Now()))
 		return errNoRoom
 	}
 	return nil
-}
-
-// needsRoom reports whether some work has lately been refused room, and may be tried again.
-func (s *Store) needsRoom() bool {
-	const timeToRepeat = 10 * time.Minute
-	last := s.lastRefusal.Load()
-	return last != nil && time.Since(*last) < timeToRepeat
 }
 
 func (s *Store) diskUsage() (*vfs.DiskUsage, error) {

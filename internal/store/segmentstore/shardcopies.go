@@ -34,10 +34,10 @@ func (s *Store) isOnShardOf(view *catalog.View, dataset *catalog.Dataset, days d
 
 // shardCopies returns, for one round of maintenance, a test of whether this node wants a segment for that reason.
 func (s *Store) shardCopies(view *catalog.View) func(*catalog.Dataset, liveFile) bool {
-	usage, needsRoom := sync.OnceValues(s.diskUsage), s.needsRoom()
+	usage := sync.OnceValues(s.diskUsage)
 	var toFetch atomic.Uint64
 	return func(dataset *catalog.Dataset, file liveFile) bool {
-		if needsRoom || !s.isOnShardOf(view, dataset, file.days) {
+		if !s.isOnShardOf(view, dataset, file.days) {
 			return false
 		}
 		switch disk, err := usage(); {

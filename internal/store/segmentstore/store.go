@@ -139,9 +139,8 @@ type Store struct {
 	refusedByVault sync.Map // from a dataset's ID to whether this node's last try at its checkpoint failed so
 
 	steering    atomic.Pointer[steering]
-	report      atomic.Pointer[Status]    // what maintenance last counted
-	whole       wholeness                 // only maintenance uses it
-	lastRefusal atomic.Pointer[time.Time] // by checkRoom
+	report      atomic.Pointer[Status] // what maintenance last counted
+	whole       wholeness              // only maintenance uses it
 	fetched     atomic.Uint64
 	lackedRoom  atomic.Bool    // for the last merge
 	cannotStore rate.Sometimes // limits the log lines about a full disk
