@@ -10,6 +10,8 @@
 
 A narrower rule would wait only for the members that a survivor names. But a survivor that is behind may not know of the node that has got furthest.
 
+A reader of that fix saw that a starting node could list no replica, and then find itself ready. Its report now says so only if it was ready before the listing too. That race was not reproduced, and has no test.
+
 **Cost.** One dead machine keeps a frozen shard from being restarted until it is replaced or removed.
 
 **Limits.** A restarted shard is on one disk for its first moments, as its survivor was. While that node is down the status still calls the shard frozen, and it resumes when the node is back.

@@ -66,6 +66,7 @@ type report struct {
 func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
 func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
+	_, wasUnready := n.Readiness() // the list of replicas is whole only if the node was ready before and after it
 	blocks, view := n.rowsStatus(), n.catalog.View()
 	r := report{ConfigDir: n.configDir, BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
@@ -92,8 +93,8 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	r.OutOfTouch = !n.catalog.IsRecent()
 	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
 	r.Vault.RefusesMerge = blocks.VaultRefusesMerge
-	if _, err := n.Readiness(); err != nil {
-		r.Node.NotReady = err.Error()
+	if _, err := n.Readiness(); cmp.Or(err, wasUnready) != nil {
+		r.Node.NotReady = cmp.Or(err, wasUnready).Error()
 	}
 	return json.Marshal(r)
 }
