@@ -14,7 +14,7 @@ The home used to skip the probe of such a job, so one that could never fit went 
 
 **What it broke.** A tester opened such a job's page in the console, which waited for it and so let it pay. That page now only looks, every second (`TestOutages/never-waits-for-a-connections-job`).
 
-That tester also closed 100 waiting connections while their node was paused. On waking it cancelled only 48, and in 6 runs of 17 many others paid. Each session cancelled under its old request, whose time to queue had passed. The home's own cancellation had hidden that. A session now opens a new request first (`TestAClientThatHasGoneCancelsItsJobUnderANewRequest`).
+That tester also closed 100 waiting connections while their node was paused. On waking it cancelled only 48, and in 6 runs of 17 many others paid. Each session cancelled under its old request, whose time to queue had passed. The home's own cancellation had hidden that. The first repair always opened a new request. Another tester showed that this waits at the back of a busy user's line, while the job pays, in three runs of three. So a session now opens one only if its open request is turned away (`TestAClientThatHasGoneQueuesAgainOnlyIfItIsTurnedAway`).
 
 **Still open.** In 14 more runs, 1,397 of those 1,400 jobs were cancelled. One was charged just before its cancellation, most likely since the waking node repeated its watch. Two stayed queued, uncharged, and were not traced. A home can't tell that watch from a live connection's, and [distrusting watches](closed-connection-leaves-its-job.md) has failed before. The fix stays, since the old rule paid after a confirmed cancellation.
 

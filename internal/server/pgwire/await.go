@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/server/pipeline"
@@ -46,7 +47,8 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
 		default:
 			s.Waiters.giveUp(job, now)
-			if outcome, err = s.Jobs.Cancel(s.request.ctx, s.user, id); !isFinishing(err) {
+			outcome, err = s.insist(func(ctx context.Context) (pipeline.Outcome, error) { return s.Jobs.Cancel(ctx, s.user, id) })
+			if !isFinishing(err) {
 				return outcome, err
 			}
 		}
@@ -55,6 +57,18 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 			return outcome, err
 		}
 	}
+}
+
+// insist runs a call under the open request, which has had its turn. If that has no time left, as after a pause, it runs it under a new one.
+func (s *session) insist(call func(context.Context) (pipeline.Outcome, error)) (pipeline.Outcome, error) {
+	outcome, err := call(s.request.ctx)
+	if err == nil || !errors.Is(err, admission.ErrOverloaded) && s.request.ctx.Err() == nil {
+		return outcome, err
+	}
+	if err := s.enter(); err != nil {
+		return outcome, err
+	}
+	return call(s.request.ctx)
 }
 
 // waitOnce waits for a step. That is cut short when the query is no longer wanted, the client goes or the node stops.
@@ -67,14 +81,13 @@ func (s *session) waitOnce(wanted context.Context, id string) (_ pipeline.Outcom
 	return outcome, ctx.Err() != nil && s.request.ctx.Err() == nil || s.lifetime.Err() != nil, err
 }
 
-// carryOn opens the next request of a long wait. A client that has gone gets one too, since
-// the last may have no time left to queue for the job's cancellation.
+// carryOn opens the next request of a long wait.
 func (s *session) carryOn() error {
-	if s.lifetime.Err() != nil {
+	switch {
+	case s.lifetime.Err() != nil:
 		return errStopping
+	case s.isGone():
+		return errGone
 	}
-	if err := s.admitStatement(); err != nil || !s.isGone() {
-		return err
-	}
-	return errGone
+	return s.admitStatement()
 }
