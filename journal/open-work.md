@@ -4,7 +4,7 @@ This release only fixes bugs of 0.4.0. [The README](../README.md#known-issues) l
 
 ## What is fixed
 
-The testers of 0.4.0 left 212 scripts, in groups by kind. At f3f344bd, 204 said right, ten of them as [adapted copies](#scripts-and-tests-that-were-changed). Four show open bugs, and three could not set up. One of those rests on a race, and then said right three times. The one about counters needs a machine to itself, and was left out. Of the 123 older cases, 114 said right, four need another set-up, and five did not fit 0.4.0 either.
+The testers of 0.4.0 left 212 scripts, in groups by kind. At 8a9b2162, 208 said right, twelve of them as [adapted copies](#scripts-and-tests-that-were-changed). The other four show open bugs. Of the 123 older cases, 114 said right at f3f344bd, four need another set-up, and five did not fit 0.4.0 either.
 
 | Kind | The rule now | Still open |
 |---|---|---|
@@ -34,17 +34,22 @@ The testers of 0.4.0 left 212 scripts, in groups by kind. At f3f344bd, 204 said 
 | [A modest job after an advance](bugs/jobs-that-fit-did-not-run.md) | Without loans, analysts had 4 to 15 fewer of each 100 jobs answered, and the bug stayed on older days. |
 | [Stored counters](leads-ledger.md#stored-counters-of-slices) | Folding them refuses jobs for good. |
 | [Three of the vault and the store](failed-fixes-of-the-vault.md) | See there. |
+| Giving days back to a token (2fff8596) | It removed other sources' rows with no note, and the token's own files could then stop. |
+| Dropping a shard's copies to make room (caa3dab6) | On real disks a tester saw its cost, and no gain. |
 
 One ID for two requests, the list that omits a paid job, and the stops that leak have arguments that any fix breaks another promise. No code was tried for their remaining cases.
 
-## Next, in order
+## Not reached, in order
 
-1. The open regressions and leads under [what the latest testers found](#what-the-latest-testers-found), and a tester for each commit that is named there.
-2. Tests for the README's last group. Then the leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md), [answers](leads-answers.md) and [free answers](leads-shared.md). Most have no test and no line in the README.
-3. The final check of every promise on the last code, for [its entry](final-check.md). Also the README's tests on two cores, the scheduler's figures, and the whole older checker with a second reader.
-4. Before 0.5.0 is tagged: its archive in `test/upgrade/testdata`, which must be written by the last commit.
-5. Tests that are missing: the console's `finishing` and `abandoned` on real nodes, and [what no model of loads has](leads-loads.md#what-the-models-cover). Then [the weaker ones](#scripts-and-tests-that-were-changed).
-6. Excuses that remain: statements at PostgreSQL's door are repeated after 58000, most tests' commands retry for minutes, and health overlooks a slow node. Only with an allowance is a lost site judged by the limits that it had heard of.
+1. The README's known issues, among them [the regressions from 0.4.0](#what-the-latest-testers-found). No code was tried for these wrong answers: a number of 17 digits in a cohort or after `ROUND`, and the reuse of an answer of 0.4.0 that has one in an outer query. Nor was any for answers under a late mount, or for the rows that a restore drops after a retirement.
+2. Faults that have no test, and no line in the README:
+   - Some queries take up to 5.4 s to be refused, as in 0.4.0.
+   - A node that hangs within 2 s of joining a PostgreSQL job may send it again after its cancellation.
+   - The status calls a shard frozen while the node that restarted it is down.
+   - A computed `make_date` is refused in a zone that has ever skipped a midnight.
+3. The leads that are marked as true or not tried for [the ledger](leads-ledger.md), [the vault](leads-vault.md), [the store](leads-store.md), [loads](leads-loads.md) and [answers](leads-answers.md).
+4. Tests that are missing: the console's `finishing` and `abandoned` on real nodes, and [what no model of loads has](leads-loads.md#what-the-models-cover). Then [the weaker ones](#scripts-and-tests-that-were-changed).
+5. Excuses that remain: statements at PostgreSQL's door are repeated after 58000, though four runs needed no repeat. Most tests' commands retry for minutes, and health overlooks a slow node. Only with an allowance is a lost site judged by the limits that it had heard of.
 
 ## What the fixes cost
 
@@ -66,39 +71,48 @@ The fixes were timed together. The likely cause of the loss is that [an answer i
 - **Cold and repeated scans.** A cold sum over three years took 200 ms for about 30, in one run. By calculation, a scan after a fault has 6.4 times the delay. Spare rows can double, and a shard's nodes store all its days of a small dataset.
 - **New waits.** A job waits up to two minutes for a free answer that can't be read. A removal with a vault takes 2.2 s more, and a stopping node up to 15 s to end its scans. A lone survivor refuses tokens for its status and metrics after a minute.
 - **Slices.** A dataset whose reuse is `own` or `off` has none, and nor has a shard whose counters are full. That loss was not measured.
-- **Yield,** over 42 simulated days: `reporting` 60.79% to 60.65%, `shifting` 60.08% to 59.98%, and `one-offs` 60.21% to 59.66%, the last before the changes to demand. Fifteen of the scheduler's 22 workloads were run again, and are unchanged. An erasure now ends a dataset's earlier shared tables, and that loss was not measured.
-- **Crowded days.** Reloading 110,000 rows, at 1,100 for each patient's day, took 7.4 s against 0.3, on a shared machine.
+- **Yield,** by [the manual's commands](../docs/scheduler.md#how-many-jobs-a-cap-answers) at 0.4.0 and at e5133d42. `exploring` fell from 26.8% to 24.2%, and `feasibility` rose from 21.9% to 24.7%. On traces of 12 days, both first change at 3e7ad8b1, which [mended the scheduler](bugs/jobs-that-fit-did-not-run.md). The other eleven cells lost at most 0.7 points. All 22 rows of `bench/policies` are unchanged. An erasure now ends a dataset's earlier shared tables, and that loss was not measured.
+- **More for operators and stewards.** `restart-shard` needs every node that is not removed. A giant job of 0.4.0 that no node has room for waits for a steward. A dead node's PostgreSQL job keeps its place in its analyst's queue until its patience ends.
 - **Exact quotients** take 0.6 to 2.5 times as long by the planner's estimate. They were not timed.
 - **More is refused:** see [what breaks](../CHANGELOG.md#what-breaks-in-050).
 
 ## What the latest testers found
 
-Earlier testers found 134 faults, and over a third were caused by fixes.
+Earlier testers found 236 faults, and over a third were gaps in fixes or caused by them.
 
-Seven new testers of cd2b0f9f and later commits found 47, most of them with no fault and already in 0.4.0. The worst lost or doubled rows where a load met an update or a deletion, gave wrong numbers for open spans, or spent much of a cap on shared tables that made no job free. Their records of some 69,000 jobs under faults, on up to 33 nodes, showed no lost charge, changed retry or passed cap.
+Three new testers of e5133d42 found ten, and a reader of the scripts one more:
 
-Eight testers of the new fixes found 55 more: gaps in those fixes, and regressions that they had caused. Most are mended, one fix was undone (`float4` parameters), and the README has the rest. These regressions from 0.4.0 are still open:
+| Find | Now |
+|---|---|
+| Two ways to pay twice at PostgreSQL's door. One was new since 0.4.0, and needed no fault. | Fixed |
+| `restart-shard` lost paid jobs if their one survivor was briefly away. | Fixed |
+| Two kinds of query about dates that 0.4.0 answered were refused. | Fixed, but some zones still refuse others |
+| Five changes for stewards had no upgrade step. One stores open ends as NULL, and so changes counts. | Meant, and now in the changelog |
+| A restore after a retirement drops rows. | Open |
 
-- A hung PostgreSQL query that is cancelled by its ID is sent again, and pays.
-- Some queries that 0.4.0 answered rightly are refused: a few about open spans, a division by a sum of quotients, and a steep logistic curve that hits exactly 0.5.
-- A second sign of IDs that was trusted in one file stops the next night's again.
+Their records of 26,236 jobs under 158 faults showed no lost charge, passed cap, changed retry or wrong answer. [Fuzzing the planner](leads-answers.md) found one more, which is fixed.
+
+Testers of the new fixes found 15 more, of which ten were caused by a fix. Most are mended, and two fixes were undone. These regressions from 0.4.0 are still open:
+
+- Some queries that 0.4.0 answered rightly are refused: a few about open spans, a division by a sum of quotients, a steep logistic curve that hits exactly 0.5, and some sums of dates in a zone that has skipped a midnight.
 - A token can never again send days of events that a load with no source has replaced. A steward must.
+- A parameter of the type `real` is refused.
 
-**No tester ran** e7806a3f, 469e0354, the console's a7dc0d15, or the paused writes of 460199d6. These were only read: 2d665081, 254fd5d9, d8449e01, 0545f97d, and the free answers of 4f3c08aa.
+**No tester ran** 742772c6, or paused writes to S3 (460199d6). These were only read: 254fd5d9, d8449e01, part of 0545f97d, and the spans' estimate of time. Nobody read ba033720's model.
 
 The command of 0.4.0 bypasses the new guards on moved rows and on a dataset that was created again.
 
 Their leads that no other entry has, each seen once or only read:
 
 - With a patched clock, four charges had no answer in the record. The two that were looked at were of expired tokens.
-- A dead connection's job that can never fit goes on waiting. A giant paid job is abandoned if its large node restarts once with less memory.
-- A job waited eight seconds while it was quoted free. Another went on waiting after a lookup had left it no rows. Under `dpf-n`, one waited though its quote said `runs_now`.
+- Beside nodes of 0.4.0 under steady loads, `status --wait` took 25 to 65 s a step. On a very busy machine, nodes took up to 30 s to start after a power cut.
+- A job waited eight seconds while it was quoted free. Under `dpf-n`, one waited though its quote said `runs_now`.
 - `SELECT DISTINCT ON (COUNT(*)) 1` over an inner `LIMIT 0` gives no row at PostgreSQL's door. `RANGE $1 PRECEDING` is a syntax error. Two statements were described with other types than PostgreSQL's.
 - A shard that was away for 35 seconds fell behind in unlocking.
 
 **Each set of testers has found new bugs, so expect more.** The guards on loads and the checks of open ends gave way most often.
 
-The older checker fails 26 of its 57 scenarios as it is written. Five failed at 0.4.0 too. Three expect an answer before it is stored. The others issue a token with no guard, or audit with no key. A copy that does neither, gives `--id-form`, and keeps its shifted clock out of the mark's stamp, was run on 15 of the 26 at 0545f97d. Thirteen passed, and two showed only what they did at 0.4.0. Nobody else has read that copy.
+The older checker fails 26 of its 57 scenarios as it is written. A copy gives guards, the audit's key and `--id-form`, and keeps its shifted clock and its copied memory out of the mark's stamp. A second reader found no rule changed. At e5133d42 it passed 47, with 274,819 jobs under 638 faults. Five failures are known issues: one ID for two requests, and a hold in doubt. Three expect an answer before it is stored. The other two fail at 0.4.0 too, on a token under a wrong clock and on the words that report a rollback.
 
 ## Scripts and tests that were changed
 
@@ -107,22 +121,22 @@ The older checker fails 26 of its 57 scenarios as it is written. Five failed at 
 | `admit-accepts-…`, `admitted-user-stays-…`, `request-outlasts-…` | Their tokens need `email_verified`. | As strict |
 | `retirement-lets-a-year-…` | Retiring half a year of spans is refused. | As strict |
 | `interrupted-rebuild-…`, `restarted-shard-…`, `lost-vault-…` | A rebuild needs `--on-own-disk`, or `--config`. | A rebuild is now one request, so the first is no longer interrupted. |
-| `spans-bar-restore-…` | Only 0.4.0 can set it up. | As strict for upgraded clusters |
-| `restore-needs-whole-ledger-…` | It could not set up on 0.4.0 either. | **Weaker:** the restoring node's memory is not checked. |
+| `spans-bar-restore-…` | Only 0.4.0 can set it up. | **Weaker:** it allows 40 days a year for 10, or it meets the open loss of rows after a retirement. |
+| `restore-needs-whole-ledger-…` | It could not set up on 0.4.0 either. | **Weaker:** the restoring node's peak memory is read, and not limited. |
 | `python-verifier-rejects-restored-ledger` | It needs the old allowance. | As strict |
 | `rollback-brings-back-…`, `rollback-drops-a-rule-…` | Their rollback is now noticed, unless the mark loses its stamp. | As strict |
 | The older cases `own-ask-counted-twice`, `replace-again-revokes-nothing` and `reuse-lost-on-policy-change` | Their set-up overwrites a setting, which now takes a guard. The copies say right, and still show their bugs at 0.2.0. | As strict |
-| The older case `typo-without-note` | Its query is now refused free. No copy was made. | |
+| The older case `typo-without-note` | Its query is now refused free. | As strict: the refusal must name the value. |
 
 The copies are not in the repository. `burst-keeps-more-days-in-a-row` and `continuous-enrolment-counts-overlaps` were faults of the manual, and only that changed. Some scripts say right because the query is now refused free.
 
-Second readers found the changed tests as strict, with these exceptions. Two tests of slow writes of answers now cover only clusters with a vault. Two tests of an unmounted vault no longer cover the default allowance. The model in `test/together` always gives `--allow-fewer`, so it misses the new stops. An archive's unfinished jobs no longer have bytes to compare, since none was released. In `test/together`, a job at its quoted cost has 20 s of patience for 2, and each miss must be explained. fdd9ac61 changed its test's workload. Nobody read 0e39315e, or the later changes to the model of reserves.
+Second readers found the changed tests as strict, with these exceptions. Two tests of slow writes of answers now cover only clusters with a vault. Two tests of an unmounted vault no longer cover the default allowance. The model in `test/together` always gives `--allow-fewer`, so it misses the new stops. An archive's unfinished jobs no longer have bytes to compare, since none was released. In `test/together`, a job at its quoted cost has 20 s of patience for 2, and each miss must be explained. fdd9ac61 changed its test's workload. Nobody read the later changes to the model of reserves.
 
 These later changes are **weaker,** by their second readers. `bearsOut` lets any all-zero column excuse the refusal of an aggregate. The new model of spans runs 16 steps in CI, and not the 150 that it was written with. The test of an erasure's equal work compares allocations within 10%, and not bytes. `moved_test.go` no longer has a partition. Four bugs that were shown on real processes now have only unit tests, among them a migration's lost parcels.
 
-So are these. Two tests of the store run without the shards' copies. The comparison of members caps the ends of queries that are refused. Several repairs of regressions, and `--final`, have no test that was seen to fail first. Nor have 6a8f326f, `restart-catalog`, c9b2322b, the late feed, the paused node's query and the pause between scans. The sync after the catalog's thinning and the tidying of stray files have no test at all. The random comparison with PostgreSQL now allows a refusal for over 18 digits in one query of 5,000, and two sample questions gained a `LEAST`. The late feed and the parameter's upgrade have narrower tests than their scripts were.
+So are these. Two tests of the store run without the shards' copies. The comparison of members caps the ends of queries that are refused. Several repairs of regressions, and `--final`, have no test that was seen to fail first. Nor have 6a8f326f, `restart-catalog`, c9b2322b, the late feed, the paused node's query and the pause between scans. 96ba3438 has no test, since its race was only read. Two sample questions gained a `LEAST`. The late feed and the parameter's upgrade have narrower tests than their scripts were.
 
-These changes have had **no second reader,** or only part of one: that bound of one in 5,000, a pinned answer of sampler 4 that was written anew, and the tests that 8739b7cc and 460199d6 changed. Seven later scripts say right only as copies that their fixers adapted: `demand-buys-a-table-…`, `refused-load-after-…`, `leaders-replacement-…`, `row-moved-…`, `append-that-spans-…`, `unnamed-spans-…` and `only-unnamed-drops-…`.
+Seven later scripts said right only as copies that their fixers adapted, which had **no second reader** and were not kept: `demand-buys-a-table-…`, `refused-load-after-…`, `leaders-replacement-…`, `row-moved-…`, `append-that-spans-…`, `unnamed-spans-…` and `only-unnamed-drops-…`.
 
 ## Failures of the whole suite
 
@@ -138,5 +152,15 @@ These changes have had **no second reader,** or only part of one: that bound of 
 | c83b29f6 | `TestAMachineThatIsRestoredWithItsMemory…` | A restored machine that runs before it meets a peer reports that, and the test did not expect it. A planted pause made it fail four times in four. |
 | ce5d65cf | `TestHarmedDiskIsRepaired` timed out | Most likely [a scrub's unbounded rest](bugs/stall-multiplies-a-scrubs-rest.md), which is fixed |
 | d8449e01 | Two tests of `segmentstore`, under the race detector | A data race between two new fixes, mended in f2f4ca0b |
-| f7af8178 | `TestAPersonIsOneUserWhoseGroups…` | [A first sign-on that met its own copy](bugs/first-sign-on-meets-itself.md). The fix has had no tester. |
+| f7af8178 | `TestAPersonIsOneUserWhoseGroups…` | [A first sign-on that met its own copy](bugs/first-sign-on-meets-itself.md), which is fixed |
 | 33ca1234 | `TestARebuildSaysThatADamagedRecordAwaitsItsLeader` | [A starting node made the vault count as bad](bugs/starting-node-makes-the-vault-bad.md), which is fixed. |
+| e5133d42 | Two rounds of `TestAllFeaturesTogetherKeepThePromisesUnderFaults` | [A live connection's job was cancelled](bugs/live-connections-job-is-cancelled.md), which is fixed. The unchanged test then passed eight times in eight. |
+
+These failed outside the whole suite:
+
+| Test | Cause |
+|---|---|
+| `TestAQuoteIsFreeOnlyIfItsLargeAnswerIs` | A bug, fixed in 5876deb8 |
+| The test of 34e4b8e0 | Its set-up, mended in 371abc97 |
+| A twin of `nearly-accurate-answer-keeps-a-job-waiting.py`, once | By inference, its set-up came before the scheduler's first step. The script now waits for that. |
+| The new test of stray files in the vault | It could pick a file that was still in use, which 782de868 mends. |
