@@ -197,7 +197,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A record of clients' requests, checked against the promises](record-check.md)
 - [Checking release 0.3 from outside](outside-check.md)
 - [Checking all features together](all-features-together.md)
-- [The final check of release 0.4.0](final-check.md)
+- [The final check of release 0.4.0](final-check.md), and [of 0.5.0](final-check-of-0.5.0.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
 - [Rare failures of the fault tests](rare-failures-of-fault-tests.md)
 - [What the fixes after 0.2.0 cost in speed](cost-of-fixes.md)
