@@ -4,7 +4,7 @@ This release only fixes bugs of 0.4.0. [The README](../README.md#known-issues) l
 
 ## What is fixed
 
-The testers of 0.4.0 left 212 scripts, in groups by kind. At 8a9b2162, 208 said right, twelve of them as [adapted copies](#scripts-and-tests-that-were-changed). The other four show open bugs. Of the 123 older cases, 114 said right at f3f344bd, four need another set-up, and five did not fit 0.4.0 either.
+The testers of 0.4.0 left 212 scripts, in groups by kind. At 742772c6, 208 said right, twelve of them as [adapted copies](#scripts-and-tests-that-were-changed). The other four show open bugs. Of the 123 older cases, 114 said right at f3f344bd, four need another set-up, and five did not fit 0.4.0 either. The README's tests passed on two cores at ae81bc98, in 50 minutes.
 
 | Kind | The rule now | Still open |
 |---|---|---|
@@ -53,16 +53,16 @@ One ID for two requests, the list that omits a paid job, and the stops that leak
 
 ## What the fixes cost
 
-Three runs each in turn, on a 32-core machine with nothing else, with `EXACT=0 CLIENTS=160 WAIT=30s bench/cluster mix:14000:3 varied:6000:3`. This release was measured at c0fa57ef. An earlier sitting, at f7af8178, had medians of 6,533 and 4,755 for the mix.
+Three runs each in turn, on a 32-core machine with nothing else, with `EXACT=0 CLIENTS=160 WAIT=30s bench/cluster mix:14000:3 varied:6000:3`. This release was measured at 742772c6, its last fix. Two earlier sittings had losses of 27% and 20% for the mix, and this one 26%.
 
 | | 0.4.0 | This release |
 |---|---|---|
-| The mix, jobs a second | 5,482, 5,622, 5,971 | 4,476, 4,354, 4,710 |
-| Its median wait, ms | 23 to 25 | 32 to 35 |
-| Its p99, ms | 94 to 106 | 59 to 63 |
-| `varied`, jobs a second | 1,420 to 1,667 | 1,496 to 2,110 |
-| Its median wait, ms | 14 to 16 | 34 to 37 |
-| Loading 60 million rows, s | 9.0 to 16.6 | 9.3 to 10.1 |
+| The mix, jobs a second | 5,729, 6,966, 6,155 | 4,527, 4,882, 4,316 |
+| Its median wait, ms | 20 to 23 | 31 to 36 |
+| Its p99, ms | 67 to 95 | 56 to 64 |
+| `varied`, jobs a second | 1,527 to 1,987 | 1,609 to 2,065 |
+| Its median wait, ms | 14 to 15 | 35 to 38 |
+| Loading 60 million rows, s | 8.4 to 16.4 | 9.3 to 9.9 |
 
 The fixes were timed together. The likely cause of the loss is that [an answer is stored before it leaves](bugs/answered-job-is-abandoned.md), which doubled a lone job's time. Nothing was timed with a vault, or for cohorts.
 
@@ -92,7 +92,7 @@ Three new testers of e5133d42 found ten, and a reader of the scripts one more:
 
 Their records of 26,236 jobs under 158 faults showed no lost charge, passed cap, changed retry or wrong answer. [Fuzzing the planner](leads-answers.md) found one more, which is fixed.
 
-Testers of the new fixes found 15 more, of which ten were caused by a fix. Most are mended, and two fixes were undone. These regressions from 0.4.0 are still open:
+Testers of the new fixes found 15 more, of which ten were caused by a fix. Most are mended, and two fixes were undone. But [closed queries of a paused node can pay](bugs/live-connections-job-is-cancelled.md), which e5133d42 had prevented. These regressions from 0.4.0 are still open:
 
 - Some queries that 0.4.0 answered rightly are refused: a few about open spans, a division by a sum of quotients, a steep logistic curve that hits exactly 0.5, and some sums of dates in a zone that has skipped a midnight.
 - A token can never again send days of events that a load with no source has replaced. A steward must.
@@ -108,6 +108,7 @@ Their leads that no other entry has, each seen once or only read:
 - Beside nodes of 0.4.0 under steady loads, `status --wait` took 25 to 65 s a step. On a very busy machine, nodes took up to 30 s to start after a power cut.
 - A job waited eight seconds while it was quoted free. Under `dpf-n`, one waited though its quote said `runs_now`.
 - `SELECT DISTINCT ON (COUNT(*)) 1` over an inner `LIMIT 0` gives no row at PostgreSQL's door. `RANGE $1 PRECEDING` is a syntax error. Two statements were described with other types than PostgreSQL's.
+- If the reclaiming of space is the first to find a file of answers gone, no scrub starts. And 96ba3438 may not close its race.
 - A shard that was away for 35 seconds fell behind in unlocking.
 
 **Each set of testers has found new bugs, so expect more.** The guards on loads and the checks of open ends gave way most often.
