@@ -4,13 +4,13 @@ This release only fixes bugs of 0.4.0. [The README](../README.md#known-issues) l
 
 ## What is fixed
 
-The testers of 0.4.0 left 212 scripts, in groups by kind. At 742772c6, 208 said right, twelve of them as [adapted copies](#scripts-and-tests-that-were-changed). The other four show open bugs. Of the 123 older cases, 114 said right at f3f344bd, four need another set-up, and five did not fit 0.4.0 either. The README's tests passed on two cores at ae81bc98, in 50 minutes.
+The testers of 0.4.0 left 212 scripts, in groups by kind. At 742772c6, 208 said right, twelve of them as [adapted copies](#scripts-and-tests-that-were-changed). The other four show open bugs. Of the 123 older cases, 119 said right, with the adapted copies. The other four did not fit 0.4.0 either. The README's tests passed on two cores at ae81bc98, in 50 minutes.
 
 | Kind | The rule now | Still open |
 |---|---|---|
 | Caps | [The default allowance is `none`](default-allowance.md). [A booted replica never votes just because time has passed](rollback-or-reboot.md), and [lost time or a long absence counts as a boot](lost-time.md). With no vault, an answer leaves only once it is stored. | With no vault, a recent snapshot that hides its lost time. No real hypervisor was tried. |
 | Revisions | [A job has one meaning, fixed once](one-meaning.md). [So has a load](bugs/update-overtakes-a-load.md). | |
-| Copies, the vault | A file counts once it and [its folders](bugs/folder-that-exists-counts-as-synced.md) are synced. [The nodes and the drill compare the vault with the ledger](checking-the-vault.md). | Restoring lost days is [not always exact](bugs/restore-from-a-whole-file-drops-rows.md). |
+| Copies, the vault | A file counts once it and [its folders](bugs/folder-that-exists-counts-as-synced.md) are synced. [The nodes and the drill compare the vault with the ledger](checking-the-vault.md). | Restoring lost days is [not always exact](bugs/restore-from-a-whole-file-drops-rows.md). [Nor is a restored ledger](final-check-of-0.5.0.md). |
 | Loads, spans | [A row goes only if its successor comes, or a flag says so](rows-that-go.md). | Rows without keys that a sound feed could send too |
 | Files, erasure | A list is read as a load is. | Cut files, foreign midnights and rounded IDs are only narrowed. |
 | Changes, upgrades | A plain change overwrites nothing. One gate keeps new kinds of change from old nodes. | |
@@ -98,7 +98,9 @@ Testers of the new fixes found 15 more, of which ten were caused by a fix. Most 
 - A token can never again send days of events that a load with no source has replaced. A steward must.
 - A parameter of the type `real` is refused.
 
-**No tester ran** 742772c6, or paused writes to S3 (460199d6). These were only read: 254fd5d9, d8449e01, part of 0545f97d, and the spans' estimate of time. Nobody read ba033720's model.
+[The final check](final-check-of-0.5.0.md) of 742772c6 **did not fully pass.** It found no wrong answer or passed cap in 8,957 jobs, but four more bugs of restores. All are open, and no fix was tried. A restore can make a job that never ran spend on some of its days, forget a refusal, and lower a day's spend by a charge whose answer never left. And two waiting jobs were cancelled without cause, which was not reproduced and has no test. It left 64 of the 357 promises unchecked.
+
+**No tester tried to break** 742772c6 itself, or ran paused writes to S3 (460199d6). These were only read: 254fd5d9, d8449e01, part of 0545f97d, and the spans' estimate of time. Nobody read ba033720's model.
 
 The command of 0.4.0 bypasses the new guards on moved rows and on a dataset that was created again.
 
