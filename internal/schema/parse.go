@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/big"
@@ -198,13 +197,13 @@ func (p *parser) valuesFile(node *yaml.Node) (values []string) {
 	if err == nil {
 		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	}
+	if err == nil {
+		if values, err = parseValueList(string(text)); err != nil {
+			err = fmt.Errorf("in %s, %w", p.text(node), err)
+		}
+	}
 	if err != nil {
 		p.fail(node, "values_file: %v", err)
-	}
-	for line := range bytes.Lines(text) {
-		if value := bytes.TrimSpace(line); len(value) > 0 {
-			values = append(values, string(value))
-		}
 	}
 	return values
 }
