@@ -22,8 +22,10 @@ const (
 	Release040 Release = 4
 	// Release050 is version 0.5.0, whose nodes run beside those of 0.3.0 or 0.4.0 during an upgrade.
 	Release050 Release = 5
+	// Release060 is version 0.6.0, whose nodes run beside those of 0.5.0 during an upgrade.
+	Release060 Release = 6
 	// ThisRelease is the running program's.
-	ThisRelease = Release050
+	ThisRelease = Release060
 )
 
 // Allows reports whether every node has the release or a later one. Once true it stays
@@ -53,6 +55,8 @@ func releaseOf(entry *catalogpb.Entry) Release {
 		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources,
 		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset:
 		return Release040
+	case *catalogpb.Entry_SetVaultKeys:
+		return Release050
 	}
 	return ThisRelease
 }

@@ -7,6 +7,10 @@ const (
 	Sampler030 = 2
 	Sampler040 = 3
 	Sampler050 = 4
+	Sampler060 = 5
+
+	// NewestSampler is that of new jobs, once every node knows it.
+	NewestSampler = Sampler060
 )
 
 // Rules says which sampler a query is planned under, and collects the samplers that changed its answer.
@@ -15,7 +19,7 @@ const (
 // because a job that was charged under an older sampler must keep its bytes.
 type Rules struct {
 	Sampler uint32
-	changed [Sampler050 + 1]bool
+	changed [NewestSampler + 1]bool
 }
 
 // Has reports whether the query gets the mends of a sampler.
@@ -35,7 +39,7 @@ func (r *Rules) IsChangedIn(sampler uint32) bool { return r.changed[sampler] }
 
 // Oldest returns the oldest sampler whose answer to the query is as right as that of r.Sampler.
 func (r *Rules) Oldest() uint32 {
-	sampler := min(r.Sampler, Sampler050)
+	sampler := min(r.Sampler, NewestSampler)
 	for sampler > Sampler010 && !r.changed[sampler] {
 		sampler--
 	}
@@ -44,6 +48,6 @@ func (r *Rules) Oldest() uint32 {
 
 // Outdated reports whether a later sampler than r.Sampler mends the query's answer.
 func (r *Rules) Outdated() bool {
-	newest := Rules{Sampler050, r.changed}
+	newest := Rules{NewestSampler, r.changed}
 	return newest.Oldest() > r.Sampler
 }

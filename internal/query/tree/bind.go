@@ -63,7 +63,7 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, rules *expr.Rules, 
 
 // BindPublic is Bind for a statement that names no table of patients. It returns the program that gives its rows, and needs no Results.
 func BindPublic(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) *Program {
-	b := newBinder(dataset, &expr.Rules{Sampler: expr.Sampler050}, spent)
+	b := newBinder(dataset, &expr.Rules{Sampler: expr.NewestSampler}, spent)
 	b.showsPublic, b.steps = true, maxPublicSteps
 	b.query.Outer = b.selection(statement, nil)
 	b.compute(b.query.Outer)

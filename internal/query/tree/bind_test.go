@@ -21,7 +21,7 @@ func bind(sql string) (q *Query, steps int, err error) {
 	}
 	defer syntax.Catch(sql, &err)
 	count := func(more int) { steps += more }
-	if q = Bind(statement, health, &expr.Rules{Sampler: expr.Sampler050}, count); q.Outer != nil {
+	if q = Bind(statement, health, &expr.Rules{Sampler: expr.NewestSampler}, count); q.Outer != nil {
 		q.Compile(func(*Aggregate) int { return 1500 }, count)
 	}
 	return q, steps, nil

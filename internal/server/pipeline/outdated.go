@@ -25,6 +25,9 @@ func newestSampler(view *catalog.View) uint32 {
 	if !view.Allows(catalog.Release050) {
 		return query.SamplerBeside040
 	}
+	if !view.Allows(catalog.Release060) {
+		return query.SamplerBeside050
+	}
 	return query.Sampler
 }
 
