@@ -19,6 +19,15 @@ type Period struct {
 	DayStarts []uint32
 	// Patients is above every patient's number.
 	Patients uint32
+
+	hiddenDays int // that DayStarts and the sections have before Days
+}
+
+// DayAs returns a period with the same sections, and only one of the days under another date. It has no index, which mixes the days.
+func (p *Period) DayAs(stored, counted day.Day) *Period {
+	moved := *p
+	moved.Days, moved.Index, moved.hiddenDays = day.Range{First: counted, Last: counted}, nil, int(stored-p.Days.First)
+	return &moved
 }
 
 // Sections supplies the stored parts of a Period. A scan asks only for those that it reads.

@@ -84,7 +84,7 @@ func (w *worker) addPeriod(p *Period, sections PlaneSections) error {
 		for w.days < min(left.Len(), mostWindowDays) && w.keepsCells(w.firstDay+uint32(w.days)) {
 			w.days++
 		}
-		skipped := int(left.First - p.Days.First)
+		skipped := p.hiddenDays + int(left.First-p.Days.First)
 		w.dayStarts, w.runStarts = p.DayStarts[skipped:], runStarts[min(len(runStarts), skipped*w.runs):]
 		if !w.addTiles(w.enterDays(skipped)) {
 			return ErrStopped

@@ -105,10 +105,8 @@ func BenchmarkFreeWork(b *testing.B) {
 // BenchmarkRelease has a million rows behind each answer.
 func BenchmarkRelease(b *testing.B) {
 	visits := must(synth.New(synth.Spec{From: threeYears.First, Days: 1, Rows: 1000, Seed: 1}))
-	data := newDataset(synth.Schema(), day.Range{First: threeYears.First, Last: threeYears.First}, visits.Day)
-	for data.days.Last < threeYears.Last {
-		data.days.Last, data.blocks = data.days.Last+1, append(data.blocks, data.blocks[0])
-	}
+	rows := visits.Day(threeYears.First)
+	data := newDataset(synth.Schema(), threeYears, func(day.Day) column.Rows { return rows })
 	for _, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
 			plan := data.plan(b, shape.sql, modestRho)
@@ -124,10 +122,8 @@ func BenchmarkRelease(b *testing.B) {
 // BenchmarkWholeQuery plans, scans and releases each shape over 60 million rows, on one core.
 func BenchmarkWholeQuery(b *testing.B) {
 	visits := must(synth.New(synth.Spec{From: threeYears.First, Days: threeYears.Len(), Rows: 60_000_000, Seed: 1}))
-	data := &dataset{table: synth.Schema(), days: threeYears}
-	for today := threeYears.First; today <= threeYears.Last; today++ {
-		data.blocks = append(data.blocks, must(column.Open(data.table, must(column.Build(data.table, visits.Day(today))))))
-	}
+	data := newDataset(synth.Schema(), threeYears, visits.Day)
+	data.stored()
 	for _, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
 			for b.Loop() {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"ration/internal/cohort"
@@ -18,6 +19,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/segment"
 )
 
 func must[T any](value T, err error) T {
@@ -74,16 +76,39 @@ type dataset struct {
 	table  *schema.Schema
 	days   day.Range
 	rows   []column.Rows
-	blocks []*column.DayBlock
+	stored func() *segment.Table
 }
 
 func newDataset(table *schema.Schema, days day.Range, rowsOf func(day.Day) column.Rows) *dataset {
 	d := &dataset{table: table, days: days}
 	for today := days.First; today <= days.Last; today++ {
-		rows := rowsOf(today)
-		d.rows, d.blocks = append(d.rows, rows), append(d.blocks, must(column.Open(table, must(column.Build(table, rows)))))
+		d.rows = append(d.rows, rowsOf(today))
 	}
+	d.stored = sync.OnceValue(func() *segment.Table {
+		stored, first := segment.NewTable(table), days.First
+		for period := range slices.Chunk(d.rows, day.RunDays) {
+			if err := stored.Put(first, period...); err != nil {
+				panic(err)
+			}
+			first += day.RunDays
+		}
+		return stored
+	})
 	return d
+}
+
+// scanDays scans some rows, each of which count on the day at the same position. A day may come several times.
+func scanDays(table *schema.Schema, scan *column.Scan, days []day.Day, rows ...column.Rows) *column.Partial {
+	stored := segment.NewTable(table)
+	if len(rows) > 0 {
+		if err := stored.Put(0, rows...); err != nil {
+			panic(err)
+		}
+	}
+	return must(stored.ScanAs(scan, func(yield func(stored, counted day.Day) bool) {
+		for i := 0; i < len(days) && yield(day.Day(i), days[i]); i++ {
+		}
+	}))
 }
 
 // clinicData has patients who return, skewed costs, and values at the bounds.
@@ -161,12 +186,7 @@ func (d *dataset) scan(plan *Plan) *column.Partial {
 	if plan.Program != nil {
 		return run(plan, withLookups(d.table), d.byPatient())
 	}
-	program := must(column.Compile(d.table, plan.Scan))
-	partial := program.NewPartial()
-	for today := plan.Days.First; today <= plan.Days.Last; today++ {
-		program.Add(partial, today, d.blocks[today-d.days.First])
-	}
-	return partial
+	return must(d.stored().Scan(plan.Scan))
 }
 
 func (d *dataset) byPatient() cohort.Memory {

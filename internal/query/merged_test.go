@@ -103,16 +103,14 @@ func worstLoss(t *testing.T, queries int, chargeOf func(*Plan) privacy.Rho, keep
 		if err != nil || plan.Cells > 5000 {
 			continue
 		}
-		program, charge := must(column.Compile(table, plan.Scan)), chargeOf(plan).Float64()
+		charge := chargeOf(plan).Float64()
 		for range 4 {
-			exact, kept := program.NewPartial(), randomHistory(random, keeps(table.Unit), plan.Days)
-			rows, changes := onePatientDay(random, 0).blocks[0], random.IntN(4) == 0
-			for _, d := range kept {
-				if changes {
-					rows = onePatientDay(random, 0).blocks[0]
-				}
-				program.Add(exact, d, rows)
+			kept := randomHistory(random, keeps(table.Unit), plan.Days)
+			rows, changes := slices.Repeat(onePatientDay(random, 0).rows, len(kept)), random.IntN(4) == 0
+			for i := 0; changes && i < len(rows); i++ {
+				rows[i] = onePatientDay(random, 0).rows[0]
 			}
+			exact := scanDays(table, plan.Scan, kept, rows...)
 			loss := 0.0
 			for i, cells := range shiftsOf(plan, exact) {
 				for _, shift := range cells {

@@ -175,7 +175,7 @@ func FuzzQuery(f *testing.F) {
 			return
 		}
 		for _, part := range plan.Parts() {
-			if _, err := column.Compile(part.table, part.Scan); err != nil {
+			if err := new(*part.Scan).Weigh(part.table, column.MaxProgramBytes); err != nil {
 				t.Fatal(err)
 			}
 		}

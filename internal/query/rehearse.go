@@ -9,19 +9,22 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/segment"
 )
 
 const (
-	// A rehearsal deals a few blocks out over the days, so that it costs little
+	// A rehearsal deals the rows of a few days out over all its days, so that it costs little
 	// however many there are.
-	dummyBlocks, dummyRows = 8, 500
-	maxDummyDays           = 1200
-	// maxDummyWork bounds its scan, in instructions. A measure's work on a block
+	dummyDays, dummyRows = 8, 500
+	maxDummyDays         = 1200
+	// maxDummyWork bounds its scan, in instructions. A measure's work on a day
 	// counts as measureWork of them, or as patientsWork.
 	maxDummyWork, measureWork, patientsWork = 1_500_000, 200, 1200
 	// A rehearsal is free, so its result has tighter limits than a job's.
 	maxDummyGroups, maxDummyCells, maxDummySteps = 20_000, 600_000, 400_000
 	maxDummyBytes                                = 16 << 20
+	// dummyColumnBytes is for the planes of the widest column, with their spare room.
+	dummyColumnBytes = 256 << 10
 
 	dummyNote = "This is a free run on made-up rows, drawn evenly from the declared values. It says nothing about the real data."
 )
@@ -31,7 +34,7 @@ const RehearsalTime = 35 * time.Millisecond
 
 // RehearsalBytes estimates the memory that Rehearse takes.
 func (p *Plan) RehearsalBytes() int64 {
-	return p.Work.Scan.WorkerBytes + min(p.Work.Scan.PartialBytes()+p.Work.ReleaseBytes, answerCopies*maxDummyBytes)
+	return int64(len(p.table.Columns))*dummyColumnBytes + p.Work.Scan.WorkerBytes + min(p.Work.Scan.PartialBytes()+p.Work.ReleaseBytes, answerCopies*maxDummyBytes)
 }
 
 // Rehearse returns what Release would on rows made up from the schema alone,
@@ -58,32 +61,25 @@ func (p *Plan) Rehearse() ([]byte, error) {
 }
 
 func (p *Plan) scanDummies() (*column.Partial, error) {
-	program, err := column.Compile(p.table, p.Scan)
-	if err != nil {
+	days := p.Scan.Days
+	rows := make([]column.Rows, min(dummyDays, days.Len()))
+	for i := range rows {
+		rows[i] = p.dummyRows(uint64(i))
+	}
+	table := segment.NewTable(p.table)
+	if err := table.Put(0, rows...); err != nil {
 		return nil, err
 	}
-	blocks := make([]*column.DayBlock, min(dummyBlocks, p.Scan.Days.Len()))
-	for i := range blocks {
-		encoded, err := column.Build(p.table, p.dummyRows(uint64(i)))
-		if err != nil {
-			return nil, err
+	step := (days.Len() + p.mostRehearsedDays() - 1) / p.mostRehearsedDays()
+	return table.ScanAs(p.Scan, func(yield func(stored, counted day.Day) bool) {
+		for i := 0; i*step < days.Len() && yield(day.Day(i%len(rows)), days.First+day.Day(i*step)); i++ {
 		}
-		if blocks[i], err = column.Open(p.table, encoded); err != nil {
-			return nil, err
-		}
-	}
-	partial := program.NewPartial()
-	days := p.dummyDays(program)
-	step := (p.Scan.Days.Len() + days - 1) / days
-	for i := 0; i*step < p.Scan.Days.Len(); i++ {
-		program.Add(partial, p.Scan.Days.First+day.Day(i*step), blocks[i%len(blocks)])
-	}
-	return partial, nil
+	})
 }
 
-// dummyDays returns how many days may be given rows.
-func (p *Plan) dummyDays(program *column.Program) int {
-	work := 1 + program.Instructions()
+// mostRehearsedDays returns how many days may be given rows.
+func (p *Plan) mostRehearsedDays() int {
+	work := 1 + p.Scan.Instructions
 	for _, m := range p.Scan.Measures {
 		if work += measureWork; m.Kind == column.Distinct {
 			work += patientsWork - measureWork
@@ -92,13 +88,12 @@ func (p *Plan) dummyDays(program *column.Program) int {
 	return min(maxDummyDays, 1+maxDummyWork/work)
 }
 
-// dummyRows makes up a block, half of whose patients are also in the next.
-func (p *Plan) dummyRows(block uint64) column.Rows {
-	random := rand.New(rand.NewPCG(block, 0))
+// dummyRows makes up a day, half of whose patients are also in the next.
+func (p *Plan) dummyRows(of uint64) column.Rows {
+	random := rand.New(rand.NewPCG(of, 0))
 	rows := column.Rows{Patients: make([]uint64, dummyRows), Codes: make([][]uint32, len(p.table.Columns))}
 	for i := range rows.Patients {
-		const scatter = 0x9e3779b97f4a7c15 // odd, so that patients stay distinct
-		rows.Patients[i] = (block*dummyRows/2 + uint64(i)) * scatter
+		rows.Patients[i] = of*dummyRows/2 + uint64(i)
 	}
 	for i := range rows.Codes {
 		c := &p.table.Columns[i]

@@ -116,7 +116,7 @@ func TestExactSharedTablesGiveWhatAScanGives(t *testing.T) {
 		if table.Cells > 1000 || questionOf(plan).sumCells(table) == nil {
 			continue
 		}
-		part := &dataset{data.table, plan.Days, nil, data.blocks[plan.Days.First-data.days.First:]}
+		part := &dataset{data.table, plan.Days, data.rows[plan.Days.First-data.days.First:], data.stored}
 		tables := []bought{part.buy(table, privacy.MaxRho)}
 		if questionOf(plan).box != nil {
 			for i := range table.axes {

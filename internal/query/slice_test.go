@@ -64,12 +64,11 @@ func TestASliceChangesNoAnswer(t *testing.T) {
 		sliced++
 		var results [2][][]privacy.Int128
 		for i, p := range []*Plan{plan, whole} {
-			random, program := rand.New(rand.NewPCG(seed, 7)), must(column.Compile(table, p.Scan))
-			exact := program.NewPartial()
-			for range 60 {
-				program.Add(exact, p.Days.First+day.Day(random.IntN(p.Days.Len())), onePatientDay(random, 0).blocks[0])
+			random, days, rows := rand.New(rand.NewPCG(seed, 7)), make([]day.Day, 60), make([]column.Rows, 60)
+			for at := range days {
+				days[at], rows[at] = p.Days.First+day.Day(random.IntN(p.Days.Len())), onePatientDay(random, 0).rows[0]
 			}
-			results[i] = shiftsOf(p, exact)
+			results[i] = shiftsOf(p, scanDays(table, p.Scan, days, rows...))
 		}
 		if !slices.EqualFunc(results[0], results[1], slices.Equal) {
 			t.Errorf("the slice changes the answer to %s", randomQuery(seed))
@@ -119,22 +118,19 @@ func randomTinyHistory(random *rand.Rand) (h tinyHistory) {
 	return h
 }
 
-func tinyBlock(d day.Day, places [2]int) *column.DayBlock {
-	return newDataset(tiny, day.Range{First: d, Last: d}, func(day.Day) column.Rows {
-		rows := column.Rows{Codes: make([][]uint32, len(tiny.Columns))}
-		for _, row := range places {
-			if row >= 0 {
-				appendRow(&rows, 1, tinyRows[row])
-			}
+func tinyDay(places [2]int) column.Rows {
+	rows := column.Rows{Codes: make([][]uint32, len(tiny.Columns))}
+	for _, row := range places {
+		if row >= 0 {
+			appendRow(&rows, 1, tinyRows[row])
 		}
-		return rows
-	}).blocks[0]
+	}
+	return rows
 }
 
 type tinyJob struct {
 	*Plan
-	program *column.Program
-	night   int // 1 if it reads the rows after the night
+	night int // 1 if it reads the rows after the night
 }
 
 func randomTinyJob(random *rand.Rand, night int) tinyJob {
@@ -144,15 +140,14 @@ func randomTinyJob(random *rand.Rand, night int) tinyJob {
 		one("", "", "", " GROUP BY b", " GROUP BY visit_date")
 	days := []day.Range{{Last: 0}, {Last: 1}, {First: 1, Last: 2}, {Last: 2}}[random.IntN(4)]
 	plan := must(prepare(sql, tiny, days, []privacy.Ask{{Rho: "0.02"}, {Rho: "0.02"}, {Epsilon: "0.2"}}[random.IntN(3)]))
-	return tinyJob{plan, must(column.Compile(tiny, plan.Scan)), night}
+	return tinyJob{plan, night}
 }
 
 // loss returns what the job's answer and its time tell of a history.
-func (j tinyJob) loss(blocks *[2][3]*column.DayBlock) (loss float64) {
-	exact, shifts := j.program.NewPartial(), 0.0
+func (j tinyJob) loss(rows *[2][3]column.Rows) (loss float64) {
+	exact, shifts := scanDays(tiny, j.Scan, []day.Day{0, 1, 2}, rows[j.night][:]...), 0.0
 	for d := j.Days.First; d <= j.Days.Last; d++ {
-		if block := blocks[j.night][d]; block.Len() > 0 {
-			j.program.Add(exact, d, block)
+		if len(rows[j.night][d].Patients) > 0 {
 			shifts += float64(j.Scan.Shift(tiny)) / float64(j.Scan.Jitter)
 		}
 	}
@@ -188,15 +183,15 @@ func worstSlicedLoss(t *testing.T, change func(*Plan, *budget.Claim), foldsLate 
 		}
 		for range 30 {
 			history, spent, loss := randomTinyHistory(random), privacy.Rho(0), 0.0
-			var blocks [2][3]*column.DayBlock
+			var rows [2][3]column.Rows
 			for d, balance := range book.Blocks(book.Span()) {
-				blocks[0][d], blocks[1][d] = tinyBlock(balance.Day, history[0][d]), tinyBlock(balance.Day, history[1][d])
-				if blocks[0][d].Len()+blocks[1][d].Len() > 0 {
+				rows[0][d], rows[1][d] = tinyDay(history[0][d]), tinyDay(history[1][d])
+				if len(rows[0][d].Patients)+len(rows[1][d].Patients) > 0 {
 					spent += balance.Spent
 				}
 			}
 			for _, job := range jobs {
-				loss += job.loss(&blocks)
+				loss += job.loss(&rows)
 			}
 			worst = max(worst, loss/max(1, spent).Float64())
 		}
@@ -252,9 +247,7 @@ func TestTheScanReadsOnlyTheChargedSlice(t *testing.T) {
 	plan := must(Prepare(statement, schema.Of(tiny), day.Range{}, privacy.Ask{Rho: "0.01"}))
 	charge := Charge{Sampler: Sampler, Noises: plan.Noises, Cost: plan.Cost, Slice: slicing.New(1, slicing.Range{First: 1, Last: 1})}
 	mistaken := must(PrepareCharged(statement, schema.Of(tiny), charge))
-	program := must(column.Compile(tiny, mistaken.Scan))
-	exact := program.NewPartial()
-	if program.Add(exact, 0, tinyBlock(0, [2]int{0, 2})); exact.Cells(0)[0].Low != 1 {
+	if exact := scanDays(tiny, mistaken.Scan, []day.Day{0}, tinyDay([2]int{0, 2})); exact.Cells(0)[0].Low != 1 {
 		t.Errorf("it counted %v rows, of which one is in the slice", exact.Cells(0)[0])
 	}
 }

@@ -36,10 +36,9 @@ func onePatientDay(random *rand.Rand, today day.Day) *dataset {
 // of it alone is what it changes between neighbouring datasets.
 func checkSensitivities(t *testing.T, random *rand.Rand, sql string, plan *Plan) (checked, reached int) {
 	t.Helper()
-	program := must(column.Compile(clinic, plan.Scan))
 	for range 20 {
-		today, partial := plan.Days.First+day.Day(random.IntN(plan.Days.Len())), program.NewPartial()
-		program.Add(partial, today, onePatientDay(random, today).blocks[0])
+		today := plan.Days.First + day.Day(random.IntN(plan.Days.Len()))
+		partial := must(onePatientDay(random, today).stored().Scan(plan.Scan))
 		for i, changes := range shiftsOf(plan, partial) {
 			l1, l2, bound := 0.0, 0.0, plan.statistics[i].sensitivity
 			for _, change := range changes {

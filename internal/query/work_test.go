@@ -187,13 +187,12 @@ func hungryQueries() []string {
 
 func TestAScanTakesTheMemoryThatItsPlanReserves(t *testing.T) {
 	table, today := synth.Schema(), day.Range{First: threeYears.Last, Last: threeYears.Last}
-	block := must(column.Open(table, must(column.Build(table, column.Rows{}))))
+	stored := newDataset(table, today, func(day.Day) column.Rows { return column.Rows{} }).stored()
 	for _, sql := range hungryQueries() {
 		plan := must(prepare(sql, table, today, hugeRho))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		program := must(column.Compile(table, plan.Scan))
-		program.Add(program.NewPartial(), today.First, block)
+		must(stored.Scan(plan.Scan))
 		runtime.ReadMemStats(&after)
 		// What was allocated includes garbage, such as the earlier copies of lists that grew.
 		allocated, reserved := int64(after.TotalAlloc-before.TotalAlloc), plan.Work.Scan.WorkerBytes+plan.Work.Scan.PartialBytes()

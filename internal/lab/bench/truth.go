@@ -16,6 +16,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
+	"ration/internal/segment"
 )
 
 // farthestWidths is how many interval widths outside its interval an exact value
@@ -26,11 +27,10 @@ var leastNoise = privacy.Ask{Rho: json.Number(privacy.MaxRho.String())}
 
 // truth holds the rows that the cluster should have. It scans them with the
 // product's own engine, which the tests compare with naive evaluators; what it
-// checks is that the cluster counted every block once and added the stated noise.
+// checks is that the cluster counted every day once and added the stated noise.
 type truth struct {
 	schema *schema.Schema
-	days   day.Range
-	blocks []*column.DayBlock
+	rows   *segment.Table
 }
 
 func newTruth(ctx context.Context, cluster *client.Client, dataset client.Dataset, rows int, seed uint64) (*truth, error) {
@@ -48,20 +48,19 @@ func newTruth(ctx context.Context, cluster *client.Client, dataset client.Datase
 		defer kept.Close()
 		rowsOf = kept.Rows
 	}
-	t := &truth{schema: synth.Schema(), days: days, blocks: make([]*column.DayBlock, days.Len())}
+	t := &truth{schema: synth.Schema(), rows: segment.NewTable(synth.Schema())}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range t.blocks {
-		group.Go(func() error {
-			rows, err := rowsOf(days.First + day.Day(i))
-			if err != nil {
-				return err
+	for run := days.First.Run(); run <= days.Last.Run(); run++ {
+		group.Go(func() (err error) {
+			period := run.Days().Intersect(days)
+			rows := make([]column.Rows, period.Len())
+			for i := range rows {
+				if rows[i], err = rowsOf(period.First + day.Day(i)); err != nil {
+					return err
+				}
 			}
-			data, err := column.Build(t.schema, rows)
-			if err == nil {
-				t.blocks[i], err = column.Open(t.schema, data)
-			}
-			return err
+			return t.rows.Put(period.First, rows...)
 		})
 	}
 	return t, group.Wait()
@@ -73,13 +72,9 @@ func (t *truth) exact(statement *query.Statement, days day.Range) (exact answer,
 	if err != nil {
 		return exact, err
 	}
-	program, err := column.Compile(t.schema, plan.Scan)
+	partial, err := t.rows.Scan(plan.Scan)
 	if err != nil {
 		return exact, err
-	}
-	partial := program.NewPartial()
-	for d := plan.Days.First; d <= plan.Days.Last; d++ {
-		program.Add(partial, d, t.blocks[d-t.days.First])
 	}
 	return exact, json.Unmarshal(plan.Release(partial, privacy.NewSeed(), nil), &exact)
 }

@@ -117,11 +117,11 @@ func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, scan 
 	if f.faulty.Load() {
 		scan = &column.Scan{Days: scan.Days}
 	}
-	program, err := column.Compile(dataset.Schema.Tables[0], scan)
+	checked, err := column.Check(dataset.Schema.Tables[0], scan)
 	if err != nil || f.lost.Load() > 0 {
 		return nil, errors.New("the scan failed")
 	}
-	return program.NewPartial(), nil
+	return checked.NewPartial(), nil
 }
 
 func (f *fixture) mayPanic(method string) {
