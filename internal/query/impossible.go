@@ -80,12 +80,15 @@ func DropsEveryRow(q *syntax.Select) bool {
 		met[e] = true
 		return isNew && (tree.IsAggregate(e) || e.Kind == syntax.Nested || slices.ContainsFunc(e.Parts(), mayAggregate))
 	}
+	afterGrouping := slices.Concat(q.DistinctOn, tree.SortKeys(q.OrderBy))
+	for _, item := range q.Items {
+		afterGrouping = append(afterGrouping, item.Expr)
+	}
 	source := q.From.Query
 	if source == nil {
 		source = q.From.Common.Query
 	}
-	return (q.Where != nil && isNeverTrue(q.Where) || source.Limit == 0 || DropsEveryRow(source)) && !slices.ContainsFunc(q.Items, func(item syntax.Item) bool { return mayAggregate(item.Expr) }) &&
-		!slices.ContainsFunc(q.OrderBy, func(order syntax.Order) bool { return mayAggregate(order.Expr) })
+	return (q.Where != nil && isNeverTrue(q.Where) || source.Limit == 0 || DropsEveryRow(source)) && !slices.ContainsFunc(afterGrouping, mayAggregate)
 }
 
 // isNeverTrue knows FALSE, NULL, and comparisons of whole numbers such as 0 = 1.

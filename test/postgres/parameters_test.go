@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,6 +33,15 @@ var typedQueries = []struct{ sql, types, values string }{
 	{"SELECT length_of_stay * $1, COUNT(*)" + week + "GROUP BY 1 HAVING COUNT(*) > $2 ORDER BY 1", "int4 int8", "3|10"},
 	{"WITH g (s, n, m) AS (SELECT sex, COUNT(*), AVG(age)" + week + "GROUP BY 1) SELECT s, LAG(n, $1, $2) OVER (ORDER BY s) FROM g WHERE g.m > $3 ORDER BY 1", "int4 int8 numeric", "1|0|1.5"},
 	{"SELECT COUNT(*)" + week + "UNION ALL SELECT $1 ORDER BY 1", "int8", "5"},
+	{withinRange("visit_date RANGE $1 PRECEDING"), "interval", "3 days"},
+	{withinRange("visit_date RANGE BETWEEN $1::interval PRECEDING AND $2 FOLLOWING"), "interval interval", "3 days|00:00:00"},
+	{withinRange("age RANGE BETWEEN $1 PRECEDING AND $2 FOLLOWING"), "int4 int4", "3|1"},
+	{withinRange("cost RANGE $1 PRECEDING"), "numeric", "3"},
+	{withinRange("visit_date ROWS $1 PRECEDING"), "int8", "3"},
+}
+
+func withinRange(order string) string {
+	return "SELECT COUNT(*) FROM (SELECT COUNT(*) OVER (PARTITION BY patient_id ORDER BY " + order + ") n" + week + ") t WHERE n > 1"
 }
 
 func valuesOf(list string) (values [][]byte) {
@@ -154,7 +164,33 @@ func TestParametersRunWhereverTheirValuesDo(t *testing.T) {
 			t.Errorf("%s: %v, %v", test.sql, described, err)
 		}
 	}
-	if _, err := f.withValues(c, count+"AND age > $1::numeric", "17.3", pgtype.Float4OID); err == nil {
-		t.Error("a float4 is taken, though PostgreSQL rounds it otherwise")
+}
+
+func TestARealRunsWherePostgreSQLMakesItADouble(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 500") // which leaves no noise on a count
+	// The real 17.3 is just under 17.3.
+	for _, test := range []string{
+		"age + 0.3 > $1", "$1 < age + 0.3", "age + 0.3 BETWEEN 10 AND $1", "age - $1 > -0.3", "age + 0.3 NOT IN ($1, $1)", "age + 0.3 > $1::float8",
+		"POWER($1, 1) < age + 0.3", "LEAST(age * $1, 1000) > 17 * 17.2999999",
+	} {
+		sql := count + "AND " + test
+		_, described := insist(func() (any, error) { return c.PgConn().Prepare(t.Context(), "", sql, []uint32{pgtype.Float4OID}) })
+		got, err := f.withValues(c, sql, "17.3", pgtype.Float4OID)
+		if want := f.number(c, strings.ReplaceAll(sql, "$1", "17.299999237060547::float8")); described != nil || err != nil || string(got[0][0]) != strconv.Itoa(int(want)) {
+			t.Errorf("%s: got %s, %v, %v, want %d", test, got, described, err, want)
+		}
+	}
+	inList, err := f.withValues(c, count+"AND age + 0.3 <> ALL($1)", "{17.3,18.3}", pgtype.Float4ArrayOID)
+	if all := f.number(c, count); err != nil || string(inList[0][0]) != strconv.Itoa(int(all)) {
+		t.Errorf("no age is in a list of reals, but got %s of %d, %v", inList, all, err)
+	}
+	for _, test := range []string{
+		"age > $1::numeric", "LEAST(cost, $1) > 17", "age > $1 * $1", "cost IN ($1, 0.1)", "age > 1 OR $1 = '17.3'", "LEAST(cost, -$1) > -20", "age > $1 AND $1::text <> sex", "$1 IN (17.3, 1)",
+	} {
+		if _, err := f.withValues(c, count+"AND "+test, "17.3", pgtype.Float4OID); err == nil || !strings.Contains(err.Error(), "is a real") {
+			t.Errorf("PostgreSQL computes %s with a real's digits, but got %v", test, err)
+		}
 	}
 }

@@ -27,6 +27,9 @@ func TestLearningAQuerysColumnsIsFree(t *testing.T) {
 		t.Error("over HTTP, it was not refused")
 	}
 	f.expectSpent("0")
+	if got := f.number(c, "SELECT DISTINCT ON (SUM(n)) 1 FROM ("+count+"LIMIT 0) q(n)"); got != 1 {
+		t.Errorf("an aggregate of no rows has a row, but got %d", got)
+	}
 	if got := f.number(c, "SELECT n FROM "+grouped+" q WHERE 1 = 1 ORDER BY sex"); got < 100 {
 		t.Errorf("got %d women", got)
 	}

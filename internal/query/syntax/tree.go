@@ -148,6 +148,8 @@ type Window struct {
 	// It counts Rows, or else it is a distance in the value of Order, and then includes the rows that tie.
 	Rows     bool
 	From, To int
+	// EndOffsets are where the two ends of the frame start in the query's text.
+	EndOffsets [2]int
 	// OfGroup says that it is applied before its SELECT's GROUP BY, whose keys are its Partition.
 	OfGroup bool
 

@@ -25,8 +25,10 @@ func (p *parser) window() *Window {
 	}
 	if t := p.peek(); p.accept("rows") || p.accept("range") {
 		between := p.accept("between")
+		w.EndOffsets[0] = p.peek().offset
 		if w.Rows, w.From = t.is("rows"), p.frameEnd(); between {
 			p.expect("and")
+			w.EndOffsets[1] = p.peek().offset
 			w.To = p.frameEnd()
 		}
 		if w.From > w.To || w.From == Unbounded || w.To == -Unbounded {
@@ -94,6 +96,6 @@ func (w *Window) complete(named map[string]*Window) {
 		w.Order = base.Order
 	}
 	if !w.Rows && w.From == -Unbounded && w.To == 0 {
-		w.Rows, w.From, w.To = base.Rows, base.From, base.To
+		w.Rows, w.From, w.To, w.EndOffsets = base.Rows, base.From, base.To, base.EndOffsets
 	}
 }

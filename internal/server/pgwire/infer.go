@@ -53,6 +53,8 @@ func (s *session) typed(prepared parameters) (parameters, error) {
 		switch before := prepared.tokens.at(at - 1); {
 		case types[u.number] == 0 && countsRows(before, prepared.tokens[at+1:]):
 			types[u.number] = pgtype.Int8OID
+		case types[u.number] == 0 && isFrameInterval(prepared.tokens[at+1:]):
+			types[u.number] = pgtype.IntervalOID
 		case u.Multiplies && prepared.tokens.at(at+1).Is("||"): // as in ($1 || ' days')::interval
 			types[u.number] = pgtype.TextOID
 		}
@@ -78,6 +80,10 @@ func (p parameters) withStandIns(uses map[int]use) (sql tokens) {
 		before, taker := p.tokens.at(at-1), p.tokens.at(at-2)
 		uses[at] = use{number: number - 1, isArray: before.Is("(") && slices.ContainsFunc([]string{"any", "some", "all", "unnest"}, taker.Is)}
 		switch token.Text = strconv.Itoa(at); {
+		case endsFrame(p.tokens.at(at + 1)): // its type follows from the window's order
+			sql = append(sql, token)
+		case isFrameInterval(p.tokens[at+1:]):
+			sql = append(sql, literal("1 day"))
 		case countsRows(before, p.tokens[at+1:]):
 			sql = append(sql, literal("1"))
 		case uses[at].isArray:
@@ -95,7 +101,9 @@ func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error
 	for i, token := range sql {
 		if token.Kind == syntax.ParameterToken {
 			usesAt[i], _ = strconv.Atoi(token.Text)
-			sql[i] = literal(typing.StandIn)
+			if sql[i] = literal(typing.StandIn); endsFrame(sql.at(i + 1)) {
+				sql[i] = syntax.Token{Kind: syntax.NumberToken, Spaced: true, Text: "1"}
+			}
 		}
 	}
 	parsed, err := s.parseQuery(sql)
@@ -138,7 +146,7 @@ func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typi
 // largest, so that a result that it can push past 32 bits is described as a bigint. The second of two texts suits a daterange.
 var samples = map[uint32][2]string{
 	pgtype.Int2OID: {"32767", "1"}, pgtype.Int4OID: {"2147483647", "1"}, pgtype.Int8OID: {"1", "1"},
-	pgtype.NumericOID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
+	pgtype.NumericOID: {"1", "1"}, pgtype.Float4OID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
 	pgtype.TextOID: {"x", "[]"}, pgtype.VarcharOID: {"x", "[]"},
 	pgtype.DateOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestampOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestamptzOID: {"2000-01-01", "2000-01-01"},
 }

@@ -18,7 +18,7 @@ import (
 var casts = map[uint32]string{
 	0: "", pgtype.UnknownOID: "", pgtype.TextOID: "", pgtype.VarcharOID: "", pgtype.BPCharOID: "", pgtype.NameOID: "",
 	pgtype.BoolOID: "bool", pgtype.Int2OID: "int4", pgtype.Int4OID: "int4", pgtype.Int8OID: "int8", pgtype.OIDOID: "int8",
-	pgtype.NumericOID: "numeric", pgtype.Float4OID: "float4", pgtype.Float8OID: "float8",
+	pgtype.NumericOID: "numeric", pgtype.Float4OID: "float8", pgtype.Float8OID: "float8",
 	pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz", pgtype.IntervalOID: "interval",
 }
 
@@ -72,6 +72,9 @@ func (s parameters) with(values [][]byte, formats []int16) (tokens, error) {
 			continue
 		}
 		value := literals[s.uses[at].number]
+		if element, _ := elementOf(s.types[s.uses[at].number]); element == pgtype.Float4OID && (!s.uses[at].Widens || s.uses[at].StaysReal) {
+			return nil, refuse(stateUnsupported, "parameter %s is a real, and here PostgreSQL would compute with only a real's digits: send a double or a decimal", token)
+		}
 		// The planner multiplies an interval only by a whole number, which PostgreSQL calls a float, and takes only one cast to an interval.
 		if s.uses[at].Multiplies || s.tokens.at(at+2).Is("interval") && (s.tokens.at(at+1).Is("::") || s.tokens.at(at+1).Is("as")) {
 			value = value[:1]
@@ -107,11 +110,15 @@ func literalOf(value []byte, oid uint32, inBinary bool) tokens {
 	case !ok || value == nil:
 	case inBinary && isArray:
 		text, ok = arrayText(types, oid, value)
+	case isArray && oid == pgtype.Float4OID:
+		text, ok = widenedArray(types, text)
 	case inBinary:
 		text, ok = recode(types, oid, pgtype.BinaryFormatCode, value)
 	case !isArray && slices.Contains([]string{"bool", "int4", "int8", "float8"}, cast): // so that both formats make one job
 		if usual, isValid := recode(types, oid, pgtype.TextFormatCode, value); isValid {
 			text = usual
+		} else {
+			ok = oid != pgtype.Float4OID // whose text the planner would read as a double's
 		}
 	}
 	if !ok || !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
@@ -145,8 +152,23 @@ func recode(types *pgtype.Map, oid uint32, format int16, value []byte) (string, 
 	if err != nil {
 		return "", false
 	}
+	if narrow, isReal := decoded.(float32); isReal {
+		oid, decoded = pgtype.Float8OID, float64(narrow)
+	}
 	text, err := types.Encode(oid, pgtype.TextFormatCode, decoded, nil)
 	return string(text), err == nil
+}
+
+// widenedArray writes the text of an array of reals with the digits that they have as doubles.
+func widenedArray(types *pgtype.Map, text string) (string, bool) {
+	elements, ok := arrayElements(literal(text))
+	wide := make([]string, len(elements))
+	for i, element := range elements {
+		if wide[i] = element.Text; ok && element.Kind == syntax.TextToken {
+			wide[i], ok = recode(types, pgtype.Float4OID, pgtype.TextFormatCode, []byte(element.Text))
+		}
+	}
+	return "{" + strings.Join(wide, ",") + "}", ok
 }
 
 // isShortNumeric bounds a binary numeric's length, exponent and scale, since ten bytes can stand for 131,000 digits.

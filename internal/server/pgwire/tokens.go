@@ -99,13 +99,15 @@ func split(sql string) (statements []tokens, err error) {
 	return statements, err
 }
 
-// forPlanner respells what drivers write and the planner does not read: a cast count of rows, and arrays.
+// forPlanner respells what drivers write and the planner does not read: a cast count of rows or end of a frame, and arrays.
 func forPlanner(sql tokens) tokens {
 	plain := make(tokens, 0, len(sql))
 	for len(sql) > 0 {
 		first, previous := sql[0], plain.at(len(plain)-1)
 		if count, ok := rowCount(previous, first, sql[1:]); ok {
 			plain, sql = append(plain, count), sql[1:].afterCasts()
+		} else if first.Kind == syntax.TextToken && isFrameInterval(sql[1:]) {
+			plain, sql = append(plain, word("interval"), first), sql[3:]
 		} else if list, rest, isEmpty := membership(sql); isEmpty {
 			plain, sql = testEmpty(plain, list), rest
 		} else if list != nil {
@@ -119,8 +121,15 @@ func forPlanner(sql tokens) tokens {
 
 // countsRows reports whether a value is a number of rows, by what stands around it.
 func countsRows(before syntax.Token, after tokens) bool {
-	return slices.ContainsFunc([]string{"limit", "offset", "first", "next"}, before.Is) || slices.ContainsFunc([]string{"preceding", "following"}, after.at(0).Is) ||
-		after.at(0).Is("::") && slices.ContainsFunc([]string{"int4", "int8"}, after.at(1).Is) && countsRows(before, after[2:])
+	return slices.ContainsFunc([]string{"limit", "offset", "first", "next"}, before.Is) || endsFrame(after.at(0)) ||
+		after.at(0).Is("::") && slices.ContainsFunc([]string{"int4", "int8", "numeric", "float8"}, after.at(1).Is) && countsRows(before, after[2:])
+}
+
+func endsFrame(word syntax.Token) bool { return word.Is("preceding") || word.Is("following") }
+
+// isFrameInterval reports whether a value is cast to an interval that bounds a window's frame, by what follows it.
+func isFrameInterval(after tokens) bool {
+	return after.at(0).Is("::") && after.at(1).Is("interval") && endsFrame(after.at(2))
 }
 
 func rowCount(clause, count syntax.Token, after tokens) (syntax.Token, bool) {

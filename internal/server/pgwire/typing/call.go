@@ -62,8 +62,25 @@ func (t *typer) call(e *syntax.Expr, in *scope) uint32 {
 	if e.Clauses != nil {
 		t.condition(e.Filter, in)
 		t.values(e.Parts(), in)
+		t.frame(e.Over, in)
 	}
 	return result
+}
+
+// frame types the parameters that give a RANGE its distances. The window may be nil.
+func (t *typer) frame(w *syntax.Window, in *scope) {
+	if w == nil || w.Rows || len(w.Order) != 1 {
+		return
+	}
+	distance := t.value(w.Order[0].Expr, in).kind
+	if slices.Contains(times, distance) {
+		distance = interval
+	}
+	for _, offset := range w.EndOffsets {
+		if own := t.parameters[offset]; own != nil && *own == unknown {
+			*own = distance
+		}
+	}
 }
 
 func (t *typer) resultOf(e *syntax.Expr, args []value, within value) uint32 {

@@ -52,7 +52,9 @@ func (t *typer) typeOf(e *syntax.Expr, in *scope) uint32 {
 		t.dates[e] = column.Dates
 		return column.Type
 	case syntax.Cast:
-		return t.settleAll(t.values(e.Args[:1], in), typesByName[e.Text])
+		cast := t.values(e.Args[:1], in)
+		t.noteReals(e.Text == "float8", cast...)
+		return t.settleAll(cast, typesByName[e.Text])
 	case syntax.Case:
 		if ends := t.values(t.overlaps[e], in); len(ends) > 0 {
 			t.settleAll(ends, instantFor(ends))
@@ -147,6 +149,11 @@ func (t *typer) compare(sides []*syntax.Expr, in *scope) {
 		}
 	}
 	t.stacked(rows...)
+	// Two reals compare as their doubles do. But a quoted literal beside a real becomes one, and so do the other items of a list.
+	compared := t.values(sides, in)
+	isUntyped := func(v value) bool { return v.kind == unknown }
+	isNoReal := func(v value) bool { return v.kind != float4 }
+	t.noteReals(!slices.ContainsFunc(compared, isUntyped) && (len(sides) == 2 || !slices.ContainsFunc(compared[1:], isNoReal)), compared...)
 }
 
 // noteShift records the parameter of a sum such as $1 - 6, if only that sum makes it an integer. PostgreSQL would refuse to
@@ -187,6 +194,7 @@ func (t *typer) inexact(args []value) uint32 {
 	if widest(float8, args...) == numeric {
 		return t.settleAll(args, numeric)
 	}
+	t.noteReals(true, args...)
 	return t.settleAll(args, float8)
 }
 
@@ -222,6 +230,11 @@ func (t *typer) arithmetic(e *syntax.Expr, a, b value) uint32 {
 	}
 	if t.noteShift(e, a, b); e.Text == "+" {
 		t.noteShift(e, b, a)
+	}
+	isNegation := e.Text == "-" && a.Kind == syntax.Number && a.Text == "0" // as the parser spells it
+	if (a.kind == float4) != (b.kind == float4) && a.kind != unknown && b.kind != unknown && !isNegation {
+		t.noteReals(true, a, b)
+		return float8
 	}
 	return t.settleAll([]value{a, b}, widest(numeric, a, b))
 }

@@ -55,6 +55,9 @@ type Place struct {
 	Sample string
 	// Multiplies says that the value multiplies an interval.
 	Multiplies bool
+	// Widens says that PostgreSQL makes a real into a double here, before it computes with it. The planner has no other float.
+	// StaysReal says that it does not in one of several tests, as before BETWEEN.
+	Widens, StaysReal bool
 }
 
 // Types is what Of finds.
@@ -124,6 +127,15 @@ func (t *typer) note(v value, change func(*Place)) {
 		place := t.Places[v.Offset]
 		change(&place)
 		t.Places[v.Offset] = place
+	}
+}
+
+// noteReals records whether PostgreSQL widens those of some values that are reals.
+func (t *typer) noteReals(widens bool, values ...value) {
+	for _, v := range values {
+		if v.kind == float4 {
+			t.note(v, func(p *Place) { p.Widens, p.StaysReal = p.Widens || widens, p.StaysReal || !widens })
+		}
 	}
 }
 
