@@ -24,7 +24,7 @@ An **outage** starts when the vault has been silent for a second. A day's **expo
 4. **An analyst's limit holds too.** The unshipped claims and the dropped holds add up to at most what is written off, since exposure counts the first whole, and [the restore the second](vault-check.md#a-sliced-hold-is-written-off-whole). That amount counts against everybody's limit. The default allowance needs [one more term](#sliced-jobs-in-a-long-outage).
 5. **No hold of an answered job is refunded.** A refund needs an abort from the attempt's home, or a permanent no from one of its shards. Only the epoch that the attempt names gives either,
    and that one group is also the only one that could commit or say yes. Any other epoch repeats what its log has, or says "unknown". A restored home says "committed" of an old attempt with
-   no outcome, which can only cost budget.
+   no outcome, which can only cost budget. [With no allowance it aborts it](exact-restores.md).
 6. **An abort is logged** once a vault is attached. Without one a leader aborts by not proposing. But a machine that is rolled back with its memory would forget that, and its log would still contain the head.
 
 ## Choices
@@ -57,7 +57,7 @@ Ceilings bound what a *restore* forgets, and not what a *rollback* does. A whole
 - A job that is charged in the second before an outage is noticed, beyond a ceiling, gets `finishing` until the vault is back.
 - A new leader in an outage does not know which of its unfinished jobs were shipped. It holds back those on days that are beyond their ceilings.
 - Under a limited allowance, sliced jobs count whole in an outage, so they can wait for the vault although they fit the unlocked budget.
-- Listings, cancellations and refusals leave in an outage whatever the allowance, since they release nothing. A restore may forget those.
+- Listings, cancellations and refusals leave in an outage whatever the allowance, since they release nothing. A restore may forget those. [With no allowance, ends no longer do](exact-restores.md).
 
 ## Sliced jobs in a long outage
 

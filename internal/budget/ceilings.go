@@ -3,6 +3,7 @@ package budget
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -160,6 +161,11 @@ func (b *Book) RaiseCeilings(encoded []byte) {
 			}
 		}
 	}
+}
+
+// HasCeilings reports whether any day's logged ceiling is above 0.
+func (b *Book) HasCeilings() bool {
+	return slices.ContainsFunc(b.runs, func(r *run) bool { return r.ceilings != amounts{} })
 }
 
 // AwaitsCeiling reports whether one of some days has yet to get its first ceiling. In an outage, no job could run on it.

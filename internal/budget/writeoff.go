@@ -47,7 +47,7 @@ func (b *Book) HasCounters() bool {
 	return false
 }
 
-// WriteOff makes each day's total its base, with no counters. Every hold must have been refunded.
+// WriteOff makes each day's total its base, with no counters. Every hold on those days must have been refunded.
 // Nobody knows who spent what is written off, so it counts against every analyst's limit. So do the largest
 // counters, since forgotten jobs on other values may have lain under them, and raised no total.
 // The counters may be kept only if no job can have been forgotten. What is written off then goes under them.

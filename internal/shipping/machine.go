@@ -33,6 +33,12 @@ type Gated interface {
 	Restore(epoch Epoch, ceilings []byte)
 }
 
+// A NoteReader is a machine that wants to know how far its log says that the vault has got, even while it follows.
+type NoteReader interface {
+	// Noted gives the index of a head that some record had. The vault's present one may be later.
+	Noted(index uint64)
+}
+
 // Machine is a Gated with the methods by which any replica's machine follows its log.
 type Machine interface {
 	Gated

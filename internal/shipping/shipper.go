@@ -95,14 +95,22 @@ func New(config Config) *Shipper {
 	if s.history.Applied != nil {
 		s.Machine.Resume(s.history.Applied.Index)
 	}
+	s.tellNoted()
 	s.Follow()
 	return s
+}
+
+func (s *Shipper) tellNoted() {
+	if reader, reads := s.Machine.(NoteReader); reads {
+		reader.Noted(s.history.Noted.GetHead().GetIndex())
+	}
 }
 
 // Apply takes a committed entry, and passes it to the machine unless it is a note.
 func (s *Shipper) Apply(term, index uint64, data []byte) {
 	if IsNote(data) {
-		if s.history.note(decode(data[1:], new(Note))); s.leader == nil {
+		s.history.note(decode(data[1:], new(Note)))
+		if s.tellNoted(); s.leader == nil {
 			s.reportAsFollower()
 		}
 		return

@@ -4,6 +4,6 @@
 
 **Cause.** A refusal [leaves in an outage](../ceilings.md#what-is-given-up), before the vault has it.
 
-**Open.** It was found after the last fix, and none was tried. A refusal could get 503 until the vault has it, as a cancellation does.
+**Fix.** With no allowance, [a refusal gets 503 until the vault has it, as a cancellation does](../exact-restores.md).
 
-**Test.** `test/known/cases/restore-forgets-a-refusal.py`, which is expected to fail.
+**Test.** `TestWithNoAllowanceARefusalWaitsForTheVault`.

@@ -4,6 +4,6 @@
 
 **Cause.** A restored home [says "committed" of an old attempt with no outcome](../ceilings.md#the-argument), so that no answered job's hold is refunded.
 
-**Open.** It was found after the last fix, and none was tried. With no allowance an answer leaves only once the vault has its charge, so such an attempt might safely be aborted. That needs a proof.
+**Fix.** With no allowance, [a commit waits for the vault, so a restored home aborts such an attempt, and a restored shard keeps its holds](../exact-restores.md).
 
-**Test.** `test/known/cases/restore-spends-an-abandoned-hold.py`, which is expected to fail.
+**Test.** `TestALosslessRestoreSpendsNoAbandonedHold`.

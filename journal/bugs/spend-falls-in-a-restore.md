@@ -4,6 +4,6 @@
 
 **Cause.** A balance counts a charge that was logged just as the outage began. The vault lacks that charge, so the job gets no answer, and a restore forgets it.
 
-**Open.** It was found after the last fix, and none was tried.
+**Fix.** With no allowance, [a balance shows such a charge as held, and an export waits for the vault to have it](../exact-restores.md).
 
-**Test.** `test/known/cases/spend-falls-in-a-restore.py`, which is expected to fail.
+**Test.** `TestABalanceShowsNoSpendThatARestoreWouldForget`.

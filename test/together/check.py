@@ -316,8 +316,9 @@ class Checker:
 
     def check_spend(self, dataset: str, answers: Events, changes: Changes, lines: dict[str, Events]) -> None:
         paid = [reply for reply in answers if source_of(reply["answer"]) == "paid"]
-        # A restore writes off the newest holds, even of answered jobs. A job's home has no hold for it.
-        restores = [fault for fault in self.events["fault"] if "restore" in fault["name"]]
+        # With an allowance, a restore writes off the newest holds, even of answered jobs. A home has no hold.
+        allowance = self.events["founded"][0]["allowance"]
+        restores = [fault for fault in self.events["fault"] if allowance and "restore" in fault["name"]]
 
         def is_charged(reply: dict[str, Any], shard: int) -> bool:
             may_be_held = shard != shard_of(reply["answer"]["to"]) and any(
@@ -346,6 +347,8 @@ class Checker:
                 self.broken("over_cap", f"{dataset}: answers cost {cost} on {block}")
             elif max(cost, charged[shard_of(block["day"])][block["day"]] + written_off) > spent + held:
                 self.broken("released_uncharged", f"{dataset}: answers cost {cost} on {block}")
+            elif written_off and not allowance:
+                self.broken("wrong_charge", f"{dataset}: a restore with no allowance left {block}")
 
     def check_reclaims(self, dataset: str, answers: Events, log: Events) -> None:
         reclaims = [entry for entry in log if entry["kind"] == "reclaim" and entry["dataset"] == dataset]

@@ -44,6 +44,7 @@ type call struct {
 	number   uint64 // its remainder by the number of shards is its shard
 	message  []byte
 	patience patience
+	isRead   bool
 
 	// The reply or the error is set before ended is raised.
 	ended Signal
@@ -76,7 +77,7 @@ func (c *Client) begin(shard int, patience patience, request *pb.Request) *call 
 	numbered := &pb.Request{Call: number, Bearer: request.Bearer, AwaitsFree: request.AwaitsFree, Kind: request.Kind}
 	message := pb.Encode(&pb.Message{Requests: []*pb.Request{numbered}})
 	pending := &call{
-		number: number, message: message, patience: patience, ended: c.host.NewSignal(),
+		number: number, message: message, patience: patience, isRead: request.GetRead() != nil, ended: c.host.NewSignal(),
 		epoch: state.epoch.Load(), sentAt: now, resendAt: now + firstResend, deadline: now + patience.total,
 	}
 	state.mutex.Lock()
@@ -127,7 +128,10 @@ func (c *Client) LeaderChanged(shard int) {
 func (c *Client) NodeSilent(node transport.NodeID) { c.relays.NodeSilent(node) }
 
 var errEndUnconfirmed = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
-	"this job has ended uncharged (it was answered for free, was cancelled or has expired), but the vault is out of reach, and a restore could forget that: ask again once the vault is back")
+	"this job has ended (it was answered for free, refused, cancelled or abandoned, or has expired), but the vault is out of reach, and a restore could forget that: ask again once the vault is back")
+
+var errSpendUnconfirmed = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
+	"the vault is out of reach and may lack the latest charges, so a restore could lower this spend: ask again once the vault is back")
 
 // deliver ends the calls that a leader's message replies to.
 func (c *Client) deliver(payload []byte) {
@@ -153,6 +157,8 @@ func (c *Client) deliver(payload []byte) {
 			answered.end(nil, catalog.ErrRevokedToken)
 		case reply.Status == pb.Status_STATUS_ACCESS_CHANGED:
 			answered.end(nil, catalog.ErrAccessChanged)
+		case reply.Status == pb.Status_STATUS_BEHIND && answered.isRead:
+			answered.end(nil, errSpendUnconfirmed)
 		case reply.Status == pb.Status_STATUS_BEHIND:
 			answered.end(nil, errEndUnconfirmed)
 		default:

@@ -86,6 +86,7 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	configure := &pb.Configure{CatalogVersion: view.Version, Meanings: MeaningsOf(view)}
 	if vault := view.Vault; vault != nil {
 		configure.Allowance = &pb.Allowance{Limited: vault.Allowance.Limited, PartsPerMillion: vault.Allowance.PartsPerMillion, Exact: view.Allows(catalog.Release050)}
+		configure.Allowance.Lossless = view.Allows(catalog.Release060)
 	}
 	for shard := 0; view.Restored != 0 && shard < view.Shards; shard++ {
 		configure.Epochs = append(configure.Epochs, uint64(view.Epoch(shard)))

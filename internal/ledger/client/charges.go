@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 
 	"ration/internal/budget"
@@ -37,11 +38,14 @@ func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardSt
 	before, _ := c.askEach(ctx, c.everyShard(), required, headRequest(dataset))
 	read := readOf(dataset, everyDay, pb.Freshness_FRESHNESS_SETTLED)
 	read.ListHolds = true
-	replies, _ := c.askEach(ctx, c.everyShard(), required, readRequest(read))
+	replies, err := c.askEach(ctx, c.everyShard(), required, readRequest(read))
+	if !errors.Is(err, errSpendUnconfirmed) {
+		err = nil // it may name another shard
+	}
 	states := make([]ShardState, len(replies))
 	for i, reply := range replies {
 		if reply == nil {
-			states[i].Err = cmp.Or(context.Cause(ctx), c.errSilent(i))
+			states[i].Err = cmp.Or(context.Cause(ctx), err, c.errSilent(i))
 			continue
 		}
 		states[i] = ShardState{

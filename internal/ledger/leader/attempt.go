@@ -336,10 +336,13 @@ func (l *leader) resolveAttempt(a *attempt, committed bool) {
 	if name == nil {
 		return
 	}
-	if asked := a.asked; committed {
-		l.tellShards(asked, name, pb.Outcome_OUTCOME_COMMITTED)
-	} else {
+	switch asked := a.asked; {
+	case !committed:
 		l.tellAbort(name, func(outcome pb.Outcome) { l.tellShards(asked, name, outcome) })
+	case l.IsStrict():
+		l.tellOutcome(name, pb.Outcome_OUTCOME_COMMITTED, func(outcome pb.Outcome) { l.tellShards(asked, name, outcome) })
+	default:
+		l.tellShards(asked, name, pb.Outcome_OUTCOME_COMMITTED)
 	}
 	delete(l.undecided, name.Sequence)
 	a.reserve = nil
@@ -376,7 +379,7 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 		l.rest(e)
 		l.announce(key)
 	case r.Record != nil:
-		l.noteFreeAnswer(key)
+		l.noteDecision(key)
 		l.announce(key)
 	}
 	switch {
@@ -414,12 +417,9 @@ func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 
 // inquire tells another shard how one of this shard's attempts ended.
 func (l *leader) inquire(from caller, attempt *pb.Attempt) {
-	outcome := l.Outcome(attempt.ID())
-	switch {
-	case l.IsNamedBy(attempt):
+	outcome := l.OutcomeOfOtherEpoch(attempt)
+	if l.IsNamedBy(attempt) {
 		outcome = l.outcomeAtHome(attempt.ID())
-	case outcome == pb.Outcome_OUTCOME_UNKNOWN && ledger.RestoresBefore(attempt.Sequence) < l.Restores():
-		outcome = pb.Outcome_OUTCOME_COMMITTED // the old epoch may have answered it, so its holds become spend
 	}
 	if outcome == pb.Outcome_OUTCOME_ABORTED {
 		l.tellAbort(attempt, l.outcomeTo(from))

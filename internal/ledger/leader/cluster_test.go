@@ -92,6 +92,7 @@ func (m *member) restart() {
 	}
 	m.store, m.down = maps.Clone(m.store), false
 	m.machine = NewMachine(m.index, len(m.members), m.store, m)
+	m.machine.Resume(m.applied)
 	m.term++
 	m.apply(nil)
 	m.machine.Lead(m.term)

@@ -17,6 +17,7 @@ import (
 //
 // In an outage nothing waits. A seed, a yes to a hold or an abort then leaves only if the
 // ceilings cover it, and otherwise something harmless leaves in its place. See journal/ceilings.md.
+// A strict shard, which has no ceilings, also keeps back commits, refusals and new spend. See journal/exact-restores.md.
 
 // ceilingsInterval is the least time between two entries that log ceilings.
 const ceilingsInterval = 100 * time.Millisecond
@@ -32,7 +33,8 @@ type gate struct {
 	endedAt  map[pb.Key]uint64
 	ledFrom  uint64
 	parcels  []parcel // oldest first
-	withheld map[pb.AttemptID]withheldAbort
+	withheld map[pb.AttemptID]withheldOutcome
+	spend    *shippedSpend // the Machine's
 	// lateVotes are the parcels with a yes that an outage has let through the gate unshipped.
 	lateVotes []lateVote
 
@@ -43,8 +45,8 @@ type gate struct {
 	periodStart uint64
 }
 
-func newGate(applied uint64) gate {
-	return gate{applied: applied, periodStart: applied, ledFrom: applied, endedAt: map[pb.Key]uint64{}, withheld: map[pb.AttemptID]withheldAbort{}}
+func newGate(applied uint64, spend *shippedSpend) gate {
+	return gate{spend: spend, applied: applied, periodStart: applied, ledFrom: applied, endedAt: map[pb.Key]uint64{}, withheld: map[pb.AttemptID]withheldOutcome{}}
 }
 
 // A parcel is mail that rests on the entries up to an index. It is sent once, and is told whether those are shipped.
@@ -53,8 +55,8 @@ type parcel struct {
 	send  func(shipped bool)
 }
 
-// A withheldAbort is forgotten once nobody has asked about it for withheldLife.
-type withheldAbort struct {
+// A withheldOutcome is forgotten once nobody has asked about it for withheldLife.
+type withheldOutcome struct {
 	loggedBy uint64
 	askedAt  time.Time
 }
@@ -119,10 +121,7 @@ func (l *leader) awaitsCeiling(read *pb.Read) bool {
 }
 
 // hasAllowance reports whether anything that binds may leave before it is shipped.
-func (l *leader) hasAllowance() bool {
-	allowance, _ := l.Allowance()
-	return l.reach != budget.Barred && !allowance.None()
-}
+func (l *leader) hasAllowance() bool { return l.reach != budget.Barred && !l.IsStrict() }
 
 // leaseCharged makes the lease of a job that the entry being applied has charged. It notes at once
 // whether the ceilings cover the charge, since later charges that pass them do not change that.
@@ -157,17 +156,16 @@ func (l *leader) noteEnd(key pb.Key) {
 	}
 }
 
-// keepsFreeAnswers reports whether a restore must know each job that was answered for free. An allowance lets it forget even paid ones.
-func (l *leader) keepsFreeAnswers() bool {
-	allowance, _ := l.Allowance()
-	return l.Attached() && allowance.None()
-}
-
-// noteFreeAnswer follows an entry that may have answered a job for free.
-func (l *leader) noteFreeAnswer(key pb.Key) {
-	if _, isNoted := l.endedAt[key]; !isNoted && l.keepsFreeAnswers() {
+// noteDecision follows an entry that may have refused a job, or answered it for free. An allowance lets a restore forget those.
+func (l *leader) noteDecision(key pb.Key) {
+	if _, isNoted := l.endedAt[key]; !isNoted && l.IsStrict() {
 		l.noteEnd(key)
 	}
+}
+
+// unconfirmed is the reply in place of one that a restore could make untrue.
+func unconfirmed() *pb.Reply {
+	return &pb.Reply{Status: pb.Status_STATUS_BEHIND, Obstacle: &pb.Obstacle{Verdict: &budget.Verdict{AwaitsVault: true}}}
 }
 
 // replyWithEnd is reply for the record of a job that has ended uncharged. Until the vault has that, a restore could bring
@@ -176,7 +174,7 @@ func (l *leader) replyWithEnd(to caller, reply *pb.Reply, key pb.Key, chargedAt 
 	endedBy := max(l.endedAt[key], l.ledFrom, chargedAt)
 	l.atGate(func(shipped bool) {
 		if !shipped && endedBy > l.head {
-			reply = &pb.Reply{Status: pb.Status_STATUS_BEHIND, Obstacle: &pb.Obstacle{Verdict: &budget.Verdict{AwaitsVault: true}}}
+			reply = unconfirmed()
 		}
 		l.post(to, reply)
 	})
@@ -214,23 +212,25 @@ func (l *leader) tellAbort(attempt *pb.Attempt, tell func(pb.Outcome)) {
 	})
 }
 
-// tellOutcome passes a logged outcome through the gate. An abort that may not leave becomes "unknown".
+// tellOutcome passes a logged outcome through the gate. One that may not leave becomes "unknown".
 func (l *leader) tellOutcome(attempt *pb.Attempt, outcome pb.Outcome, tell func(pb.Outcome)) {
 	loggedBy := l.applied
 	l.atGate(func(shipped bool) {
-		if outcome == pb.Outcome_OUTCOME_ABORTED && !shipped && !l.hasAllowance() && !l.isAbortShipped(attempt.ID(), loggedBy) {
+		mustBeShipped := outcome == pb.Outcome_OUTCOME_ABORTED && !l.hasAllowance() ||
+			outcome == pb.Outcome_OUTCOME_COMMITTED && l.IsStrict() && !l.spend.isAllShipped()
+		if mustBeShipped && !shipped && !l.isOutcomeShipped(attempt.ID(), loggedBy) {
 			outcome = pb.Outcome_OUTCOME_UNKNOWN
 		}
 		tell(outcome)
 	})
 }
 
-// isAbortShipped remembers an abort that it holds back. On a slow vault the newest entries are never shipped, but that one soon is.
-func (l *leader) isAbortShipped(id pb.AttemptID, loggedBy uint64) bool {
+// isOutcomeShipped remembers an outcome that it holds back. On a slow vault the newest entries are never shipped, but that one soon is.
+func (l *leader) isOutcomeShipped(id pb.AttemptID, loggedBy uint64) bool {
 	if known, found := l.withheld[id]; found {
 		loggedBy = min(loggedBy, known.loggedBy)
 	}
-	l.withheld[id] = withheldAbort{loggedBy, l.now}
+	l.withheld[id] = withheldOutcome{loggedBy, l.now}
 	return loggedBy <= l.head
 }
 

@@ -9,16 +9,25 @@ import (
 	"ration/internal/shipping"
 )
 
-var _ shipping.Machine = (*Machine)(nil)
+var _ interface {
+	shipping.Machine
+	shipping.NoteReader
+} = (*Machine)(nil)
 
 // Attached reports whether the shard has logged that a vault is attached.
 func (m *Machine) Attached() bool { return m.shard.Attached() }
 
 // Resume gives the index of the last entry in the savepoint, so that a leader waits for the vault to have that too.
-func (m *Machine) Resume(index uint64) { m.applied = index }
+func (m *Machine) Resume(index uint64) { m.applied, m.spend.chargedAt = index, index }
+
+// Noted gives the index of a head that the log says the vault has had.
+func (m *Machine) Noted(index uint64) { m.spend.head = max(m.spend.head, index) }
 
 // Ceilings returns those of the vault's next record, given those of the record that it replaces.
-func (m *Machine) Ceilings(replaced []byte) []byte { return m.shard.Ceilings(replaced) }
+func (m *Machine) Ceilings(replaced []byte) []byte {
+	m.spend.noteRecord(m.applied)
+	return m.shard.Ceilings(replaced)
+}
 
 // Shipped tells a leader that the vault has its log up to an index, with these ceilings.
 func (m *Machine) Shipped(index uint64, ceilings []byte) {
@@ -26,9 +35,10 @@ func (m *Machine) Shipped(index uint64, ceilings []byte) {
 		if index > l.head {
 			l.headMovedAt = l.now
 		}
+		m.spend.noteShipped(index)
 		l.head, l.vaultCeilings = max(l.head, index), ceilings
 		maps.DeleteFunc(l.endedAt, func(_ pb.Key, at uint64) bool { return at <= l.head })
-		maps.DeleteFunc(l.withheld, func(_ pb.AttemptID, abort withheldAbort) bool { return !l.recently(abort.askedAt, withheldLife) })
+		maps.DeleteFunc(l.withheld, func(_ pb.AttemptID, outcome withheldOutcome) bool { return !l.recently(outcome.askedAt, withheldLife) })
 		l.setReach(budget.InReach)
 	}
 }

@@ -190,12 +190,12 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	if waiter := l.Waiter(key); brief && waiter != nil && l.stillLacksData(waiter) {
 		reply.Obstacle = &pb.Obstacle{NoData: true} // no pass tries it, so any other reason may be out of date
 	}
-	switch isFree := record.State == pb.State_STATE_REUSED && l.keepsFreeAnswers(); {
-	case isFree && paid.Draw.GetSeed() != nil:
+	switch mustBeShipped := record.State != pb.State_STATE_WAITING && record.State != pb.State_STATE_ANSWERED && l.IsStrict(); {
+	case mustBeShipped && paid.Draw.GetSeed() != nil:
 		l.replyWithEnd(to, reply, key, l.leaseOf(paid.Job.Key()).chargedAt)
 	case paid.Draw.GetSeed() != nil:
 		l.replyWithSeed(to, reply, l.leaseOf(paid.Job.Key()))
-	case isFree || record.State == pb.State_STATE_CANCELLED || record.State == pb.State_STATE_EXPIRED:
+	case mustBeShipped || record.State == pb.State_STATE_CANCELLED || record.State == pb.State_STATE_EXPIRED:
 		l.replyWithEnd(to, reply, key, 0)
 	default:
 		l.reply(to, reply)

@@ -65,12 +65,12 @@ type envelope struct {
 	message []byte
 }
 
-func newLeader(s *state.Shard, term, applied uint64, env Env) *leader {
+func newLeader(s *state.Shard, term, applied uint64, spend *shippedSpend, env Env) *leader {
 	return &leader{
 		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses+maxReplanBatches+mostExcerpting+mostRechecking+mostAsking),
 		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s, applied),
-		gate: newGate(applied), mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
+		gate: newGate(applied, spend), mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
 }

@@ -63,11 +63,13 @@ type Machine struct {
 	env     Env
 	leader  *leader // nil unless this replica leads
 	applied uint64  // the index of the last entry
+	spend   shippedSpend
 }
 
 // NewMachine opens a replica on what its last savepoint left in store.
 func NewMachine(shard, shards int, store kv.Store, env Env) *Machine {
-	return &Machine{shard: state.Open(shard, shards, store, env.Random), env: env}
+	opened := state.Open(shard, shards, store, env.Random)
+	return &Machine{shard: opened, env: env, spend: shippedSpend{shard: opened, charges: opened.AllCharges()}}
 }
 
 // Apply runs a committed log entry.
@@ -83,6 +85,7 @@ func (m *Machine) Apply(term, index uint64, data []byte) {
 		m.Follow()
 		m.shard.Apply(term, pb.DecodeEntry(data), func(int, state.Result) {})
 	}
+	m.spend.noteEntry(index)
 }
 
 // Savepoint writes to the store all state that is only in memory.
@@ -92,7 +95,7 @@ func (m *Machine) Savepoint() { m.shard.Savepoint() }
 // so that every earlier attempt's outcome is in the state.
 func (m *Machine) Lead(term uint64) {
 	m.Follow()
-	m.leader = newLeader(m.shard, term, m.applied, m.env)
+	m.leader = newLeader(m.shard, term, m.applied, &m.spend, m.env)
 	m.leader.forgetDemand()
 }
 
@@ -103,6 +106,7 @@ func (m *Machine) Follow() {
 	}
 	m.leader.setReach(budget.InReach)
 	m.leader = nil
+	m.spend.dropCopies()
 	m.env.Report(ledger.Backlog{})
 	for _, id := range m.shard.DatasetIDs() {
 		m.shard.Dataset(id).Book().WithdrawAll()

@@ -142,8 +142,11 @@ func (l *leader) replyToRead(to caller, read *pb.Read, reply *pb.Reply) {
 		return
 	}
 	l.atGate(func(shipped bool) {
-		if shipped || !read.Shipped {
+		switch {
+		case shipped:
 			l.post(to, reply)
+		case !read.Shipped:
+			l.post(to, l.spend.shownInOutage(read, reply))
 		}
 	})
 }

@@ -13,7 +13,7 @@ func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
 			l.reply(from, &pb.Reply{Status: r.Status})
 			return
 		}
-		l.noteFreeAnswer(key)
+		l.noteDecision(key)
 		l.announce(key)
 		l.replyRecord(from, key, false)
 	})

@@ -30,8 +30,15 @@ func (l *leader) vote(from caller, round *pb.Round) {
 			reply.Conflicts, reply.Listings = append(reply.Conflicts, uint32(i)), append(reply.Listings, rival)
 		})
 	}
+	answer := func(shipped bool) {
+		if !shipped {
+			l.refuseUncovered(round, holding, reply)
+			l.spend.softenRefusals(round, reply)
+		}
+		l.post(from, reply)
+	}
 	if !logged {
-		l.reply(from, reply)
+		l.atGate(answer)
 		return
 	}
 	l.barrier(func() {
@@ -45,15 +52,10 @@ func (l *leader) vote(from caller, round *pb.Round) {
 			reply.Lacking = l.lackingIndexes()
 		}
 		if len(holding) == 0 {
-			l.reply(from, reply)
-			return
+			l.atGate(answer)
+		} else {
+			l.voteAtGate(answer)
 		}
-		l.voteAtGate(func(shipped bool) {
-			if !shipped {
-				l.refuseUncovered(round, holding, reply)
-			}
-			l.post(from, reply)
-		})
 	})
 }
 

@@ -16,6 +16,21 @@ func (s *Shard) Allowance() (allowance budget.Allowance, attached bool) {
 // Attached reports whether the shard has logged that a vault is attached.
 func (s *Shard) Attached() bool { return s.allowance != nil }
 
+// IsStrict reports whether the vault's record may have no allowance, so that a restore counts on nothing having left unshipped.
+// That is so until a ceiling is logged, since the vault may never get the entry that gave the shard an allowance.
+func (s *Shard) IsStrict() bool {
+	allowance, attached := s.Allowance()
+	if !attached || allowance.None() {
+		return attached
+	}
+	for _, d := range s.datasets {
+		if d.book.HasCeilings() {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *Shard) changeAllowance(next *pb.Allowance) {
 	if next == nil {
 		return

@@ -12,9 +12,15 @@ import (
 // A restore starts a new epoch of a shard, while the old epoch's group may live on behind a partition.
 // Two rules make that safe. The new epoch counts as spent all that the old one could have released.
 // And an attempt names one epoch of each of its shards, which alone may hold it, refuse it or decide it.
+//
+// With no allowance the old epoch has released nothing that the vault lacks. The restore is then lossless: like a
+// change of leader, it keeps the holds, and the attempts that have no outcome are aborted. See journal/exact-restores.md.
 
 // restartsOf lists how a restore would leave a dataset's days. With no ceilings it leaves each at its cap.
 func (s *Shard) restartsOf(dataset uint32, ceilings []byte) []budget.Restart {
+	if s.restoresLosslessly(ceilings) {
+		return nil
+	}
 	book := s.datasets[dataset].book
 	restarts := slices.Collect(book.Restarts(ceilingsOf(pb.Decode[pb.Ceilings](ceilings), dataset), s.heldClaims(dataset)))
 	if len(ceilings) == 0 {
@@ -52,6 +58,11 @@ func (s *Shard) restoresExactly(ceilings []byte) bool {
 	return s.allowance.GetExact() && allowance.None() && len(ceilings) > 0
 }
 
+// restoresLosslessly reports whether the vault also has every commit that another shard was told of.
+func (s *Shard) restoresLosslessly(ceilings []byte) bool {
+	return s.allowance.GetLossless() && s.restoresExactly(ceilings)
+}
+
 // FoldedByRestore lists the datasets whose counters of slices Restore would fold.
 func (s *Shard) FoldedByRestore(ceilings []byte) []uint32 {
 	return slices.DeleteFunc(slices.Clone(s.DatasetIDs()), func(id uint32) bool {
@@ -61,19 +72,26 @@ func (s *Shard) FoldedByRestore(ceilings []byte) []uint32 {
 
 // Restore makes the state the first of a new epoch. A dropped hold gets no outcome, since the old group may still give it either.
 func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
+	isExact, isLossless := s.restoresExactly(ceilings), s.restoresLosslessly(ceilings)
+	if isLossless {
+		s.intactEpochs = append(s.intactEpochs, uint64(s.epoch))
+	}
 	s.epoch, s.format, s.readableFormat = epoch, max(s.format, FormatV4), max(s.readableFormat, FormatV4)
-	isExact := s.restoresExactly(ceilings)
 	for _, id := range s.DatasetIDs() {
 		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
-		for _, claim := range s.heldClaims(id) {
-			d.book.Refund(claim)
+		if !isLossless {
+			for _, claim := range s.heldClaims(id) {
+				d.book.Refund(claim)
+			}
 		}
 		if d.book.WriteOff(restarts, isExact); isExact {
 			d.exactRestores = append(d.exactRestores, uint32(s.Restores()-1))
 		}
 		d.restores = append(d.restores, d.charges.length)
 	}
-	clear(s.holds)
+	if !isLossless {
+		clear(s.holds)
+	}
 	s.startNextSeries()
 	// The other shards may have had later arrivals from the old group, and pass over any with a lower number.
 	s.arrivals.unlocked[s.index] = ledger.NumbersAfter(epoch.Restores())
@@ -129,8 +147,17 @@ func (s *Shard) NewAttempt(claim *pb.Claim, term, sequence uint64) *pb.Attempt {
 
 // IsNamedBy reports whether an attempt names this very epoch of the shard.
 func (s *Shard) IsNamedBy(attempt *pb.Attempt) bool {
-	if at := slices.Index(attempt.RestoredShards, uint32(s.index)); at >= 0 {
-		return attempt.Epochs[at] == uint64(s.epoch)
+	return attempt.EpochOf(s.index) == uint64(s.epoch)
+}
+
+// OutcomeOfOtherEpoch tells how an attempt ended that names another epoch of this home.
+func (s *Shard) OutcomeOfOtherEpoch(attempt *pb.Attempt) pb.Outcome {
+	named, restores := attempt.EpochOf(s.index), ledger.RestoresBefore(attempt.Sequence)
+	switch logged := s.outcomes.get(attempt.ID()); {
+	case logged != pb.Outcome_OUTCOME_UNKNOWN || restores >= s.Restores():
+		return logged
+	case slices.Contains(s.intactEpochs, named) && shipping.Epoch(named).Restores() == restores: // one that is made from a charge has no epochs
+		return pb.Outcome_OUTCOME_ABORTED
 	}
-	return s.epoch == shipping.FirstEpoch
+	return pb.Outcome_OUTCOME_COMMITTED // the old epoch may have answered it, so its holds become spend
 }

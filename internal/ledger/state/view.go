@@ -35,6 +35,14 @@ func (s *Shard) ClockMillis() int64 { return s.clockMillis }
 // Dataset returns nil for one that the shard has not heard of.
 func (s *Shard) Dataset(id uint32) *Dataset { return s.datasets[id] }
 
+// AllCharges counts the charges of every dataset.
+func (s *Shard) AllCharges() (count uint64) {
+	for _, d := range s.datasets {
+		count += d.charges.length
+	}
+	return count
+}
+
 // Book returns the balances. A leader may only ask it, and count its own proposals in it.
 func (d *Dataset) Book() *budget.Book { return d.book }
 

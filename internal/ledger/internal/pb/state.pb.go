@@ -2067,7 +2067,9 @@ type Header struct {
 	// See Ceilings.
 	Edition uint64 `protobuf:"varint,52,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The shard's own.
-	Epoch         uint64          `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Its earlier epochs that ended in a lossless restore.
+	IntactEpochs  []uint64        `protobuf:"fixed64,54,rep,packed,name=intact_epochs,json=intactEpochs,proto3" json:"intact_epochs,omitempty"`
 	Relisting     *Relisting      `protobuf:"bytes,80,opt,name=relisting,proto3" json:"relisting,omitempty"`
 	Crowding      budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2228,6 +2230,13 @@ func (x *Header) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Header) GetIntactEpochs() []uint64 {
+	if x != nil {
+		return x.IntactEpochs
+	}
+	return nil
 }
 
 func (x *Header) GetRelisting() *Relisting {
@@ -4024,7 +4033,9 @@ type Allowance struct {
 	Limited         bool                   `protobuf:"varint,1,opt,name=limited,proto3" json:"limited,omitempty"`
 	PartsPerMillion uint32                 `protobuf:"varint,2,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
 	// Set once every node has release 0.5.0. Holds then raise no ceiling, and with no allowance a restore keeps the counters of slices.
-	Exact         bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Set once every node has release 0.6.0. With no allowance, a restore then keeps the holds too, and writes off nothing.
+	Lossless      bool `protobuf:"varint,4,opt,name=lossless,proto3" json:"lossless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4076,6 +4087,13 @@ func (x *Allowance) GetPartsPerMillion() uint32 {
 func (x *Allowance) GetExact() bool {
 	if x != nil {
 		return x.Exact
+	}
+	return false
+}
+
+func (x *Allowance) GetLossless() bool {
+	if x != nil {
+		return x.Lossless
 	}
 	return false
 }
@@ -4522,7 +4540,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xd4\x05\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xf9\x05\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4543,7 +4561,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
 	"\aedition\x184 \x01(\x04R\aedition\x12\x14\n" +
-	"\x05epoch\x185 \x01(\x06R\x05epoch\x126\n" +
+	"\x05epoch\x185 \x01(\x06R\x05epoch\x12#\n" +
+	"\rintact_epochs\x186 \x03(\x06R\fintactEpochs\x126\n" +
 	"\trelisting\x18P \x01(\v2\x18.ration.ledger.RelistingR\trelisting\x123\n" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
@@ -4682,11 +4701,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +
-	"\x0estepped_millis\x18\x03 \x01(\x03R\rsteppedMillis\"g\n" +
+	"\x0estepped_millis\x18\x03 \x01(\x03R\rsteppedMillis\"\x83\x01\n" +
 	"\tAllowance\x12\x18\n" +
 	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"`\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\x12\x1a\n" +
+	"\blossless\x18\x04 \x01(\bR\blossless\"`\n" +
 	"\bCeilings\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12:\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1e.ration.ledger.DatasetCeilingsR\bdatasets\"5\n" +

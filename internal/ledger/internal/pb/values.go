@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"ration/internal/budget"
 	"ration/internal/day"
@@ -82,6 +83,14 @@ type AttemptID struct {
 
 // ID may be called on nil.
 func (a *Attempt) ID() AttemptID { return AttemptID{a.GetHome(), a.GetTerm(), a.GetSequence()} }
+
+// EpochOf returns the epoch of a shard that the attempt names.
+func (a *Attempt) EpochOf(shard int) uint64 {
+	if at := slices.Index(a.RestoredShards, uint32(shard)); at >= 0 {
+		return a.Epochs[at]
+	}
+	return 0
+}
 
 // AttemptOf returns the attempt that made a charge.
 func AttemptOf(charge ledger.Charge) *Attempt {
