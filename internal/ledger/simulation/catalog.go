@@ -33,6 +33,8 @@ type catalogLog struct {
 	// twins counts the loads that some nodes have seen in place of the true ones.
 	twins int
 	days  int32 // how many can ever be loaded, numbered from 0
+	// release is that of the nodes. All run this program's code, so the one before it only closes the new gates.
+	release catalog.Release
 }
 
 type analyst struct {
@@ -56,6 +58,7 @@ func (c *catalogLog) newestDay() int32          { return int32(c.dataset().Newes
 
 // foundCatalog makes the analysts and the dataset, and loads most of its days.
 func (w *world) foundCatalog() {
+	w.release = pick(w, catalog.ThisRelease, catalog.ThisRelease, catalog.ThisRelease-1)
 	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
 		Shards: uint32(w.shards), Replicas: uint32(w.replicas), Arrange: w.arrangement(0),
 		Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(catalog.Operator), Token: storedToken("admin")},
@@ -84,6 +87,17 @@ func (w *world) foundCatalog() {
 	for _, n := range w.nodes {
 		n.view = w.latest()
 	}
+}
+
+// upgrade opens this release's gates, if the cluster was founded by the one before.
+func (w *world) upgrade() {
+	if w.release == catalog.ThisRelease {
+		return
+	}
+	w.count("confirmed: upgrade")
+	w.release = catalog.ThisRelease
+	change := &catalogpb.RaiseRelease{Release: uint32(w.release), BaseVersion: w.latest().Arranged}
+	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_RaiseRelease{RaiseRelease: change}})
 }
 
 func (a *analyst) newToken() *catalogpb.Token {
@@ -130,9 +144,7 @@ func (w *world) commit(entry *catalogpb.Entry) (version uint64) {
 	if len(w.views) > 0 {
 		previous = w.latest()
 	}
-	if w.vault != nil || w.sliced {
-		entry.Release = uint32(catalog.Release040)
-	}
+	entry.Release = uint32(w.release)
 	apply := previous.Apply
 	if w.shippedCatalog != nil {
 		apply = w.shippedCatalog.apply

@@ -25,6 +25,7 @@ type disaster struct {
 	// If all machines are rolled back, late messages can make each give up its disk. The site is then
 	// lost, which ends the run. RunWithLostSite has the restore for that.
 	allRolledBack, siteLost bool
+	lossless                *lossless // nil unless the restores must be
 }
 
 func (w *world) disaster(strike func(*disaster)) {
@@ -43,6 +44,7 @@ func (w *world) disaster(strike func(*disaster)) {
 		}
 	}
 	w.model.fork, w.model.disaster = newFork(), d
+	w.expectLossless(d)
 	w.meanCost = pick[int64](w, w.meanCost, blockCap/100, blockCap/300)
 	for range 1 + w.random.IntN(2) {
 		if strike(d); d.siteLost {
@@ -57,6 +59,9 @@ func (w *world) disaster(strike func(*disaster)) {
 		}
 	}
 	w.demandCoveringSpend()
+	if d.lossless != nil {
+		w.retryEndedJobs()
+	}
 }
 
 func (w *world) releasesOnlyShipped() bool {
@@ -65,6 +70,10 @@ func (w *world) releasesOnlyShipped() bool {
 }
 
 func (w *world) demandCoveringSpend() {
+	if w.model.disaster.lossless != nil {
+		w.demandExactSpend()
+		return
+	}
 	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blocks[day].answered.spend() })
 }
 
@@ -240,6 +249,7 @@ func (m *model) noteSeed(draw *client.Draw, at *site) {
 		return
 	}
 	j := m.jobOf(draw.Request.Text)
+	d.lossless.noteState(j, client.Charged)
 	if d.nonces[j] != "" {
 		if m.releasesOnlyShipped() {
 			failf("%v has a second charge, though its first was released only once it was shipped", j)

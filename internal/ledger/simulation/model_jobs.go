@@ -226,6 +226,8 @@ func (m *model) replied(q question, stored *client.Job, err error) {
 	switch {
 	case m.fork == nil && errors.Is(err, client.ErrNoRoom) && q.logged:
 		failf("purchase %s is said not to fit after it was charged", q.about.text)
+	case m.disaster != nil && err == nil && !stored.Unsent && stored.Draw == nil:
+		m.disaster.lossless.noteState(m.jobOf(stored.Text), stored.State)
 	case m.fork != nil || err != nil && !unknown:
 	case q.tokenVoid:
 		failf("job %s is shown to a token whose revocation was confirmed", q.about.text)

@@ -93,6 +93,9 @@ func (w *world) storm(faults []fault) {
 	meanGap := pick(w, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.chance(0.4) })
 	w.work(duration)
+	if w.chance(0.8) {
+		w.after(w.between(0, duration), w.upgrade)
+	}
 	for end := w.now + duration; w.now < end || w.now < w.calmUntil; w.run(w.between(0, 2*meanGap)) {
 		w.takeBackup(pick(w, w.nodes...))
 		if len(enabled) == 0 || w.now < w.calmUntil {

@@ -166,10 +166,15 @@ var plantedBugs = map[string][]patch{
 
 // plantedVaultBugs show only in runs with a vault.
 var plantedVaultBugs = map[string][]patch{
-	"a restore starts at the shipped spend": {{"budget/writeoff.go", "max(ceiling, r.used[i])", "max(0*ceiling, r.used[i])"}},
-	"a seed skips the ceiling":              {{"ledger/leader/gate.go", "(e.covered || l.isCovered(e.job.Claim))", "true"}},
-	"a lease skips the gate":                {{"ledger/leader/finisher.go", "l.seedMayLeave(e, shipped)", "true"}},
-	"a yes skips the ceiling":               {{"ledger/leader/vote.go", "if !shipped {", "if false {"}},
+	"a restore starts at the shipped spend":       {{"budget/writeoff.go", "max(ceiling, r.used[i])", "max(0*ceiling, r.used[i])"}},
+	"a seed skips the ceiling":                    {{"ledger/leader/gate.go", "(e.covered || l.isCovered(e.job.Claim))", "true"}},
+	"a lease skips the gate":                      {{"ledger/leader/finisher.go", "l.seedMayLeave(e, shipped)", "true"}},
+	"a yes skips the ceiling":                     {{"ledger/leader/vote.go", "l.refuseUncovered(round, holding, reply)", ""}},
+	"a lossless restore spends an abandoned hold": {{"ledger/state/restore.go", "case slices.Contains(s.intactEpochs, named) && ", "case false && "}},
+	"a lossless restore writes off its holds":     {{"ledger/state/restore.go", "return s.allowance.GetLossless() && ", "return false && "}},
+	"a commit skips the gate":                     {{"ledger/leader/attempt.go", "case l.IsStrict():", "case false:"}},
+	"a refusal skips the gate":                    {{"ledger/leader/home.go", "pb.State_STATE_ANSWERED && l.IsStrict()", "pb.State_STATE_ANSWERED && record.State != pb.State_STATE_REFUSED && l.IsStrict()"}},
+	"a balance shows an unshipped charge":         {{"ledger/leader/read.go", "l.spend.shownInOutage(read, reply)", "reply"}},
 	"a ceiling is logged before the vault has it": {{
 		"ledger/leader/gate.go", "	hasSavings :=", "l.vaultCeilings = l.Ceilings(l.vaultCeilings)\nhasSavings :=",
 	}},
@@ -187,7 +192,7 @@ var plantedAimedBugs = map[string][]patch{
 		"ledger/client/lookup.go", "cmp.Or(err, errPartlyCancelled)", "cmp.Or(err, error(ErrUnknownJob))",
 	}},
 	"a restored home aborts an old attempt": {{
-		"ledger/leader/attempt.go", "outcome = pb.Outcome_OUTCOME_COMMITTED", "outcome = pb.Outcome_OUTCOME_ABORTED",
+		"ledger/state/restore.go", "return pb.Outcome_OUTCOME_COMMITTED", "return pb.Outcome_OUTCOME_ABORTED",
 	}},
 }
 

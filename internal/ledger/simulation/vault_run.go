@@ -55,7 +55,7 @@ func (w *world) forAWhile(inForce *int) {
 }
 
 func (w *world) drawAllowance() catalog.Allowance {
-	return pick(w, catalog.Allowance{}, catalog.NoAllowance,
+	return pick(w, catalog.NoAllowance, catalog.NoAllowance, catalog.NoAllowance, catalog.Allowance{},
 		catalog.Allowance{Limited: true, PartsPerMillion: 30_000}, catalog.Allowance{Limited: true, PartsPerMillion: 150_000})
 }
 
