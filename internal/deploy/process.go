@@ -56,18 +56,27 @@ func (p *Process) Start(ctx context.Context) (*exec.Cmd, error) {
 // ErrNeedsRestore means that waiting will not make a cluster serve.
 var ErrNeedsRestore = errors.New(`the nodes' disks are older than the vault, or lost: "ration up --restore" mends that, and "ration restore" first shows what it writes off`)
 
+// ErrUnverified means that nobody can tell whether the nodes' disks are a backup.
+var ErrUnverified = errors.New(`the nodes cannot read their records in the vault, so they cannot tell whether their disks are a backup, and new jobs wait: see "ration status"`)
+
 // CheckServing returns why the node is not yet ready, or lacks a leader.
 func (p *Process) CheckServing(ctx context.Context) error {
+	_, err := p.readiness(ctx)
+	return err
+}
+
+// readiness returns the node's reply, if it gave one, and the error of CheckServing.
+func (p *Process) readiness(ctx context.Context) (none apitypes.Readiness, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.URL+"/readyz", nil)
 	if err != nil {
-		return err
+		return none, err
 	}
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return none, err
 	}
 	defer response.Body.Close()
 	var reply struct {
@@ -76,11 +85,11 @@ func (p *Process) CheckServing(ctx context.Context) error {
 	}
 	switch err := json.NewDecoder(response.Body).Decode(&reply); {
 	case err != nil || response.StatusCode != http.StatusOK:
-		return fmt.Errorf("node %d is not ready: %s", p.ID, reply.Reason.Message)
+		return none, fmt.Errorf("node %d is not ready: %s", p.ID, reply.Reason.Message)
 	case reply.NeedsRestore:
-		return ErrNeedsRestore
+		return reply.Readiness, ErrNeedsRestore
 	case reply.Leaderless > 0:
-		return fmt.Errorf("node %d knows no leader for %d of its groups", p.ID, reply.Leaderless)
+		return reply.Readiness, fmt.Errorf("node %d knows no leader for %d of its groups", p.ID, reply.Leaderless)
 	}
-	return nil
+	return reply.Readiness, nil
 }

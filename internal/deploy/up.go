@@ -99,7 +99,7 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	if err := c.await(ctx, options.Restore != nil); err != nil {
+	if err := c.await(ctx, newStartup(folder.secrets.Shape.Shards), options.Restore != nil); err != nil {
 		return nil, err
 	}
 	if options.Prepare != nil && !errors.Is(c.Degraded, ErrNeedsRestore) {
@@ -166,24 +166,20 @@ func (c *Cluster) start(folder *Folder, binary string) error {
 	return nil
 }
 
-// await returns once every node is ready and knows the leaders of its groups, or one needs a restore.
-// Just after a restore, a node that says so has only yet to join the new groups.
-func (c *Cluster) await(ctx context.Context, restored bool) error {
+// await returns once the cluster serves, or waiting would not make it serve.
+// Just after a restore, a node that says that it needs one has only yet to join the new groups.
+func (c *Cluster) await(ctx context.Context, seen *startup, restored bool) error {
 	giveUp := time.Now().Add(patience)
-	for i := 0; i < len(c.Nodes); {
-		err := c.Nodes[i].CheckServing(ctx)
-		if err == nil {
-			i++
-			continue
-		}
-		if time.Now().After(giveUp) || errors.Is(err, ErrNeedsRestore) && !restored {
+	for {
+		err := seen.poll(ctx, c.Nodes)
+		if isFinal := errors.Is(err, ErrNeedsRestore) || errors.Is(err, ErrUnverified); err == nil || isFinal && !restored || time.Now().After(giveUp) {
 			c.Degraded = err
 			return nil
 		}
 		select {
 		case exit := <-c.Exits:
 			if node.Removed(exit.configDir) { // while it was down, and it has only now heard
-				c.Nodes, i = slices.DeleteFunc(c.Nodes, func(p Process) bool { return p.ID == exit.ID }), 0
+				c.Nodes = slices.DeleteFunc(c.Nodes, func(p Process) bool { return p.ID == exit.ID })
 				continue
 			}
 			log, _ := os.ReadFile(exit.Log) // the error names the file anyway
@@ -194,7 +190,6 @@ func (c *Cluster) await(ctx context.Context, restored bool) error {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	return nil
 }
 
 // Stop asks the nodes to stop, kills those that don't, and waits for them all.

@@ -73,6 +73,7 @@ type Status struct {
 	Outage     bool
 	CatchingUp bool   // the vault may lack entries that were acted on in an outage
 	Checking   bool   // it will soon know whether it is fenced
+	Verified   bool   // its log has all that the vault had at some time since the replica opened, so it is no backup
 	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
 	SeesOrder  bool   // for a restore, which has not fenced it
 	LacksFiles bool   // that its record names, so the group could not be restored until its next snapshot
@@ -376,7 +377,7 @@ func (l *leader) status() Status {
 	// A leader that was deposed also finds entries that it lacks, but it cannot log that.
 	status.Fenced = l.Fenced() && status.FenceLogged
 	status.LacksFiles, status.CatchingUp = l.lacksFiles(), last.GetHead().GetIndex() < l.unguarded
-	status.SeesOrder = l.fault == orderedInOldVault
+	status.SeesOrder, status.Verified = l.fault == orderedInOldVault, l.verified && !l.Fenced()
 	status.Checking = l.unchecked || l.Fenced() && !status.Fenced
 	return status
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -149,13 +150,24 @@ func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
 			}
 		}
 	}
-	for _, status := range host.Shipping() {
-		justElected := !status.Leading && n.vault.Named() && host.Leader(replica.GroupID(status.Group)) == n.transport.Self()
-		if justElected || status.Checking {
-			readiness.Leaderless++
-		} else if status.Fenced {
-			readiness.NeedsRestore = true
+	for group := range n.catalog.View().Placement {
+		if host.Leader(group) == n.transport.Self() && !n.vault.Named() {
+			readiness.Serves = append(readiness.Serves, uint32(group))
 		}
 	}
+	for _, status := range host.Shipping() {
+		justElected := !status.Leading && n.vault.Named() && host.Leader(replica.GroupID(status.Group)) == n.transport.Self()
+		switch {
+		case justElected || status.Checking:
+			readiness.Leaderless++
+		case status.Fenced:
+			readiness.NeedsRestore = true
+		case status.Verified:
+			readiness.Serves = append(readiness.Serves, uint32(status.Group))
+		case status.Fault != "":
+			readiness.Unverified = true
+		}
+	}
+	slices.Sort(readiness.Serves)
 	return readiness, nil
 }
