@@ -18,7 +18,13 @@ type Vault = apitypes.Vault
 // fraction of a day's cap that may be spent while the vault is out of reach, such as "0.05".
 func (c *Client) AttachVault(ctx context.Context, url, allowance string) (Vault, error) {
 	body := apitypes.NewVault{URL: url, VaultAllowance: apitypes.VaultAllowance{Allowance: allowance}}
-	return call[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body, timeout: probingTimeout})
+	return order[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body, timeout: probingTimeout})
+}
+
+// DeclineVault records that the cluster is meant to run without a vault. One can still be attached later.
+func (c *Client) DeclineVault(ctx context.Context) error {
+	_, err := order[struct{}](ctx, c, request{method: http.MethodPost, path: "/v1/vault/decline"})
+	return err
 }
 
 // SetAllowance replaces the allowance that AttachVault gave.

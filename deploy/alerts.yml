@@ -112,6 +112,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The vault is not keeping up, so a restore would lose recent work."
+      - alert: RationVaultUndecided
+        expr: max(ration_vault_undecided) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster has no vault, and nobody has chosen that. Run ration vault attach, or ration vault decline."
       - alert: RationDiskLow
         expr: ration_disk_low == 1
         for: 5m

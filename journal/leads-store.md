@@ -11,7 +11,7 @@
 | Nodes that wait for their disks stop merges. | [Mended before](bugs/nodes-that-wait-for-a-disk-stop-merges.md) | Its test was run. |
 | A node that missed 1,280 loads keeps erased rows. | Mended before: `CommittedIDs` includes the forgotten loads, so their parcels go. | Reading |
 | A wide job is charged and waits if no node reaches all of its rows. | Reproduced, and [fixed](bugs/no-node-reaches-all-buckets.md) | The simulation |
-| With all patients in one bucket, rolled-back loads are not regained. | Reproduced on a patched build. The status reports the lost loads, and their days count as never loaded. That is [the known loss of loads in a rollback](../README.md#with-no-vault). It fits [the rule](regaining-loads.md#the-rule) that nothing is regained while the older files are whole, but I did not check that they were. | `TestARollbackOfTheCatalogLosesNoEarlierRow`, with each hash divided by 8 |
+| With all patients in one bucket, rolled-back loads are not regained. | Reproduced on a patched build. The status reports the lost loads, and their days count as never loaded. That is [the known loss of loads in a rollback](../docs/no-vault.md#a-machine-is-rolled-back). It fits [the rule](regaining-loads.md#the-rule) that nothing is regained while the older files are whole, but I did not check that they were. | `TestARollbackOfTheCatalogLosesNoEarlierRow`, with each hash divided by 8 |
 | A repeated scan is not charged. | [Fixed](bugs/repeated-scan-is-unpaid.md), but for upgrades and day blocks | Tests |
 | Arrays of patients, and a segment's size, show unpaid. | [Narrowed](bugs/first-read-shows-sizes.md) | Tests |
 | Some prices of time were measured too low. | Not measured again. [The manual](../docs/privacy.md#what-time-can-show) now has all of those figures. | Reading |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -15,6 +16,14 @@ import (
 
 func init() { register(groupOperator, newInitCommand) }
 
+const vaultChoice = `A vault is an encrypted copy of the cluster's records, kept outside the cluster. Choose:
+
+  --vault URL  Keep one in s3://BUCKET/PREFIX, or in file:///FOLDER on other storage that every
+               node mounts. The cluster can then be restored after the loss of every disk.
+  --no-vault   Run without one. Machines that are restored from backups can then spend
+               a cap twice, and the loss of most disks is final: see docs/no-vault.md.
+               A vault can still be attached later.`
+
 // plannedNode is a node whose configuration has been written.
 type plannedNode struct {
 	ID     transport.NodeID `json:"id"`
@@ -27,12 +36,14 @@ func newInitCommand() *cobra.Command {
 	var shape deploy.Shape
 	var vault vaultFlags
 	command := &cobra.Command{
-		Use:   "init --dir DIR HOST[:PORT][@ZONE]...",
+		Use:   "init --dir DIR (--vault URL | --no-vault) HOST[:PORT][@ZONE]...",
 		Short: "Write the configuration of a new cluster on separate machines",
 		Long: `Writes keys, certificates and a configuration folder for each node. A node serves
 clients on PORT (default 7400) with TLS, and other nodes on the next port.
-Each shard's replicas are spread over the zones.`,
-		Example: "  ration init --dir cluster a.example.org@east b.example.org@west c.example.org@north",
+Each shard's replicas are spread over the zones.
+
+` + vaultChoice,
+		Example: "  ration init --dir cluster --vault s3://bucket/ration a.example.org@east b.example.org@west c.example.org@north",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			sites := make([]deploy.Site, len(args))
@@ -43,6 +54,9 @@ Each shard's replicas are spread over the zones.`,
 			}
 			if err := vault.read(&shape); err != nil {
 				return err
+			}
+			if shape.NoVault == (vault.url != "") {
+				return errors.New("give either --vault or --no-vault.\n\n" + vaultChoice)
 			}
 			folder, err := deploy.Init(dir, sites, shape)
 			if err != nil {
@@ -76,6 +90,8 @@ Each shard's replicas are spread over the zones.`,
 				printLayout(w, founded.Replicas, founded.Survives(nil), founded.Warnings())
 				if founded.Vault != nil {
 					printVault(w, founded.Vault.URL, founded.Vault.Allowance.String())
+				} else {
+					fmt.Fprintln(w, noVaultNote)
 				}
 				fmt.Fprintf(w, "\nThe cluster serves once all of them have started. Then:\n\n  export RATION_URL=%s\n  export RATION_CA=%s\n  export RATION_TOKEN=%s\n  ration status\n",
 					strings.Join(urls[:min(3, len(urls))], ","), shellWord(authority), folder.AdminToken())
@@ -87,6 +103,7 @@ Each shard's replicas are spread over the zones.`,
 	command.Flags().StringVar(&dir, "dir", "", "the `folder` to write")
 	addShapeFlags(command, &shape)
 	vault.add(command)
+	command.Flags().BoolVar(&shape.NoVault, "no-vault", false, "run without a vault, and accept the limits in docs/no-vault.md")
 	command.MarkFlagRequired("dir")
 	return command
 }

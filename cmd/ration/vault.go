@@ -17,12 +17,14 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newAllowanceCommand(), newDrillCommand(), newRebuildCommand(),
-			newVaultAdmitCommand())
+		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newDeclineCommand(), newAllowanceCommand(),
+			newDrillCommand(), newRebuildCommand(), newVaultAdmitCommand())
 	})
 }
 
 const awaitCopyAdvice = `"ration status --wait 1h" returns once the stored rows and answers have been copied to the vault.`
+
+const noVaultNote = `There is no vault, so the cluster cannot be restored if it loses more: see "ration vault attach --help".`
 
 const allowanceHelp = `The allowance is how much of a day's cap may be spent while the vault is out of reach.
 A restore cannot know whether that much was spent, so it writes all of it off.
@@ -116,6 +118,25 @@ func attachVault(ctx context.Context, cluster *client.Client, dir string, config
 	return attached, folder.UpdateVault(config)
 }
 
+func newDeclineCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "decline",
+		Short: "Record that the cluster is meant to run without a vault",
+		Long: `A cluster on separate machines is not healthy until it has a vault, or an operator has declined one.
+Without a vault, machines that are restored from backups can spend a cap twice, and the loss
+of most disks is final: docs/no-vault.md has all the limits. One can still be attached later.`,
+		Args: cobra.NoArgs,
+	}
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		if err := cluster.DeclineVault(command.Context()); err != nil {
+			return err
+		}
+		return printResult(command, map[string]bool{"declined": true}, func(w io.Writer) {
+			fmt.Fprintln(w, `The cluster runs without a vault, within the limits in docs/no-vault.md. "ration vault attach" can still add one.`)
+		})
+	})
+}
+
 func newAllowanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "allowance none|unlocked|FRACTION",
@@ -207,7 +228,7 @@ func awaitBackfill(ctx context.Context, cluster *client.Client) error {
 func printVaultStatus(w io.Writer, status client.Status) {
 	v := status.Vault
 	if v == nil {
-		fmt.Fprintln(w, "There is no vault, so the cluster cannot be restored if it loses more: see \"ration vault attach --help\".")
+		fmt.Fprintln(w, noVaultNote)
 		return
 	}
 	fmt.Fprintf(w, "\nThe vault is %s\nIt is behind by %d log entries (%v s) and %d answers.\n%s\n",

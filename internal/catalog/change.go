@@ -84,7 +84,11 @@ func (c *Catalog) unlessRepeated(ctx context.Context, refusal error, entry *cata
 		return refusal
 	}
 	c.publish(ctx, entry, view.Version) // the first try may have ended before it could
-	return nil
+	if _, guarded := ctx.Value(orderKey{}).(Order); !guarded || !view.Allows(Release060) {
+		return nil // a plain request may be the first try itself
+	}
+	_, err := c.obey(ctx, entry.Actor, view, view.restatementOf(entry))
+	return err
 }
 
 // RevokeTokens revokes all of a user's tokens.

@@ -50,6 +50,7 @@ type Dataset struct {
 	nights        map[int][]night // by table
 	daysAfter     []daysAfterLoad // for each of Loads
 	droppedUpTo   int             // the number of the load at which dropDays last stopped
+	lastOrder     uint64          // the version of the last change to its schema, policy, rules or sources, even one that restated them
 	hasDays       bool
 	hasForgotten  bool     // there were loads before Loads
 	forgottenIDs  []uint64 // theirs

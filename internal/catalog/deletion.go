@@ -32,7 +32,7 @@ var deletionNames = map[catalogpb.DeleteDataset_Step]string{
 
 // CheckUnchangedSince refuses a deletion that was asked for at a version, if somebody has since loaded the dataset or set it up further.
 func (d *Dataset) CheckUnchangedSince(seen uint64) error {
-	if max(d.Created, d.Revision, d.SettingsVersion, d.lastLoad) <= seen {
+	if max(d.Created, d.lastOrder, d.lastLoad) <= seen {
 		return nil
 	}
 	return refuse(CodeConflict, "%s was created, loaded or changed after this request was made, so it was not deleted: make the request anew if it is still wanted", d.Schema.Name)

@@ -64,9 +64,10 @@ func (g guardedSettings) note(entry *catalogpb.Entry) {
 }
 
 // check lets every revocation pass: a late one costs a new token, but a refused one leaves a leaked token valid.
+// A restatement passes too, since it can undo nothing.
 // Replicas of release 0.4.0 protect only what a guarded change has set.
 func (g guardedSettings) check(proposal *catalogpb.Entry, view *View) error {
-	if proposal.Guarded || proposal.GetRevokeTokens() != nil {
+	if proposal.Guarded || proposal.GetRevokeTokens() != nil || proposal.GetRestate() != nil {
 		return nil
 	}
 	for _, name := range proposal.Sets {

@@ -147,7 +147,7 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 		m.mustUnderstand(entry)
 	}
 	var next *View
-	err := cmp.Or(m.changed.check(entry, m.view.Version), m.guarded.check(entry, m.view), m.view.checkSameDataset(entry), m.checkNotRefused(entry))
+	err := cmp.Or(m.changed.check(entry, m.view), m.guarded.check(entry, m.view), m.view.checkSameDataset(entry), m.checkNotRefused(entry))
 	if err == nil {
 		next, err = m.view.Apply(entry)
 	}

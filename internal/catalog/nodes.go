@@ -130,6 +130,12 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 	return change, err
 }
 
+// sameArrangement returns the change for an order that leaves the nodes as they are. Every release knows this form of
+// restatement: see restatementOf.
+func (v *View) sameArrangement() *catalogpb.Arrange {
+	return &catalogpb.Arrange{BaseVersion: v.Arranged}
+}
+
 // Arrange alters the list of nodes, and places the Raft groups on the result.
 // edit gets a copy of View.Nodes, and may alter nodes or append new ones with
 // the next IDs. It is called again if another arrangement commits first.
@@ -174,8 +180,7 @@ func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) 
 		}
 		change.LosesAnswers, change.Examined = removal.LosesAnswers, removal.Examined
 		if len(change.Nodes) == 0 {
-			// It is recorded all the same, so that an earlier order that is still on its way cannot undo it.
-			change = &catalogpb.Arrange{BaseVersion: view.Arranged}
+			change = view.sameArrangement()
 		}
 		_, err = c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: change}})
 		return err

@@ -16,6 +16,8 @@ import (
 // A request may reach the group twice, or long after its sender has given up and made another.
 // So a change that a person asks for has an ID, by which it applies once, and the version that it
 // was made against, by which it never applies over a later change to the same subject.
+//
+// That needs every order which succeeds to be in the log, even one that asks for what is so already: see restatementOf.
 
 // An Order is a change as its client has named it.
 type Order struct {
@@ -49,6 +51,10 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return "the sign-on provider"
 	case *catalogpb.Entry_UpdateDataset:
 		return "the schema of " + change.UpdateDataset.Dataset
+	case *catalogpb.Entry_Restate:
+		return change.Restate.Subject
+	case *catalogpb.Entry_AttachVault, *catalogpb.Entry_DeclineVault:
+		return "the choice of a vault"
 	case *catalogpb.Entry_Configure:
 		return "the policy of " + change.Configure.Dataset
 	case *catalogpb.Entry_ExpectSources:
@@ -75,7 +81,7 @@ func datasetNamedBy(entry *catalogpb.Entry) string {
 		return declared.Name
 	}
 	return cmp.Or(entry.GetConfigure().GetDataset(), entry.GetUpdateDataset().GetDataset(), entry.GetUnlockEarly().GetDataset(),
-		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset())
+		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset(), entry.GetRestate().GetDataset())
 }
 
 // checkSameDataset refuses a proposal whose dataset's name has been freed since it was made.
@@ -103,12 +109,16 @@ func (s subjects) note(entry *catalogpb.Entry) {
 
 // check refuses a proposal that has been overtaken. One that has seen more than the newest
 // version is from a history that was lost, and could overtake anything.
-func (s subjects) check(proposal *catalogpb.Entry, newest uint64) error {
+func (s subjects) check(proposal *catalogpb.Entry, view *View) error {
 	subject := subjectOf(proposal)
-	if subject == "" || proposal.Seen == nil || s[subject] <= *proposal.Seen && *proposal.Seen <= newest {
+	if subject == "" || proposal.Seen == nil || proposal.GetAttachVault() != nil && !view.Allows(Release060) { // which replicas of 0.5.0 let pass
 		return nil
 	}
-	return errOvertaken(subject)
+	seen := *proposal.Seen
+	if restated := proposal.GetRestate(); seen > view.Version || s[subject] > seen || restated != nil && s[subject] > restated.BaseVersion {
+		return errOvertaken(subject)
+	}
+	return nil
 }
 
 func errOvertaken(subject string) error {
@@ -130,6 +140,29 @@ func (c *Catalog) obey(ctx context.Context, actor string, view *View, entry *cat
 		entry.Id = nil
 	}
 	return c.commit(ctx, actor, entry)
+}
+
+// restatementOf returns what to log for a change that would leave a view as it is. Logging nothing would let an
+// earlier order, which is still on its way, undo what this one's client was told. While some node does not know
+// restatements, the change itself is logged.
+func (v *View) restatementOf(entry *catalogpb.Entry) *catalogpb.Entry {
+	if !v.Allows(Release060) {
+		return entry
+	}
+	change := &catalogpb.Restate{
+		Subject: subjectOf(entry), Dataset: datasetNamedBy(entry), User: entry.GetAddToken().GetUser(), BaseVersion: v.Version,
+	}
+	return &catalogpb.Entry{Id: entry.Id, Change: &catalogpb.Entry_Restate{Restate: change}}
+}
+
+// noteOrder records on a dataset that a change has named it, so that an earlier deletion cannot follow that change.
+func (v *View) noteOrder(entry *catalogpb.Entry) {
+	if entry.GetCreateDataset() == nil && datasetNamedBy(entry) != "" {
+		_ = v.alterDataset(datasetNamedBy(entry), func(d *Dataset) error { // one that is gone can't be deleted again
+			d.lastOrder = v.Version
+			return nil
+		})
+	}
 }
 
 // unlessApplied returns the refusal that a view gives a change, or nil if the view already has the context's order.

@@ -129,6 +129,10 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Ch
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_AttachVault:
 		r.Kind, r.Allowance = "attach_vault", allowanceRecord(change.AttachVault.Allowance, release)
+	case *catalogpb.Entry_DeclineVault:
+		r.Kind = "decline_vault"
+	case *catalogpb.Entry_Restate:
+		r.Kind, r.Dataset, r.User = "restate", change.Restate.Dataset, change.Restate.User
 	case *catalogpb.Entry_Migrate:
 		r.Kind, r.Dataset = "migrate", change.Migrate.Dataset
 	case *catalogpb.Entry_Checkpoint:

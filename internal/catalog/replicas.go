@@ -12,9 +12,6 @@ import (
 // keeps at least that many copies. ready counts the active nodes of a View that could take copies now.
 func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int, ready func(*View) int) error {
 	return c.retryConflicts(ctx, func(view *View) error {
-		if replicas == view.Replicas {
-			return c.checkNodesAreCurrent(ctx, view)
-		}
 		change, err := view.raising(replicas, ready(view))
 		if err != nil {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
@@ -27,6 +24,8 @@ func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int,
 // raising returns the change from v to more replicas, or the reason to refuse it.
 func (v *View) raising(replicas, readyNodes int) (*catalogpb.Arrange, error) {
 	switch {
+	case replicas == v.Replicas:
+		return v.sameArrangement(), nil
 	case replicas < v.Replicas || replicas > MaxReplicas:
 		return nil, refuse(CodeInvalid, "the cluster has %d replicas, and that can only be raised, up to %d", v.Replicas, MaxReplicas)
 	case !v.Allows(Release040):

@@ -90,25 +90,16 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 		encoded, err := json.Marshal(updated.Pack())
 		if err != nil {
 			return err
-		} else if bytes.Equal(was, encoded) {
-			return c.confirmRevision(ctx, dataset)
 		}
 		change := &catalogpb.UpdateDataset{Dataset: file.Name, SchemaPatch: makePatch(dataset.schemaJSON, encoded), BaseRevision: dataset.Revision}
-		_, err = c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}})
+		entry := &catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}}
+		if bytes.Equal(was, encoded) {
+			entry = view.restatementOf(entry)
+		}
+		_, err = c.obey(ctx, actor, view, entry)
 		return err
 	})
 	return before, c.View().Dataset(file.Name), err
-}
-
-// confirmRevision fails unless a dataset's schema is the newest in the log. An update that failed may be there, and wait for the vault.
-func (c *Catalog) confirmRevision(ctx context.Context, d *Dataset) error {
-	if _, err := c.ConfirmShipped(ctx); err != nil {
-		return err
-	}
-	if c.View().DatasetByID(d.ID).Revision != d.Revision {
-		return refuse(CodeConflict, "somebody updated %s meanwhile: try again", d.Schema.Name)
-	}
-	return nil
 }
 
 func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error {

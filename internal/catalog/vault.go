@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"strings"
 
 	"ration/internal/catalog/catalogpb"
 )
@@ -88,7 +89,25 @@ func (c *Catalog) AttachVault(ctx context.Context, actor string, change *catalog
 	if err := c.View().CheckAttach(); err != nil {
 		return err // a replica of release 0.3.0 would stop at the proposal
 	}
-	return c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_AttachVault{AttachVault: change}})
+	entry := &catalogpb.Entry{Change: &catalogpb.Entry_AttachVault{AttachVault: change}}
+	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)
+}
+
+// DeclineVault records that the cluster is meant to have no vault. One can still be attached later.
+func DeclineVault(ctx context.Context, c *Catalog, actor string) error {
+	entry := &catalogpb.Entry{Change: &catalogpb.Entry_DeclineVault{DeclineVault: new(catalogpb.DeclineVault)}}
+	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)
+}
+
+func (v *View) declineVault() error {
+	v.DeclinesVault = true
+	return v.CheckAttach()
+}
+
+// AwaitsChoiceOfVault reports whether a cluster on separate machines has neither attached a vault nor declined one, and could now
+// do either. Only "ration up" founds a cluster without TLS, and its one machine would be lost with any vault on it.
+func (v *View) AwaitsChoiceOfVault() bool {
+	return v.Vault == nil && !v.DeclinesVault && v.Allows(Release060) && strings.HasPrefix(v.Nodes[0].URL, "https://")
 }
 
 // ErrNoVault refuses what needs a vault.
@@ -108,6 +127,7 @@ func (v *View) attachVault(change *catalogpb.AttachVault, proposedBy Release) er
 		return err
 	}
 	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0, BackfillStarted: v.Version}
+	v.DeclinesVault = false
 	err := v.setAllowance(change.Allowance)
 	v.Vault.HasOldDefault = !v.Vault.Allowance.Limited && proposedBy < Release050
 	return err

@@ -52,6 +52,8 @@ type View struct {
 	Forks        Forks
 	// Vault is nil until one is attached.
 	Vault *Vault
+	// DeclinesVault is true if an operator has chosen to run without a vault, and has attached none since.
+	DeclinesVault bool
 	// VaultKeys are those that have replaced the vault's first, one after each removal. They are kept even with no vault.
 	VaultKeys vault.Ring
 	// VaultKeysSet is the version at which VaultKeys last changed, and vaultKeyMade the one at which they last gained a key.
@@ -149,12 +151,16 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.setAllowance(change.SetAllowance)
 	case *catalogpb.Entry_Restore:
 		err = next.restore(change.Restore, time.UnixMilli(entry.UnixMillis))
+	case *catalogpb.Entry_DeclineVault:
+		err = next.declineVault()
+	case *catalogpb.Entry_Restate:
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}
 	if err != nil {
 		return nil, err
 	}
+	next.noteOrder(entry)
 	return &next, nil
 }
 
@@ -163,7 +169,7 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 		return refuse(CodeInvalid, "the cluster is already founded")
 	}
 	v.Shards, v.Replicas, v.userIndex = int(change.Shards), int(change.Replicas), new(sync.Map)
-	v.Release = release
+	v.Release, v.DeclinesVault = release, change.DeclinesVault
 	if err := v.arrange(change.Arrange); err != nil {
 		return err
 	}

@@ -53,6 +53,8 @@ type Shape struct {
 	// Vault has no URL if there is none. These two are stored with the nodes, since they can change.
 	Vault     vault.Config      `json:"-"`
 	Allowance catalog.Allowance `json:"-"`
+	// NoVault says that the operator has chosen to have none. The founding entry records it.
+	NoVault bool `json:"-"`
 }
 
 // Folder is a cluster's folder. Whoever can read it can add nodes and sign receipts.
@@ -163,7 +165,7 @@ func (s *secrets) generate(founders []catalog.Node) error {
 	if err != nil {
 		return err
 	}
-	s.AdminToken = token
+	s.AdminToken, founding.GetFound().DeclinesVault = token, s.Shape.NoVault
 	if s.Founding, err = proto.Marshal(founding); err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ type site struct {
 func initSite(t *testing.T) site {
 	address := "127.0.0.1:" + strconv.Itoa(clustertest.FreePort(t, 1))
 	dir := filepath.Join(t.TempDir(), "cluster")
-	output, err := exec.Command(clustertest.Binary(t), "init", "--dir", dir, "--json", address).Output()
+	output, err := exec.Command(clustertest.Binary(t), "init", "--no-vault", "--dir", dir, "--json", address).Output()
 	clustertest.Must(t, err)
 	return parse[site](t, string(output))
 }

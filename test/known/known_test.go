@@ -1,7 +1,8 @@
 // Package known shows the bugs that are still open, on real processes.
 //
 // Each is a script, cases/NAME.py, that exits with 1 and prints "BUG: ..." if it shows its bug, and with
-// 0 and "right: ..." if it does not. lib/lab.py says more. The README links to every one.
+// 0 and "right: ..." if it does not. lib/lab.py says more. The README links to every one, but for those
+// that show a limit of running without a vault, which docs/no-vault.md links to.
 package known
 
 import (
@@ -97,7 +98,7 @@ func TestKnownBugsStillShow(t *testing.T) {
 			case strings.Contains(script, racy):
 				t.Skip("it rests on a race, and did not show this time:\n", output)
 			default:
-				t.Errorf("the bug has gone, so make its script a test and take it out of the README's known issues: %s", said)
+				t.Errorf("the bug has gone, so make its script a test and take it out of the manual: %s", said)
 			}
 		})
 	}
@@ -127,10 +128,10 @@ func run(t *testing.T, path string, settings []string) string {
 }
 
 func TestTheManualListsEveryKnownBug(t *testing.T) {
-	page := read(t, "../../README.md")
+	bugs, limits := read(t, "../../README.md"), read(t, "../../docs/no-vault.md")
 	for _, path := range scripts(t) {
-		if !strings.Contains(page, "(test/known/"+path+")") {
-			t.Errorf("the README has no link to %s", path)
+		if strings.Contains(bugs, "(test/known/"+path+")") == strings.Contains(limits, "(../test/known/"+path+")") {
+			t.Errorf("either the README or docs/no-vault.md must link to %s, and not both", path)
 		}
 	}
 }

@@ -156,7 +156,7 @@ func TestUpListsNoPostgreSQLAddressThatAnotherProgramHolds(t *testing.T) {
 }
 
 func TestInitServesClientsOverTLSOnly(t *testing.T) {
-	port, args := clustertest.FreePort(t, 3), []string{"init", "--json", "--dir", t.TempDir()}
+	port, args := clustertest.FreePort(t, 3), []string{"init", "--no-vault", "--json", "--dir", t.TempDir()}
 	for i := range 3 {
 		args = append(args, fmt.Sprintf("127.0.0.1:%d@zone%d", port+2*i, i))
 	}

@@ -70,7 +70,7 @@ class Cluster:
         vault = f"s3://vault/ration?endpoint=http://{address}&region=local"
         self.admin = self.must(
             *("init", "--dir", self.folder / "cluster", "--shards", SHARDS, "--replicas", REPLICAS),
-            *(("--vault", vault) if has_vault else ()),
+            *(("--vault", vault) if has_vault else ("--no-vault",)),
             *(("--allowance", allowance) if allowance else ()),
             *hosts,
         )["admin_token"]

@@ -73,6 +73,7 @@ var access = map[string]string{
 
 	"PUT /v1/vault":           "operator",
 	"POST /v1/vault/rebuilds": "operator",
+	"POST /v1/vault/decline":  "operator",
 	"PATCH /v1/vault":         "steward",
 
 	"POST /v1/shards/{shard}/restart": "operator",

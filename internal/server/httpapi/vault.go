@@ -8,7 +8,7 @@ import (
 )
 
 func (s *Server) addVaultRoutes() {
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "attachVault", method: http.MethodPut, path: "/v1/vault", roles: catalog.Operator,
 		summary: "Attach a vault, for good",
 	}, func(c *call, vault apitypes.NewVault) (apitypes.Vault, error) {
@@ -17,6 +17,13 @@ func (s *Server) addVaultRoutes() {
 			err = s.Cluster.AttachVault(c.context(), c.user.Name, vault.URL, allowance)
 		}
 		return s.vaultInForce(c, err)
+	})
+
+	handleChange(s, route{
+		name: "declineVault", method: http.MethodPost, path: "/v1/vault/decline", roles: catalog.Operator,
+		summary: "Record that the cluster is meant to run without a vault",
+	}, func(c *call, _ none) (struct{}, error) {
+		return struct{}{}, catalog.DeclineVault(c.context(), s.Catalog, c.user.Name)
 	})
 
 	handleChange(s, route{

@@ -77,6 +77,10 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 				"After a rollback, load nothing, and restore from that vault: see docs/recovery.md", i+1, VaultFile)
 		}
 	}
+	if view.AwaitsChoiceOfVault() {
+		found.add(nothing, `the cluster has no vault, so a restored backup can spend a cap twice, and the loss of most disks is final: `+
+			`an operator must run "ration vault attach", or accept the limits in docs/no-vault.md with "ration vault decline"`)
+	}
 	if view.Vault == nil {
 		return nil
 	}
@@ -116,6 +120,7 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 func (n *node) measureVault(gauge func(name, help string, value float64, labels prometheus.Labels)) {
 	attached, r := n.vault.attached(), n.reportVault()
 	gauge("vault_attached", "Whether the cluster has a vault.", oneIf(attached != nil), nil)
+	gauge("vault_undecided", "Whether an operator has yet to attach a vault or decline one.", oneIf(n.catalog.View().AwaitsChoiceOfVault()), nil)
 	gauge("vault_backfilling", "Whether the vault lacks files from before it was attached, or that it has lost.", oneIf(attached != nil && attached.Backfilling || r.Lacks != nil), nil)
 	gauge("vault_outage_seconds", "For how long this node has not reached the vault.", r.Outage.Seconds(), nil)
 	gauge("vault_lag_entries", "Log entries that the vault has yet to get, of the groups that this node leads.", float64(r.LagEntries), nil)

@@ -161,6 +161,8 @@ type Options struct {
 	CopyOf fs.FS
 	// TLS makes the cluster as "ration init" does, so clients must trust Cluster.Authority.
 	TLS bool
+	// Undecided leaves such a cluster with no choice about a vault, as releases before 0.6.0 did.
+	Undecided bool
 	// Vault, if set, is the URL of a new cluster's vault: "file://" and a folder, or from vaulttest.URL.
 	Vault     string
 	Allowance string // as --allowance takes it
@@ -200,6 +202,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	addVault(t, options, &local.Shape)
 	if options.TLS {
+		local.NoVault = options.Vault == "" && !options.Undecided
 		c.initSecure(local)
 	} else {
 		c.folder, err = deploy.OpenLocal(local)

@@ -68,7 +68,7 @@ func Start(options Options, log *record.Writer) (*Cluster, error) {
 		used: options.Nodes, installed: make([]folder, most+1), proxies: make([]map[int]string, most+1),
 		vacancies: make([]func(), most+1),
 	}
-	command := exec.Command(c.Binary, "init", "--json", "--dir", c.Dir, "--shards", strconv.Itoa(c.Shards), "--replicas", strconv.Itoa(c.Replicas))
+	command := exec.Command(c.Binary, "init", "--no-vault", "--json", "--dir", c.Dir, "--shards", strconv.Itoa(c.Shards), "--replicas", strconv.Itoa(c.Replicas))
 	for node := 1; node <= most; node++ {
 		c.URLs = append(c.URLs, "http://"+c.address(node, 0))
 		if node <= c.Nodes {
