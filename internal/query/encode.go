@@ -219,6 +219,8 @@ func (p *Plan) appendValue(text []byte, v expr.Value, t expr.Type) []byte {
 		return p.appendNumber(text, v)
 	case t == expr.Boolean:
 		return strconv.AppendBool(text, v.IsTrue())
+	case t == expr.Date && p.rules.Has(expr.Sampler060):
+		return canonical.AppendString(text, v.DateText())
 	case t == expr.Date:
 		return canonical.AppendString(text, v.Day().String())
 	}

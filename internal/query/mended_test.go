@@ -482,27 +482,13 @@ func TestAComputedNumberOf17DigitsIsRoundedOnce(t *testing.T) {
 	requireAnswers(t, ward, wardDays, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}, queries)
 }
 
-func TestKnownSomeNumbersOf17DigitsBecomeTheNextFloat(t *testing.T) {
-	const latest = "(SELECT MAX(code) code, MAX(amount) amount FROM visits GROUP BY patient_id) t"
-	for _, tail := range []string{
-		"visits WHERE amount::float >= ROUND(37.300000000000004, 15)",
-		"visits WHERE amount::float >= (CASE WHEN code = 'c' THEN '37.300000000000004' ELSE '37' END)::float",
-		latest + " WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37::float END",
-	} {
-		plan := planWard("SELECT COUNT(*) FROM "+tail, Limits{})
-		if runExactly(plan, ward, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}).Rows[0][0] == 0.0 {
-			t.Fatal("the bug has gone, so take it out of the README's known issues:", tail)
-		}
-	}
-	t.Skip("KNOWN BUG: a row with 37.3 is counted")
-}
-
-func TestKnownAnOlderAnswerWithAMisreadFloatInItsOuterQueryIsReused(t *testing.T) {
-	const sql = "SELECT * FROM (SELECT amount, COUNT(*) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 380) t WHERE amount::float >= 37.300000000000004"
-	if must(Prepare(must(Parse(sql)).Under(SamplerBeside040), ward, wardDays, hugeRho)).IsOutdated() {
+func TestKnownANumberOf17DigitsBecomesTheNextFloatInACohort(t *testing.T) {
+	plan := planWard("SELECT COUNT(*) FROM (SELECT MAX(code) code, MAX(amount) amount FROM visits GROUP BY patient_id) t "+
+		"WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37::float END", Limits{})
+	if runExactly(plan, ward, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}).Rows[0][0] == 0.0 {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
-	t.Skip("KNOWN BUG: sampler 3 shows the row of 37.3, and its answer still serves")
+	t.Skip("KNOWN BUG: a row with 37.3 is counted")
 }
 
 func TestAQuotedTruthInAnAggregateIsRefused(t *testing.T) {

@@ -142,6 +142,7 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 	p.rules.Sampler = first.Sampler()
 	outer := s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
 	for _, part := range parts {
+		p.rules.Inherit(&part.rules)
 		hash := part.Hash()
 		p.digest = sha256.Sum256(append(p.digest[:], hash[:]...))
 		p.Days = day.Range{First: min(p.Days.First, part.Days.First), Last: max(p.Days.Last, part.Days.Last)}
@@ -152,7 +153,7 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 			}
 		}
 	}
-	if outer.AddsNoise || slices.ContainsFunc(parts, func(part *Plan) bool { return part.rules.IsChangedIn(expr.Sampler050) }) {
+	if p.rules.Inherit(outer.Rules); outer.AddsNoise {
 		p.rules.ChangedIn(expr.Sampler050)
 	}
 	if outer.ReadsAcrossRows {
@@ -167,6 +168,9 @@ func (p *Plan) setOuter(outer *tree.Program) {
 	for _, c := range outer.Columns {
 		isLong := func(n *expr.Node) bool { return n.Op != expr.Constant && len(n.Args) < 2 && n.MayLoseDigits() }
 		if (!c.Noisy || c.Value.Find(isLong) != nil) && c.Value.MayLoseDigits() && p.rules.Mends(expr.Sampler050) {
+			refuseLongKey(c.Value)
+		}
+		if (!c.Noisy || c.Value.Find(isLong) != nil) && c.Value.MayPass(1<<53) && p.rules.Mends(expr.Sampler060) {
 			refuseLongKey(c.Value)
 		}
 		p.outputs = append(p.outputs, output{c.Name, c.Value, c.Noisy})

@@ -22,7 +22,6 @@ var misroundedQueries = []string{
 	countIf + "age >= 3.00000000000000000001",
 	countIf + "age = 3.00000000000000000001",
 	countIf + "age IN (1, 3 + 1e-20)",
-	countIf + "cost = 0.10000000000000000000 + 0.2",
 	countIf + "cost * 0.333333333333333333 < 1000",
 	countIf + "age * '" + longThird + "'::numeric < 1",
 	countIf + "age * " + longThird + " < stay",

@@ -44,6 +44,7 @@ func (b Binder) Bind(e *syntax.Expr) *Node {
 	b.spend(e, n.folding+max(0, n.Size-(before-*b.Steps)))
 	n.folding = 0
 	b.noteFloats(n)
+	b.noteTwins(n)
 	if b.CheckCast != nil {
 		b.refuseUnfaithful(e)
 	}

@@ -10,7 +10,7 @@ import (
 	"ration/internal/day"
 )
 
-// The dates that an expression can hold. Arithmetic past them gives NULL.
+// The dates that can be written or declared.
 var (
 	FirstDay = day.Date(1, time.January, 1)
 	LastDay  = day.Date(9999, time.December, 31)
@@ -18,6 +18,28 @@ var (
 
 func date(number int64) Value {
 	return pick(int64(FirstDay) <= number && number <= int64(LastDay), Whole(number), Null)
+}
+
+// farDate is date for a result of arithmetic. It is NULL only where PostgreSQL fails.
+func farDate(number int64) Value {
+	const first, last = -2_440_588, 2_145_042_905 // 24 November 4714 BC, and the end of the year 5,874,897
+	return pick(first <= number && number <= last, Whole(number), Null)
+}
+
+// withoutYearZero makes a function count years as PostgreSQL does, where 1 BC is -1.
+func withoutYearZero(f *Function) func(d, _ Value) Value {
+	return func(d, _ Value) Value {
+		year := f.apply(d, Null)
+		return pick(year.Int() > 0, year, Whole(year.Int()-1))
+	}
+}
+
+// DateText writes a date as PostgreSQL does.
+func (v Value) DateText() string {
+	if t := v.Day().Time(); t.Year() <= 0 {
+		return fmt.Sprintf("%04d%s BC", 1-t.Year(), t.Format("-01-02"))
+	}
+	return v.Day().String()
 }
 
 // Day returns a date as a day.
@@ -69,7 +91,7 @@ var fields = map[string]*Function{
 
 var (
 	addDays    = &Function{apply: func(d, days Value) Value { return date(d.Int() + days.Int()) }, monotone: always}
-	addMonths  = &Function{apply: monthsLater, monotone: always}
+	addMonths  = &Function{apply: func(d, months Value) Value { return monthsLater(d, months, date) }, monotone: always}
 	dateDigits = ofDate(func(d day.Day) int {
 		year, month, dayOfMonth := d.Time().Date()
 		return 10_000*year + 100*int(month) + dayOfMonth
@@ -100,13 +122,16 @@ var ascendingFormat = regexp.MustCompile(`^(YYYY([-/. ]?(MM([-/. ]?DD)?|("Q")?Q)
 func formatAscends(_, format Range) bool { return ascendingFormat.MatchString(format.Low.text) }
 
 // monthsLater keeps the day of the month, or stops at a shorter month's end.
-func monthsLater(d, months Value) Value {
-	const calendarMonths = 12 * 10_000
+func monthsLater(d, months Value, date func(int64) Value) Value {
+	const calendarMonths = 12 * 300_000 // of PostgreSQL's timestamps
 	if magnitude(months.Int()) > calendarMonths {
 		return Null
 	}
 	year, month, dayOfMonth := d.Day().Time().Date()
 	month += time.Month(months.Int())
+	if year > calendarMonths/12 {
+		return Null
+	}
 	return date(int64(min(day.Date(year, month, dayOfMonth), day.Date(year, month+1, 0))))
 }
 

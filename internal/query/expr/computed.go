@@ -97,13 +97,13 @@ func ReadColumn(texts []string, t Type) (values []Value, variable *Node) {
 		variable.places = unknownPlaces
 	}
 	for _, v := range values {
-		variable.widen(v.terms(), TextWidth(v.text))
+		variable.widen(v.terms(), TextWidth(v.text), v.reach())
 	}
 	return values, variable
 }
 
-func (n *Node) widen(t terms, width int) {
-	n.terms, n.Width = terms{max(n.terms.above, t.above), max(n.terms.below, t.below)}, max(n.Width, width)
+func (n *Node) widen(t terms, width int, reach float64) {
+	n.terms, n.Width, n.reach = terms{max(n.terms.above, t.above), max(n.terms.below, t.below)}, max(n.Width, width), max(n.reach, reach)
 }
 
 // Common returns a variable that can hold the value of any of the nodes, as a column of a UNION must. It refuses types that do not mix.
@@ -119,7 +119,7 @@ func Common(nodes ...*Node) *Node {
 		} else if n.places != variable.places {
 			variable.places = unknownPlaces
 		}
-		variable.widen(n.terms, n.Width)
+		variable.widen(n.terms, n.Width, n.reach)
 	}
 	return variable
 }

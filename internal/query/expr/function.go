@@ -25,6 +25,8 @@ type Function struct {
 	// name stands for a function that is made for one query, and steps is its work beyond the usual.
 	name  string
 	steps int
+	// twin, unless it is nil, takes its place from Sampler060 on. See twin.go.
+	twin *Function
 }
 
 func always(a, b Range) bool { return true }

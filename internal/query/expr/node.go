@@ -80,6 +80,9 @@ type Node struct {
 	terms      terms
 	truth      *Range  // of a constant, if that is not Value
 	preciseSet []Value // Set with every digit, if that differs
+	// reach is the size to which constants and declared values can take a number or a date. Totals and a row's day count as 0.
+	reach     float64
+	usesTwins bool // see twin.go
 
 	places    int    // that PostgreSQL would print
 	setDigest string // stands for Set, if that is long
@@ -99,7 +102,7 @@ func NewTextVariable(number, width, offset int) *Node {
 
 // NewConstant returns a literal.
 func NewConstant(v Value, t Type, offset int) *Node {
-	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset, Width: TextWidth(v.text), terms: v.terms()}
+	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset, Width: TextWidth(v.text), terms: v.terms(), reach: v.reach()}
 }
 
 // Places returns the decimal places with which PostgreSQL would print n, or a negative number if they can vary.
@@ -109,6 +112,7 @@ func (n *Node) Places() int { return n.places }
 func (n *Node) StandIn(number int) *Node {
 	variable := NewVariable(number, n.Type, n.places, n.Offset)
 	variable.Width, variable.Rounds, variable.terms, variable.Folded.Long = n.Width, n.Rounds, n.terms, n.Folded.Long
+	variable.reach = n.reach
 	return variable
 }
 
@@ -125,11 +129,13 @@ const mostWork = 1 << 24
 
 // build completes a node that has arguments, and simplifies it.
 func build(n Node) *Node {
-	folding, doubt := 0, Doubt{Wrong: n.Folded.Wrong}
+	folding, doubt := 0, Doubt{Wrong: n.Folded.Wrong, needsTwin: n.Folded.needsTwin}
 	for _, arg := range n.Args {
 		folding, arg.folding = folding+arg.folding, 0
-		doubt = doubt.and(arg.Folded)
+		doubt, n.usesTwins = doubt.and(arg.Folded), n.usesTwins || arg.usesTwins
 	}
+	n.reach = reachOf(&n)
+	doubt.needsTwin = doubt.needsTwin || n.needsTwin()
 	n.Folded = Doubt{}
 	built := simplified(n)
 	if doubt != (Doubt{}) {
@@ -137,7 +143,7 @@ func build(n Node) *Node {
 		doubted.Folded = doubt.and(built.Folded)
 		built = &doubted
 	}
-	built.folding += folding
+	built.folding, built.usesTwins = built.folding+folding, n.usesTwins
 	checkSize(built.folding, n.Offset)
 	return built
 }
@@ -283,11 +289,11 @@ func (n *Node) Eval(variables []Value) Value {
 		_, found := slices.BinarySearchFunc(n.Set, first, Compare)
 		return Bool(found)
 	case len(n.Args) == 1:
-		return n.Function.apply(first, Null)
+		return n.function().apply(first, Null)
 	}
 	second := n.Args[1].Eval(variables)
 	if second.IsNull() {
 		return Null
 	}
-	return n.Function.apply(first, second)
+	return n.function().apply(first, second)
 }

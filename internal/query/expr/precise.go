@@ -23,13 +23,14 @@ type Doubt struct {
 	Long, wide bool
 	// misread is set if a number became a float although ToFloat can miss its nearest, and roundsOnce if the sampler mends that.
 	misread, roundsOnce bool
+	needsTwin           bool // see twin.go
 	stepped             bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
 }
 
 func (d Doubt) and(other Doubt) Doubt {
 	return Doubt{
 		Wrong: d.Wrong || other.Wrong, Work: min(d.Work+other.Work, mostWork), Long: d.Long || other.Long, wide: d.wide || other.wide,
-		misread: d.misread || other.misread, roundsOnce: d.roundsOnce || other.roundsOnce,
+		misread: d.misread || other.misread, roundsOnce: d.roundsOnce || other.roundsOnce, needsTwin: d.needsTwin || other.needsTwin,
 	}
 }
 
@@ -57,6 +58,12 @@ func (n *Node) folded() *Node {
 		return NewConstant(v, n.Type, n.Offset)
 	}
 	truth, doubt := n.Recheck(v, nil)
+	// A number that went through a float on its way is what every digit would have made it.
+	if exact, known := truth.Single(); known && n.Type.IsNumber() && exact != v && !exact.isLong() && !doubt.Wrong {
+		if doubt.needsTwin = true; n.usesTwins {
+			v = exact
+		}
+	}
 	fixed := n.Fixed(v, truth)
 	fixed.Folded = doubt
 	return fixed
@@ -90,6 +97,7 @@ func SameDigits(a, b *Node) bool {
 // keepPrecise notes what rounding did to the constants of an In.
 func (n *Node) keepPrecise(constants []*Node) {
 	n.Folded.Wrong = slices.ContainsFunc(constants, func(c *Node) bool { return c.Folded.Wrong })
+	n.Folded.needsTwin = slices.ContainsFunc(constants, func(c *Node) bool { return c.Folded.needsTwin })
 	if n.Args[0].Type.IsNumber() && slices.ContainsFunc(constants, func(c *Node) bool { return c.truth != nil }) {
 		for _, c := range constants {
 			v, known := c.Truth().Single()
@@ -147,7 +155,7 @@ func isStep(f *Function) bool {
 
 func (d *Doubt) apply(n *Node, a, b Value) Range {
 	f := n.Function
-	plain := f.apply(a, b)
+	plain := n.function().apply(a, b)
 	if (f == numberToText || f == exactToText) && a.isLong() {
 		return Only(String(a.rat().FloatString(int(b.Int()))))
 	}

@@ -127,7 +127,7 @@ func (n *Node) bound(variables []Range, d *Doubt) Range {
 	}
 	var result Range
 	if d == nil {
-		result = n.Function.bound(first, second)
+		result = n.function().bound(first, second)
 	} else if result = d.bound(n, first, second); n.eitherWay && result.Low != result.High {
 		return n.Bound(variables)
 	}

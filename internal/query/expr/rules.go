@@ -34,8 +34,12 @@ func (r *Rules) Mends(sampler uint32) bool {
 	return r.Has(sampler)
 }
 
-// IsChangedIn reports whether ChangedIn was called for a sampler.
-func (r *Rules) IsChangedIn(sampler uint32) bool { return r.changed[sampler] }
+// Inherit takes the changes that were recorded for a part of the query. Queries of several parts are no older than Sampler040.
+func (r *Rules) Inherit(part *Rules) {
+	for sampler := Sampler050; sampler <= NewestSampler; sampler++ {
+		r.changed[sampler] = r.changed[sampler] || part.changed[sampler]
+	}
+}
 
 // Oldest returns the oldest sampler whose answer to the query is as right as that of r.Sampler.
 func (r *Rules) Oldest() uint32 {

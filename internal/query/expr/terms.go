@@ -72,7 +72,7 @@ func (f *Function) terms(a, b terms) terms {
 
 // Within tells a new variable its largest size, in units of its last place, and returns it.
 func (n *Node) Within(units int64) *Node {
-	n.terms = terms{max(1, float64(units)), math.Pow10(n.places)}
+	n.terms, n.reach = terms{max(1, float64(units)), math.Pow10(n.places)}, float64(units)/math.Pow10(n.places)
 	return n
 }
 

@@ -40,6 +40,8 @@ type Program struct {
 	AddsNoise bool
 	// ReadsAcrossRows says that it aggregates or numbers the rows of a result, so that a group without patients can matter.
 	ReadsAcrossRows bool
+	// Rules has the samplers that changed what it computes.
+	Rules *expr.Rules
 	// Run makes the answer. It cannot fail.
 	Run func(Results) []Row
 }
@@ -58,7 +60,7 @@ func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Progr
 	b := &binder{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, terms: maxTerms, steps: maxSteps, isOuter: true}
 	last := b.stepOf(q.Outer.Input, rows)
 	items := b.project(last, q.Outer.expressions())
-	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Run: last.run}
+	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Rules: b.rules, Run: last.run}
 	for i, item := range items {
 		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact, shownBy(q.Outer.Items[i].Expr)})
 	}

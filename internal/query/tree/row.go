@@ -92,7 +92,7 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 				syntax.Refuse(syntax.Unsupported, cast.From.Offset, "text cannot be cast, nor a float made text, at this level: do it in the subquery that reads the table")
 			}
 		}
-		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long {
+		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long || f.Find(outgrowsFraction) != nil && b.rules.Mends(expr.Sampler060) {
 			syntax.Refuse(syntax.Unsupported, e.Offset, "this needs more than 18 digits: shorten its constants")
 		}
 		b.checkCasts(*f, l.known)
@@ -105,6 +105,8 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 	}
 	return formulas
 }
+
+func outgrowsFraction(n *expr.Node) bool { return len(n.Args) > 0 && n.MayPass(1<<62) }
 
 func (b *binder) checkCasts(f formula, rows [][]expr.Value) {
 	if f.casts == nil {
