@@ -23,7 +23,7 @@
 | Corrections with unreadable dates are dropped. | [Fixed](bugs/correction-without-a-day-is-dropped.md) | Its test |
 | A restore of more days than were lost takes sound rows from their sources. | True, as in 0.4.0. No row goes or doubles, and a table of spans needs the wider range, so it stays. | Reading |
 | `--resume` after a retirement never tells the outcome. | [Fixed](bugs/resume-after-a-retirement.md) | Its test |
-| An erasure drops the note on a missing source, once its expectation was replaced. | True, and kept. `ration source expect` replaces the earlier word, and any later load of those days, which an erasure is, goes by the new one. | Reading `Gaps`; not run |
+| An erasure drops the note on a missing source, once its expectation was replaced. | Fixed. So did a reclaim, and a load of patients. Days now go by the last load that brought some of them. | `TestAPinFixesWhichSourcesItsDaysLack` |
 | A token with `--beside-unnamed` doubles its rows after a restore. | [Fixed](bugs/token-doubles-rows-after-a-restore.md) | Its test |
 | `--only-unnamed --allow-fewer` ends that stop even if its file still has the source's rows. | True. Those flags are the steward's word that it has none, and rows with no source can't be told apart. | A tester saw it with events, which no longer take the flag. Spans were not run. |
 | After a first load that shows no sign of IDs, an erasure records none. | [Fixed](bugs/erased-patient-returns-with-the-other-sign.md) | Its test |

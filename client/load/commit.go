@@ -105,6 +105,9 @@ func (l *loader) markWith(id string, sizes []int) string {
 		fmt.Fprintln(hash, size)
 	}
 	copyFiles(hash, l.path)
+	for _, file := range l.further {
+		copyFiles(hash, file.path)
+	}
 	if o.PatientFile != "" {
 		copyFiles(hash, o.PatientFile)
 	}

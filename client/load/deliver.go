@@ -52,7 +52,7 @@ func (l *loader) deliver(ctx context.Context, coded apitypes.LoadTicket) (report
 			return nil, l.failed(ctx, err)
 		}
 		if !bytes.Equal(ticket.HashKey, coded.HashKey) {
-			return nil, l.failed(ctx, errors.New("the dataset was deleted meanwhile, and another has its name; run the load again if it is meant for that one"))
+			return nil, l.failed(ctx, errors.New("the dataset was deleted meanwhile and another has its name, or the source was given other IDs; run the load again if that is as it should be"))
 		}
 		report, err = l.attempt(ctx, ticket)
 		if !apitypes.HasCode(err, apitypes.CodeLoadConflict) && !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
@@ -72,7 +72,7 @@ func (l *loader) attempt(ctx context.Context, ticket apitypes.LoadTicket) (*Repo
 		return l.describe(ctx, ticket, nil)
 	}
 	if request.Parts, err = l.uploadParts(ctx, ticket.ID); err == nil {
-		err = l.rows.CheckCrowding()
+		err = l.checkFiles((*ingest.Days).CheckCrowding)
 	}
 	if apitypes.HasCode(err, apitypes.CodeLoadPublished) && !l.options.DryRun { // by another resume of the same try
 		return l.finish(ctx, ticket, request)
@@ -111,11 +111,12 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 			request.BesideUnnamed = true
 		}
 	}
+	l.addFurtherFiles(&request)
 	if err == nil {
 		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket), l.checkOtherDays(), l.checkUnreadOrders())
 	}
 	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 {
-		err = l.rows.CheckReplacing()
+		err = l.checkFiles((*ingest.Days).CheckReplacing)
 	}
 	if err == nil && o.DryRun && !o.Delete {
 		err = l.rows.TryLimits(ctx)
@@ -125,7 +126,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 
 // checkOtherDays refuses corrections or deletions that the load would skip, since their old rows would stay.
 func (l *loader) checkOtherDays() error {
-	o, skipped := l.options, l.rows.Report().OtherDays
+	o, skipped := l.options, l.sumOfFiles(l.rows.Report()).OtherDays
 	if !o.Correct && !o.Delete || o.AllowOtherDays || skipped == 0 {
 		return nil
 	}
@@ -138,7 +139,7 @@ func (l *loader) checkUnreadOrders() error {
 	if o := l.options; !o.Correct && !o.Delete || o.AllowBadValues || o.Undated {
 		return nil
 	}
-	for _, found := range l.rows.Report().Findings {
+	for _, found := range l.sumOfFiles(l.rows.Report()).Findings {
 		if !found.InPatientFile && (found.Problem == ingest.NoDay || found.Problem == ingest.NoPatient) {
 			return fmt.Errorf("%d of the file's rows, such as line %d, have no readable day or patient, so the stored rows with their keys would stay as they are; "+
 				"correct the file, or give --allow-bad-values to leave them out", found.Count, found.Examples[0].Line)
@@ -230,6 +231,7 @@ func (l *loader) describe(ctx context.Context, ticket apitypes.LoadTicket, outco
 		report.Appended = &Appended{Added: int(counts.Stored), OverLimit: int(counts.BeyondRows), Repeats: int(counts.MaybeFurther)}
 	}
 	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome)
+	report.Report = l.sumOfFiles(report.Report)
 	for i := range report.Findings {
 		if found := &report.Findings[i]; found.Problem == ingest.OthersPatient && !ticket.IsUpgraded {
 			found.Problem = ingest.NoReserve

@@ -17,11 +17,11 @@ const (
 
 // checkEmptyDays stops a load that would create years of days before the file's first row, since a loaded day can't be taken back.
 func (l *loader) checkEmptyDays(ticket apitypes.LoadTicket) error {
-	if l.options.AllowEmptyDays || l.rows.Report().Rows <= sparseRows {
+	if l.options.AllowEmptyDays || l.sumOfFiles(l.rows.Report()).Rows <= sparseRows {
 		return nil
 	}
 	created := 0
-	for of := l.days.First; of <= l.days.Last && l.rows.Bytes(of) == 0; of++ {
+	for of := l.days.First; of <= l.days.Last && l.dayBytes(of) == 0; of++ {
 		if !anyLoaded(ticket, day.Range{First: of, Last: of}) {
 			created++
 		}

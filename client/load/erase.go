@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/ingest"
 	"ration/internal/schema"
 )
@@ -21,6 +22,11 @@ type EraseOptions struct {
 	Quotes    Quotes
 	// Restore says that the file has all patients who were ever erased: see client.EraseRequest.
 	Restore bool
+	// Source names one whose IDs the file has. If some source has IDs of its own, either that or SharedIDs is needed.
+	Source    string
+	SharedIDs bool
+	// With has further lists, by the name of the source whose own IDs they have, or by SharedIDs. Restore needs all.
+	With map[string]SourceFile
 	// Read, if set, is told which column was read, and how many different IDs it has.
 	Read func(column string, patients int)
 }
@@ -33,7 +39,9 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 		return none, err
 	}
 	// A ticket has what is needed to hash IDs, and the cluster stores nothing for it.
-	ticket, err := cluster.BeginLoad(ctx, dataset, anyLoad(described))
+	begin := anyLoad(described)
+	begin.Source = options.Source
+	ticket, err := cluster.BeginLoad(ctx, dataset, begin)
 	if err != nil {
 		return none, err
 	}
@@ -45,15 +53,30 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 		return none, err
 	}
 	list, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
-	request := client.EraseRequest{Patients: list.Hashes, Load: ticket.ID, Restore: options.Restore}
+	request := client.EraseRequest{Patients: list.Hashes, Load: ticket.ID, Restore: options.Restore, SharedIDs: options.SharedIDs}
 	if err == nil && addsTo(reading.IDForm, list.Form, ticket.IsUpgraded) {
 		request.IDForm, err = json.Marshal(list.Form)
 	}
 	if err != nil {
 		return none, fmt.Errorf("%s: %w", path, err)
 	}
+	request.WithIDsOf, err = ticketsFor(ctx, cluster, dataset, begin, options.With, func(file SourceFile, ticket apitypes.LoadTicket) (err error) {
+		if reading.IDForm, err = storedForm(ticket); err != nil {
+			return err
+		}
+		reading.NewIDForm = ""
+		more, err := ingest.ReadPatientList(ctx, file.Path, ticket.Schema, ticket.HashKey, reading)
+		if err == nil && more.Form.Form != reading.IDForm.Form {
+			return errNewForm
+		}
+		request.Patients = append(request.Patients, more.Hashes...)
+		return err
+	})
+	if err != nil {
+		return none, err
+	}
 	if options.Read != nil {
-		options.Read(list.Column, len(list.Hashes))
+		options.Read(list.Column, len(request.Patients))
 	}
 	return cluster.Erase(ctx, dataset, request)
 }

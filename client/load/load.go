@@ -44,6 +44,8 @@ type Options struct {
 	Table string
 	// Source says whose rows these are. The load then replaces, corrects or deletes only that source's rows.
 	Source string
+	// With has further files for a load with no Source, by the name of the source whose own IDs they have.
+	With map[string]SourceFile
 	// OnlyUnnamed lets a load with no Source replace just the spans that have none.
 	OnlyUnnamed bool
 	// With Correct, each row replaces the stored rows that have its patient and key, or else is added.
@@ -217,7 +219,10 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	if err != nil {
 		return nil, l.failed(ctx, err)
 	}
-	defer l.rows.Close()
+	defer l.closeFiles()
+	if err := l.readFurtherFiles(ctx, ticket); err != nil {
+		return nil, l.failed(ctx, err)
+	}
 	l.hashKey = ticket.HashKey
 	if options.Resume != "" && !options.DryRun {
 		if l.resumes, err = l.earlierTry(); err != nil {
@@ -229,7 +234,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		return File(ctx, cluster, dataset, path, options) // the form is settled now, so this happens once
 	}
 	if apitypes.HasCode(err, apitypes.CodeSchemaChanged) && options.Resume == "" && canReadAgain(path) && canReadAgain(cmp.Or(options.PatientFile, path)) {
-		l.rows.Close()
+		l.closeFiles()
 		return File(ctx, cluster, dataset, path, options)
 	}
 	if err != nil && !options.DryRun {
@@ -272,14 +277,16 @@ func (l *loader) failed(ctx context.Context, err error) error {
 
 // A loader sends one file's coded rows.
 type loader struct {
-	cluster *client.Client
-	dataset string
-	path    string
-	options Options
-	days    day.Range
-	rows    *ingest.Days
-	hashKey []byte // which no other dataset has
-	resumes string // the ID of the ticket in Options.Resume
+	cluster   *client.Client
+	dataset   string
+	path      string
+	options   Options
+	days      day.Range
+	rows      *ingest.Days
+	further   []furtherFile
+	withIDsOf []string // see apitypes.CommitRequest
+	hashKey   []byte   // which no other dataset has
+	resumes   string   // the ID of the ticket in Options.Resume
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

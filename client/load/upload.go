@@ -32,7 +32,7 @@ func (l *loader) uploadParts(ctx context.Context, id string) (parts [][]byte, _ 
 	err := l.inParts(ctx, func(ctx context.Context, days day.Range, size int) error {
 		body := make([]byte, 0, size+days.Len()*64)
 		for of := days.First; of <= days.Last; of++ {
-			rows, err := l.rows.Rows(of)
+			rows, err := l.dayRows(of)
 			if err == nil {
 				body, err = ingest.AppendDay(body, rows)
 			}
@@ -52,7 +52,7 @@ func (l *loader) partBytes() int {
 	const smallest, largest, usualParts = 4 << 20, 16 << 20, 8
 	total := 0
 	for of := l.days.First; of <= l.days.Last; of++ {
-		total += l.rows.Bytes(of)
+		total += l.dayBytes(of)
 	}
 	return min(max(total/usualParts, smallest), largest)
 }
@@ -71,12 +71,12 @@ func (l *loader) inParts(ctx context.Context, send func(ctx context.Context, day
 	room <- struct{}{}
 	widened := 1
 	for next := l.days.First; next <= l.days.Last; {
-		days, size := day.Range{First: next, Last: next}, l.rows.Bytes(next)
+		days, size := day.Range{First: next, Last: next}, l.dayBytes(next)
 		for next++; next <= l.days.Last; next++ {
-			if days.Len() >= apitypes.MaxUploadDays || size+l.rows.Bytes(next) > uploadBytes {
+			if days.Len() >= apitypes.MaxUploadDays || size+l.dayBytes(next) > uploadBytes {
 				break
 			}
-			days.Last, size = next, size+l.rows.Bytes(next)
+			days.Last, size = next, size+l.dayBytes(next)
 		}
 		weight := int64(min(size, flyingBytes))
 		select {

@@ -53,6 +53,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.Var(&to, "to", "last day to load")
 	flags.StringVar(&options.Table, "table", "", "`name` of the table, if the dataset has several")
 	flags.StringVar(&options.Source, "source", "", "`name` of the sender; the load then changes only that source's rows")
+	flags.Var(sourceFilesFlag{&options.With}, "with", "in a load with no source, the rows of a source that has IDs of its own; a patient file may follow after a comma")
 	flags.BoolVar(&options.OnlyUnnamed, "only-unnamed", false, "replace only the spans that were loaded without --source")
 	flags.BoolVar(&options.Correct, "correct", false, "put each row in place of the stored row with its patient and key, or else add it")
 	flags.BoolVar(&options.Delete, "delete", false, "remove the stored rows that have the patient and key of a row of the file")

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +13,7 @@ import (
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
-		return parent("source", "List the senders of a dataset's rows, and say which are expected", newSourceList(), newSourceExpect())
+		return parent("source", "List the senders of a dataset's rows, and say whose IDs they use and which are expected", newSourceList(), newSourceDeclare(), newSourceExpect())
 	})
 }
 
@@ -19,6 +21,41 @@ func newSourceList() *cobra.Command {
 	command := &cobra.Command{Use: "list DATASET", Short: "List the sources, and which of them are late", Args: cobra.ExactArgs(1)}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		sources, err := cluster.Sources(command.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return printSources(command, sources)
+	})
+}
+
+func newSourceDeclare() *cobra.Command {
+	var declared client.DeclaredIDs
+	command := &cobra.Command{
+		Use:   "declare DATASET SOURCE... --ids shared|own",
+		Short: "Say whether some sources share their patient IDs with the others",
+		Long: `Say whether some sources share their patient IDs with the others.
+
+A dataset's second sender can load only after this. With --ids shared, an ID
+means the same person in all such sources. With --ids own, a source numbers its
+patients by itself, so its patient 17 is nobody else's. A person who is at two
+such sources then counts as two patients, and can lose four times the cap's rho.
+
+A source's IDs can't be changed once it has sent rows.`,
+		Example: `  ration source declare visits north south --ids shared
+  ration source declare visits clinic --ids own
+  ration source declare visits clinic-labs --ids-of clinic`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := command.Flags()
+	flags.StringVar(&declared.IDs, "ids", "", "`shared` or own")
+	flags.StringVar(&declared.IDsOf, "ids-of", "", "they use the same IDs as this `source`")
+	flags.BoolVar(&declared.Unnamed, "unnamed", false, "the loads that give no --source use the shared IDs too")
+	flags.BoolVar(&declared.All, "all", false, "every sender that is not declared otherwise uses the shared IDs, also later ones")
+	command.MarkFlagsOneRequired("ids", "ids-of")
+	command.MarkFlagsMutuallyExclusive("ids", "ids-of")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		declared.Names = args[1:]
+		sources, err := cluster.DeclareIDs(command.Context(), args[0], declared)
 		if err != nil {
 			return err
 		}
@@ -77,8 +114,18 @@ func printSources(command *cobra.Command, sources []client.Source) error {
 			if source.LateDays > 0 {
 				late = counted(int64(source.LateDays), "day")
 			}
-			rows = append(rows, []string{source.Name, source.Table, newest, expected, late})
+			rows = append(rows, []string{source.Name, cmp.Or(source.Table, "none"), describeIDs(source), newest, expected, late})
 		}
-		printTable(w, []string{"SOURCE", "TABLE", "NEWEST DAY", "EXPECTED", "LATE"}, rows)
+		printTable(w, []string{"SOURCE", "TABLE", "IDS", "NEWEST DAY", "EXPECTED", "LATE"}, rows)
 	})
+}
+
+func describeIDs(source client.Source) string {
+	switch {
+	case source.IDsOf == "":
+		return "shared"
+	case strings.EqualFold(source.IDsOf, source.Name):
+		return "own"
+	}
+	return "of " + source.IDsOf
 }

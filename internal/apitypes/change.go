@@ -20,6 +20,7 @@ type Change struct {
 	// settle, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, decline_vault, rebuild_vault, set_allowance, restore, vault_keys or vault_filled.
 	// update_dataset, configure, load, append, load_patients, erase, retire, reclaim, prepare_restore, close_dataset, reopen_dataset, delete_dataset, stop_load, expect_sources, unlock_early, arrange, raise_release,
 	// The kind restate is an order that asked for what was so already.
+	// A steward says whose patient IDs some sources use with declare_shared_ids and declare_own_ids.
 	// The kinds about access are set_access, set_roles, set_groups, set_roles_and_groups, admit_user, set_sign_on and sign_on_keys.
 	Kind string `json:"kind"`
 

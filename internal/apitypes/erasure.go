@@ -11,10 +11,12 @@ const MaxErasedPatients = 1_000_000
 
 // EraseRequest names the patients to erase.
 type EraseRequest struct {
-	Patients []uint64        `json:"patients" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
-	Load     string          `json:"load" doc:"The ID of a load that was begun to get the key and the form for those hashes."`
-	IDForm   json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this list changes it."`
-	Restore  bool            `json:"restore,omitempty" doc:"These are all patients who were ever erased. If the cluster has lost its list of them, it takes loads again. Any lost files are given up for good."`
+	Patients  []uint64        `json:"patients" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
+	Load      string          `json:"load" doc:"The ID of a load that was begun to get the key and the form for those hashes."`
+	IDForm    json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this list changes it."`
+	SharedIDs bool            `json:"shared_ids,omitempty" doc:"Confirms that the list has the shared IDs. It is needed if the load has no source, and some source has IDs of its own."`
+	WithIDsOf []string        `json:"with_ids_of,omitempty" doc:"With restore: the ids_of of each further ticket under whose key patients has hashes."`
+	Restore   bool            `json:"restore,omitempty" doc:"These are all patients who were ever erased. If the cluster has lost its list of them, it takes loads again. Any lost files are given up for good."`
 }
 
 // Erasure says how far a dataset's last erasure or retirement has come, and so all earlier ones. It doesn't show whether any row was removed.

@@ -35,6 +35,7 @@ const (
 	CodeTooManyStops  = "too_many_stops"
 	CodeNoRoom        = "no_room"
 	CodeSchemaChanged = "schema_changed"
+	CodeUndeclaredIDs = "undeclared_ids"
 )
 
 // LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
@@ -44,7 +45,7 @@ var LoadRefusals = map[string]int{
 	CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
 	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
 	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
-	CodeNoRoom: http.StatusConflict, CodeSchemaChanged: http.StatusConflict,
+	CodeNoRoom: http.StatusConflict, CodeSchemaChanged: http.StatusConflict, CodeUndeclaredIDs: http.StatusConflict,
 }
 
 // LoadRequest begins a load.
@@ -72,6 +73,7 @@ type LoadTicket struct {
 	Schema     *schema.Schema  `json:"schema"`
 	HashKey    []byte          `json:"hash_key" doc:"Secret key of the hashes of patient IDs."`
 	IDForm     json.RawMessage `json:"id_form,omitempty" doc:"What the dataset's IDs look like, once some are loaded."`
+	IDsOf      string          `json:"ids_of,omitempty" doc:"The source whose own IDs hash_key and id_form are for. It is absent for the shared IDs."`
 	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 
@@ -102,6 +104,7 @@ type LoadActivity struct {
 // CommitRequest publishes a load.
 type CommitRequest struct {
 	IDForm         json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
+	WithIDsOf      []string        `json:"with_ids_of,omitempty" doc:"For a load with no source: the ids_of of each further ticket under whose key it has hashed that source's rows."`
 	Parts          [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
 	Clamps         []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
 	AllowFewer     bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`

@@ -5,7 +5,8 @@ import "ration/internal/day"
 // Source describes what one sender has loaded into one table.
 type Source struct {
 	Name     string       `json:"name"`
-	Table    string       `json:"table"`
+	Table    string       `json:"table" doc:"Empty for a source that is declared, and has loaded nothing."`
+	IDsOf    string       `json:"ids_of,omitempty" doc:"The source whose own patient IDs it uses, in lower case. It is absent for the shared IDs."`
 	Newest   *day.Day     `json:"newest,omitempty" doc:"The last day that it has loaded."`
 	Expected *Expectation `json:"expected,omitempty"`
 	LateDays int          `json:"late_days" doc:"How many of the last 31 days that are due it has not loaded."`
@@ -29,4 +30,16 @@ type ExpectedSources struct {
 	Table string   `json:"table,omitempty" doc:"Needed if the dataset has several."`
 	Never bool     `json:"never,omitempty" doc:"Expect nothing of them, on any day."`
 	Expectation
+}
+
+// SharedIDs stands for a dataset's shared IDs among the names of sources. No source can have that name.
+const SharedIDs = "@shared"
+
+// DeclaredIDs says whose patient IDs some senders use. It needs either ids or ids_of.
+type DeclaredIDs struct {
+	Names   []string `json:"names,omitempty"`
+	Unnamed bool     `json:"unnamed,omitempty" doc:"Also the loads that name no source. They can only use the shared IDs."`
+	All     bool     `json:"all,omitempty" doc:"Every sender that is not declared otherwise, also later ones, uses the shared IDs."`
+	IDs     string   `json:"ids,omitempty" enum:"shared,own" doc:"With shared, an ID means the same person as in the other such sources. With own, each source's IDs are other people's."`
+	IDsOf   string   `json:"ids_of,omitempty" doc:"A known source, whose IDs they use."`
 }

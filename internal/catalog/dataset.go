@@ -30,6 +30,7 @@ type Dataset struct {
 	Extensions []apitypes.Extension
 	// Sources has the names of the sources, in order of number.
 	Sources []string
+	Senders Senders
 	// IDFormVersion is the catalog version that set IDForm.
 	IDFormVersion uint64
 	// Withdrawn is the version of the last erasure or retirement, and erased that of the last erasure.
@@ -87,6 +88,8 @@ type Load struct {
 	// These are the dataset's as of this load. An answer that pins the load quotes them.
 	bound    trim.Bound // trim.Unknown before the dataset's first load that counted its losses
 	expected *expectations
+	// keepsExpected says that the load brings no day's rows, so that its days go by the expectations of the loads that did.
+	keepsExpected bool
 }
 
 // EarlyUnlock is a steward's order to unlock part of each block's cap.

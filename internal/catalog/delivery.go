@@ -21,8 +21,9 @@ type Trial struct {
 	Counted uint64
 	Source  string       // the name of Load.Source
 	Tallies []trim.Tally // one for each day
-	IDForm  []byte       // if not empty, it replaces the dataset's
-	MaxLoss trim.Bound   // if not 0, it replaces the dataset's bound
+	IDForm  []byte       // if not empty, it replaces the form of the IDs whose Owner is IDsOf
+	IDsOf   string
+	MaxLoss trim.Bound // if not 0, it replaces the dataset's bound
 }
 
 // CommitDelivery changes all of a load's days at once, and returns the load's version. If the load was decided
@@ -32,7 +33,7 @@ func (c *Catalog) CommitDelivery(ctx context.Context, actor, dataset string, loa
 	delivery.SourceName = trial.Source
 	entry := loadEntry(dataset, load, &catalogpb.CommitLoad{
 		Delivery: delivery, Appends: !load.Kind.Folds(), Resumes: load.Resumes, Begun: trial.Version, History: trial.History,
-		Counted: trial.Counted, IdForm: trial.IDForm, Tallies: encodeTallies(trial.Tallies), MaxLoss: uint32(trial.MaxLoss),
+		Counted: trial.Counted, IdForm: trial.IDForm, IdsOf: trial.IDsOf, Tallies: encodeTallies(trial.Tallies), MaxLoss: uint32(trial.MaxLoss),
 	})
 	return c.submit(ctx, signed(ctx, actor, entry), decideTimeout)
 }
@@ -46,7 +47,7 @@ func (c *Catalog) Announce(ctx context.Context, version uint64) {
 func (v *View) checkTrial(d *Dataset, change *catalogpb.CommitLoad) error {
 	if d.OnSegments() && d.KeepsBlocks() || change.Begun >= v.Version || d.LoadedSince(change.Begun) || d.History(change.Begun) != change.History ||
 		d.SourceNumber(change.Delivery.SourceName) != change.Delivery.Source || !v.StillHasCopiesOf(change.Counted) ||
-		max(d.Created, d.Revision) > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
+		max(d.Created, d.Revision, d.Senders.lastAssigned) > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
 		return refuse(CodeOvertaken, "the catalog has changed since this load was tried")
 	}
 	return nil

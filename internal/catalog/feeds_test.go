@@ -148,6 +148,13 @@ func TestAPinFixesWhichSourcesItsDaysLack(t *testing.T) {
 
 	l.expect(nights(1, 0), "south")
 	l.equal(l.dataset().Gaps(nights(0, 3)), want)
+	for _, kind := range []bucket.Kind{bucket.Erase, bucket.Reclaim} {
+		l.view.Vault = new(Vault) // which a reclaim needs
+		l.load(0, "", kind, nights(0, 3))
+		l.equal(l.dataset().Gaps(nights(0, 3)), want)
+	}
+	l.load(1, "", bucket.Append, day.UndatedRange)
+	l.equal(l.dataset().Gaps(nights(0, 3)), want)
 	l.load(0, "south", bucket.Append, nights(3, 3))
 	l.equal(l.dataset().Gaps(nights(0, 3)), "[]")
 	l.equal(l.dataset().AsOf(pin).Gaps(nights(0, 3)), want)

@@ -136,6 +136,10 @@ func (v *View) commitLoad(entry *catalogpb.Entry) error {
 		if _, err := d.addSource(change.Delivery.GetSourceName()); err != nil {
 			return err
 		}
+		if !load.Kind.Withdraws() {
+			d.Senders.noteSent(change.Delivery.GetSourceName(), load.Kind == bucket.ReplaceAll && v.Allows(Release060))
+		}
+		load.keepsExpected = load.CreatesNoDay() && v.Allows(Release060)
 		d.commitLoad(load, change, cmp.Or(v.UserNamed(entry.Actor), &User{}).ID)
 		return nil
 	})
@@ -168,9 +172,7 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 // commitLoad records a load that has passed every check.
 func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uint32) {
 	d.Closed, d.lastLoad = 0, load.Version
-	if len(change.IdForm) > 0 {
-		d.IDForm, d.IDFormVersion = change.IdForm, load.Version
-	}
+	d.setIDForm(change.IdsOf, change.IdForm, load.Version)
 	if load.Resumes != 0 {
 		d.resumptions = append(slices.Clip(d.resumptions), resumption{load.Resumes, load.Version})
 	}

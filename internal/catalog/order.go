@@ -57,6 +57,8 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return "the choice of a vault"
 	case *catalogpb.Entry_Configure:
 		return "the policy of " + change.Configure.Dataset
+	case *catalogpb.Entry_DeclareIds:
+		return "the sources' IDs in " + change.DeclareIds.Dataset
 	case *catalogpb.Entry_ExpectSources:
 		return "the expected sources of " + change.ExpectSources.Dataset
 	case *catalogpb.Entry_RenewCertificate:
@@ -81,7 +83,7 @@ func datasetNamedBy(entry *catalogpb.Entry) string {
 		return declared.Name
 	}
 	return cmp.Or(entry.GetConfigure().GetDataset(), entry.GetUpdateDataset().GetDataset(), entry.GetUnlockEarly().GetDataset(),
-		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset(), entry.GetRestate().GetDataset())
+		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset(), entry.GetRestate().GetDataset(), entry.GetDeclareIds().GetDataset())
 }
 
 // checkSameDataset refuses a proposal whose dataset's name has been freed since it was made.

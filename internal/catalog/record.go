@@ -101,6 +101,11 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Ch
 		r.Kind, r.Dataset = deletionNames[change.DeleteDataset.Step], change.DeleteDataset.Dataset
 	case *catalogpb.Entry_StopLoad:
 		r.Kind = "stop_load"
+	case *catalogpb.Entry_DeclareIds:
+		r.Kind, r.Dataset, r.Sources = "declare_shared_ids", change.DeclareIds.Dataset, change.DeclareIds.Sources
+		if change.DeclareIds.Own || change.DeclareIds.Like != "" {
+			r.Kind = "declare_own_ids"
+		}
 	case *catalogpb.Entry_ExpectSources:
 		r.Kind, r.Dataset, r.Sources = "expect_sources", change.ExpectSources.Dataset, change.ExpectSources.Sources
 	case *catalogpb.Entry_UnlockEarly:

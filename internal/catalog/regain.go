@@ -27,7 +27,7 @@ func (d *Dataset) rowsState() rowsState {
 	if d.OnSegments() {
 		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.digest)
 	}
-	return sha256.Sum256(text)
+	return sha256.Sum256(append(text, d.Senders.assignments()...))
 }
 
 // A lostPath is the way that one dataset's rows took in a lost history.

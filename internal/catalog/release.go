@@ -86,6 +86,9 @@ func (v *View) raiseRelease(change *catalogpb.RaiseRelease) error {
 	for _, dataset := range v.Datasets() {
 		before = append(before, v.AsShardsKnow(dataset))
 	}
+	if !v.Allows(Release060) && Release(change.Release) >= Release060 {
+		v.keepEarlierSenders()
+	}
 	v.Release = max(v.Release, Release(change.Release))
 	for _, dataset := range before {
 		v.noteWithdrawals(dataset) // of the copies of hidden columns

@@ -148,13 +148,29 @@ func (g *Gap) add(e *Expectation, of day.Day) {
 }
 
 // Gaps returns what the loaded days of a range lack. It goes by the expectations as they were at the
-// last load of any of those days. So the pin of a charge fixes the result, and an answer may quote it.
+// last load that brought any of those days. So the pin of a charge fixes the result, and an answer may quote it.
 func (d *Dataset) Gaps(days day.Range) []Gap {
 	last := d.LastLoad(days)
 	if last == nil {
 		return nil
 	}
+	if last.keepsExpected {
+		last = d.lastBringing(days)
+	}
 	return append(d.sourceGaps(days, last.expected), d.lapses(days, last.expected.statedFeeds())...)
+}
+
+// lastBringing is LastLoad without the erasures, loads of patients and others that only give days a new version.
+func (d *Dataset) lastBringing(days day.Range) *Load {
+	last := new(Load)
+	for _, loaded := range d.eachDay(days) {
+		for _, load := range loaded.lasts {
+			if load != nil && load.Version > last.Version {
+				last = load
+			}
+		}
+	}
+	return last
 }
 
 // HasExpectedSources reports whether a table is loaded on a day, by every source that is now expected to load it.

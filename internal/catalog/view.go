@@ -117,6 +117,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.deleteDataset(change.DeleteDataset)
 	case *catalogpb.Entry_StopLoad:
 		err = next.noteStop(entry)
+	case *catalogpb.Entry_DeclareIds:
+		err = next.alterDataset(change.DeclareIds.Dataset, func(d *Dataset) error { return d.declareIDs(next.Version, change.DeclareIds) })
 	case *catalogpb.Entry_ExpectSources:
 		err = next.alterDataset(change.ExpectSources.Dataset, func(d *Dataset) error { return d.expectSources(change.ExpectSources) })
 	case *catalogpb.Entry_UnlockEarly:

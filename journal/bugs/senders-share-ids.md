@@ -1,6 +1,6 @@
 # A second sender with the same IDs replaced the first one's rows
 
-**Found by** the testers of 0.3.0. It was a known issue of 0.4.0. It is narrowed, and a part stays open.
+**Found by** the testers of 0.3.0. It was a known issue of 0.4.0. This page has what 0.5.0 did. [Declared IDs](../whose-ids.md) have since mended the rest.
 
 **How it showed.** Two hospitals each numbered their patients from 1, and loaded 300 and 400 rows of a day with no source. 400 were stored, with exit 0. The second file passed for a correction of every row, or with `--append` for their repeats.
 

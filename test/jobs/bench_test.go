@@ -54,6 +54,7 @@ func TestASampleOfAnswersAboutHealthEqualsTheGeneratorsOwn(t *testing.T) {
 			text = bytes.Replace(text, []byte("{epsilon: 10, delta: 1.0e-7}\nunlock: paced"), []byte("{rho: 1000000}\nunlock: immediate"), 1)
 			clustertest.Must(t, os.WriteFile(in("huge.yaml"), text, 0o600))
 			cluster.Run("dataset", "create", in("huge.yaml"))
+			cluster.Run("source", "declare", "health", "--all", "--ids", "shared")
 		}
 		for _, table := range []string{"visits", "prescriptions", "labs"} {
 			cluster.Run("load", "health", in(table+".parquet"), "--table", table, "--source", "part"+part, "--from", "2026-01-01", "--to", "2026-03-31")

@@ -36,6 +36,7 @@ func startQuarter(t *testing.T, unlock string, options clustertest.Options) *cli
 	t.Parallel()
 	c := &clinic{clustertest.Start(t, options), t}
 	c.Run("dataset", "create", c.file(schemaOf(unlock, firstColumns)))
+	c.Run("source", "declare", "clinic", "--all", "--ids", "shared")
 	c.Run(c.load(dailyVisits(quarter), quarter)...)
 	return c
 }

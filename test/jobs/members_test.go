@@ -42,6 +42,7 @@ type memberPlan struct {
 func startMemberPlan(t *testing.T, nodes int) *memberPlan {
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: nodes}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(membersSchema))
+	p.Run("source", "declare", "plan", "--all", "--ids", "shared")
 	p.load("patients", members) // before any day exists
 	p.load("visits", membersVisits, bothYears...)
 	p.load("enrolment", spans, bothYears...)
@@ -207,6 +208,7 @@ func TestADatasetNeedsNoTableOfEvents(t *testing.T) {
 	const visits, patients = "  visits: {day: {column: day}, rows_per_day: 1, columns: {urgent: {type: boolean}}}\n", "  patients: {one_row_per: patient, columns: {sex: {type: category, values: [F, M]}}}\n"
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(strings.Replace(membersSchema, visits+patients, "", 1)))
+	p.Run("source", "declare", "plan", "--all", "--ids", "shared")
 	p.load("enrolment", spans, bothYears...)
 	p.Run("erase", "plan", "--patients", p.file("patient_id\n3\n"))
 	p.Run("dataset", "update", p.file(strings.Replace(membersSchema, visits, "", 1)))

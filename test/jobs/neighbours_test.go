@@ -46,6 +46,7 @@ func TestNothingThatIsFreeShowsAPatient(t *testing.T) {
 func unpaidReplies(t *testing.T, further map[string]string) map[string]string {
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(membersSchema))
+	p.Run("source", "declare", "plan", "north", "south", "--ids", "shared")
 	tokens, replies := map[string]string{}, map[string]string{}
 	for _, role := range []string{"analyst", "auditor", "operator", "source"} {
 		user := client.NewUser{Name: "the-" + role, Roles: []string{role}}

@@ -233,6 +233,7 @@ func TestADayBuysItsSharedTablesOnceItsExpectedSourcesHaveArrived(t *testing.T) 
 	t.Parallel()
 	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
 	c.Run("dataset", "create", c.file(schemaOf("paced", firstColumns)))
+	c.Run("source", "declare", "clinic", "--all", "--ids", "shared")
 	c.Run("source", "expect", "clinic", "north", "south", "--from", "2024-01-01")
 	c.Run("dataset", "shared-tables", "clinic", "--declare", "count", "--rho", "1000")
 	on := func(date int) day.Range {

@@ -13,6 +13,7 @@ func TestAnAnswerAndTheStatusNameAMissingSource(t *testing.T) {
 	t.Parallel()
 	c := &clinic{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t}
 	c.Run("dataset", "create", c.file(schemaOf("immediate", firstColumns)))
+	c.Run("source", "declare", "clinic", "north", "south", "--ids", "shared")
 	due := day.Of(time.Now()) - 5
 	c.Run("source", "expect", "clinic", "north", "south", "--from", due.String(), "--to", due.String())
 	load := func(source string) {

@@ -68,6 +68,7 @@ func TestARangeCannotStartInAYearThatLacksASourcesSpans(t *testing.T) {
 	t.Parallel()
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(membersSchema))
+	p.Run("source", "declare", "plan", "--all", "--ids", "shared")
 	p.Run("source", "expect", "plan", "west", "--table", "enrolment") // which has no spans to lack
 	load := func(patient, last string, flags ...string) {
 		p.load("enrolment", "patient_id,first_day,last_day\n"+patient+",2025-03-01,\n", append(flags, "--from", "2025-01-01", "--to", last)...)
@@ -93,6 +94,7 @@ func TestASourceThatHasLeftLoadsNoLaterYear(t *testing.T) {
 	t.Parallel()
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(membersSchema))
+	p.Run("source", "declare", "plan", "--all", "--ids", "shared")
 	const header, count = "patient_id,first_day,last_day\n", "SELECT COUNT(*) FROM enrolment"
 	last := func(end string, flags ...string) []string {
 		return append([]string{"load", "plan", p.file(header + "1,2024-03-01," + end + "\n"), "--table", "enrolment", "--source", "gone", "--from", "2024-01-01", "--to", "2024-12-31"}, flags...)

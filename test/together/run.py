@@ -24,7 +24,7 @@ from analysts import Analyst
 from cluster import Cluster
 from faults import MAJOR, MINOR, Faults
 from session import Session
-from stewards import Dataset, Feed, Gatekeeper, Keeper, Misdater, Registry
+from stewards import Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry
 
 VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 
@@ -37,6 +37,7 @@ def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset
         for table, count in (("visits", 3), ("labs", 1))
         for number in range(count)
     ]
+    feeds += [Outsider(session, dataset) for dataset in datasets]
     registries = [Registry(session, dataset, number) for dataset in datasets for number in range(2)]
     with ThreadPoolExecutor(len(feeds)) as pool:
         list(pool.map(lambda source: source.begin(), feeds + registries))

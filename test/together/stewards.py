@@ -25,6 +25,7 @@ class Dataset:
         every_day = model.days(model.FIRST_DAY, model.LAST_NIGHT)
         self.days_of = {p: random.sample(every_day, DAYS_OF_A_PATIENT) for p in range(1, PATIENTS + 1)}
         session.cluster.must("dataset", "create", self.schema_file(session, self.facilities))
+        session.cluster.must("source", "declare", name, "--all", "--ids", "shared")
         rho = "300" if name == "wide" else "0.02"
         session.cluster.must(
             "dataset", "shared-tables", name, "--declare", "count by facility, kind", "--rho", rho
@@ -76,7 +77,7 @@ class Steward:
     def load(
         self, kind: str, table: str, rows: list[Any], first: str = "", last: str = "", **more: Any
     ) -> None:
-        lines = [model.COLUMNS[table], *rows]
+        lines = [model.COLUMNS[table], *((abs(patient), *rest) for patient, *rest in rows)]  # see Outsider
         text = "".join(",".join("" if cell is None else str(cell) for cell in line) + "\n" for line in lines)
         flags = {"replace": ["--allow-fewer"], "append": ["--append", "--repeats", "skip"]}
         self.change(
@@ -154,6 +155,24 @@ class Feed(Steward):
             self.replace(first, last)
 
 
+class Outsider(Feed):
+    """A source that gives the others' IDs to other people. The model has those as negative numbers."""
+
+    def __init__(self, session: Session, dataset: Dataset) -> None:
+        super().__init__(session, dataset, "visits", 3, 4)
+        self.places = [(-p, day) for p, days in dataset.days_of.items() for day in days if p % 4 == 0]
+        self.insist("source", "declare", dataset.name, self.name, "--ids", "own")
+
+    def step(self) -> None:
+        if random.random() < 0.8:
+            super().step()
+            return
+        patients = [patient for patient, _ in random.sample(self.places, 10)]
+        file = self.session.write("patient_id\n" + "".join(f"{-p}\n" for p in patients), ".csv")
+        words = "erase", self.dataset.name, "--patients", file, "--source", self.name
+        self.change({"kind": "erase", "patients": patients}, *words)
+
+
 class Registry(Steward):
     """A source of patients and of enrolment. Two of them send some of the same patients."""
 
@@ -202,7 +221,7 @@ class Keeper(Steward):
         if kind == "erase" and len(self.rows.erased) < PATIENTS // 2:
             patients = random.sample(range(1, PATIENTS + 1), 60)
             file = self.session.write("patient_id\n" + "".join(f"{p}\n" for p in patients), ".csv")
-            self.change({"kind": kind, "patients": patients}, "erase", name, "--patients", file)
+            self.change({"kind": kind, "patients": patients}, "erase", name, "--patients", file, "--shared-ids")
         elif kind == "retire" and after(self.retired, 1) < model.FIRST_FED_DAY:
             change = {"kind": kind, "to": self.retired}
             self.change(change, "dataset", "retire", name, "--through", self.retired, "--yes")

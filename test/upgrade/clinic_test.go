@@ -90,6 +90,7 @@ func TestWriteClinic(t *testing.T) {
 	vaultPath := t.TempDir()
 	c := clinic{clustertest.Start(t, clustertest.Options{Nodes: nodes, Vault: "file://" + vaultPath, Allowance: "0.05"}), t}
 	c.Run("dataset", "create", c.file(clinicSchema))
+	c.Run("source", "declare", "clinic", "north", "south", "--ids", "shared")
 	c.Run("source", "expect", "clinic", "north", "south", "--table", "visits", "--from", clinicDays.First.String(), "--to", clinicDays.Last.String())
 	c.load("visits", "north", "id,day,code\nP01,2024-01-01,A\nP02,2024-01-02,A\nP09,2024-01-02,C\n")
 	c.load("visits", "south", "id,day,code\nP03,2024-01-01,B\nP04,2024-01-02,B\nP05,2024-01-02,B\n")

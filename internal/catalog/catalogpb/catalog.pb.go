@@ -124,6 +124,7 @@ type Entry struct {
 	//	*Entry_Checkpoint
 	//	*Entry_ExpectSources
 	//	*Entry_StopLoad
+	//	*Entry_DeclareIds
 	//	*Entry_DeleteDataset
 	//	*Entry_Restate
 	//	*Entry_DeclineVault
@@ -502,6 +503,15 @@ func (x *Entry) GetStopLoad() *StopLoad {
 	return nil
 }
 
+func (x *Entry) GetDeclareIds() *DeclareIDs {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_DeclareIds); ok {
+			return x.DeclareIds
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetDeleteDataset() *DeleteDataset {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_DeleteDataset); ok {
@@ -653,6 +663,10 @@ type Entry_StopLoad struct {
 	StopLoad *StopLoad `protobuf:"bytes,74,opt,name=stop_load,json=stopLoad,proto3,oneof"`
 }
 
+type Entry_DeclareIds struct {
+	DeclareIds *DeclareIDs `protobuf:"bytes,140,opt,name=declare_ids,json=declareIds,proto3,oneof"`
+}
+
 type Entry_DeleteDataset struct {
 	DeleteDataset *DeleteDataset `protobuf:"bytes,75,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
 }
@@ -724,6 +738,8 @@ func (*Entry_Checkpoint) isEntry_Change() {}
 func (*Entry_ExpectSources) isEntry_Change() {}
 
 func (*Entry_StopLoad) isEntry_Change() {}
+
+func (*Entry_DeclareIds) isEntry_Change() {}
 
 func (*Entry_DeleteDataset) isEntry_Change() {}
 
@@ -2386,7 +2402,9 @@ type CommitLoad struct {
 	// If not 0, the dataset's new trim.Bound.
 	MaxLoss uint32 `protobuf:"varint,71,opt,name=max_loss,json=maxLoss,proto3" json:"max_loss,omitempty"`
 	// Set if the dataset is on segments.
-	Delivery      *Delivery `protobuf:"bytes,72,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	Delivery *Delivery `protobuf:"bytes,72,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// The catalog.IDs.Owner of the IDs that id_form describes.
+	IdsOf         string `protobuf:"bytes,140,opt,name=ids_of,json=idsOf,proto3" json:"ids_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2538,6 +2556,13 @@ func (x *CommitLoad) GetDelivery() *Delivery {
 		return x.Delivery
 	}
 	return nil
+}
+
+func (x *CommitLoad) GetIdsOf() string {
+	if x != nil {
+		return x.IdsOf
+	}
+	return ""
 }
 
 // See catalog.Delivery.
@@ -2753,6 +2778,83 @@ func (x *ExpectSources) GetLateAfterSeconds() int64 {
 	return 0
 }
 
+// See catalog.IDDeclaration.
+type DeclareIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Sources       []string               `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Own           bool                   `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`
+	Like          string                 `protobuf:"bytes,4,opt,name=like,proto3" json:"like,omitempty"`
+	Others        bool                   `protobuf:"varint,5,opt,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareIDs) Reset() {
+	*x = DeclareIDs{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareIDs) ProtoMessage() {}
+
+func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
+func (*DeclareIDs) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DeclareIDs) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *DeclareIDs) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *DeclareIDs) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
+func (x *DeclareIDs) GetLike() string {
+	if x != nil {
+		return x.Like
+	}
+	return ""
+}
+
+func (x *DeclareIDs) GetOthers() bool {
+	if x != nil {
+		return x.Others
+	}
+	return false
+}
+
 // See catalog.Parcel.
 type Parcel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2768,7 +2870,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2882,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2895,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -2856,7 +2958,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2970,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2983,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -2959,7 +3061,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3073,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3086,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -3036,7 +3138,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3150,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3163,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -3123,7 +3225,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3237,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3250,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -3192,7 +3294,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3306,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3319,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -3247,7 +3349,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3361,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3374,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -3306,7 +3408,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3420,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3433,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -3360,7 +3462,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3474,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3487,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -3418,7 +3520,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3532,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3545,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -3487,7 +3589,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3601,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3614,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -3547,7 +3649,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3661,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3674,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -3595,7 +3697,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3709,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3722,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -3650,7 +3752,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3764,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3777,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -3712,7 +3814,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3826,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3839,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Node) GetId() uint32 {
@@ -3785,7 +3887,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3899,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3912,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -3830,7 +3932,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +3944,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +3957,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -3879,7 +3981,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +3993,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4006,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -3960,7 +4062,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4074,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4087,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -4048,7 +4150,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc2\x12\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x82\x13\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -4096,7 +4198,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"checkpoint\x18O \x01(\v2\x1a.ration.catalog.CheckpointH\x00R\n" +
 	"checkpoint\x12F\n" +
 	"\x0eexpect_sources\x18I \x01(\v2\x1d.ration.catalog.ExpectSourcesH\x00R\rexpectSources\x127\n" +
-	"\tstop_load\x18J \x01(\v2\x18.ration.catalog.StopLoadH\x00R\bstopLoad\x12F\n" +
+	"\tstop_load\x18J \x01(\v2\x18.ration.catalog.StopLoadH\x00R\bstopLoad\x12>\n" +
+	"\vdeclare_ids\x18\x8c\x01 \x01(\v2\x1a.ration.catalog.DeclareIDsH\x00R\n" +
+	"declareIds\x12F\n" +
 	"\x0edelete_dataset\x18K \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDataset\x124\n" +
 	"\arestate\x18\xa0\x01 \x01(\v2\x17.ration.catalog.RestateH\x00R\arestate\x12D\n" +
 	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVaultB\b\n" +
@@ -4236,7 +4340,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xac\x04\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xc4\x04\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -4256,7 +4360,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\acounted\x18\x0e \x01(\x04R\acounted\x12/\n" +
 	"\atallies\x18F \x03(\v2\x15.ration.catalog.TallyR\atallies\x12\x19\n" +
 	"\bmax_loss\x18G \x01(\rR\amaxLoss\x124\n" +
-	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdeliveryB\x0f\n" +
+	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdelivery\x12\x16\n" +
+	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOfB\x0f\n" +
 	"\r_base_version\"\xb0\x02\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
@@ -4279,7 +4384,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\tR\asources\x12\x1b\n" +
 	"\tfirst_day\x18\x04 \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x05 \x01(\x11R\alastDay\x12,\n" +
-	"\x12late_after_seconds\x18\x06 \x01(\x03R\x10lateAfterSeconds\"\xaf\x01\n" +
+	"\x12late_after_seconds\x18\x06 \x01(\x03R\x10lateAfterSeconds\"~\n" +
+	"\n" +
+	"DeclareIDs\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x18\n" +
+	"\asources\x18\x02 \x03(\tR\asources\x12\x10\n" +
+	"\x03own\x18\x03 \x01(\bR\x03own\x12\x12\n" +
+	"\x04like\x18\x04 \x01(\tR\x04like\x12\x16\n" +
+	"\x06others\x18\x05 \x01(\bR\x06others\"\xaf\x01\n" +
 	"\x06Parcel\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -4394,7 +4506,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(*Entry)(nil),             // 1: ration.catalog.Entry
@@ -4425,26 +4537,27 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*CommitLoad)(nil),        // 26: ration.catalog.CommitLoad
 	(*Delivery)(nil),          // 27: ration.catalog.Delivery
 	(*ExpectSources)(nil),     // 28: ration.catalog.ExpectSources
-	(*Parcel)(nil),            // 29: ration.catalog.Parcel
-	(*Tally)(nil),             // 30: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 31: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 32: ration.catalog.Arrange
-	(*Settle)(nil),            // 33: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 34: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 35: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 36: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 37: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 38: ration.catalog.Barrier
-	(*Restore)(nil),           // 39: ration.catalog.Restore
-	(*RotateKey)(nil),         // 40: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 41: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 42: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 43: ration.catalog.Node
-	(*Members)(nil),           // 44: ration.catalog.Members
-	(*Batch)(nil),             // 45: ration.catalog.Batch
-	(*Outcome)(nil),           // 46: ration.catalog.Outcome
-	(*Exchange)(nil),          // 47: ration.catalog.Exchange
-	nil,                       // 48: ration.catalog.Settle.DisksEntry
+	(*DeclareIDs)(nil),        // 29: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 30: ration.catalog.Parcel
+	(*Tally)(nil),             // 31: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 32: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 33: ration.catalog.Arrange
+	(*Settle)(nil),            // 34: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 35: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 36: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 37: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 38: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 39: ration.catalog.Barrier
+	(*Restore)(nil),           // 40: ration.catalog.Restore
+	(*RotateKey)(nil),         // 41: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 42: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 43: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 44: ration.catalog.Node
+	(*Members)(nil),           // 45: ration.catalog.Members
+	(*Batch)(nil),             // 46: ration.catalog.Batch
+	(*Outcome)(nil),           // 47: ration.catalog.Outcome
+	(*Exchange)(nil),          // 48: ration.catalog.Exchange
+	nil,                       // 49: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	6,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -4454,16 +4567,16 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	22, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	25, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	26, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	31, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	32, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	37, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	38, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	40, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	42, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	33, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	34, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	36, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	39, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	32, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	33, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	38, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	39, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	41, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	43, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	34, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	35, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	37, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	40, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	15, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
 	14, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
 	16, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
@@ -4471,41 +4584,42 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	7,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	9,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	8,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	41, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	42, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
 	4,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
 	23, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
 	24, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
 	28, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
 	19, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	5,  // 30: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	2,  // 31: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
-	3,  // 32: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	0,  // 33: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	32, // 34: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	11, // 35: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	7,  // 36: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	9,  // 37: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	10, // 38: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	12, // 39: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	13, // 40: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	13, // 41: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	17, // 42: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	10, // 43: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	27, // 44: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	46, // 45: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	30, // 46: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	27, // 47: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	29, // 48: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	43, // 49: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	44, // 50: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	48, // 51: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	35, // 52: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	1,  // 53: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	29, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	5,  // 31: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	2,  // 32: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
+	3,  // 33: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
+	0,  // 34: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	33, // 35: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	11, // 36: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	7,  // 37: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	9,  // 38: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	10, // 39: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	12, // 40: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	13, // 41: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	13, // 42: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	17, // 43: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	10, // 44: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	27, // 45: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	47, // 46: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	31, // 47: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	27, // 48: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	30, // 49: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	44, // 50: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	45, // 51: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	49, // 52: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	36, // 53: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	1,  // 54: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -4544,19 +4658,20 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Checkpoint)(nil),
 		(*Entry_ExpectSources)(nil),
 		(*Entry_StopLoad)(nil),
+		(*Entry_DeclareIds)(nil),
 		(*Entry_DeleteDataset)(nil),
 		(*Entry_Restate)(nil),
 		(*Entry_DeclineVault)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

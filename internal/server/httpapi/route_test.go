@@ -95,6 +95,7 @@ var access = map[string]string{
 	"POST /v1/datasets/{name}/erasure":          "steward",
 	"GET /v1/datasets/{name}/sources":           everyone,
 	"POST /v1/datasets/{name}/sources":          "steward",
+	"POST /v1/datasets/{name}/sources/ids":      "steward",
 	"PUT /v1/datasets/{name}/schema":            "steward",
 	"GET /v1/datasets/{name}/shared-tables":     "analyst steward auditor",
 	"PATCH /v1/datasets/{name}/shared-tables":   "steward",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -23,6 +24,10 @@ func (s *Server) addSourceRoutes() {
 		name: "expectSources", method: http.MethodPost, path: "/v1/datasets/{name}/sources", roles: catalog.Steward,
 		summary: "Say which days some sources are expected to load",
 	}, s.expectSources)
+	handleChange(s, route{
+		name: "declareIDs", method: http.MethodPost, path: "/v1/datasets/{name}/sources/ids", roles: catalog.Steward,
+		summary: "Say whether some sources share their patient IDs with the others, or have their own",
+	}, s.declareIDs)
 }
 
 func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
@@ -32,8 +37,10 @@ func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
 		return list, err
 	}
 	hidden := c.hiddenIn(dataset)
+	listed := map[uint32]bool{}
 	for _, feed := range dataset.Feeds() {
-		source := apitypes.Source{Name: feed.Source, Table: dataset.Schema.Tables[feed.Table].Name, Newest: feed.Newest}
+		listed[dataset.SourceNumber(feed.Source)] = true
+		source := apitypes.Source{Name: feed.Source, Table: dataset.Schema.Tables[feed.Table].Name, IDsOf: dataset.IDsOf(feed.Source).Owner, Newest: feed.Newest}
 		if hidden.Covers(source.Table, "") {
 			continue
 		}
@@ -45,6 +52,11 @@ func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
 			}
 		}
 		list.Sources = append(list.Sources, source)
+	}
+	for _, name := range dataset.Senders.Names() {
+		if !listed[dataset.SourceNumber(name)] {
+			list.Sources = append(list.Sources, apitypes.Source{Name: name, IDsOf: dataset.IDsOf(name).Owner})
+		}
 	}
 	slices.SortFunc(list.Sources, func(a, b apitypes.Source) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Table, b.Table))
@@ -80,6 +92,36 @@ func (s *Server) expectSources(c *call, in apitypes.ExpectedSources) (list apity
 	}
 	ctx := catalog.Setting(c.context(), "the expected sources of "+dataset.Schema.Name)
 	if err := s.Catalog.ExpectSources(ctx, c.user.Name, dataset.Schema.Name, table.Position, in.Names, days, time.Duration(hours)*time.Hour); err != nil {
+		return list, err
+	}
+	return s.listSources(c, none{})
+}
+
+func (s *Server) declareIDs(c *call, in apitypes.DeclaredIDs) (list apitypes.SourceList, _ error) {
+	dataset, err := s.dataset(c)
+	switch {
+	case err != nil:
+		return list, err
+	case (in.IDs == "shared" || in.IDs == "own") == (in.IDsOf != "") || in.IDs != "" && in.IDsOf != "":
+		return list, badRequest("bad_request", "give either ids, which is shared or own, or ids_of")
+	case len(in.Names) == 0 && !in.Unnamed && !in.All || slices.Contains(in.Names, ""):
+		return list, badRequest("no_sources", "name at least one source")
+	case (in.Unnamed || in.All) && in.IDs != "shared":
+		return list, badRequest("bad_request", "only a named source can have other IDs than the shared ones")
+	case in.IDs != "shared":
+		if err := upload.CheckChange(c.context(), s.Segments, dataset); err != nil {
+			return list, err
+		}
+	}
+	declared := catalog.IDDeclaration{Sources: in.Names, Own: in.IDs == "own", Like: in.IDsOf, Others: in.All}
+	var settings []string
+	for _, name := range in.Names {
+		settings = append(settings, "the IDs of "+strings.ToLower(name)+" in "+dataset.Schema.Name)
+	}
+	if in.Unnamed {
+		declared.Sources = append(declared.Sources, "")
+	}
+	if err := s.Catalog.DeclareIDs(catalog.Setting(c.context(), settings...), c.user.Name, dataset.Schema.Name, declared); err != nil {
 		return list, err
 	}
 	return s.listSources(c, none{})

@@ -111,7 +111,7 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 			return reply, stop(apitypes.CodeLoadConflict, "%v", err)
 		}
 		c.follow(view)
-		if err := c.checkOrder(dataset); err != nil {
+		if err := cmp.Or(c.checkIDs(view, dataset), c.checkOrder(dataset)); err != nil {
 			return reply, err
 		}
 		var tried *trial
@@ -216,7 +216,7 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if tried.unreached != nil {
 		reply.StoredKey = tried.unreached.Key
 	}
-	if refusal, ok := errors.AsType[*apitypes.Error](cmp.Or(c.checkOrder(dataset), tried.check())); ok {
+	if refusal, ok := errors.AsType[*apitypes.Error](cmp.Or(c.checkIDs(view, dataset), c.checkOrder(dataset), tried.check())); ok {
 		reply.Stop = &apitypes.Reason{Code: refusal.Code, Message: refusal.Message}
 	}
 	return reply, nil

@@ -1,9 +1,7 @@
 package upload
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
@@ -12,7 +10,6 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/ingest"
 )
 
 // checkRequest refuses what is wrong with a commit's request, whatever the stored rows are.
@@ -48,8 +45,7 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 	if dataset.UndoesLoadAfter(c.load, c.Begun) || c.checkYears(dataset) != nil {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
-	_, formErr := c.newIDForm(dataset)
-	return cmp.Or(formErr, c.checkLoader(dataset), c.checkReading(dataset), c.checkUnnamed(dataset))
+	return cmp.Or(c.checkLoader(dataset), c.checkReading(dataset), c.checkUnnamed(dataset))
 }
 
 // checkReading refuses rows that were coded before an update which has files read in another way.
@@ -106,28 +102,6 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
 	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
-}
-
-// newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
-// add to the form, since under another one a later load would give the same patients other hashes.
-func (c *candidate) newIDForm(dataset *catalog.Dataset) ([]byte, error) {
-	var stored, form ingest.IDForm
-	text := c.request.IDForm
-	_ = json.Unmarshal(dataset.IDForm, &stored) // it has passed this check, or is empty
-	isReadable := len(text) == 0 || json.Unmarshal(text, &form) == nil
-	switch {
-	case bytes.Equal(text, dataset.IDForm):
-		return nil, nil
-	case dataset.IDFormVersion > c.Begun:
-		return nil, stop(apitypes.CodeLoadConflict, "another load set the form of the IDs of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
-	case isReadable && !form.IsSettled():
-		return nil, nil
-	case !isReadable || !form.Keeps(stored, dataset.Schema.Unit):
-		return nil, stop(apitypes.CodeBadIDForm, "a load may only add to the dataset's form of IDs: use the ration command of this cluster's version")
-	case !seesCounts(c.user) && (form.Mixed || stored.IsSettled() && !form.AddsOnlySign(stored)):
-		return nil, stop(apitypes.CodeStewardOnly, "the form of IDs concerns the whole dataset, so only a steward may add to it")
-	}
-	return text, nil
 }
 
 // checkReplaced refuses a load that would take away stored rows by mistake.

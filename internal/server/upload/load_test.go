@@ -72,6 +72,12 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 }
 
 func newClusterOf(t *testing.T, declared string) *cluster {
+	c := newUndeclaredCluster(t, declared)
+	c.shareIDs("visits")
+	return c
+}
+
+func newUndeclaredCluster(t *testing.T, declared string) *cluster {
 	c := &cluster{T: t, header: "id,date,n", catalogs: catalogtest.New(t, 3, 1, 3)}
 	c.dirs = []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	c.start()

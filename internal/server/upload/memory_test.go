@@ -47,6 +47,7 @@ func newMemoryCluster(t *testing.T, declared string) (*cluster, *memoryStore) {
 	c.check(err)
 	_, err = own.CreateDataset(t.Context(), "admin", parsed, budget.DefaultSettings())
 	c.check(err)
+	c.shareIDs(parsed.Name)
 	c.client, err = client.New(client.Config{URLs: []string{server.URL}, Token: c.catalogs.AdminToken})
 	c.check(err)
 	return c, store

@@ -22,7 +22,7 @@ func TestASecondSendersFileIsNoCorrection(t *testing.T) {
 	c.loaded(c.loadDay(first, false, varied(30, 0)))
 	c.wouldRemove(c.loadDay(first, false, varied(40, 7)))
 	c.loaded(c.loadDay(first, false, varied(40, 0)[10:], varied(10, 7))) // late rows, and some corrections
-	c.loaded(c.loadDay(first, false, varied(40, 9)))                     // a correction of every row
+	c.wouldRemove(c.loadDay(first, false, varied(40, 9)))                // other people with just the same IDs
 	c.options.AllowFewer = true
 	c.loaded(c.loadDay(first, false, varied(50, 0)))
 }

@@ -84,8 +84,12 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 	if err != nil {
 		return reply, err
 	}
+	if err := checkDeclared(view, dataset, t.Source); err != nil && t.Source != "" { // a ticket with no source may be for a restore or an erasure
+		return reply, err
+	}
+	ids := dataset.IDsOf(t.Source)
 	reply = apitypes.LoadTicket{
-		ID: t.String(), Schema: t.table(dataset), Source: t.Source, HashKey: dataset.HashKey, IDForm: dataset.IDForm,
+		ID: t.String(), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
 		Loaded: dataset.Loaded(), Revision: t.Revision, SeesCounts: seesCounts(user), IsUpgraded: view.Allows(catalog.Release050),
 	}
 	reply.EarlierReadings = t.earlierReadings(dataset)

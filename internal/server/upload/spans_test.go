@@ -35,6 +35,7 @@ func newMembers(t *testing.T, table, header string) *cluster {
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", declared, budget.DefaultSettings())
 	c.check(err)
+	c.shareIDs("members")
 	c.header = header
 	return c
 }

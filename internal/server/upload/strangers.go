@@ -16,10 +16,10 @@ func (t *trial) checkStrangers() error {
 	if t.Source != "" || t.table(t.dataset).Key != "" || t.load.Rules == 0 { // older nodes gather no evidence
 		return nil
 	}
-	const apart = "If it is another sender's, give each sender its own --source, and IDs that no other gives out"
+	const apart = "If it is another sender's, give each sender its own --source"
 	for i, tally := range t.days {
-		if (t.Kind == bucket.ReplaceAll || t.replacesOnlyUnnamed()) && !t.request.AllowFewer && tally.unlike >= manyRows && 2*tally.unlike > tally.replaced && t.tallies[i].Stored > int64(tally.replaced) {
-			return stop(apitypes.CodeFewerRows, "the file adds rows, and would change most values in %d of the %d that are stored on %s, so its IDs may be other people's; "+
+		if (t.Kind == bucket.ReplaceAll || t.replacesOnlyUnnamed()) && !t.request.AllowFewer && tally.unlike >= manyRows && 2*tally.unlike > tally.replaced {
+			return stop(apitypes.CodeFewerRows, "the file would change most values in %d of the %d rows that are stored on %s, so its IDs may be other people's; "+
 				"give --allow-fewer if it is to replace those rows. "+apart, tally.unlike, tally.replaced, t.quoteDay(t.Days.First+day.Day(i)))
 		}
 	}

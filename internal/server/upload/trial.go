@@ -168,14 +168,14 @@ func (t *trial) add(index int, tally bucket.Tally) {
 }
 
 func (t *trial) forCatalog(version uint64) catalog.Trial {
-	form, _ := t.newIDForm(t.dataset) // checkOrder has passed it
+	form, _ := t.newIDForm(t.dataset) // checkIDs has passed it
 	maxLoss := t.request.MaxLoss
 	if t.prepares() { // the rows that it was judged by are not stored
 		maxLoss = 0
 	}
 	return catalog.Trial{
 		Version: version, History: t.dataset.History(version), Counted: t.counted, Source: t.Source,
-		Tallies: t.tallies, IDForm: form, MaxLoss: maxLoss,
+		Tallies: t.tallies, IDForm: form, IDsOf: t.dataset.IDsOf(t.Source).Owner, MaxLoss: maxLoss,
 	}
 }
 

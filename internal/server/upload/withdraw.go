@@ -40,6 +40,9 @@ func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *cat
 	if err != nil {
 		return err
 	}
+	if err := checkListedIDs(s.catalog.View().DatasetByID(dataset.ID), t.Source, request); err != nil {
+		return err
+	}
 	hashedBy := &candidate{ticket: t, user: steward, request: apitypes.CommitRequest{IDForm: request.IDForm}}
 	w := withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: (*catalog.Dataset).OpenDays}
 	if request.Restore {
@@ -126,10 +129,12 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		}
 	}
 	var form []byte
+	var idsOf string
 	if w.hashedBy != nil {
 		if form, err = w.hashedBy.newIDForm(dataset); err != nil {
 			return load, err
 		}
+		idsOf = dataset.IDsOf(w.hashedBy.Source).Owner
 	}
 	var id [8]byte
 	rand.Read(id[:])
@@ -150,7 +155,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		err = cmp.Or[error](s.store.GiveUpLostFiles(ctx, dataset.ID, load), &catalog.Error{Code: catalog.CodeOvertaken})
 	}
 	if err == nil {
-		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version, IDForm: form}
+		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version, IDForm: form, IDsOf: idsOf}
 		if load.Version, err = s.catalog.CommitDelivery(ctx, w.steward.Name, dataset.Schema.Name, load, trial); !isOvertaken(err) {
 			return load, err
 		}

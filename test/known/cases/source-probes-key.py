@@ -9,6 +9,7 @@ from lab import Cluster, verdict
 HEADER = "patient_id,visit_date,kind,visit"
 c = Cluster(nodes=1, replicas=1)
 declare(c, {"visits": {**events(kind=category("stay"), visit={"type": "id"}), "key": "visit"}})
+c.cli("source", "declare", "health", "--all", "--ids", "shared")
 load(c, "visits", csv(HEADER, [(1, day(0), "stay", "V1")]), *days(day(0), day(0)))
 added = c.cli("user", "add", "feed", "--role", "source", "--dataset", "health", "--source", "north", "--json")
 token, exits = json.loads(added.stdout)["token"], []

@@ -11,6 +11,7 @@ from lab import Cluster, verdict, write
 DAY = "2020-12-01"
 c = Cluster(nodes=1, replicas=1)
 c.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}})
+c.cli("source", "declare", "visits", "--all", "--ids", "shared")
 added = c.cli("user", "add", "feed", "--role", "source", "--dataset", "visits", "--source", "north", "--json")
 
 

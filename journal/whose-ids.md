@@ -1,0 +1,28 @@
+# Whose patient IDs a sender uses
+
+**The problem.** Two hospitals that each numbered their patients from 1 were merged, with exit 0: 600 people counted as 300, and joins mixed their histories. No row shows it, since one person at both hospitals has the same bytes.
+
+## The choice
+
+A dataset's second sender loads only once a steward has declared that it shares the others' IDs, or has its own. All loads with no source are one sender. The rule goes by the catalog alone, so a source's token may be told of it.
+
+Own IDs are hashed under a key that is derived from the dataset's and the owner's name. So the stores, the limits, scans and joins know nothing of owners, a loader of 0.5.0 hashes them rightly, and a merge of two patients only needs two tickets' keys. Each owner has a form of IDs too.
+
+| Option | Why not |
+|---|---|
+| Keep sources apart by default | One person at k hospitals would lose k² times as much, with no word. |
+| Ask only once two sources have a patient in common | By then rows are stored under the shared key, and hashes can't be made again. The stop would also tell a token of other sources' patients. |
+| Put the source's name before each ID | The forms of IDs and their folding would have to skip it, and a loader of 0.5.0 would not add it. |
+| A column that names each row's source, for restores | Each row would need its own key and form. One file for each owner (`--with`) reuses the reader as it is. |
+
+## Where it meets other features
+
+- **A declaration is final** once the source has sent rows, or patients were erased since, as both leave hashes. A load that began under other IDs is refused.
+- **An erasure must say whose IDs it has** once any source has its own. A guess would erase other people for good.
+- **A load with no source** that replaces an owner's days must bring that owner's file, or say that there is none. So must `erase --restore`.
+- **A rollback** regains declarations with the loads that rest on them, since they are part of `rowsState`.
+- **A stored dataset** with several senders shares its IDs from the moment that the release is raised, also with later senders.
+
+## A second sender with no source
+
+Beside a named source it needs a declaration, unless its load takes the place of everybody's rows. Beside other loads with no source nothing names it. Its file for the same days now stops if it changes most values of most rows, whether or not it adds rows, so a correction of nearly everything needs `--allow-fewer`, a source or a key. A file for other days, or an append, is byte for byte the first sender's next file, and the manual lists that as a limit.
