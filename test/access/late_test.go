@@ -155,9 +155,11 @@ func TestNoRouteUndoesAnythingIfItsRequestsArriveLate(t *testing.T) {
 	d.overtaken("changePolicy", words("dataset policy clinic --limit ada=5")...)
 	d.overtaken("changeSharing", words("dataset shared-tables clinic --percent 50")...)
 	d.overtaken("expectSources", words("source expect clinic north --table labs_secret")...)
+	d.overtaken("declareIDs", words("source declare clinic west --ids own")...)
 	for _, opposite := range []string{
 		"user token ada --replace", "user set ada --role analyst", "user sign-on --off", "dataset access clinic --user admin",
 		"dataset policy clinic --limit ada=0", "dataset shared-tables clinic --percent 0", "source expect clinic north --table labs_secret --never",
+		"source declare clinic west --ids shared",
 	} {
 		d.Run(words(opposite)...)
 	}

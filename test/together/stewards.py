@@ -221,7 +221,9 @@ class Keeper(Steward):
         if kind == "erase" and len(self.rows.erased) < PATIENTS // 2:
             patients = random.sample(range(1, PATIENTS + 1), 60)
             file = self.session.write("patient_id\n" + "".join(f"{p}\n" for p in patients), ".csv")
-            self.change({"kind": kind, "patients": patients}, "erase", name, "--patients", file, "--shared-ids")
+            self.change(
+                {"kind": kind, "patients": patients}, "erase", name, "--patients", file, "--shared-ids"
+            )
         elif kind == "retire" and after(self.retired, 1) < model.FIRST_FED_DAY:
             change = {"kind": kind, "to": self.retired}
             self.change(change, "dataset", "retire", name, "--through", self.retired, "--yes")
