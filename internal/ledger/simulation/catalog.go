@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -58,7 +59,7 @@ func (c *catalogLog) newestDay() int32          { return int32(c.dataset().Newes
 
 // foundCatalog makes the analysts and the dataset, and loads most of its days.
 func (w *world) foundCatalog() {
-	w.release = pick(w, catalog.ThisRelease, catalog.ThisRelease, catalog.ThisRelease-1)
+	w.release = cmp.Or(w.release, catalog.ThisRelease)
 	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Found{Found: &catalogpb.Found{
 		Shards: uint32(w.shards), Replicas: uint32(w.replicas), Arrange: w.arrangement(0),
 		Admin: &catalogpb.AddUser{Name: "admin", Roles: uint32(catalog.Operator), Token: storedToken("admin")},

@@ -42,6 +42,9 @@ func Run(seed uint64, trace io.Writer) Report { return play(seed, trace, (*world
 func play(seed uint64, trace io.Writer, phases func(*world)) (report Report) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, report: &report}
 	report.Counts = map[string]int{}
+	if seed%3 == 0 {
+		w.release = catalog.ThisRelease - 1
+	}
 	defer func() {
 		defer w.endTasks()
 		report.Elapsed = w.now
