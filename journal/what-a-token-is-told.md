@@ -1,12 +1,48 @@
 # Keeping other rows out of what a token is told
 
-## The rule, and where it fails
+**The problem.** Whether a load stops depends on stored rows. So up to 0.5.0 a source's token could ask, with a made-up file, whether another source had seen a patient, whether a patient was erased, or whether a visit had some key. Three attempts to hide that while still telling the token of stops [all failed](#what-failed-before).
 
-Nothing that a source's token receives should depend on rows that are not its own. `TestNothingThatIsFreeShowsAPatient` loads two clusters that differ in one patient, who is at every limit in a table of each kind. It compares each role's reply to every `GET` of the API that needs no job or user, to quotes and dry runs, and to a token's loads. It leaves out the status, the metrics, PostgreSQL's protocol and all timing.
+## The rule
 
-Two replies differ. Both are a token's load that lacks a row which it sent before: that stops only if the row had found room. The known scripts add the bound on losses, an erased patient, and a key that has no source.
+A token hears that its file was *received*, or of a fault that follows from its requests and from which loads were received. The guards judge its load as they do a steward's. If one stops it, the catalog *holds* the load for the stewards, who accept or dismiss it. So a token's exit 0 no longer means that its rows are in force.
 
-## Two attempts
+## The argument
+
+Take two clusters that have received the same loads, and whose rows differ. Each reply to a token must be the same in both, though a load may be committed in one and held in the other. A token can call `/v1/me` and the steps of a load, and nothing else that knows of a dataset.
+
+1. **One decision.** A hold is proposed under the load's own ID, as a commit or a refusal is, and the catalog keeps the first outcome. It is checked as a commit is, so the same changes overtake or refuse it. A repeated commit, an upload, an abandonment and a resume then find the load decided, for good, whatever a steward does with it.
+2. **A twin of the list of loads.** Some replies go by which days and feeds exist: the ticket's loaded days, a deletion from a missing day, the years of spans, an empty future day, and a conflict between two loads. From its first hold on, a dataset keeps a twin of those facts, in which each load counts when it is received. Accepting or dismissing leaves the twin alone. Every check that a token hears of reads only the twin. The same checks then run on the real dataset, where a failure is one more reason to hold. All tokens of a dataset read one twin, so two of them learn no more together.
+3. **IDs.** A hold settles the form of IDs, and counts as its sender's first load, as a commit would. Both come from the file alone.
+4. **No version.** A commit is followed by a checkpoint and a hold is not, so the catalog's version would count commits. A token gets no version in a commit's reply, a schema's revision by its position, and a ticket that is encrypted. It can't write a ticket either, which would let it ask whether a version exists. Tickets and revisions from before the release was raised stay valid, and show only that moment.
+5. **The trial.** Each final refusal that comes of it is held, also a lost day or a full disk. The exception is a key that is twice in the file, which is found without the stored rows, and is told before any guard runs.
+6. **Time.** A held load is tried, logged and awaited on the shards like any other. The reply then waits for a whole number of half seconds since the trial's end.
+
+Since a token hears no verdict, its rows can be compared with those that have no source, value by value. That is what lets it send its days again after a restore.
+
+## What is left
+
+- **People.** A steward who tells a sender that a file was held tells it what the stop would have. So does any other role: an analyst sees whether a day exists, and an auditor sees each hold. Each probe that hits is now an alert.
+- **Time** is rounded and not paid for. A trial, or the first one after a large commit, takes longer with more stored rows.
+- **Faults.** While nodes are down, whether a step gets 503 can depend on which files and shards it needs.
+- **An upgrade.** Nodes of 0.5.0 know no holds. Until all are upgraded a token is told that its load has stopped, with no reason, and auditors see that. The buckets' `Unerased` tallies stay for that time.
+
+## Nothing is lost silently
+
+A hold stays in the stewards' list, the status and an alert until a steward settles it, even if a later load covers its days. Later loads don't wait for it, or one bad night would stop a feed. An acceptance is refused if it would undo a load that was received after the held one.
+
+The nodes and the vault keep a held load's parcels. An erasure or a retirement ends that for the loads that began before it, since they may have the erased rows. The catalog then refuses the acceptance, and the hold says that the file must be sent again.
+
+| Option | Why not |
+|---|---|
+| Commit a stopped load as an empty one, which needs no twin | Its days would exist, and analysts would spend their budget on missing rows. |
+| Hold all later loads of the source behind it | One bad file would stop the feed. Nothing about privacy needs it. |
+| Drop the twin once all holds are settled | The token's next ticket would show which of its days were dismissed. |
+
+The twin's cost is that a dismissed load still counts for tokens: if it added a year of spans, their later loads must cover that year.
+
+## What failed before
+
+### Two attempts
 
 Both were built, run and thrown away.
 
@@ -17,14 +53,14 @@ Both were built, run and thrown away.
 
 A lost row and a wrong answer can't be undone, so neither was kept.
 
-## What a whole fix needs
+### What a whole fix seemed to need
 
 1. **Each source's dropped rows, stored where no job reads.** The guards on removed rows, repeats and keys then go by what it sent. Those rows must be merged, cut, restored, retired and erased too. Rows that earlier releases dropped are gone, so their days would still answer the probe.
 2. **Loads that are accepted and not applied.** A file that passes the bound only through other sources, or meets a key with no source, waits for a steward. So do all later loads of its source, and the token must see its days as loaded.
 
 That would end the probes of a patient and of a key. No design ends [the probe of an erasure](rows-that-go.md#a-token-and-an-erased-patient), since 1 would keep a record of the erased patient's visits.
 
-## A third attempt: a bucket of the source's own
+### A third attempt: a bucket of the source's own
 
 Part 1 needs more than dropped rows, since `days_per_year` needs the source's own record of kept days too. So it was built in its most exact form, on the store of [the plain model](leads-loads.md#what-the-models-cover): a token's load is tried on a second bucket, which has had only that source's loads. The real command, guards and catalog ran on it. Two tokens sent random files for four patients, with two places each.
 
