@@ -25,7 +25,7 @@ var postgresTypes = map[schema.Type]string{
 	schema.Integer: "int", schema.Decimal: "numeric", schema.Category: "text", schema.Text: "text", schema.Boolean: "boolean", schema.Date: "date", schema.ID: "bigint",
 }
 
-// scriptToLoad returns a psql script that creates a dataset's tables and lookups.
+// scriptToLoad returns a psql script that creates a dataset's tables and lookups. An open span ends on 9999-12-31.
 func scriptToLoad(dataset *schema.Dataset, days day.Range, rows cohort.Memory) string {
 	var script strings.Builder
 	create := func(name string, columns []string, rows [][]string) {
@@ -50,6 +50,9 @@ func scriptToLoad(dataset *schema.Dataset, days day.Range, rows cohort.Memory) s
 				text := string(c.AppendText(nil, row.Codes[i]))
 				if c.Type == schema.Date && text != "" {
 					text = (day.Day(c.Min) + day.Day(row.Codes[i])).String()
+				}
+				if _, end, lasts := table.Ends(); lasts && i == end && row.Codes[i] == c.Size()-1 {
+					text = "9999-12-31"
 				}
 				line = append(line, text)
 			}

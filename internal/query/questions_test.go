@@ -76,11 +76,6 @@ func TestTheSampleQuestionsAgreeWithPostgreSQL(t *testing.T) {
 		queries = append(queries, regexp.MustCompile(`FROM patients (GROUP|WHERE)`).ReplaceAllString(question.SQL, "FROM (SELECT * FROM patients WHERE patient_id IN (SELECT patient_id FROM enrollment)) p $1"))
 	}
 	queries = append(queries, strings.Split(strings.TrimSuffix(string(must(os.ReadFile("testdata/measures.sql"))), ";\n"), ";\n")...)
-	// Two group by the length of a span, which may be open. They too are asked as their refusal advises.
-	closed := strings.NewReplacer("(end_date - start_date) / 365 AS years", "(LEAST(end_date, '2026-12-31') - start_date) / 365 AS years", "AGE(end_date,", "AGE(LEAST(end_date, '2026-12-31'),")
-	for i, sql := range queries {
-		queries[i] = closed.Replace(sql)
-	}
 	files := map[string]string{
 		"vocabulary": "code,name,chapter\na,one,I\nb,two,I\nc,three,II\nd,three,II\n", "contraindications": "drug_code,dx_code\na,b\na,d\ne,b\n", "code_sets": "set_name,code\n",
 	}

@@ -1,6 +1,6 @@
 # Queries that 0.4.0 answered are refused
 
-**Found by** testers of the refusals about open spans and thresholds. **Open.**
+**Found by** testers of the refusals about open spans and thresholds. Those about spans [have ended](../open-ends.md).
 
 **How it showed.** Release 0.4.0 answered each of these rightly on the testers' rows. They are now refused, free.
 

@@ -16,6 +16,8 @@ type Analysis struct {
 	SplitsNulls bool
 	// FindsEmpty follows a test that no row passes through the aggregates above it. No price rests on that either. See empty.go.
 	FindsEmpty bool
+	// HasOpenEnds narrows further, so as to see whether a condition leaves open spans out. No price rests on that either. See infinity.go.
+	HasOpenEnds bool
 
 	dataset *schema.Dataset
 	spend   func(steps int)

@@ -26,6 +26,9 @@ func (a *Analysis) columns(node *cohort.Node) []Domain {
 	input := a.Columns(node.Inputs[0])
 	switch node.Op {
 	case cohort.Filter, cohort.Join:
+		if a.HasOpenEnds && node.Op == cohort.Filter && node.Inputs[0].Op == cohort.Group {
+			return a.ofGroupsWithin(node.Inputs[0], a.matching(node))
+		}
 		return a.matching(node)
 	case cohort.Project:
 		return a.ofAll(node.Values, input)
@@ -174,7 +177,7 @@ func (a *Analysis) ofAggregates(node *cohort.Node, row []Domain, most float64) [
 		case cohort.CountDistinct:
 			value = Between(fewest, int64(max(1, min(float64(rows), a.mostValues(value)))))
 		case cohort.Sum:
-			value = corners(value, Between(1, rows), limitedProduct)
+			value = corners(value, Between(1, rows), limitedProduct).endless(value.Endless)
 		case cohort.RowNumber, cohort.Rank, cohort.DenseRank:
 			value = Between(1, rows)
 		}

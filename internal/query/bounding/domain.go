@@ -14,6 +14,8 @@ type Domain struct {
 	Null  Nullness
 	// KeptDay says that each value is a day on which the patient has a row that the program reads.
 	KeptDay bool
+	// Endless has the sides whose bound only the end of an open span sets.
+	Endless Sides
 }
 
 // Nullness says whether a value can be NULL.
@@ -106,13 +108,17 @@ func (d Domain) union(other Domain) Domain {
 		return other.orNull(d.Null)
 	}
 	both := Listing(slices.Concat(d.Spans, other.Spans))
-	both.Null, both.KeptDay = max(d.Null, other.Null), d.KeptDay && other.KeptDay
+	both.Null, both.KeptDay, both.Endless = max(d.Null, other.Null), d.KeptDay && other.KeptDay, d.Endless|other.Endless
 	return both
 }
 
 // Within returns the values of d that are also in other.
 func (d Domain) Within(other Domain) Domain {
-	return Domain{Spans: overlaps(d.Spans, other.Spans), Null: min(d.Null, other.Null), KeptDay: d.KeptDay}
+	part := Domain{Spans: overlaps(d.Spans, other.Spans), Null: min(d.Null, other.Null), KeptDay: d.KeptDay}
+	if d.Endless != 0 {
+		part.Endless = d.stillEndless(part)
+	}
+	return part
 }
 
 // overlaps returns the parts of a's spans that lie in b's, each with the Value that it had in a.
@@ -142,7 +148,7 @@ func Outside(spans []cohort.Span) (others Domain) {
 
 // plus returns the sums of a value of each domain. Adding a constant keeps the gaps.
 func (d Domain) plus(other Domain) Domain {
-	if len(other.Spans) > len(d.Spans) {
+	if other.Endless > d.Endless || other.Endless == d.Endless && len(other.Spans) > len(d.Spans) {
 		d, other = other, d
 	}
 	var sums []cohort.Span
@@ -151,7 +157,7 @@ func (d Domain) plus(other Domain) Domain {
 			sums = append(sums, cohort.Span{First: limited(span.First + low), Last: limited(span.Last + high)})
 		}
 	}
-	return Listing(sums).orNull(max(d.Null, other.Null))
+	return Listing(sums).orNull(max(d.Null, other.Null)).endless(d.Endless | other.Endless)
 }
 
 // times returns the products of a value of each domain. A constant leaves gaps between a few values, as in decade * 10.
@@ -183,7 +189,7 @@ func (d Domain) negated() Domain {
 	for i, span := range d.Spans {
 		spans[len(spans)-1-i] = cohort.Span{First: -span.Last, Last: -span.First}
 	}
-	return Domain{Spans: spans, Null: d.Null}
+	return Domain{Spans: spans, Null: d.Null, Endless: d.Endless.swapped()}
 }
 
 // corners bounds a function that is monotone in each argument, whichever way.

@@ -29,6 +29,9 @@ func (a *Analysis) of(e *cohort.Expr, row []Domain) Domain {
 	case e.Kind == cohort.Case:
 		return a.ofCase(e.Args, row)
 	}
+	if stored, top, isOpenEnd := asOpenEnd(e); isOpenEnd {
+		return ofOpenEnd(a.Of(stored, row), top)
+	}
 	args, anyNull, allNull := a.ofAll(e.Args, row), NeverNull, DeclaredNull
 	for _, arg := range args {
 		anyNull, allNull = max(anyNull, arg.Null), min(allNull, arg.Null)
@@ -39,8 +42,12 @@ func (a *Analysis) of(e *cohort.Expr, row []Domain) Domain {
 	case cohort.Subtract:
 		return args[0].plus(args[1].negated())
 	case cohort.Multiply:
-		return args[0].times(args[1])
-	case cohort.Divide, cohort.FloorDivide, cohort.Remainder:
+		products := func(factor Domain) Domain { return factor.times(args[1]) }
+		return bySpans(args[0], products).endless(args[0].Endless.scaled(args[1]) | args[1].Endless.scaled(args[0]))
+	case cohort.Divide, cohort.FloorDivide:
+		quotients := func(dividend Domain) Domain { return ofDivision(e.Kind, dividend, args[1]) }
+		return bySpans(args[0], quotients).orNull(anyNull).endless(args[0].Endless.scaled(args[1]))
+	case cohort.Remainder:
 		return ofDivision(e.Kind, args[0], args[1]).orNull(anyNull)
 	case cohort.Same, cohort.IsNull:
 		return a.ofTest(e, args)
@@ -49,7 +56,7 @@ func (a *Analysis) of(e *cohort.Expr, row []Domain) Domain {
 	case cohort.Coalesce, cohort.Least, cohort.Greatest:
 		return ofChoice(e.Kind, args).withNull(allNull)
 	case cohort.Map:
-		return ofMap(e.Spans, args[0])
+		return ofMap(e.Spans, args[0]).endless(endlessOfMap(e.Spans, args[0]))
 	}
 	return anyNumber.orNull(DeclaredNull)
 }

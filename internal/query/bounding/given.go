@@ -69,6 +69,10 @@ func (a *Analysis) assume(test *cohort.Expr, known outcome, row []Domain) bool {
 			row[test.Args[0].Value].Spans = nil
 		}
 		return known != isTrue || a.Of(test.Args[0], row).Null != NeverNull
+	case cohort.Field:
+		if a.HasOpenEnds && known == isTrue {
+			row[test.Value] = row[test.Value].Within(Outside(Between(0, 0).Spans))
+		}
 	case cohort.In:
 		values := Domain{Spans: test.Spans}
 		if known != isTrue {
@@ -126,7 +130,20 @@ func (a *Analysis) require(e *cohort.Expr, values Domain, row []Domain) {
 	if e.Kind == cohort.Field {
 		row[e.Value] = row[e.Value].Within(values)
 	}
-	if values.Null != NeverNull { // which another argument, or the expression itself, may have caused
+	if stored, top, isOpenEnd := asOpenEnd(e); isOpenEnd {
+		if values = values.without(top); values.Has(Infinity) {
+			values = values.union(top)
+		}
+		a.require(stored, values, row)
+		return
+	}
+	if a.HasOpenEnds {
+		a.requireOfOpenEnds(e, values, row)
+	}
+	if values.Null != NeverNull || a.HasOpenEnds && e.Kind == cohort.Case { // NULL may be another argument's, or the expression's own
+		if a.HasOpenEnds {
+			a.requireOrNull(e, values, row)
+		}
 		return
 	}
 	valuesOf := func(arg *cohort.Expr) Domain { return a.Of(arg, row).withNull(NeverNull) }

@@ -28,7 +28,6 @@ func (l *lowering) bind(e *tree.Expr) *expr.Node {
 		if n = l.binder.Bind(e); n.Folded.Wrong {
 			refuseDigits(e.Offset)
 		}
-		l.checkOpenEnds(n)
 		l.bound[e] = n
 	}
 	return n
@@ -46,6 +45,9 @@ func (l *lowering) resolve(e *tree.Expr) *expr.Node {
 }
 
 func (c compiler) compile(e *tree.Expr) value { return c.node(c.bind(e)) }
+
+// kept is compile for a value that is only kept, or told from others of its column. So an end of a span stays compact.
+func (c compiler) kept(e *tree.Expr) value { return c.compact(c.bind(e)) }
 
 // compileAs is compile, but reads a quoted literal as a value of some type.
 func (c compiler) compileAs(e *tree.Expr, literal expr.Type) value {
@@ -70,7 +72,7 @@ func (c compiler) test(conditions ...*tree.Expr) *cohort.Expr {
 
 // ordered compiles an expression so that its integers are in the order of its values.
 func (c compiler) ordered(e *tree.Expr) value {
-	values := []value{c.compile(e)}
+	values := []value{c.kept(e)}
 	if c.alike(values, true, e.Offset).role == tree.ID {
 		refuseIdentifier(e.Offset)
 	}
@@ -111,7 +113,10 @@ func numbersOf(values []value) []*cohort.Expr {
 
 // node compiles an expression. A part that reads one column becomes a table of its values, which is exactly what a plain
 // scan would make of it. Arithmetic stays arithmetic, so that the executor can see the range in b.day <= a.day + 30.
-func (c compiler) node(n *expr.Node) value {
+func (c compiler) node(n *expr.Node) value { return c.widened(c.compact(n)) }
+
+// compact is node, but does not widen an end of a span.
+func (c compiler) compact(n *expr.Node) value {
 	const mostTerms = 10_000
 	v := c.unmeasured(n)
 	if c.spend(4 + c.sizeOf(v.number)); c.sizeOf(v.number) > mostTerms {
@@ -146,7 +151,7 @@ func (c compiler) unmeasured(n *expr.Node) value {
 	case n.Op == expr.Variable:
 		return c.column(c.columns[n.Reads])
 	case n.Reads >= 0 && n.Op != expr.IsNull && !isArithmetic(n):
-		variable := c.column(c.columns[n.Reads])
+		variable := c.argumentFor(n, c.column(c.columns[n.Reads]))
 		if splits := variable.texts != nil && (n.Op == expr.And || n.Op == expr.Or); variable.role == tree.Plain && !splits && !variable.cut { // see cutAlike
 			if v, fits := c.tabulated(n, variable); fits {
 				return v
@@ -159,13 +164,15 @@ func (c compiler) unmeasured(n *expr.Node) value {
 func (c compiler) byOperation(n *expr.Node) value {
 	switch {
 	case isEquality(n):
-		return value{c.equality(n.Offset, c.nodes(n.Args[0].Args...)...), whole}
+		sides := c.compacts(n.Args[0].Args...)
+		c.inOneOrder(sides)
+		return value{c.equality(n.Offset, sides...), whole}
 	case n.Op == expr.And:
 		return value{all(numbersOf(c.nodes(n.Args...))...), whole}
 	case n.Op == expr.Or:
 		return value{either(numbersOf(c.nodes(n.Args...))...), whole}
 	case n.Op == expr.IsNull:
-		return value{isNull(c.node(n.Args[0]).number), whole}
+		return value{isNull(c.compact(n.Args[0]).number), whole}
 	case n.Function == expr.Not:
 		return value{not(c.node(n.Args[0]).number), whole}
 	case n.Function == expr.Less:
@@ -214,7 +221,7 @@ func isEquality(n *expr.Node) bool {
 }
 
 func (c compiler) comparison(kind cohort.Kind, n *expr.Node) value {
-	sides := c.nodes(n.Args...)
+	sides := c.sidesOf(n)
 	if test := c.comparedExactly(kind, sides); test != nil {
 		return value{test, whole}
 	}
@@ -249,19 +256,20 @@ func (c compiler) choice(n *expr.Node) value {
 	if kind, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(arms, 0) {
 		a, b := arms[1].Args[0], arms[1].Args[1]
 		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(arms, 2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
-			return c.extreme(kind, a.Offset, c.nodes(a, b))
+			return c.extremeOf(kind, a, b)
 		}
 	}
 	var results []value
 	for i := 1; i < len(arms); i += 2 {
-		results = append(results, c.node(arms[i]))
+		results = append(results, c.compact(arms[i]))
 	}
-	results = append(results, c.node(arms[len(arms)-1]))
+	results = append(results, c.compact(arms[len(arms)-1]))
 	return c.oneOf(results, func(i int) *cohort.Expr { return c.node(arms[2*i]).number }, n.Offset)
 }
 
 // oneOf returns the first of some results whose test is true, or else the last, which has none.
 func (c compiler) oneOf(results []value, testOf func(int) *cohort.Expr, offset int) value {
+	end := c.inOneOrder(results)
 	r, fractions := c.reckon(results...)
 	common, last := c.alike(results, false, offset), len(results)-1
 	number, exact := results[last].number, fractions[last]
@@ -271,6 +279,7 @@ func (c compiler) oneOf(results []value, testOf func(int) *cohort.Expr, offset i
 			exact = r.chosen(test, fractions[i], exact)
 		}
 	}
+	common.end = end
 	return r.keep(value{number, common}, exact)
 }
 
@@ -341,14 +350,15 @@ func (c compiler) monthsLater(function *expr.Node, date value) value {
 		return date
 	}
 	var steps []cohort.Span
-	first, last := c.domainOf(date).Ends()
-	c.spend(int(min(last-first, mostSteps)))
-	for day := first; day <= last; day++ {
-		days := cohort.Null
-		if later := function.Eval([]expr.Value{expr.Whole(day)}); !later.IsNull() {
-			days = later.Int() - day
+	for _, span := range c.domainOf(date).Spans {
+		c.spend(int(min(span.Last-span.First, mostSteps)))
+		for day := span.First; day <= span.Last; day++ {
+			days := cohort.Null
+			if later := function.Eval([]expr.Value{expr.Whole(day)}); !later.IsNull() {
+				days = later.Int() - day
+			}
+			steps = appendStep(steps, cohort.Span{First: day, Last: day, Value: days})
 		}
-		steps = appendStep(steps, cohort.Span{First: day, Last: day, Value: days})
 	}
 	return value{plus(date.number, mapped(date.number, steps)), whole}
 }

@@ -31,6 +31,7 @@ func (l *lowering) narrowest(root *cohort.Node) *cohort.Node {
 // within the 90 days before it, prescriptions are read from 3 October 2025.
 func (l *lowering) narrowed(node *cohort.Node, wanted []bounding.Domain) *cohort.Node {
 	l.spend(20)
+	l.series.noteWanted(node, wanted)
 	narrower := *node
 	if i := slices.Index(node.Columns, column.DayColumn); i >= 0 && hasOwnDays(l.dataset, node) {
 		if first, last := wanted[i].Ends(); wanted[i].HasValues() {

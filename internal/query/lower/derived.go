@@ -77,7 +77,6 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	s.GroupBy = nil
 	for _, key := range d.keys {
-		d.checkClosed(d.driftsOfExpr(key), key.Offset)
 		s.GroupBy = append(s.GroupBy, d.ofRow(key, asKey))
 	}
 	for i := range s.Items {
@@ -109,7 +108,7 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 func (d *deriver) isNeedless(test tree.KeyTest) bool {
 	isReflected := test.ReadsOneColumn()
 	for key := range test.Keys {
-		if d.on(d.root).compile(key).cut {
+		if v := d.on(d.root).compile(key); v.cut || d.isEndless(v) {
 			return true
 		}
 		isReflected = isReflected && key.Kind == syntax.Column && d.bind(key).Type != expr.Boolean
@@ -179,10 +178,11 @@ func (d *deriver) ofAggregate(call *tree.Expr) *tree.Expr {
 		purpose := asAmount
 		if clausesOf(call).Within != nil || call.Text == "median" || call.Text == "min" || call.Text == "max" {
 			purpose = asRank
-			d.checkClosed(d.driftsOfCall(call), call.Offset)
 		} else if call.Text != "count" && len(call.Args) == 1 {
-			d.checkClosed(d.driftsOfCall(call), call.Offset)
 			d.noteWideBound(call.Args[0])
+		}
+		if rewritten := d.ofEndlessAggregate(call, purpose); rewritten != nil {
+			return rewritten
 		}
 		return call.Map(func(part *tree.Expr) *tree.Expr { return d.ofRow(part, purpose) })
 	}
@@ -232,6 +232,11 @@ func (d *deriver) ofRow(e *tree.Expr, purpose use) *tree.Expr {
 	if len(columns) == 0 {
 		return e
 	}
+	if len(columns) == 1 {
+		if by := d.ofOpenEnd(e, columns[0], purpose); by != nil {
+			return by
+		}
+	}
 	c, n := d.on(d.root), d.bind(e)
 	if i := slices.IndexFunc(d.replaced, func(r replacement) bool { return r.use == purpose && r.of.Type == n.Type && expr.Equal(r.of, n) }); i >= 0 {
 		return d.replaced[i].by
@@ -247,7 +252,7 @@ func (d *deriver) ofRow(e *tree.Expr, purpose use) *tree.Expr {
 	case purpose != asKey && (isOperator(e, "and") || isOperator(e, "or")): // so that a rate's dividend is seen to be part of its divisor
 	case isOperator(e, "||") || e.Kind == syntax.Call && e.Text == "concat":
 	default:
-		by = d.newColumn(c.node(n), n, purpose)
+		by = d.computedByProgram(e, purpose)
 	}
 	if by == nil && e.Kind == syntax.Column {
 		syntax.Refuse(syntax.NeedsBound, e.Offset, "one patient can make this so large that hiding them would drown the answer in noise: cap it, as in LEAST(total, 10000)")

@@ -35,7 +35,6 @@ func (l *lowering) attachFirstRow(r rows, top *tree.Relation, kind tree.JoinKind
 		}
 		return d
 	}
-	l.checkOpenOrder(top.Order, false)
 	for _, term := range top.Order {
 		number := m.both.told(m.both.ordered(term.Expr)).number
 		if term.Descending {

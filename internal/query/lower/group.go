@@ -16,7 +16,6 @@ func (l *lowering) group(relation *tree.Relation, above need) rows {
 	keys, calls := relation.Columns[:relation.Keys], above.among(relation.Columns[relation.Keys:])
 	input := l.input(relation.Inputs[0], need{distinct: ignoreRepeats(calls)}, definitions(slices.Concat(keys, calls))...)
 	l.checkPartition(relation, input, definitions(keys))
-	l.checkOpenKeys(definitions(keys)...)
 	keyed := l.computed(input, keys)
 	for _, key := range keys {
 		l.on(keyed).told(keyed.values[key])
@@ -110,18 +109,16 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 	for _, finish := range totals {
 		finish()
 	}
-	for _, column := range calls {
-		if v := r.values[column]; l.readsSpans && v.grows {
-			low, high := l.on(r).domainOf(v).Ends()
-			l.totals[column] = expr.Between(v.decode(low), v.decode(high))
-		}
-	}
 	return r
 }
 
 // amongValuesOf writes out that a mean lies between the ends of its argument. Its domain would otherwise be that of the sum.
 func (c compiler) amongValuesOf(argument, mean value) value {
-	low, high := c.domainOf(argument).Ends()
+	domain := c.domainOf(argument)
+	if domain.Endless != 0 { // and so is the sum, which a cap would hide
+		return mean
+	}
+	low, high := domain.Ends()
 	low, _ = mean.encode(argument.decode(low))
 	high, _ = mean.encode(argument.decode(high))
 	mean.number, mean.grows = choose(isNull(mean.number), null, clamped(mean.number, low, high)), argument.grows
@@ -140,10 +137,9 @@ func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
 	case function == cohort.Min || function == cohort.Max:
 		argument = c.ordered(call.Args[0])
 	default:
-		argument = c.compile(call.Args[0])
+		argument = c.kept(call.Args[0])
 	}
 	if clauses.Distinct && function == cohort.Count {
-		c.checkOpenKeys(call.Args...)
 		function, argument = cohort.CountDistinct, c.told(argument)
 	}
 	c.noteUndeclared(call)

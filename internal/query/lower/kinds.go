@@ -6,7 +6,6 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/query/bounding"
-	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -61,66 +60,6 @@ func (l *lowering) daysOfSpans(read *cohort.Node, wanted []bounding.Domain) day.
 	}
 	days.First = max(days.First, min(reached, days.Last).NewYear(0))
 	return days
-}
-
-// checkOpenEnds refuses a test that tells apart the dates after the last that a span's end can have, since all of them are stored as that one.
-// It takes only tests of an end alone, and leaves the others for checkOpenTests.
-func (l *lowering) checkOpenEnds(n *expr.Node) {
-	n.Find(func(test *expr.Node) bool {
-		if l.readsSpans && (test.Op == expr.In || test.Function == expr.Less || test.Function == expr.AtMost) {
-			l.comparisons = append(l.comparisons, test)
-		}
-		if test.Type != expr.Boolean || test.Reads < 0 || test.Op == expr.Variable || test.Op == expr.Constant {
-			return false
-		}
-		end := l.endIn(l.columns[test.Reads])
-		if end == nil {
-			return false
-		}
-		later := []expr.Value{expr.Whole(int64(day.Date(9999, 12, 31)))}
-		test.Find(func(part *expr.Node) bool {
-			for _, date := range append(slices.Clip(part.Set), part.Value) {
-				if (part.Type == expr.Date && part.Op == expr.Constant || part.Op == expr.In && part.Args[0].Type == expr.Date) && !date.IsNull() && date.Int() > end.Max {
-					later = append(later, date)
-				}
-			}
-			return false
-		})
-		point := make([]expr.Value, test.Reads+1)
-		at := func(date expr.Value) expr.Value { point[test.Reads] = date; return test.Eval(point) }
-		l.spend(len(later) * test.Size)
-		stored := at(expr.Whole(end.Max))
-		if slices.ContainsFunc(later, func(date expr.Value) bool { return at(date).IsTrue() != stored.IsTrue() }) {
-			syntax.Refuse(syntax.Unsupported, test.Offset, "%s stores every later date, such as 9999-12-31, as %v, so this test would take open spans for ones that end then: "+
-				"write %[1]s >= '%[2]v' for those spans, or %[1]s < '%[2]v' for the others", end.Name, day.Day(end.Max))
-		}
-		return false
-	})
-}
-
-// endIn returns the end of a table of spans if a column is that end, or passes it on with no cap.
-func (l *lowering) endIn(c *tree.Column) *schema.Column {
-	if l.spend(1); c == nil || c.Variable.Type != expr.Date {
-		return nil
-	} else if c.Of.Op == tree.Table {
-		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == tree.FirstDeclared+end {
-			return &c.Of.Table.Columns[end]
-		}
-		return nil
-	}
-	if c.Value == nil || c.Value.Find(func(part *tree.Expr) bool { return part.Kind == syntax.Call && part.Text == "least" }) != nil {
-		return nil
-	}
-	sources := c.Value.Args // and not the order of a window
-	if c.Value.Kind == syntax.Column {
-		sources = []*tree.Expr{c.Value}
-	}
-	for _, source := range columnsOf(sources...) {
-		if end := l.endIn(source); end != nil {
-			return end
-		}
-	}
-	return nil
 }
 
 // eachSpanOnce keeps the spans that overlap the job's days. A span is stored in each of its years, and only the first of those within the days counts.

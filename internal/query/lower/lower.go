@@ -73,7 +73,6 @@ type lowering struct {
 	aggregate   *tree.Aggregate
 	days        day.Range
 	seeksDays   bool // see Days
-	readsSpans  bool
 	omitsGroups bool
 	rules       *expr.Rules
 	analysis    *bounding.Analysis
@@ -84,6 +83,12 @@ type lowering struct {
 
 	undeclared Undeclared
 
+	// See infinity.go.
+	widensEnds  bool           // or else the top code is taken for max
+	seesOpenEnd bool           // that makes a difference
+	lastEnd     *schema.Column // that was read, for a refusal to name
+	series      *seriesTrial   // nil unless this is one
+
 	binder       expr.Binder
 	bound        map[*tree.Expr]*expr.Node
 	columns      map[int]*tree.Column // by number, once they have been bound
@@ -91,12 +96,7 @@ type lowering struct {
 	fractions    map[value]fraction // see exact.go
 	casts        []expr.TextCast    // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
-	drifts       map[*tree.Column][]drift
-	driftsByNode map[*expr.Node][]drift
-	usual        map[*tree.Column]expr.Range
-	totals       map[*tree.Column]expr.Range // of the counts and sums that have been lowered, if readsSpans
-	comparisons  []*expr.Node                // that have been bound, if readsSpans
-	dictionaries []*dictionary               // of stored columns
+	dictionaries []*dictionary // of stored columns
 }
 
 func newLowering(request Request) *lowering {
@@ -104,9 +104,7 @@ func newLowering(request Request) *lowering {
 	l := &lowering{
 		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules, omitsGroups: request.OmitsGroups, report: request.Spend,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
-		drifts: map[*tree.Column][]drift{}, driftsByNode: map[*expr.Node][]drift{},
-		usual: map[*tree.Column]expr.Range{}, totals: map[*tree.Column]expr.Range{}, fractions: map[value]fraction{},
-		readsSpans: request.Aggregate.Input.Find(func(r *tree.Relation) bool { return r.Op == tree.Table && r.Table.HasSpans() }) != nil,
+		fractions: map[value]fraction{},
 	}
 	l.spend = func(more int) {
 		if steps += more; steps > mostSteps {
@@ -122,7 +120,11 @@ func newLowering(request Request) *lowering {
 
 // Lower translates an aggregate.
 func Lower(request Request) *Derived {
-	l, input := newLowering(request), request.Aggregate.Input
+	return withOpenEnds(request, func(l *lowering) *Derived { return l.translate(request) })
+}
+
+func (l *lowering) translate(request Request) *Derived {
+	input := request.Aggregate.Input
 	wanted := needOf(request.Aggregate)
 	var counted *tree.Column
 	if request.CountsByDay {
@@ -133,7 +135,9 @@ func Lower(request Request) *Derived {
 	root := l.root(request.Aggregate, wanted)
 	days := daysRead(root.node)
 	derived := l.derive(root, request.Aggregate.Select, counted)
-	l.checkOpenTests()
+	if !l.widensEnds {
+		l.checkSeries(request)
+	}
 	derived.Days, derived.Notes, derived.Undeclared = days, l.notes, l.undeclared
 	if l.undeclared.Notes != nil {
 		derived.Undeclared.FindEmpty = func() *tree.Expr { return l.emptyAggregate(root) }
@@ -143,9 +147,10 @@ func Lower(request Request) *Derived {
 
 // Days returns a range within the request's that has every row which can matter. A table of spans, too, is narrowed by the query's conditions.
 func Days(request Request) day.Range {
-	l := newLowering(request)
-	l.seeksDays, l.analysis.SplitsNulls = true, true
-	return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
+	return withOpenEnds(request, func(l *lowering) day.Range {
+		l.seeksDays, l.analysis.SplitsNulls = true, true
+		return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
+	})
 }
 
 // root lowers the rows that an aggregate sees.

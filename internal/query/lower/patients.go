@@ -187,7 +187,7 @@ func (l *lowering) checkPartition(relation *tree.Relation, input rows, keys []*t
 	// The rows of all patients that have NULL in a key would be one partition.
 	if slices.ContainsFunc(keys, func(key *tree.Expr) bool {
 		return tree.RoleOf(key) != tree.Plain && l.identifies(key, l.checkPatients(below)) &&
-			(l.hasValue(below, key) || l.on(input).domainOf(l.on(input).compile(key)).Null != bounding.DeclaredNull)
+			(l.hasValue(below, key) || l.on(input).domainOf(l.on(input).kept(key)).Null != bounding.DeclaredNull)
 	}) {
 		return
 	}

@@ -50,7 +50,7 @@ func (l *lowering) expand(op cohort.Operator, r rows, public *tree.Relation, con
 
 	// Each public row starts with 1, and so does each key. That leaves a way to write a table with no row that matches.
 	node := &cohort.Node{Op: op, Values: []*cohort.Expr{always}}
-	kept := slices.Clone(public.Rows)
+	kept := l.series.rowsOf(public)
 	var encodings []encoding
 	var positions []int
 	for _, key := range keys {
@@ -85,6 +85,9 @@ func (l *lowering) expand(op cohort.Operator, r rows, public *tree.Relation, con
 	}
 	if len(kept) == 0 {
 		node.Public = [][]int64{slices.Repeat([]int64{cohort.Null}, 1+len(positions))}
+	}
+	for _, column := range columns {
+		l.series.noteField(node, column, expanded.values[column].number)
 	}
 	return filtered(expanded, l.on(expanded).test(rest...))
 }

@@ -65,7 +65,11 @@ func (l *lowering) storedRows(table *tree.Relation, columns []*tree.Column) rows
 			r.values[c], r.node.Columns = value{field, whole}, append(r.node.Columns, column.DayColumn)
 		default:
 			position := c.Position - tree.FirstDeclared
-			r.values[c], r.node.Columns = l.decoded(field, &table.Table.Columns[position]), append(r.node.Columns, position)
+			v := l.decoded(field, &table.Table.Columns[position])
+			if v.end = endOf(table.Table, position); v.end != nil {
+				l.lastEnd = v.end
+			}
+			r.values[c], r.node.Columns = v, append(r.node.Columns, position)
 		}
 	}
 	return r

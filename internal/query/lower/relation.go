@@ -49,7 +49,7 @@ func (l *lowering) computed(r rows, columns []*tree.Column) rows {
 	c := l.on(r)
 	r.values = maps.Clone(r.values)
 	for _, column := range columns {
-		r.values[column] = c.compile(column.Value)
+		r.values[column] = c.kept(column.Value)
 	}
 	return r
 }
@@ -83,14 +83,16 @@ func (l *lowering) union(relation *tree.Relation, above need) rows {
 		values := make([]value, len(arms))
 		for i, arm := range arms {
 			if values[i] = arm.values[column]; column.Of == relation {
-				values[i] = l.on(arm).compile(relation.Arms[i][column.Position])
+				values[i] = l.on(arm).kept(relation.Arms[i][column.Position])
 			}
 		}
 		if !slices.ContainsFunc(values, func(v value) bool { return v != thePatient }) {
 			continue
 		}
+		end := inOneOrder(values, func(i int) compiler { return l.on(arms[i]) })
 		given := slices.Clone(values)
 		common := l.unify(values, false, func(i int) bounding.Domain { return l.on(arms[i]).domainOf(values[i]) }, relation.Offset)
+		common.end = end
 		result.values[column] = value{field(numbersOf(values)), common}
 		l.carryUnion(arms, given, result.values[column], field)
 	}

@@ -9,6 +9,7 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
+	"ration/internal/schema"
 )
 
 // value is an SQL value as a program computes it: an integer or NULL, and what that integer means.
@@ -47,6 +48,8 @@ type encoding struct {
 	round    int64
 	// grows is set for a count or a sum of a patient's rows, whose domain is far wider than its usual values.
 	grows bool
+	// end is set for a compact end of a span, whose integer end.Max stands for infinity. See infinity.go.
+	end *schema.Column
 }
 
 var whole = encoding{scale: 1}

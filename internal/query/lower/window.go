@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -12,15 +13,13 @@ import (
 // sorted returns a Window or a Top over r. Constants, such as the patient, divide and sort nothing.
 func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, order []syntax.Order) rows {
 	c, node := l.on(r), &cohort.Node{Op: op}
-	l.checkOpenOrder(order, false)
-	l.checkOpenKeys(partition...)
 	if r.correlated {
 		for _, column := range l.outer.columns {
 			partition = append(slices.Clip(partition), column.At(0))
 		}
 	}
 	for _, key := range partition {
-		if number := c.told(c.compile(key)).number; number.Kind != cohort.Constant {
+		if number := c.told(c.kept(key)).number; number.Kind != cohort.Constant {
 			node.Values = append(node.Values, number)
 		}
 	}
@@ -64,7 +63,6 @@ func (l *lowering) window(relation *tree.Relation, above need) rows {
 	for _, column := range calls {
 		call, over := column.Value, column.Value.Over
 		l.checkPartition(relation, r, over.Partition)
-		l.checkOpenOrder(over.Order, !tree.DependsOnTies(call))
 		place := func(n int) int { return min(max(n, -cohort.Unbounded), cohort.Unbounded) }
 		frame := cohort.Frame{From: place(over.From), To: place(over.To), Peers: !over.Rows}
 		switch {
@@ -102,6 +100,9 @@ func (l *lowering) neighbour(r rows, column *tree.Column) rows {
 	window.node.Aggregates = []cohort.Aggregate{{Function: cohort.Exists, Frame: frame}}
 	window = l.aggregated(window, first, l.on(r), []*tree.Column{column}, frame)
 	results := []value{window.values[column], l.on(window).compileAs(call.Args[2], column.Variable.Type)}
+	if c := l.on(r); l.widensEnds && c.domainOf(c.kept(call.Args[0])).Null != bounding.DeclaredNull { // so it can cap an end
+		results[0].number = cohort.Apply(cohort.Coalesce, results[0].number, undeclaredNull)
+	}
 	if l.bind(call.Args[0]).Type == expr.Untyped {
 		results[0] = l.on(window).compileAs(call.Args[0], column.Variable.Type)
 	}
@@ -121,7 +122,7 @@ func (l *lowering) withinDistance(r rows, column *tree.Column, frame cohort.Fram
 	for _, number := range l.sorted(cohort.Window, r, over.Partition, nil).node.Values {
 		tests = append(tests, cohort.Apply(cohort.Same, number, shifted(number, width)))
 	}
-	key := l.on(r).ordered(over.Order[0].Expr)
+	key := l.on(r).widened(l.on(r).ordered(over.Order[0].Expr))
 	if over.Order[0].Descending {
 		key.number = times(key.number, -1)
 	}

@@ -78,29 +78,6 @@ func (a *Aggregate) ownConditions() []*Expr {
 	return conjuncts(a.Select.Where)
 }
 
-// DropsNull reports whether one of a column's EarlyConditions drops the rows on which it is NULL.
-func (a *Aggregate) DropsNull(c *Column) bool {
-	return rejectsNull(a.EarlyConditions(c), func(other *Column) bool { return other == c })
-}
-
-// EarlyConditions lists some that drop a row with a column's value before that can affect any other row.
-func (a *Aggregate) EarlyConditions(c *Column) []*Expr {
-	conditions := a.ownConditions()
-	for r := a.Input; r != c.Of; {
-		i := slices.IndexFunc(r.Inputs, func(input *Relation) bool { return input.contains(c.Of) })
-		switch {
-		case i < 0 || r.Op == Join && (r.Kind == Full || r.Kind == Left && i == 1):
-			return nil
-		case r.Op == Filter || r.Op == Join && (r.Kind == Inner || r.Kind == Semi || i == 1):
-			conditions = slices.Concat(conditions, r.Conditions)
-		case r.Op != Join:
-			conditions = nil
-		}
-		r = r.Inputs[i]
-	}
-	return conditions
-}
-
 func (r *Relation) conditionsOnEveryRow() (conditions []*Expr) {
 	inputs := r.Inputs
 	switch {

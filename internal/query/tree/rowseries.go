@@ -33,18 +33,32 @@ func (b *binder) rowSeries(s *syntax.FromItem, outer, beside *scope) (_ *Relatio
 	r, names := b.source(&whole, outer, beside)
 	each := names.columns[0].Expr
 	if len(r.Rows) > 0 {
-		r.Columns[0].Until, r.Columns[0].Latest = last, r.Rows[len(r.Rows)-1][0]
+		r.Columns[0].Until, r.Columns[0].Latest = last, latest
 	}
 	return r, names, []*Expr{operator(">=", each, first), operator("<=", each, last)}
 }
 
-// filterLater tries a filter of a row's series on the months of the hundred years after its Latest.
-func (b *binder) filterLater(series *Column, conditions []*Expr) {
+// Beyond returns some dates after a row's series' Latest that pass its filters: the next day, and the months of a hundred years.
+func (c *Column) Beyond() []expr.Value {
+	if c.Later != nil {
+		return c.Later
+	}
+	return append([]expr.Value{expr.Whole(c.Latest.Int() + 1)}, monthsAfter(c.Latest)...)
+}
+
+func monthsAfter(date expr.Value) (starts []expr.Value) {
 	const months = 1200
-	if year, month, _ := day.Day(series.Latest.Int()).Time().Date(); series.Later == nil {
-		for later := range time.Month(months) {
-			series.Later = append(series.Later, expr.Whole(int64(day.Date(year+int(month+later)/12, (month+later)%12+1, 1))))
-		}
+	year, month, _ := date.Day().Time().Date()
+	for later := range time.Month(months) {
+		starts = append(starts, expr.Whole(int64(day.Date(year, month+1+later, 1))))
+	}
+	return starts
+}
+
+// filterLater tries a filter of a row's series on the months after its Latest.
+func (b *binder) filterLater(series *Column, conditions []*Expr) {
+	if series.Later == nil {
+		series.Later = monthsAfter(series.Latest)
 	}
 	apart := *b // so that a job of an earlier sampler keeps all of its steps
 	apart.steps = maxSteps

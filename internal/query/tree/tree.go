@@ -143,7 +143,7 @@ type Column struct {
 	Of       *Relation // that adds it
 	Position int       // in Of.Columns
 	Value    *Expr     // nil unless Of is a Compute, a Group or a Window
-	// Until is where a row's own generate_series ends, if the column is one. Latest is the last value that the schema allows it.
+	// Until is where a row's own generate_series ends, if the column is one. Latest is the last that the schema allows Until, with each end of a span at its max.
 	Until  *Expr
 	Latest expr.Value
 	// Later has some dates after that which pass its filters. It is nil until it has met one.
