@@ -76,8 +76,38 @@ func TestAJobWaitsForASharedTableThatIsOutOfReach(t *testing.T) {
 	sound, err := os.ReadFile(path)
 	clustertest.Must(t, errors.Join(err, os.WriteFile(path, make([]byte, len(sound)), 0o600)))
 	submit(t, cluster.Admin, "row", oneRegion(days), http.StatusAccepted)
+	cluster.Stop(1) // the job's own node is not needed
 	clustertest.Must(t, os.WriteFile(path, sound, 0o600))
+	cluster.Restart(1)
 	_, err = cluster.Admin.Run(t.Context(), "row", oneRegion(days), nil)
 	clustertest.Must(t, err)
 	wantSpent(t, cluster, days, "0.3")
+}
+
+func TestANearlyAccurateAnswerHidesNoExcerptFromAWaitingJob(t *testing.T) {
+	t.Parallel()
+	for name, isFirst := range map[string]bool{"it comes before the job": true, "it comes after": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, days := start(t, 1, 1, schema.Paced)
+			grace, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "grace", Roles: []string{"analyst"}})
+			clustertest.Must(t, err)
+			cluster.Run("dataset", "policy", "visits", "--weight", "admin=100", "--weight", "grace=0.1")
+			const counts = "COUNT(*), COUNT(*) FILTER (WHERE age > 17) FROM visits "
+			other, row := cluster.Admin.WithToken(grace.Token), oneRegion(days)
+			row.SQL, row.Rho = "SELECT "+counts+"WHERE region = 'R02'", "0.101"
+			nearly, whole := row, row
+			nearly.Rho, whole.SQL, whole.Rho = "0.1", "SELECT region, "+counts+"GROUP BY region", "0.15"
+			if isFirst {
+				submit(t, cluster.Admin, "nearly", nearly, http.StatusOK)
+			}
+			submit(t, other, "row", row, http.StatusAccepted)
+			submit(t, cluster.Admin, "nearly", nearly, http.StatusOK)
+			submit(t, cluster.Admin, "whole", whole, http.StatusOK)
+			awaitNoneWaiting(t, cluster, grace.Token)
+			if got, err := other.Run(t.Context(), "row", row, nil); err != nil || got.Charged != 0 {
+				t.Errorf("got %+v, %v", got, err)
+			}
+		})
+	}
 }

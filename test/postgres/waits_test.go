@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -98,42 +99,41 @@ func TestAQueryNeedsOnlyItsOwnShards(t *testing.T) {
 func TestClosingAConnectionCancelsItsWaitingJob(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
-	c := f.connect(1, "SET ration.rho = 8000").PgConn()
-	c.Frontend().Send(&pgproto3.Query{String: count})
-	clustertest.Must(t, c.Frontend().Flush())
-	_, err := c.Frontend().Receive() // the notice that it waits
-	clustertest.Must(t, err)
-	clustertest.Must(t, c.Conn().Close())
+	clustertest.Must(t, f.sendWaiting(t, 1, "SET ration.rho = 8000").Conn().Close())
 	f.awaitListed(t, "cancelled")
 }
 
 func TestTheJobOfADeadNodesConnectionIsNotCharged(t *testing.T) {
 	t.Parallel()
-	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
-	c := f.connect(1, "SET ration.rho = 8000").PgConn()
-	c.Frontend().Send(&pgproto3.Query{String: count})
-	clustertest.Must(t, c.Frontend().Flush())
-	_, err := c.Frontend().Receive() // the notice that it waits
-	clustertest.Must(t, err)
-	f.Kill(1)
-	f.Restart(1)
-	f.Run("dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1")
+	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
+	dead := 2
+	if f.AwaitHealthy().Shards[0].Leader == 2 {
+		dead = 3
+	}
+	f.sendWaiting(t, dead, "SET ration.rho = 8000")
+	time.Sleep(100 * time.Millisecond) // so that its home has had its watch
+	f.Kill(dead)
+	f.Restart(dead)
+	f.Run(unlockAll...)
 	f.awaitListed(t, "no_connection")
 	f.expectSpent("0")
 	f.expect(f.connect(1, "SET ration.rho = 8000"), count, "")
 	f.expectSpent("8000")
 }
 
-func TestAQueryOnAHungNodeStaysCancelled(t *testing.T) {
-	t.Parallel()
-	t.Run("by its ID", func(t *testing.T) { checkHungQuery(t, true) })
-	t.Run("on another connection", func(t *testing.T) { checkHungQuery(t, false) })
+// hungQuery is a query that waits on node 3, which is paused. Its job's home has forgotten who watched it.
+type hungQuery struct {
+	*fixture
+	ended chan error
+	// ask runs a command on a node that runs.
+	ask func(args ...string) []byte
 }
 
-func checkHungQuery(t *testing.T, byID bool) {
-	t.Parallel()
+var unlockAll = []string{"dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1"}
+
+func startHungQuery(t *testing.T) hungQuery {
 	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
-	ask := func(args ...string) (output []byte) { // of a node that runs
+	ask := func(args ...string) (output []byte) {
 		clustertest.Await(t, func() (err error) {
 			command := f.Command(args...)
 			command.Env = append(command.Env, "RATION_URL="+f.Node(1).URL)
@@ -153,30 +153,86 @@ func checkHungQuery(t *testing.T, byID bool) {
 	}()
 	f.awaitNotice("waits")
 	f.Signal(3, syscall.SIGSTOP)
-	for _, node := range []int{1, 2} { // so that the job's home forgets who watched it
+	for _, node := range []int{1, 2} {
 		f.Kill(node)
 		f.Restart(node)
 	}
-	if !byID {
-		ask("jobs") // until the node serves
-		f.expect(f.connect(1, "SET ration.rho = 8000; SET statement_timeout = 3000"), count, "57014")
-	}
-	ask("dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1")
-	if byID {
-		var listed string
-		clustertest.Await(t, func() error {
-			if listed = string(ask("jobs", "--json")); !strings.Contains(listed, "PostgreSQL connection") {
-				return errors.New("the job's turn has not come: " + listed)
-			}
-			return nil
-		})
-		ask("jobs", "cancel", regexp.MustCompile(`pg-[\w-]+`).FindString(listed))
-	}
-	f.Signal(3, syscall.SIGCONT)
-	if err := <-ended; err == nil {
+	ask("jobs") // until the node serves
+	return hungQuery{f, ended, ask}
+}
+
+func TestAQueryOnAHungNodeStaysCancelled(t *testing.T) {
+	t.Parallel()
+	q := startHungQuery(t)
+	q.ask(unlockAll...)
+	var listed string
+	clustertest.Await(t, func() error {
+		if listed = string(q.ask("jobs", "--json")); !strings.Contains(listed, "PostgreSQL connection") {
+			return errors.New("the job's turn has not come: " + listed)
+		}
+		return nil
+	})
+	q.ask("jobs", "cancel", regexp.MustCompile(`pg-[\w-]+`).FindString(listed))
+	q.Signal(3, syscall.SIGCONT)
+	if err := <-q.ended; err == nil {
 		t.Error("the cancelled query was answered")
 	}
+	q.expectSpent("0")
+}
+
+func TestAnotherConnectionCancelsNoQueryOnAHungNode(t *testing.T) {
+	t.Parallel()
+	q := startHungQuery(t)
+	_, err := q.exec(q.connect(1, "SET ration.rho = 8000; SET statement_timeout = 3000"), count)
+	if stateOf(err) != "57014" || !strings.Contains(err.Error(), "another of your connections") {
+		t.Error("the query that timed out got", err)
+	}
+	q.ask(unlockAll...)
+	q.Signal(3, syscall.SIGCONT)
+	clustertest.Must(t, <-q.ended)
+	q.expectSpent("8000")
+}
+
+// sendWaiting returns a connection to a node whose query has been told that it waits.
+func (f *fixture) sendWaiting(t *testing.T, node int, settings string) *pgconn.PgConn {
+	c := f.connect(node, settings).PgConn()
+	c.Frontend().Send(&pgproto3.Query{String: count})
+	clustertest.Must(t, c.Frontend().Flush())
+	_, err := c.Frontend().Receive()
+	clustertest.Must(t, err)
+	return c
+}
+
+func TestConnectionsThatCloseWhileTheirNodeHangsPayNothing(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
+	hung := 2
+	if f.AwaitHealthy().Shards[0].Leader == 2 {
+		hung = 3
+	}
+	waiting := f.sendWaiting(t, hung, "SET ration.rho = 8000")
+	unread := f.connect(hung, "SET ration.rho = 1").PgConn()
+	f.Signal(hung, syscall.SIGSTOP)
+	unread.Frontend().Send(&pgproto3.Query{String: count + " AND age > 5"})
+	clustertest.Must(t, errors.Join(unread.Frontend().Flush(), unread.Conn().Close(), waiting.Conn().Close()))
+	clustertest.Await(t, func() error {
+		unlock := f.Command(unlockAll...)
+		unlock.Env = append(unlock.Env, "RATION_URL="+f.Node(1).URL)
+		return unlock.Run()
+	})
+	f.Signal(hung, syscall.SIGCONT)
+	f.awaitListed(t, "cancelled")
 	f.expectSpent("0")
+}
+
+func TestASessionCanTurnReuseOff(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 2")
+	f.expect(c, count+"; SET ration.rho = 1;"+count, "")
+	f.expectSpent("2")
+	f.expect(c, "SET ration.reuse = off; SET ration.rho = 0.5;"+count+";"+count, "")
+	f.expectSpent("2.5")
 }
 
 func TestAQueryWhoseParameterHasChangedItsTypePaysOnce(t *testing.T) {

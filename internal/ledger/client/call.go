@@ -74,7 +74,10 @@ func (c *Client) shardOfCall(number uint64) *shardCalls {
 func (c *Client) begin(shard int, patience patience, request *pb.Request) *call {
 	now, state := c.host.Elapsed(), &c.shards[shard]
 	number := c.calls.Add(1)*uint64(len(c.shards)) + uint64(shard)
-	numbered := &pb.Request{Call: number, Bearer: request.Bearer, AwaitsFree: request.AwaitsFree, Kind: request.Kind}
+	numbered := &pb.Request{
+		Call: number, Bearer: request.Bearer, Kind: request.Kind,
+		AwaitsFree: request.AwaitsFree, Wholes: request.Wholes, Accepts: request.Accepts, Deserted: request.Deserted,
+	}
 	message := pb.Encode(&pb.Message{Requests: []*pb.Request{numbered}})
 	pending := &call{
 		number: number, message: message, patience: patience, isRead: request.GetRead() != nil, ended: c.host.NewSignal(),

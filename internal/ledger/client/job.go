@@ -27,10 +27,13 @@ type Request struct {
 	Scales   privacy.Scales
 	// Wholes finds the answers that the job's can be an excerpt of. If its own answer is such a one, it is also filed as Whole says.
 	Wholes, Whole Search
+	// UntriedWholes, unless it is nil, is what remains of Wholes after the node has turned an answer down.
+	// A job that waits keeps all of Wholes, for the answers that are paid for later.
+	UntriedWholes *Search
 	Reuse         bool
 	// ReuseOnly has a new job refused unless it is free. The ledger does not store it.
 	ReuseOnly bool
-	// AwaitsFree has a new job wait a while before it pays, since what would make it free cannot be read just now.
+	// AwaitsFree has a new job wait, and not pay, since what would make it free cannot be read just now.
 	AwaitsFree bool
 	Patience   time.Duration
 	// Noise is what the cost pays for, as a receipt gives it. NoiseSize is ledger.NoiseSize of that.
@@ -127,6 +130,7 @@ type Obstacle struct {
 	Outdated    bool     // it waited through an upgrade or for later values, and cannot be answered rightly for its price
 	Unchecked   bool     // it may be free, but what would make it so has yet to be read
 	Unawaited   bool     // no database connection was found to wait for it
+	Deserted    bool     // it was cancelled because the last of its database connections had left
 }
 
 // Head identifies all of one shard's charges on one dataset up to a point.
@@ -249,7 +253,7 @@ func storedIn(draw *pb.Draw) *StoredAnswer {
 }
 
 func obstacleOf(obstacle *pb.Obstacle) Obstacle {
-	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData(), obstacle.GetOutdated(), obstacle.GetUnchecked(), obstacle.GetUnawaited()}
+	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData(), obstacle.GetOutdated(), obstacle.GetUnchecked(), obstacle.GetUnawaited(), obstacle.GetDeserted()}
 }
 
 func drawOf(paid *pb.Record) *Draw {

@@ -132,7 +132,10 @@ func (j *Job) standsBefore(other *Job) bool {
 // Cancel ends a waiting job. A job that has ended already is returned as it is. If there
 // is no job, one may be on its way to any shard, so all of them bind the ID.
 func (c *Client) Cancel(ctx context.Context, user *catalog.User, id string) (*Job, error) {
-	cancel := cancelRequest(user, id)
+	return c.cancel(ctx, user, id, cancelRequest(user, id))
+}
+
+func (c *Client) cancel(ctx context.Context, user *catalog.User, id string, cancel *pb.Request) (*Job, error) {
 	job, err := c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
 	switch {
 	case job.isAnothers(user, c.host.View()):

@@ -26,6 +26,11 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	job, home := request.message(user), c.Home(request.Claim.Days)
 	job.Indexing = job.IndexingAt(home, c.Shards())
 	submission := &pb.Request{Bearer: bearerOf(user), AwaitsFree: request.AwaitsFree}
+	if untried := request.UntriedWholes; untried != nil && request.Derived == nil && c.host.View().Allows(catalog.Release060) {
+		submission.Wholes = cmp.Or(untried.message(), &pb.Search{})
+	} else if untried != nil { // the shard takes an excerpt only of the answer that its job's search finds
+		job.Wholes = untried.message()
+	}
 	switch {
 	case request.ReuseOnly && request.Derived == nil:
 		submission.Kind = &pb.Request_SubmitReuseOnly{SubmitReuseOnly: pb.Encode(job)}
@@ -107,14 +112,20 @@ func (c *Client) Unplanned(
 
 // Await waits for a job to end, and for an answer that another node is computing to be stored.
 // If limit passes first it returns the job that it was given, which was true during this request.
+// It accepts the invitations of a connection's job, unless its context HasClosed.
 func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit time.Duration) (*Job, error) {
 	if job.State != Waiting && !job.Draw.Elsewhere() || limit <= 0 {
 		return job, nil
 	}
-	watch := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Watch{Watch: job.key()}}
-	reply, err := c.wait(ctx, c.begin(c.Home(job.Claim.Days), watching, watch), limit)
-	if catalog.IsOutOfStanding(err) {
-		return nil, err
+	deadline := c.host.Elapsed() + limit
+	for accepts := uint64(0); ; {
+		watch := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Watch{Watch: job.key()}, Accepts: new(accepts)}
+		reply, err := c.wait(ctx, c.begin(c.Home(job.Claim.Days), watching, watch), max(1, deadline-c.host.Elapsed()))
+		if catalog.IsOutOfStanding(err) {
+			return nil, err
+		}
+		if accepts = reply.GetInvitation(); accepts == 0 || ctx.Err() != nil || HasClosed(ctx) {
+			return cmp.Or(jobIn(reply, nil), job), nil
+		}
 	}
-	return cmp.Or(jobIn(reply, nil), job), nil
 }

@@ -47,6 +47,10 @@ type attempt struct {
 	vetted, vetting bool
 	// counted says that the home's book counts its claim as proposed.
 	counted bool
+	// needsAcceptance says that its job is a database connection's, and that its invitation has yet to end.
+	needsAcceptance bool
+	// isQueued says that its check waits for other jobs' checks.
+	isQueued bool
 
 	startedAt, heldAt time.Time
 	// awaited counts the replies that must come before the attempt is concluded.
@@ -99,20 +103,11 @@ func (a *attempt) missShard(shard int) {
 	a.block().Unreachable = append(a.block().Unreachable, uint32(shard))
 }
 
-// retry starts an attempt on a waiting job that has none. It returns the
-// attempt if that is still under way.
-func (l *leader) retry(key pb.Key, probe bool) *attempt {
-	record := l.Record(key)
-	job := record.Job
-	job.UntilMillis = l.tokenEnd(job)
-	l.startIfAwaited(&attempt{encoded: pb.Encode(job), given: l.waitForPurchase(record), probe: probe, ordered: l.noteOn(key).clashed}, job)
-	return l.attempts[key]
-}
-
 // start takes the attempt's job decoded, and keeps no hold of that.
 func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key], a.reuses = a, job.Reuse
+	a.unreadable = !job.Reuse && l.unreadable[string(job.Fingerprint)]
 	a.startedAt, a.awaited = l.now, 1
 	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
 		l.claimID(a, job)
@@ -145,7 +140,22 @@ func (l *leader) proceed(a *attempt, original *pb.Original) {
 // them whether it fits, since one of them may know that it never will.
 func (l *leader) takeHolds(a *attempt) {
 	claim := a.claim
-	if a.obstacle != nil || !ledger.SpansShards(claim.Days(), l.shards) {
+	spans := ledger.SpansShards(claim.Days(), l.shards)
+	if a.needsAcceptance && a.obstacle == nil && !a.probe && l.advise(claim) == nil {
+		if l.invite(a); !a.probe && !spans {
+			l.count(a) // or a job that ranks lower could take its room
+		}
+	} else if a.needsAcceptance {
+		a.probe = true
+	}
+	if a.obstacle.GetUnchecked() { // a shard that is down may be why
+		for _, shard := range ledger.ShardsOf(claim.Days(), l.shards) {
+			if l.isDown(shard) {
+				a.missShard(shard)
+			}
+		}
+	}
+	if a.obstacle != nil || !spans {
 		return
 	}
 	if verdict := l.advise(claim); verdict != nil {
@@ -238,11 +248,14 @@ func (l *leader) conclude(a *attempt) {
 		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
 		return
 	}
-	if a.submitter == nil && l.awaitsRecheck(a.key) { // its entry would cancel it
+	if a.submitter == nil && l.awaitsAccessCheck(a.key) {
 		a.block()
 		l.resolveAttempt(a, false)
 		l.endAttempt(a, state.Result{})
 		return
+	}
+	if a.submitter == nil && l.hasWaitedLongForFree(a) {
+		a.refuse(budget.NotFree())
 	}
 	pin := l.pinFor(a)
 	if a.probe {
@@ -276,8 +289,8 @@ func (l *leader) pinFor(a *attempt) *pb.Pin {
 	if a.obstacle != nil || a.submitter != nil && a.dataVersion == version {
 		return nil
 	}
-	if l.isUnchecked(a, version) {
-		a.block()
+	if a.submitter == nil && version != a.checkedVersion && l.env.Staleness(pb.Decode[pb.Job](a.encoded), version).FewerValues {
+		a.block() // a load has come since its check
 		return nil
 	}
 	pin := l.env.Pin(a.claim, version)
@@ -298,6 +311,9 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 	if a.obstacle == nil {
 		l.env.Random(l.secrets[:])
 		decide.Nonce, decide.Seed = l.secrets[:ledger.NonceBytes], l.secrets[ledger.NonceBytes:]
+	}
+	if a.obstacle == nil && a.unreadable {
+		l.unreadable.set(a, false)
 	}
 	if a.submitter == nil {
 		l.decidingBytes += len(a.encoded)

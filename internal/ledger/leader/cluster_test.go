@@ -46,7 +46,6 @@ type cluster struct {
 	firstWithData      int32  // earlier days are out of reach
 	daysLookedUp       int    // in all questions about reach
 	unchecking         bool   // no node says whether it can read an answer
-	connected          bool   // some node has a connection that waits for each job
 	checks             int    // how often a node was asked to read an answer
 	lameNode           uint32 // can read no answer
 	downNode           uint32

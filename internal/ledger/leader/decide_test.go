@@ -126,22 +126,29 @@ func TestAnEntryIsAppliedWhateverThePolicySays(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatCannotBeReadIsPaidForAgainAndReplaced(t *testing.T) {
-	c := newCluster(t, 2, immediate())
-	ask := func(id string, cost int64, want pb.State) *pb.Record {
-		job := newJob(id, 0, 40, cost)
-		job.Fingerprint, job.Reuse = []byte("question"), true
-		record := c.afterOutage(job, c.submit(job))
-		c.wantState(record, want)
-		c.notifyStored(job, record.Draw.GetNonce())
-		return record
+// askQuestion sends a job whose fingerprint is always the same, and stores any answer that it pays for.
+func (c *cluster) askQuestion(id string, cost int64, reuse bool, want pb.State) *pb.Record {
+	c.t.Helper()
+	job := newJob(id, 0, 40, cost)
+	job.Fingerprint, job.Reuse = []byte("question"), reuse
+	record := c.submit(job)
+	if reuse {
+		record = c.afterOutage(job, record)
 	}
-	ask("first", 20, pb.State_STATE_ANSWERED)
-	ask("again", 10, pb.State_STATE_REUSED)
+	c.wantState(record, want)
+	c.notifyStored(job, record.Draw.GetNonce())
+	return record
+}
+
+func TestAnAnswerThatCannotBeReadIsReplacedOnlyByAJobThatAsksToPay(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.askQuestion("first", 20, true, pb.State_STATE_ANSWERED)
+	c.askQuestion("again", 10, true, pb.State_STATE_REUSED)
 	c.unreadable = true
-	ask("cut off", 10, pb.State_STATE_ANSWERED)
+	c.askQuestion("cut off", 10, true, pb.State_STATE_REFUSED)
+	c.askQuestion("pays", 10, false, pb.State_STATE_ANSWERED)
 	c.unreadable = false
-	if original := ask("later", 10, pb.State_STATE_REUSED).Original; original.Id != "cut off" {
+	if original := c.askQuestion("later", 10, true, pb.State_STATE_REUSED).Original; original.Id != "pays" {
 		t.Fatalf("reused %v", original)
 	}
 }
@@ -206,18 +213,12 @@ func TestJobsThatWouldReuseOneAnswerShareOneReadOfIt(t *testing.T) {
 
 func TestAWorseAnswerFromAnOutageHidesNoBetterOne(t *testing.T) {
 	c := newCluster(t, 1, immediate())
-	ask := func(id string, cost int64, want pb.State) {
-		job := newJob(id, 0, 6, cost)
-		job.Fingerprint, job.Reuse = []byte("question"), true
-		record := c.afterOutage(job, c.submit(job))
-		c.wantState(record, want)
-		c.notifyStored(job, record.Draw.GetNonce())
-	}
-	ask("dear", 600, pb.State_STATE_ANSWERED)
+	c.askQuestion("dear", 600, true, pb.State_STATE_ANSWERED)
 	c.unreadable = true
-	ask("cheap", 1, pb.State_STATE_ANSWERED)
+	c.askQuestion("cut off", 1, true, pb.State_STATE_REFUSED)
+	c.askQuestion("cheap", 1, false, pb.State_STATE_ANSWERED)
 	c.unreadable = false
-	ask("dear again", 600, pb.State_STATE_REUSED)
+	c.askQuestion("dear again", 600, true, pb.State_STATE_REUSED)
 }
 
 func TestASilentNodeMakesNobodyPayForAnAnswerAgain(t *testing.T) {
@@ -234,13 +235,13 @@ func TestASilentNodeMakesNobodyPayForAnAnswerAgain(t *testing.T) {
 	}
 }
 
-func TestAJobPaysInTheEndIfNoNodeSaysWhetherItsOriginalCanBeRead(t *testing.T) {
+func TestAJobEndsFreeIfNoNodeSaysWhetherItsOriginalCanBeRead(t *testing.T) {
 	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
 	c.notifyStored(first, c.submit(first).Draw.Nonce)
 	again.Fingerprint, again.Reuse, c.unchecking = first.Fingerprint, true, true
 	c.begin(again)
 	c.run(4 * time.Minute)
-	c.wantBalance(0, 6, 0, 20)
+	c.wantRefusedForFree(again)
 }
 
 func TestAJobThatReusedAnAbandonedOneIsListedAsAbandoned(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	longestTurnGap = 250 * time.Millisecond
 	// clockInterval bounds the time that a new leader does not know to have passed.
 	clockInterval = 10 * time.Second
+	// recheckPause is how soon a job that a withdrawal has made due is looked at again.
+	recheckPause = time.Second
 	// These keep a long queue from holding up a turn for more than a few milliseconds.
 	expiriesPerTick, sweptPerTick = 256, 4096
 )
@@ -101,12 +103,14 @@ func (l *leader) expire(key pb.Key) {
 	if due := expiryOf(l.Shard, waiter); due.millis > l.clock.Milliseconds() { // it has outlasted the withdrawal that made it due
 		heap.Push(&l.expiries, due)
 		return
-	} else if l.awaitsRecheck(key) && waiter.ExpiryMillis > l.clock.Milliseconds() {
-		l.rechecks.tickets = append(l.rechecks.tickets, waiter.Ticket)
-		l.recheckNext()
+	} else if l.Withdrawal(waiter) != 0 && waiter.ExpiryMillis > l.clock.Milliseconds() { // its check ends it, or lets it outlast that
+		heap.Push(&l.expiries, expiry{(l.clock + recheckPause).Milliseconds(), waiter.Ticket})
+		if l.attempts[key] == nil && !l.planning.isFull() {
+			l.retry(key, true)
+		}
 		return
 	}
-	end := func() { l.proposeEnd(key, pb.State_STATE_EXPIRED, func() {}) }
+	end := func() { l.proposeEnd(key, pb.State_STATE_EXPIRED, nil, func() {}) }
 	if l.attempts[key] == nil && l.OriginalFor(l.Record(key).Job) != nil {
 		if running := l.retry(key, true); running != nil {
 			running.then(end)

@@ -232,7 +232,7 @@ func (l *leader) compareAnswers(e *lease, second *pb.Stored) {
 // abandon gives up a job whose data a steward has found to be lost, or that a node has found it can never compute.
 func (l *leader) abandon(from caller, key pb.Key) {
 	e := l.leaseOf(key)
-	l.proposeEnd(key, pb.State_STATE_ABANDONED, func() {
+	l.proposeEnd(key, pb.State_STATE_ABANDONED, nil, func() {
 		if e != nil {
 			l.endLease(e)
 		}

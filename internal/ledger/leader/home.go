@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"container/heap"
 	"strings"
 	"time"
@@ -40,26 +41,28 @@ type home struct {
 	spareTakers map[uint32]string
 	// checking has who waits for each read of a stored answer.
 	checking map[originalCheck][]func(readable, heard bool)
+	// unreadable has the questions whose stored answers nodes have failed to read.
+	unreadable unreadableAnswers
 }
 
 // note is what this leader has learned about a waiting job.
 type note struct {
-	obstacle       *pb.Obstacle
-	checkedAt      time.Time
-	uncheckedSince time.Time // when a check of its original first met silence
-	clashed        bool      // a granted attempt lost to another job
-	lacking        *day.Day  // one of its days that had no copy within reach
-	granted        bool      // it is in planner.granted
-	unawaited      bool      // no connection was found to wait for it
-	whole          offeredWhole
-	renamed        renamedSearches
-	watchers       watchers
+	obstacle   *pb.Obstacle
+	checkedAt  time.Time
+	clashed    bool        // a granted attempt lost to another job
+	lacking    *day.Day    // one of its days that had no copy within reach
+	granted    bool        // it is in planner.granted
+	unawaited  bool        // nobody accepted its last invitation, and nobody has watched it since
+	invitation *invitation // nil unless one is open
+	checked    checked
+	watchers   watchers
 }
 
 func newHome(s *state.Shard) home {
 	return home{
 		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s), spareTakers: map[uint32]string{},
 		refusedAt: map[uint32]time.Time{}, checking: map[originalCheck][]func(bool, bool){}, sequence: ledger.NumbersAfter(s.Restores()),
+		unreadable: unreadableAnswers{},
 	}
 }
 
@@ -72,14 +75,15 @@ func (l *leader) noteOn(key pb.Key) *note {
 
 // submit replies with the job's first durable state, or its present one. A repeat is never logged.
 // A job that is given an obstacle is not charged now. One without data waits until this leader finds its days within reach.
-func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
+// wholes, unless it is nil, is the search for a whole answer to reply with, in place of the job's own.
+func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes *pb.Search) {
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(encoded))
 	key := job.Key()
 	switch running := l.attempts[key]; {
 	case running != nil && running.submitter != nil:
 		if *running.submitter != from {
-			running.then(func() { l.submit(from, encoded, given) })
+			running.then(func() { l.submit(from, encoded, given, wholes) })
 		}
 	case job.Derived != nil && l.Waiter(key) != nil && !l.IsBehind(job.Claim.Dataset, job.DataVersion) && l.MeansTheSame(&job):
 		l.deriveWaiting(from, key, encoded)
@@ -96,6 +100,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
+		job.Wholes = cmp.Or(wholes, job.Wholes)
 		if whole := l.wholeRecord(&job); whole != nil && !given.GetUnchecked() {
 			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Original: whole})
 			return
@@ -150,7 +155,8 @@ func (l *leader) lookup(from caller, key pb.Key, brief bool) {
 	if running == nil && !brief && l.Waiter(key) != nil && !l.pending(l.noteOn(key).checkedAt.Add(obstacleLife), obstacleLife) {
 		running = l.retry(key, true)
 	}
-	if running != nil && !brief {
+	// An attempt that needs an acceptance may be waiting for this very caller.
+	if running != nil && !brief && !running.needsAcceptance && !running.isQueued {
 		running.then(reply)
 	} else {
 		reply()
@@ -202,8 +208,8 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	}
 }
 
-// watch replies once the job is final. The watcher repeats it within WatchLife.
-func (l *leader) watch(from caller, key pb.Key) {
+// watch replies once the job is final, or with an invitation. The watcher repeats it within WatchLife.
+func (l *leader) watch(from caller, key pb.Key, accepts uint64) {
 	if l.Waiter(key) == nil {
 		if l.Stored(key) != nil {
 			l.lookup(from, key, false)
@@ -211,26 +217,36 @@ func (l *leader) watch(from caller, key pb.Key) {
 		return
 	}
 	note := l.noteOn(key)
-	note.unawaited = false
+	if note.invitation != nil && note.invitation.answer(from, accepts) {
+		return
+	}
+	if note.unawaited {
+		note.unawaited, l.planFor(l.Waiter(key).Claim.Dataset).urgent = false, true
+	}
 	l.addWatcher(&note.watchers, from, key)
 }
 
 // cancel also binds an ID whose job has not arrived, since it may have overtaken that.
-func (l *leader) cancel(from caller, key pb.Key) {
+func (l *leader) cancel(from caller, key pb.Key, isDeserted bool) {
 	if running := l.attempts[key]; running != nil && running.submitter != nil {
-		running.then(func() { l.cancel(from, key) })
+		running.then(func() { l.cancel(from, key, isDeserted) })
 		return
 	}
 	if l.Waiter(key) == nil && l.Stored(key) != nil {
 		l.lookup(from, key, false)
 		return
 	}
-	l.proposeEnd(key, pb.State_STATE_CANCELLED, func() { l.replyRecord(from, key, false) })
+	var why *pb.Obstacle
+	if isDeserted {
+		why = &pb.Obstacle{Deserted: true}
+	}
+	l.proposeEnd(key, pb.State_STATE_CANCELLED, why, func() { l.replyRecord(from, key, false) })
 }
 
-func (l *leader) proposeEnd(key pb.Key, final pb.State, then func()) {
-	end := &pb.End{Analyst: key.Analyst, Id: key.ID, State: final}
-	if note := l.notes[key]; note != nil {
+// proposeEnd logs why the job last waited, unless it is given another reason.
+func (l *leader) proposeEnd(key pb.Key, final pb.State, why *pb.Obstacle, then func()) {
+	end := &pb.End{Analyst: key.Analyst, Id: key.ID, State: final, Obstacle: why}
+	if note := l.notes[key]; note != nil && why == nil {
 		end.Obstacle = note.obstacle
 	}
 	l.propose(&pb.Command{Kind: &pb.Command_End{End: end}}, func(state.Result) {
@@ -252,5 +268,8 @@ func (l *leader) announce(key pb.Key) {
 	delete(l.notes, key)
 	for _, watcher := range note.watchers.list {
 		l.replyRecord(watcher.caller, key, false)
+	}
+	if note.invitation != nil {
+		l.finishCall(note.invitation.number, nil)
 	}
 }

@@ -35,8 +35,11 @@ type leader struct {
 	inboxBytes int
 	requests   [][]byte // the memory that the last message's were listed in
 	// finished brings back what follows work given to Env.Go.
-	finished    chan func()
-	configuring bool
+	finished chan func()
+	// configuring is the change of the catalog that is proposed and not yet applied, or nil.
+	configuring *pb.Configure
+	// planning and reading have the questions about waiting jobs.
+	planning, reading questionQueue
 	// clock is the shard's own, moved on by the time that this leader has seen pass.
 	clock      time.Duration
 	listing    map[int]int // by index shard, listings that it is being told of
@@ -66,9 +69,12 @@ type envelope struct {
 }
 
 func newLeader(s *state.Shard, term, applied uint64, spend *shippedSpend, env Env) *leader {
+	finished := make(chan func(), maxPasses+planningWorkers+readingWorkers)
 	return &leader{
-		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses+maxReplanBatches+mostExcerpting+mostRechecking+mostAsking),
-		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
+		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: finished,
+		planning: questionQueue{env: env, finished: finished, idle: planningWorkers, batch: planningBatch},
+		reading:  questionQueue{env: env, finished: finished, idle: readingWorkers, batch: 1},
+		listing:  map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s, applied),
 		gate: newGate(applied, spend), mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
@@ -145,7 +151,7 @@ func (l *leader) readMessage(received envelope) {
 		if request.UnmarshalVTUnsafe(encoded) == nil {
 			l.handle(caller{
 				node: received.from, shard: message.Shard, call: request.Call,
-				user: bearer.User, revokedAt: bearer.RevokedAt, watching: request.GetWatch() != nil,
+				user: bearer.User, revokedAt: bearer.RevokedAt, watching: request.GetWatch() != nil, takesInvitations: request.Accepts != nil,
 			}, &request)
 		}
 	}
@@ -160,26 +166,26 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	if request.AwaitsFree {
 		given = &pb.Obstacle{Unchecked: true}
 	}
-	switch cells := request.Cells; request := request.Kind.(type) {
+	switch options := request; request := request.Kind.(type) {
 	case *pb.Request_Submit:
-		l.submit(from, request.Submit, given)
+		l.submit(from, request.Submit, given, options.Wholes)
 	case *pb.Request_SubmitDataless:
-		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true, Unchecked: given != nil})
+		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true, Unchecked: given != nil}, options.Wholes)
 	case *pb.Request_SubmitReuseOnly:
-		l.submit(from, request.SubmitReuseOnly, &pb.Obstacle{Verdict: budget.NotFree()})
+		l.submit(from, request.SubmitReuseOnly, &pb.Obstacle{Verdict: budget.NotFree()}, options.Wholes)
 	case *pb.Request_Lookup:
 		l.lookup(from, pb.Key{Analyst: request.Lookup.Analyst, ID: request.Lookup.Id}, request.Lookup.Brief)
 	case *pb.Request_Watch:
-		l.watch(from, request.Watch.Key())
+		l.watch(from, request.Watch.Key(), options.GetAccepts())
 	case *pb.Request_Cancel:
-		l.cancel(from, request.Cancel.Key())
+		l.cancel(from, request.Cancel.Key(), options.Deserted)
 	case *pb.Request_Stored:
 		l.noteStored(request.Stored)
 		l.confirmStored(from, request.Stored)
 	case *pb.Request_Working:
 		l.noteWorking(from, request.Working.Key())
 	case *pb.Request_Unable:
-		l.noteUnable(from, request.Unable.Key(), cells)
+		l.noteUnable(from, request.Unable.Key(), options.Cells)
 	case *pb.Request_Abandon:
 		l.abandon(from, request.Abandon.Key())
 	case *pb.Request_NumberComputation:
@@ -226,7 +232,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 
 // followCatalog logs what the catalog has that the shard lacks.
 func (l *leader) followCatalog() {
-	if l.configuring {
+	if l.configuring != nil {
 		return
 	}
 	after := l.CatalogVersion()
@@ -240,9 +246,9 @@ func (l *leader) followCatalog() {
 	if l.Attached() && configure.Allowance == nil {
 		return // a rollback has lost the vault, whose own catalog a restore will bring back
 	}
-	l.configuring = true
+	l.configuring = configure
 	l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(state.Result) {
-		l.configuring = false
+		l.configuring = nil
 		if after == 0 {
 			l.expiries = allExpiries(l.Shard)
 		}

@@ -42,6 +42,8 @@ type caller struct {
 	revokedAt uint64
 	// watching callers want no reply until they can have the job's end, with its answer.
 	watching bool
+	// takesInvitations is true of every watcher but those of release 0.5.0.
+	takesInvitations bool
 	// creating says that the reply is to the submission that logged its job.
 	creating bool
 }
@@ -226,7 +228,7 @@ func (l *leader) tickCalls() {
 
 func (l *leader) hasFailed(c *call) bool {
 	if c.shard == toNode {
-		return !l.env.Up(c.node) || !l.recently(c.madeAt, longestCall)
+		return !l.env.Up(c.node) || !l.recently(c.madeAt, c.limit)
 	}
 	stuck := c.behind || !l.recently(l.links[c.shard].heardAt, silence)
 	return l.isDown(c.shard) || stuck && !l.recently(c.madeAt, silence) || !l.recently(c.madeAt, c.limit)

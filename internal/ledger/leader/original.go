@@ -21,8 +21,11 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	// A job that may only reuse cannot wait, so a node's no refuses it.
 	mayComeBack := paid.Draw.AnswerSha256 != nil && !a.given.GetVerdict().Final()
 	conclude := func(readable, heard bool) {
-		if !heard && l.mayWaitForCheck(a) || heard && !readable && mayComeBack && l.mayWaitForCopy(a, paid) {
+		if !heard || !readable && mayComeBack {
 			a.block().Unchecked = true
+		}
+		if heard && paid.Draw.AnswerSha256 != nil {
+			l.unreadable.set(a, !readable)
 		}
 		if readable {
 			a.readable = original.Message()
@@ -86,40 +89,46 @@ func (l *leader) readOriginal(node uint32, paid *pb.Draw, done func(readable, he
 	})
 }
 
-// mayWaitForCheck reports whether a job whose check met silence is to wait for another. Silence is no reason to pay.
-func (l *leader) mayWaitForCheck(a *attempt) bool {
-	return l.Waiter(a.key) == nil || l.isUncheckedFor(a, ledger.LongestWaitForFree)
-}
-
-// isUncheckedFor notes that a job's check has failed, and reports whether that first happened within some time, under this leader.
-func (l *leader) isUncheckedFor(a *attempt, longest time.Duration) bool {
-	note := l.noteOn(a.key)
-	if note.uncheckedSince.IsZero() {
-		note.uncheckedSince = l.now
-	}
-	return l.recently(note.uncheckedSince, longest)
-}
-
-// mayWaitForCopy is the same for an answer that nodes have failed to read. It goes by logged times, so that no new leader starts the wait again.
-// A job that has used its time up, as during an outage of its shard, still gets a short wait.
-func (l *leader) mayWaitForCopy(a *attempt, paid *pb.Record) bool {
-	if l.Waiter(a.key) == nil {
-		return true
-	}
-	since := time.UnixMilli(max(l.Record(a.key).SubmittedMillis, paid.Draw.ChargedMillis))
+// hasWaitedLongForFree notes whether an attempt has found its waiting job's free answer out of reach, and reports whether the job is now to be refused for that.
+// The wait of a job that was queued for this reason counts from its arrival, so that no new leader starts it again.
+// One that has used its time up, as during an outage of its shard, still gets a short wait.
+func (l *leader) hasWaitedLongForFree(a *attempt) bool {
 	const leastWait = 20 * time.Second
-	return l.isUncheckedFor(a, leastWait) || l.now.Sub(since).Abs() < ledger.LongestWaitForFree
+	if l.Waiter(a.key) == nil {
+		return false
+	}
+	known := &l.noteOn(a.key).checked
+	if !a.obstacle.GetUnchecked() || a.readable != nil {
+		known.unreadSince, known.wasSure = time.Time{}, true
+		return false
+	}
+	if known.unreadSince.IsZero() {
+		known.unreadSince = l.now
+	}
+	began := known.unreadSince
+	if record := l.Record(a.key); record.Obstacle.GetUnchecked() && !known.wasSure {
+		began = time.UnixMilli(record.SubmittedMillis)
+	}
+	return !l.recently(known.unreadSince, leastWait) && l.now.Sub(began).Abs() >= ledger.LongestWaitForFree
 }
 
-// waitForPurchase returns an obstacle for a job that was queued because a shared table could not be read, until it has waited
-// long enough. Its node goes on trying meanwhile. A job that has an original or a whole answer waits for that instead.
-func (l *leader) waitForPurchase(record *pb.Record) *pb.Obstacle {
-	job := record.Job
-	if !record.Obstacle.GetUnchecked() || !l.recently(time.UnixMilli(record.SubmittedMillis), ledger.LongestWaitForFree) ||
-		job.DataVersion != l.DataVersion(job.Claim) || l.OriginalFor(job) != nil || l.WholeFor(job) != nil {
-		return nil
+// unreadableAnswers is a set of fingerprints. A job that pays for such a question, with reuse off, takes the unreadable answer's place.
+type unreadableAnswers map[string]bool
+
+// set says whether the answer to an attempt's question is unreadable. Forgetting one costs only another refusal.
+func (u unreadableAnswers) set(a *attempt, isUnreadable bool) {
+	const most = 4096
+	if !isUnreadable && len(u) == 0 {
+		return
 	}
-	return &pb.Obstacle{Unchecked: true}
+	if len(u) >= most {
+		clear(u)
+	}
+	if question := string(pb.Decode[pb.Job](a.encoded).Fingerprint); isUnreadable {
+		u[question] = true
+	} else {
+		delete(u, question)
+	}
 }
 
 // nodeFor returns the node that waits for a job, or else any. It returns zero if none is up.

@@ -30,10 +30,10 @@ func TestADrawThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
 		unreadable bool
 		want       pb.State
 	}{
-		"it would pay":           {28, 10, false, pb.State_STATE_REUSED},
-		"it would be refused":    {28, testCap, false, pb.State_STATE_REUSED},
-		"it holds":               {27, 10, false, pb.State_STATE_REUSED},
-		"it holds, and must pay": {27, 10, true, pb.State_STATE_ANSWERED},
+		"it would pay":                 {28, 10, false, pb.State_STATE_REUSED},
+		"it would be refused":          {28, testCap, false, pb.State_STATE_REUSED},
+		"it holds":                     {27, 10, false, pb.State_STATE_REUSED},
+		"it holds, and cannot read it": {27, 10, true, pb.State_STATE_REFUSED},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3, immediate())
@@ -50,11 +50,7 @@ func TestADrawThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
 			c.lose = nil
 			c.wantState(c.afterOutage(slow, pb.Decode[pb.Record](c.await(call).Record)), test.want)
 			c.run(time.Second)
-			spent := privacy.Rho(test.cost)
-			if test.unreadable {
-				spent *= 2
-			}
-			c.wantBalance(day.Day(test.first), 28, 0, spent)
+			c.wantBalance(day.Day(test.first), 28, 0, privacy.Rho(test.cost))
 		})
 	}
 }
@@ -86,11 +82,30 @@ func (c *cluster) afterOutage(job *pb.Job, first *pb.Record) *pb.Record {
 	return c.members[c.homeOf(job)].machine.Record(job.Claim.Analyst, job.Id)
 }
 
-func TestAJobThatAwaitsAPurchasePaysInTheEnd(t *testing.T) {
-	c, job := newCluster(t, 1, immediate()), newJob("job", 0, 6, 10)
-	job.Reuse, job.Indexing, c.unreadable = true, pb.Indexing_INDEXING_HERE, true
-	c.ask(0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(job)}, AwaitsFree: true})
-	c.wantState(c.afterOutage(job, nil), pb.State_STATE_ANSWERED)
+func (c *cluster) wantRefusedForFree(job *pb.Job) {
+	c.t.Helper()
+	if record := c.record(job); record.State != pb.State_STATE_REFUSED || !record.Obstacle.Unchecked {
+		c.t.Fatalf("the record is %v", record)
+	}
+}
+
+func TestAJobThatAwaitsAPurchasePaysOnlyOnceThatIsRead(t *testing.T) {
+	for _, comesBack := range []bool{false, true} {
+		c, job := newCluster(t, 1, immediate()), newJob("job", 0, 6, 10)
+		job.Reuse, job.Indexing, c.unreadable = true, pb.Indexing_INDEXING_HERE, true
+		c.ask(0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(job)}, AwaitsFree: true})
+		if !comesBack {
+			c.afterOutage(job, nil)
+			c.wantRefusedForFree(job)
+			continue
+		}
+		c.members[0].restart()
+		c.run(time.Minute)
+		c.wantBalance(0, 6, 0, 0)
+		c.unreadable = false
+		c.run(10 * time.Second)
+		c.wantBalance(0, 6, 0, 10)
+	}
 }
 
 func TestANewLeaderStartsNoNewWaitForALostAnswer(t *testing.T) {
@@ -101,7 +116,7 @@ func TestANewLeaderStartsNoNewWaitForALostAnswer(t *testing.T) {
 	c.run(100 * time.Second)
 	c.members[0].restart()
 	c.run(time.Minute)
-	c.wantBalance(0, 6, 0, 20)
+	c.wantRefusedForFree(again)
 }
 
 func TestAJobThatHasLongBeenQueuedStillWaitsForALostAnswer(t *testing.T) {

@@ -184,28 +184,21 @@ func (l *leader) survey(from caller, survey *pb.Survey) {
 	}
 }
 
-// competes reports whether a pass should find room for a waiting job. One that
-// may hold budget must not be counted twice, and one without data or a connection must not keep others out.
+// competes reports whether a pass should find room for a waiting job. One that may hold budget must not be
+// counted twice. One that would not use the room, since it lacks its data or its connection or may be free, must not keep others out.
 func (l *leader) competes(waiter *pb.Waiter) bool {
 	if running := l.attempts[waiter.Key()]; running != nil && !running.probe {
 		return false
 	}
-	return !l.stillLacksData(waiter) && !l.isUnawaited(waiter.Key()) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
+	if note := l.notes[waiter.Key()]; note != nil && (note.unawaited || note.obstacle.GetUnchecked()) {
+		return false
+	}
+	return !l.stillLacksData(waiter) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
 }
 
-// benchIfOutdated leaves a granted job out of the next passes if it turns out to wait for an upgrade, so that others get its room.
-func (l *leader) benchIfOutdated(waiter *pb.Waiter) {
-	a, p := l.attempts[waiter.Key()], l.planFor(waiter.Claim.Dataset)
-	replanner, plans := l.env.(Replanner)
-	if a == nil || !plans {
-		return
-	}
-	a.then(func() {
-		metNoObstacle := len(a.asked) == 0 && a.obstacle.SizeVT() == 0
-		if metNoObstacle && l.Waiter(a.key) != nil && replanner.IsOutdated(pb.Decode[pb.Job](a.encoded).Sampler) {
-			p.benched[waiter.Ticket], p.benchedAt = true, l.now
-		}
-	})
+// bench leaves a job out of the next passes.
+func (p *plan) bench(waiter *pb.Waiter, now time.Time) {
+	p.benched[waiter.Ticket], p.benchedAt = true, now
 }
 
 func (l *leader) acceptGrant(grant *pb.Grant) {
@@ -257,7 +250,6 @@ func (l *leader) startGranted() {
 		if running := l.attempts[key]; running == nil {
 			l.noteOn(key).granted = false
 			l.retryInTurn(key, false)
-			l.benchIfOutdated(waiter)
 		} else {
 			running.then(func() { l.granted.add(waiter, l.shards) })
 		}

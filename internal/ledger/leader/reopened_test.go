@@ -16,7 +16,7 @@ func TestAJobWhoseDatasetIsOpenedAgainExpiresOnlyInItsOwnTime(t *testing.T) {
 	c.wantState(c.submit(job), pb.State_STATE_WAITING)
 	l := c.members[0].machine.leader
 	l.expiries = nil
-	l.proposeEnd(job.Key(), pb.State_STATE_EXPIRED, func() {})
+	l.proposeEnd(job.Key(), pb.State_STATE_EXPIRED, nil, func() {})
 	c.run(time.Second)
 	c.wantState(c.lookup(job), pb.State_STATE_WAITING)
 	c.run(time.Minute)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"ration/internal/ledger/internal/pb"
@@ -13,14 +14,13 @@ import (
 // reviewedPerTick takes a turn about a millisecond, and goes round 150,000 jobs in under a minute.
 const reviewedPerTick = 64
 
+// unawaitedLife is how often the home looks at a job that is left out of passes for want of a connection.
+const unawaitedLife = 30 * time.Second
+
 type review struct {
 	// unreviewedTicket is where the walk goes on, or zero between two walks.
 	unreviewedTicket uint64
 	reviewedAt       time.Time
-	replanning       replanning
-	excerpting       int // see mostExcerpting
-	asking           int // see mostAsking
-	rechecks         rechecks
 }
 
 func (l *leader) reviewWaiting() {
@@ -45,21 +45,30 @@ func (l *leader) reviewWaiting() {
 
 func (l *leader) needsReview(waiter *pb.Waiter) bool {
 	key := waiter.Key()
-	if l.isUnawaited(key) && !l.recently(l.noteOn(key).checkedAt, unawaitedLife) {
-		return true
-	}
 	record := l.Record(key)
 	obstacle := record.Obstacle
-	if note := l.notes[key]; note != nil && note.obstacle != nil {
-		obstacle = note.obstacle
+	var known checked
+	if note := l.notes[key]; note != nil {
+		if note.unawaited && !l.recently(note.checkedAt, unawaitedLife) {
+			return true // no pass would find that it can never fit
+		}
+		obstacle, known = cmp.Or(note.obstacle, obstacle), note.checked
 	}
 	for _, shard := range obstacle.GetUnreachable() {
 		if l.reachable(int(shard)) {
 			return true
 		}
 	}
-	if obstacle.GetNoData() && !l.stillLacksData(waiter) || obstacle.GetUnchecked() || !l.recallSearches(record.Job) {
+	if obstacle.GetNoData() && !l.stillLacksData(waiter) || obstacle.GetUnchecked() {
 		return true
 	}
-	return l.isPast(l.tokenEnd(record.Job)) || l.OriginalFor(record.Job) != nil || l.wholeToTry(record.Job) != nil
+	job := record.Job
+	if job.Reuse && l.env.Staleness(job, l.DataVersion(job.Claim)).FewerValues {
+		if !l.recently(known.plannedAt, searchesLife) {
+			return true
+		}
+		job.Searches, job.Wholes = known.searches, known.wholes
+	}
+	whole, _ := untriedWhole(l.Shard, job, known.useless)
+	return l.isPast(l.tokenEnd(job)) || l.OriginalFor(job) != nil || whole != nil
 }

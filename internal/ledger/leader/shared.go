@@ -8,6 +8,10 @@ import (
 // deriveWaiting ends a waiting job with an answer from shared tables. As with a cancellation, an
 // attempt that is under way finds it ended.
 func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
+	if l.awaitsAccessCheck(key) {
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
+		return
+	}
 	l.openEntry(0).add(pb.DecideCommand(&pb.Decide{}, encoded), func(r state.Result) {
 		if r.Status != pb.Status_STATUS_OK {
 			l.reply(from, &pb.Reply{Status: r.Status})

@@ -55,6 +55,9 @@ func (*hotEnv) Random(secret []byte)                { crand.Read(secret) }
 func (*hotEnv) Go(func())                           {}
 func (*hotEnv) Wake(time.Duration)                  {}
 
+func (*hotEnv) Staleness(*pb.Job, uint64) ledger.Staleness { return ledger.Staleness{} }
+func (*hotEnv) Check(*Question) ledger.Finding             { return ledger.Unknown }
+
 func (*hotEnv) Catalog(after uint64) *pb.Configure {
 	if after > 0 {
 		return nil

@@ -46,8 +46,8 @@ func (m *model) limitsSince(version uint64, analyst uint32) (lowest, highest int
 	return lowest, highest
 }
 
-func (m *model) noteSubmission(sent *token, home int) (index int) {
-	m.submissions = append(m.submissions, &submission{sent, m.now, m.report.Counts[clockJump], m.boundSettings, m.logs[home].ledIndex})
+func (m *model) noteSubmission(sent *token, j *job) (index int) {
+	m.submissions = append(m.submissions, &submission{j, sent, m.now, m.report.Counts[clockJump], m.boundSettings, m.logs[j.home].ledIndex})
 	return len(m.submissions) - 1
 }
 
@@ -86,6 +86,8 @@ func (m *model) noteRecord(record *pb.Record) {
 		m.shown(j, client.JobOf(record, m.paidFor(j)))
 	case record.State != pb.State_STATE_WAITING:
 		m.noteFinal(j, record)
+	default:
+		j.hasWaited = true
 	}
 	if key := record.Draw.GetAnswerSha256(); key != nil {
 		if !m.answerStore[string(key)] || record.Draw.Seed != nil {
@@ -129,6 +131,7 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 	justified := record.Draw == nil
 	switch record.State {
 	case pb.State_STATE_ANSWERED:
+		m.checkWaited(j, record.Draw)
 		m.noteCharge(j, record)
 		justified = true
 	case pb.State_STATE_REUSED:
@@ -143,6 +146,10 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 			justified = !original.stored || original.storedIn > sent.ledIndex || !isUnreadable(original.answer)
 		}
 	case pb.State_STATE_REFUSED:
+		if m.lacksFreeAnswer(j, record) {
+			m.count("job: refused for want of its free answer")
+			break
+		}
 		limit, _ := m.limitsSince(sent.boundSettings, j.claim.Analyst)
 		justified = justified && slices.ContainsFunc(m.blocksOf(j.claim), func(b block) bool {
 			// The shard that refused it may have known of any load from the job's own on.
@@ -152,7 +159,7 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 			})
 		})
 	case pb.State_STATE_CANCELLED:
-		justified = justified && (j.id.cancelled || sent.token.revokedAt != 0)
+		justified = justified && (j.id.cancelled || j.isOutdated || sent.token.revokedAt != 0)
 	case pb.State_STATE_EXPIRED:
 		allowance := time.Duration(m.report.Counts[clockJump]-sent.clockJumps) * jumpAllowance
 		if waited := m.now - sent.at; waited+allowance+time.Millisecond < j.patience {

@@ -59,3 +59,6 @@ func (*observer) Report(ledger.Backlog)          {}
 func (*observer) Random([]byte)                  {}
 func (*observer) Go(func())                      {}
 func (*observer) Wake(time.Duration)             {}
+
+func (*observer) Staleness(*pb.Job, uint64) ledger.Staleness { return ledger.Staleness{} }
+func (*observer) Check(*leader.Question) ledger.Finding      { return ledger.Unknown }

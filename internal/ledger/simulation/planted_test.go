@@ -186,6 +186,14 @@ var plantedVaultBugs = map[string][]patch{
 	"a write-off counts against no limit":          {{"budget/writeoff.go", "r.writtenOff[i]+lost\n\t\t\tr.againstLimits[i] += lost", "0"}},
 }
 
+// plantedCheckBugs show only in RunWithChecks.
+var plantedCheckBugs = map[string][]patch{
+	"silence accepts an invitation":         {{"ledger/leader/invitation.go", "false; acceptance == nil {", "false; false {"}},
+	"a watch brings no job back":            {{"ledger/leader/home.go", "if note.unawaited {", "if false {"}},
+	"doubt passes a check":                  {{"ledger/client/check.go", "finding := worker.Check(q)", "finding := max(worker.Check(q), ledger.Stands)"}},
+	"a job pays for an answer out of reach": {{"ledger/leader/original.go", "!heard || !readable && mayComeBack", "!heard && mayComeBack"}},
+}
+
 // plantedAimedBugs take thousands of seeds to show in any other run.
 var plantedAimedBugs = map[string][]patch{
 	"a cancellation that was cut short is forgotten": {{
@@ -253,6 +261,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	maps.Copy(bugs, plantedSliceBugs)
 	maps.Copy(bugs, plantedSiteBugs)
 	maps.Copy(bugs, plantedAimedBugs)
+	maps.Copy(bugs, plantedCheckBugs)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -268,13 +277,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestVaultSeeds$"
 			case plantedAimedBugs[name] != nil:
 				run = "-run=^TestAimedSeeds$"
+			case plantedCheckBugs[name] != nil:
+				run = "-run=^TestCheckedSeeds$"
 			case plantedSiteBugs[name] != nil:
 				run = "-run=^TestLostSiteSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

@@ -88,7 +88,7 @@ func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (ow
 			owed = "the stored answer of the charged " + j.String()
 		}
 		stopped := func(shard int) bool { return !healthy[shard] }
-		if j.logged == nil || j.final != nil || slices.ContainsFunc(j.shards, stopped) || !w.model.fits(j.claim) {
+		if j.logged == nil || j.final != nil || j.hasClosed() || slices.ContainsFunc(j.shards, stopped) || !w.model.fits(j.claim) {
 			delete(fittingSince, j)
 			continue
 		}

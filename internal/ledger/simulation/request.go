@@ -60,7 +60,7 @@ func (r *request) submit(j *job) (*client.Job, error) {
 	}
 	planned := &client.Request{
 		ID: j.id.text, Dataset: datasetID, Claim: j.claim.Budget(), Text: j.text,
-		Sampler: uint32(r.model.noteSubmission(r.token, j.home)), Plan: j.text,
+		Sampler: uint32(r.model.noteSubmission(r.token, j)), Plan: j.text, Mark: j.mark(),
 		Data: client.Pin{Version: version, History: dataset.History(version)}, Patience: j.patience,
 		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost),
 	}
@@ -88,7 +88,7 @@ func (r *request) cancel() (*client.Job, error) {
 // watch returns the job's final state if it comes in time, and otherwise the waiting one.
 func (r *request) watch(waiting *client.Job, wait time.Duration) (*client.Job, error) {
 	before := r.question()
-	stored, err := r.client.Await(context.Background(), r.user, waiting, wait)
+	stored, err := r.client.Await(r.jobOf(waiting.Text).asConnection(), r.user, waiting, wait)
 	if stored != waiting {
 		r.model.replied(before, stored, err)
 	}

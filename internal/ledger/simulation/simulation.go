@@ -122,10 +122,11 @@ type shape struct {
 	relays           relay.Thresholds
 	// reckless runs destroy disks even if that ends a majority for good. They
 	// are checked for safety alone.
-	reckless  bool
-	sliced    bool            // see RunWithSlices
-	losesSite bool            // see RunWithLostSite
-	sharing   *budget.Sharing // see RunWithSharedTables
+	reckless      bool
+	sliced        bool            // see RunWithSlices
+	losesSite     bool            // see RunWithLostSite
+	checksWaiting bool            // see RunWithChecks
+	sharing       *budget.Sharing // see RunWithSharedTables
 }
 
 // groupOf is a shard's first group, under which the world keeps its placement.

@@ -17,15 +17,16 @@ import (
 )
 
 var (
-	firstSeed       = flag.Uint64("first", 1, "the first seed")
-	seedCount       = flag.Uint64("seeds", 300, "how many seeds to run")
-	vaultSeedCount  = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
-	slicedSeedCount = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
-	sharedSeedCount = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
-	siteSeedCount   = flag.Uint64("site-seeds", 12, "how many seeds to run with a lost site")
-	aimedSeedCount  = flag.Uint64("aimed-seeds", 12, "how many seeds to run that aim at rare moments")
-	failures        = flag.Int("failures", 1, "how many seeds may fail before the run stops")
-	traced          = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
+	firstSeed        = flag.Uint64("first", 1, "the first seed")
+	seedCount        = flag.Uint64("seeds", 300, "how many seeds to run")
+	vaultSeedCount   = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
+	slicedSeedCount  = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
+	sharedSeedCount  = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
+	siteSeedCount    = flag.Uint64("site-seeds", 12, "how many seeds to run with a lost site")
+	aimedSeedCount   = flag.Uint64("aimed-seeds", 12, "how many seeds to run that aim at rare moments")
+	checkedSeedCount = flag.Uint64("checked-seeds", 40, "how many seeds to run with connections, and with waiting jobs that need checks")
+	failures         = flag.Int("failures", 1, "how many seeds may fail before the run stops")
+	traced           = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
 )
 
 // total sums the reports of many seeds.
@@ -64,6 +65,8 @@ func TestSharedSeeds(t *testing.T) { runSeeds(t, RunWithSharedTables, *sharedSee
 func TestLostSiteSeeds(t *testing.T) { runSeeds(t, RunWithLostSite, *siteSeedCount) }
 
 func TestAimedSeeds(t *testing.T) { runSeeds(t, RunAimed, *aimedSeedCount) }
+
+func TestCheckedSeeds(t *testing.T) { runSeeds(t, RunWithChecks, *checkedSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

@@ -51,6 +51,7 @@ type job struct {
 	shards   []int
 	// reachesFirst means that it misuses an ID, and its home can reach that of the ID's first request.
 	reachesFirst bool
+	hazards
 
 	// The model's knowledge.
 	logged    *pb.Job    // as its home has committed it
@@ -67,6 +68,7 @@ type job struct {
 // A submission is one try at a job, through one node. The ledger keeps its index in
 // workload.submissions as the sampler, so the model knows which try was logged.
 type submission struct {
+	job   *job
 	token *token
 	at    time.Duration
 	// As they were at that time.
@@ -180,6 +182,7 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 		home:     ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
 	}
 	w.drawSlice(j.claim)
+	w.drawHazards(j)
 	w.jobs, id.jobs = append(w.jobs, j), append(id.jobs, j)
 	return j
 }

@@ -242,7 +242,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
 		Catalog:   n.catalog, Rows: rows{n.store, n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
-		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.mostCellsOfAny, IsAwaited: n.waiters.IsAwaited,
+		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.mostCellsOfAny,
 	})
 	defer n.jobs.Close()
 	n.signOn = &signon.Service{Catalog: n.catalog, Logger: n.logger}

@@ -9,46 +9,58 @@ import (
 	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/ledger/client"
 	"ration/internal/server/pipeline"
 )
 
-// waitStep is how long a session waits for a job before it checks its token again.
-const waitStep = 5 * time.Second
+// A session's waiting job pays only if a session accepts its home's invitation, which one does only while its client
+// is there. So nothing hangs on how soon a job is cancelled, and a session that leaves cancels it only when it is sure
+// that no other waits. See journal/doubt-never-charges.md.
+
+const (
+	// waitStep is how long a session waits for a job before it checks its token again.
+	waitStep = 5 * time.Second
+	// A node tries every desertPause, for up to desertPatience, to cancel a job that its session has left.
+	desertPause, desertPatience = 2 * time.Second, 10 * time.Minute
+)
 
 // errJoinedTooLate is for a session that joined a job just as its last one left.
 var errJoinedTooLate = errors.New("the job was already being cancelled")
 
 func isFinishing(err error) bool { return apitypes.HasCode(err, apitypes.CodeFinishing) }
 
-// await follows a job to its end. Until the job has paid, it is cancelled once no session wants it.
+// whileWanted returns the open request's context for a call that could make a query pay.
+func (s *session) whileWanted(wanted context.Context) context.Context {
+	return client.WithConnection(s.request.ctx, func() bool { return wanted.Err() == nil && !s.counted.HasHungUp() })
+}
+
+// await follows a job to its end. Until the job has paid, the session leaves it if its query is cancelled or its client goes.
 func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome pipeline.Outcome, err error) {
 	job := awaitedJob{User: s.user.Name, ID: id}
 	s.Waiters.add(job, 1)
-	joinedAt := time.Now()
-	leave := sync.OnceValue(func() int { return s.Waiters.add(job, -1) })
+	leave := sync.OnceFunc(func() { s.Waiters.add(job, -1) })
 	defer leave()
 	for {
 		if isPaid {
 			wanted = context.WithoutCancel(wanted)
 		}
 		err = s.carryOn()
-		isGone := errors.Is(err, errGone)
-		if err != nil && (isPaid || !isGone) {
+		if errors.Is(err, errGone) && !isPaid {
+			leave()
+			go s.desertOnceSure(s.running, s.user, job)
+		}
+		if err != nil {
 			return pipeline.Outcome{}, err
 		}
-		isCut, now := false, time.Now()
-		switch {
-		case wanted.Err() == nil && !isGone:
+		isCut := false
+		if wanted.Err() == nil {
 			outcome, isCut, err = s.waitOnce(wanted, id)
-			if err == nil && outcome.State == apitypes.Cancelled && wanted.Err() == nil && !s.isGone() && s.wasGivenUpBefore(id, joinedAt) {
+			if err == nil && outcome.Deserted && wanted.Err() == nil {
 				return outcome, errJoinedTooLate
 			}
-		case leave() > 0 || s.Waiters.isAwaitedElsewhere(s.request.ctx, job):
-			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
-		default:
-			s.Waiters.giveUp(job, now)
-			outcome, err = s.insist(func(ctx context.Context) (pipeline.Outcome, error) { return s.Jobs.Cancel(ctx, s.user, id) })
-			if !isFinishing(err) {
+		} else {
+			leave()
+			if outcome, err = s.cancelQuery(job); !isFinishing(err) {
 				return outcome, err
 			}
 		}
@@ -59,21 +71,47 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 	}
 }
 
-// insist runs a call under the open request, which has had its turn. If that has no time left, as after a pause, it runs it under a new one.
-func (s *session) insist(call func(context.Context) (pipeline.Outcome, error)) (pipeline.Outcome, error) {
-	outcome, err := call(s.request.ctx)
-	if err == nil || !errors.Is(err, admission.ErrOverloaded) && s.request.ctx.Err() == nil {
+// cancelQuery is for a session that has left a job, and whose client is still there. If the job has paid meanwhile, it returns that outcome.
+func (s *session) cancelQuery(job awaitedJob) (pipeline.Outcome, error) {
+	switch s.Waiters.whoWaits(s.request.ctx, job) {
+	case somebody:
+		return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", job.ID)
+	case nobody:
+		return s.Jobs.Desert(s.request.ctx, s.user, job.ID)
+	}
+	go s.desertOnceSure(s.running, s.user, job)
+	if outcome, err := s.Jobs.Get(s.request.ctx, s.user, job.ID, 0); err != nil || outcome.State != apitypes.Waiting {
 		return outcome, err
 	}
-	if err := s.enter(); err != nil {
-		return outcome, err
+	return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled, and has paid nothing. Job %s stays queued, since a node does not answer, "+
+		"but is charged only if another of your connections waits for it", job.ID)
+}
+
+// desertOnceSure cancels a job that a session has left, once every node has said that no other waits for it.
+func (s *Server) desertOnceSure(running context.Context, user *catalog.User, job awaitedJob) {
+	ctx, cancel := context.WithTimeout(admission.For(running, user.ID), desertPatience)
+	defer cancel()
+	s.Waiters.deserting.Store(job, ctx)
+	defer s.Waiters.deserting.CompareAndDelete(job, ctx)
+	for s.Waiters.deserting.CompareAndSwap(job, ctx, ctx) { // until a later session's call takes over
+		switch s.Waiters.whoWaits(ctx, job) {
+		case somebody:
+			return
+		case nobody:
+			if _, err := s.Jobs.Desert(ctx, user, job.ID); err == nil || catalog.IsOutOfStanding(err) {
+				return
+			}
+		case unknown:
+		}
+		if admission.Sleep(ctx, desertPause) != nil {
+			return
+		}
 	}
-	return call(s.request.ctx)
 }
 
 // waitOnce waits for a step. That is cut short when the query is no longer wanted, the client goes or the node stops.
 func (s *session) waitOnce(wanted context.Context, id string) (_ pipeline.Outcome, isCut bool, _ error) {
-	ctx, cancel := context.WithCancel(s.request.ctx)
+	ctx, cancel := context.WithCancel(s.whileWanted(wanted))
 	defer cancel()
 	defer context.AfterFunc(wanted, cancel)()
 	defer s.whenGone(cancel)()

@@ -109,6 +109,9 @@ func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	request.MaxRowsPerDay, _ = strconv.Atoi(get("ration.max_rows_per_day"))
 	request.MaxDays, _ = strconv.Atoi(get("ration.max_days"))
 	request.MaxGroups, _ = strconv.Atoi(get("ration.max_groups"))
+	if isOff(get("ration.reuse")) {
+		request.Reuse = new(false)
+	}
 	if patience, err := strconv.ParseFloat(get("ration.patience"), 64); err == nil {
 		request.Patience = &patience
 	}
@@ -127,11 +130,11 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 			return pipeline.Outcome{}, cmp.Or(err, noCost(quote))
 		}
 	}
-	if s.wanted.Err() != nil {
-		return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled before it became a job, and paid nothing")
+	// An interrupt does not cut this step short, or the session could not tell whether its query had paid.
+	outcome, err := s.Jobs.SubmitUnnamed(s.whileWanted(s.wanted), s.user, request)
+	if errors.Is(err, pipeline.ErrClosed) {
+		return outcome, refuse(stateCancelled, "%s", pipeline.ErrClosed.Message)
 	}
-	// An interrupt waits for this step. Otherwise the job might be queued, and later charged, after its cancellation.
-	outcome, err := s.Jobs.SubmitUnnamed(s.request.ctx, s.user, request)
 	if isFinishing(err) {
 		outcome, err = s.await(wanted, outcome.ID, true)
 	} else if err == nil && outcome.State == apitypes.Waiting {

@@ -148,7 +148,7 @@ func (s *session) readBody(message pgproto3.FrontendMessage, size int) error {
 // isGone reports whether the client has closed its connection.
 func (s *session) isGone() bool {
 	_ = s.socket.SetReadDeadline(time.Now().Add(time.Millisecond))
-	return s.broken || s.readsEnd()
+	return s.broken || s.counted.HasHungUp() || s.readsEnd()
 }
 
 // readsEnd reports whether the connection ends before its deadline. It takes no message from it.

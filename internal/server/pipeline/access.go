@@ -8,7 +8,6 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
-	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -92,21 +91,17 @@ func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored 
 	})
 }
 
-var _ client.Rechecker = worker{}
-
-func (w worker) IsAllowed(job *client.Request, standing, version uint64) (allowed bool, err error) {
-	defer bug.Catch(&err)
-	ctx, cancel := context.WithTimeout(admission.For(w.ctx, uint32(job.Claim.Analyst)), checkPatience)
-	defer cancel()
+// checkAllowed returns errDenied if a job that was last checked under a standing may no longer be sent, by a version of the catalog or a later one.
+func (w worker) checkAllowed(ctx context.Context, job *client.Request, standing, version uint64) error {
 	if err := w.awaitCatalog(ctx, version); err != nil {
-		return false, err
+		return err
 	}
 	view := w.Catalog.View()
 	user, dataset := view.User(uint32(job.Claim.Analyst)), view.DatasetByID(job.Dataset)
 	if user == nil || user.BarredAt > standing || dataset == nil || dataset.Under(job.Revision()) == nil {
-		return false, nil
+		return errDenied
 	}
-	err = w.Admission.Plan(ctx, func(planning *admission.Planning) error {
+	err := w.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		statement, err := query.ParseSharing(sqlOf(&client.Job{Request: *job}), planning)
 		if err != nil {
 			return err
@@ -114,7 +109,7 @@ func (w worker) IsAllowed(job *client.Request, standing, version uint64) (allowe
 		return denial(user, dataset.Under(job.Revision()), statement)
 	})
 	if _, isFault := errors.AsType[*query.Error](err); isFault || apitypes.HasCode(err, apitypes.CodeAccessDenied) {
-		return false, nil
+		return errDenied
 	}
-	return err == nil, err
+	return err
 }

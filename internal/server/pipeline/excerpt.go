@@ -13,7 +13,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bug"
 	"ration/internal/catalog"
-	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 )
@@ -41,12 +40,11 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 			err = admission.Sleep(ctx, max(wholePoll, time.Since(start)/2))
 		default:
 			request.Derived, err = s.excerpt(ctx, p, whole.Draw)
-			awaits := errors.Is(err, errNoAnswer) && !request.AwaitsFree // a home that lets no such job wait replies with the whole again
-			if errors.Is(err, errNoAnswer) {
+			isOutOfReach := errors.Is(err, errNoAnswer) || whole.Stored == nil
+			if isOutOfReach && !request.ReuseOnly { // one that may only reuse cannot wait
 				request.AwaitsFree, err = true, nil
-			}
-			if request.Derived == nil && !awaits {
-				request.Wholes = p.stricterWholes(request.Wholes)
+			} else if isOutOfReach || err == nil && request.Derived == nil {
+				request.UntriedWholes, err = new(p.stricterWholes(*cmp.Or(request.UntriedWholes, &request.Wholes))), nil
 			}
 		}
 		if err != nil {
@@ -129,17 +127,8 @@ func (s *Service) quoteExcerpt(ctx context.Context, quote *apitypes.Quote, p pre
 	return nil
 }
 
-var _ client.Excerpter = worker{}
-
-func (w worker) ExcerptWaiting(job *client.Request, whole *client.Draw) (derived *client.Derived, err error) {
-	defer bug.Catch(&err)
-	defer func() {
-		if errors.Is(err, errNoAnswer) {
-			err = ledger.ErrOutOfReach
-		}
-	}()
-	ctx, cancel := context.WithTimeout(admission.For(w.ctx, uint32(job.Claim.Analyst)), checkPatience)
-	defer cancel()
+// excerptWaiting is excerpt for a job that has waited, perhaps through an update of its schema.
+func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *client.Draw) (derived *client.Derived, err error) {
 	if _, err := w.pinnedData(ctx, whole); err != nil { // so that the notes are those of its data
 		return nil, err
 	}

@@ -51,6 +51,11 @@ func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Ou
 	return s.report(ctx, user, id, time.Now(), s.cancel)
 }
 
+// Desert is Cancel for a job whose last database connection has left.
+func (s *Service) Desert(ctx context.Context, user *catalog.User, id string) (Outcome, error) {
+	return s.report(ctx, user, id, time.Now(), s.Ledger.Desert)
+}
+
 // CancelMarked is Cancel, but leaves alone a job that was sent with another mark. A job with no mark may have lost it in an upgrade.
 func (s *Service) CancelMarked(ctx context.Context, user *catalog.User, id string, mark uint32) (Outcome, error) {
 	if mark == 0 {

@@ -29,6 +29,8 @@ type Outcome struct {
 	Answer []byte
 	// Repeated is set by SubmitUnnamed if an earlier request had the job decided, so that this one paid nothing.
 	Repeated bool
+	// Deserted says that the job was cancelled because the last of its database connections had left.
+	Deserted bool
 
 	dataset *catalog.Dataset
 	claim   budget.Claim
@@ -88,7 +90,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		return Outcome{}, err
 	}
 	claim := stored.Claim
-	outcome := Outcome{dataset: dataset, claim: claim, Job: apitypes.Job{
+	outcome := Outcome{dataset: dataset, claim: claim, Deserted: stored.Obstacle.Deserted, Job: apitypes.Job{
 		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
 		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
 	}}
@@ -179,6 +181,8 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 	return reason
 }
 
+const howToPay = " To pay for a new answer, send the query as a new job with reuse off (--reuse=false, or SET ration.reuse = off)."
+
 func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duration, settings *budget.Settings) *apitypes.Reason {
 	verdict, unreachable := obstacle.Verdict, obstacle.Unreachable
 	switch {
@@ -186,8 +190,11 @@ func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duratio
 		return &apitypes.Reason{Code: "no_majority", Message: fmt.Sprintf(
 			"Some of the job's days are metered by ledger shards %v, which have no majority that can be reached. It runs once they are back, if it fits.", unreachable)}
 	case obstacle.Unchecked && verdict == nil:
-		return &apitypes.Reason{Code: "free_answer_unavailable", Message: "An earlier answer or a shared table would make the job free, but cannot be read just now. " +
-			"The job waits two minutes for that, and then pays. To pay at once, turn reuse off for a new job."}
+		return &apitypes.Reason{Code: "free_answer_unavailable", Message: "An earlier answer or a shared table may make the job free, but cannot be read just now. " +
+			"The job waits two minutes for that, and is then refused at no cost." + howToPay}
+	case obstacle.Unchecked && verdict.GetObstacle() == budget.Obstacle_OBSTACLE_NOT_FREE:
+		return &apitypes.Reason{Code: "free_answer_unavailable", Message: "An earlier answer or a shared table may make the job free, but could not be read for two minutes. " +
+			"Nothing was charged." + howToPay}
 	case obstacle.NoData && verdict == nil:
 		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached. It runs once one can, if it fits."}
 	case obstacle.Unawaited && verdict == nil:

@@ -10,6 +10,7 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -41,35 +42,36 @@ func prepareWhileUpgrading(statement *query.Statement, dataset *schema.Dataset, 
 	return nil, cmp.Or(err, error(errUpgrading))
 }
 
-var _ client.Replanner = worker{}
-
-func (worker) IsOutdated(sampler uint32) bool { return sampler < query.Sampler }
-
-// PredatesValues also counts values that no load has brought yet, since answers are then filed under other names.
-// It is true while this node's catalog is too old to tell.
-func (w worker) PredatesValues(id uint32, revision, dataVersion uint64) bool {
-	view := w.Catalog.View()
-	dataset := view.DatasetByID(id)
-	if view.Version < dataVersion || dataset == nil {
-		return true
+// Staleness also counts values that no load has brought yet, since answers are then filed under other names.
+// It takes the job to lack some while this node's catalog is too old to tell.
+func (w worker) Staleness(sampler, id uint32, revision, dataVersion uint64) ledger.Staleness {
+	stale, view := ledger.Staleness{OlderSampler: sampler < query.Sampler, FewerValues: true}, w.Catalog.View()
+	if dataset := view.DatasetByID(id); view.Version >= dataVersion && dataset != nil {
+		planned := dataset.SchemaAt(revision)
+		stale.FewerValues = dataset.Revision > revision && planned != nil && query.HasMoreValues(planned, dataset.Schema)
 	}
-	planned := dataset.SchemaAt(revision)
-	return dataset.Revision > revision && planned != nil && query.HasMoreValues(planned, dataset.Schema)
+	return stale
 }
 
 var errMissesRows = errors.New("the job's days may have values that its schema lacks")
 
-func (w worker) Replan(job *client.Request, dataVersion uint64) bool {
+// planAgain gives a waiting job the sampler, the fingerprint and the searches that are right for it on a version of its data.
+func (w worker) planAgain(job *client.Request, dataVersion uint64) error {
+	job.Fingerprint = nil
 	err := replanWaiting(w.Catalog.View(), job, dataVersion)
 	if err == nil && job.Cells > scanning.MostCells(w.Admission) && job.Cells > w.MostCellsOfAny(w.ctx) {
 		err = client.TooLargeError(job.Cells)
 	}
-	if err != nil {
-		w.Logger.Debug("a job that has waited cannot be answered rightly", "analyst", job.Claim.Analyst, "job", job.ID)
+	switch {
+	case err != nil:
+		return errors.Join(errOutdated, err)
+	case job.Fingerprint == nil:
+		return client.ErrBehind
 	}
-	return err == nil
+	return nil
 }
 
+// replanWaiting leaves the job without a fingerprint if it cannot tell yet.
 func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) (err error) {
 	defer bug.Catch(&err)
 	dataset := view.DatasetByID(job.Dataset)

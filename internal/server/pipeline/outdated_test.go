@@ -23,7 +23,7 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	plan, err := f.nodes[0].resolve(t.Context(), &view, f.user, request)
 	f.must(err)
 	job := prepared{resolved: plan}.request(f.user, "job")
-	if !(worker{f.nodes[0]}).Replan(job, 0) || job.Sampler != query.Sampler {
+	if (worker{f.nodes[0]}).planAgain(job, 0) != nil || job.Sampler != query.Sampler {
 		t.Fatalf("the job has sampler %d", job.Sampler)
 	}
 	repeat, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
@@ -66,11 +66,11 @@ func TestAJobOfRelease040KeepsItsSamplerUntilEveryNodeIsUpgraded(t *testing.T) {
 		}
 		held := prepared{resolved: older}.request(f.user, "job")
 		held.Fingerprint = nil
-		if f.must(replanWaiting(&mixed, held, 0)); !(worker{node}).IsOutdated(held.Sampler) || (held.Fingerprint == nil) != isMended {
+		if f.must(replanWaiting(&mixed, held, 0)); !(worker{node}).Staleness(held.Sampler, held.Dataset, 0, 0).OlderSampler || (held.Fingerprint == nil) != isMended {
 			t.Errorf("during the upgrade, whether %s waits on is %v", request.SQL, held.Fingerprint == nil)
 		}
 		job := prepared{resolved: older}.request(f.user, "job")
-		if isRight := (worker{node}).Replan(job, 0); !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
+		if isRight := (worker{node}).planAgain(job, 0) == nil; !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
 			t.Errorf("%s is replanned to sampler %d", request.SQL, job.Sampler)
 		} else if isRight && !bytes.Equal(job.Fingerprint, newer.fingerprint()) {
 			t.Errorf("%s is not filed where a new job is", request.SQL)

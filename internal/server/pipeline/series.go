@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -92,13 +91,6 @@ func (s *Service) StateOfUnnamed(ctx context.Context, user *catalog.User, reques
 		return "", err
 	}
 	return states[stored.State], nil
-}
-
-var _ client.Awaiter = worker{}
-
-func (w worker) IsAwaited(analyst uint32, id string) bool {
-	user := w.Catalog.View().User(analyst)
-	return user == nil || w.Config.IsAwaited == nil || !strings.HasPrefix(id, seriesPrefix) || w.Config.IsAwaited(w.ctx, user.Name, id)
 }
 
 const seriesPrefix = "pg-"

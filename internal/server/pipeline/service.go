@@ -61,8 +61,6 @@ type Config struct {
 	Logger    *slog.Logger
 	// MostCellsOfAny asks the nodes for the largest result that any may work on. A silent one may work on any.
 	MostCellsOfAny func(context.Context) int
-	// IsAwaited, unless it is nil, asks the nodes whether a database connection waits for a job. If none does, the job is cancelled.
-	IsAwaited func(ctx context.Context, user, id string) bool
 }
 
 // Service is safe for concurrent use. Its errors are *apitypes.Error, *admission.Error or *catalog.Error.

@@ -51,9 +51,6 @@ type fixture struct {
 	othersReach atomic.Bool
 	// faulty makes a scan return a result that its plan cannot read.
 	faulty atomic.Bool
-	// disconnected says that no database connection waits for any job.
-	disconnected    atomic.Bool
-	askedForWaiters atomic.Int32
 	// afterPlanning runs once, between the planning and the submission of the next job.
 	afterPlanning atomic.Pointer[func()]
 	// panicsIn names a method that panics.
@@ -78,10 +75,6 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 		service := New(Config{
 			Admission: admissiontest.New(2), Catalog: f.catalog, Rows: f, Answers: f, Ledger: f.ledger.Client(node),
 			Accounts: account.New(f.catalog, f.ledger.Client(node)), Logger: slog.New(slog.DiscardHandler),
-			IsAwaited: func(context.Context, string, string) bool {
-				f.askedForWaiters.Add(1)
-				return !f.disconnected.Load()
-			},
 			MostCellsOfAny: func(context.Context) int { return admissiontest.New(2).MostCells() },
 		})
 		t.Cleanup(service.Close)

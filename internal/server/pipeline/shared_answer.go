@@ -32,8 +32,6 @@ const (
 	listLife, missLife = time.Minute, 100 * time.Millisecond
 	// For up to freshWait after a load, a job waits for that load's shared tables.
 	freshWait = 2 * time.Second
-	// unreadablePoll is how often a job that waits for a purchase to be readable is tried.
-	unreadablePoll = 4 * time.Second
 	// An answer above leastPackedBytes is compressed. If it is still above mostDerivedBytes, its job pays.
 	leastPackedBytes, mostDerivedBytes = 4 << 10, query.MostKeptBytes
 	// matchTimePerDay is for 30 shared tables.
@@ -132,6 +130,25 @@ func (s *Service) derive(ctx context.Context, p prepared, question *query.Questi
 	return derived, err
 }
 
+// mayMissPurchases reports whether a question that derive has just failed to answer may yet be free, since some purchases could not be read or listed.
+func (s *Service) mayMissPurchases(p prepared, question *query.Question) bool {
+	if question == nil {
+		return false
+	}
+	if s.stock.AwaitsCells(p.dataset, p.Days, question) {
+		return true
+	}
+	isListed := func(days day.Range) bool {
+		_, isWhole := s.stock.Refresh(s.ctx, p.dataset.ID, days, listLife)
+		return isWhole
+	}
+	if isListed(p.Days) {
+		return false
+	}
+	unfilled := s.unfilledDays(p, question)
+	return unfilled.First <= unfilled.Last && !isListed(unfilled)
+}
+
 // deriveIf returns the best match that can be read, if any. If that is wanted, it also returns its answer, unless that is too large.
 func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Question, isWanted func(*stock.Match) bool) (*stock.Match, *client.Derived, error) {
 	const tries = 2 // the second does without the purchases that could not be read
@@ -199,7 +216,7 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	user := s.Catalog.View().User(uint32(waiting.Claim.Analyst))
 	request, p := s.prepareAgain(ctx, waiting)
 	if user == nil || p.Plan == nil {
-		return nil
+		return ctx.Err()
 	}
 	t := &turn{ctx: ctx}
 	defer t.end()
@@ -208,7 +225,11 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	}
 	planned := p.request(user, waiting.ID)
 	planned.Text = waiting.Text
-	if planned.Derived, err = s.derive(ctx, p, p.sharedQuestion(user, request)); planned.Derived == nil {
+	question := p.sharedQuestion(user, request)
+	if planned.Derived, err = s.derive(ctx, p, question); planned.Derived == nil {
+		if err == nil && s.mayMissPurchases(p, question) {
+			return errNoAnswer
+		}
 		return err
 	}
 	// The home takes the answer only if no update has changed the question.
@@ -234,23 +255,6 @@ func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later r
 		return first
 	}
 	return later
-}
-
-// deriveOnceReadable keeps trying a job that waits because this node could not read a purchase, for as long as its home lets it wait.
-func (s *Service) deriveOnceReadable(waiting *client.Job, dataset *catalog.Dataset, question *query.Question) {
-	ctx, cancel := context.WithTimeout(admission.For(s.ctx, uint32(waiting.Claim.Analyst)), ledger.LongestWaitForFree)
-	defer cancel()
-	try := bug.Contained(func() error {
-		if err := s.deriveWaiting(ctx, waiting); err != nil || !s.stock.AwaitsCells(dataset, waiting.Claim.Days, question) {
-			return err
-		}
-		return errNoAnswer
-	})
-	for admission.Sleep(ctx, unreadablePoll) == nil {
-		if try() == nil {
-			return
-		}
-	}
 }
 
 // prepareAgain plans a stored job as if it were new. The plan is nil if that fails, or if it would be about other data.

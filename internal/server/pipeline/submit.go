@@ -27,6 +27,9 @@ const leastPatienceForData = 5 * time.Minute
 var errNoData = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
 	"No copy of some of the job's days can be reached from this node. Retry with the same ID.")
 
+// ErrClosed is for a database connection that has closed, or cancelled its query, before that was sent to its home.
+var ErrClosed = apitypes.Errorf(http.StatusConflict, "cancelled", "the query was cancelled before it became a job, and paid nothing")
+
 // job is a job as its home has committed it.
 type job struct {
 	*client.Job
@@ -106,12 +109,11 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if planned.Derived, err = s.derive(deciding, p, question); err != nil {
 		return job{}, err
 	}
-	lacksPurchase := planned.Derived == nil && s.stock.AwaitsCells(p.dataset, p.Days, question)
-	planned.AwaitsFree = lacksPurchase
-	stored, err := s.decideOrExcerpt(deciding, user, p, planned)
-	if err == nil && lacksPurchase && stored.Created && stored.State == client.Waiting {
-		go s.deriveOnceReadable(stored, p.dataset, question)
+	planned.AwaitsFree = planned.Derived == nil && s.mayMissPurchases(p, question)
+	if client.HasClosed(ctx) {
+		return job{}, ErrClosed
 	}
+	stored, err := s.decideOrExcerpt(deciding, user, p, planned)
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}

@@ -370,29 +370,24 @@ func TestAJobThatNoConnectionAwaitsKeepsItsIDAndPaysOnlyOnceItIsAwaited(t *testi
 	f.reachable.Store(0)
 	queued, err := f.nodes[0].SubmitUnnamed(t.Context(), f.user, count())
 	f.must(err)
-	f.disconnected.Store(true)
 	f.reachable.Store(1)
 	f.await("the job's turn", func() bool {
 		outcome, _ := f.nodes[1].Get(t.Context(), f.user, queued.ID, 0)
 		return outcome.State == apitypes.Waiting && outcome.Reason.Code == "no_connection"
 	})
+	isAsked := false
+	closed := client.WithConnection(t.Context(), func() bool { isAsked = true; return false })
+	f.await("an invitation", func() bool {
+		_, err := f.nodes[0].Get(closed, f.user, queued.ID, time.Second)
+		f.must(err)
+		return isAsked
+	})
+	if _, err := f.nodes[0].SubmitUnnamed(closed, f.user, count()); !errors.Is(err, ErrClosed) {
+		t.Errorf("a closed connection's query got %v", err)
+	}
 	f.wantSpent("0")
 	f.await("the job's answer", func() bool {
 		outcome, _ := f.nodes[0].Get(t.Context(), f.user, queued.ID, time.Second)
 		return outcome.State == apitypes.Answered
-	})
-}
-
-func TestALookCancelsNoJobOfAConnectionBeforeItsTurn(t *testing.T) {
-	f, request := newFixture(t, 1, budget.DefaultSettings()), count()
-	request.Rho = "500"
-	f.disconnected.Store(true)
-	first, err := f.nodes[0].SubmitUnnamed(t.Context(), f.user, request)
-	f.must(err)
-	f.await("a second try at the job", func() bool {
-		if outcome, err := f.nodes[1].Get(t.Context(), f.user, first.ID, 0); err == nil && (outcome.State != apitypes.Waiting || outcome.Reason.Code != first.Reason.Code) {
-			t.Fatalf("the job is %v, for %v", outcome.State, outcome.Reason)
-		}
-		return f.askedForWaiters.Load() > 1
 	})
 }

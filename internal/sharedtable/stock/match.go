@@ -12,7 +12,6 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/ledger"
 	"ration/internal/query"
 )
 
@@ -44,15 +43,13 @@ func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *query.
 	return s.match(dataset, days, question, (*purchase).isPassedOver)
 }
 
-// AwaitsCells reports whether a question, which may be nil, would be free but for purchases that have only lately become unreadable.
+// AwaitsCells reports whether a question, which may be nil and has just been tried, would be free but for purchases that could not be read.
 func (s *Stock) AwaitsCells(dataset *catalog.Dataset, days day.Range, question *query.Question) bool {
-	if question == nil || !isWithin(&s.unreadableAt, unreadablePause) {
+	if question == nil || !isWithin(&s.unreadableAt, 2*unreadablePause) { // a pause may have ended since that try
 		return false
 	}
-	m := s.match(dataset, days, question, func(p *purchase) bool {
-		return p.isPassedOver() && !isWithin(&p.unreadableSince, ledger.LongestWaitForFree)
-	})
-	return m != nil && m.Suffices() && slices.ContainsFunc(m.purchases, (*purchase).isPassedOver)
+	m := s.match(dataset, days, question, func(*purchase) bool { return false })
+	return m != nil && m.Suffices() && slices.ContainsFunc(m.purchases, func(p *purchase) bool { return p.unreadableAt.Load() != 0 })
 }
 
 func isWithin(unixNanos *atomic.Int64, age time.Duration) bool {
@@ -130,14 +127,13 @@ func (s *Stock) readCells(ctx context.Context, dataset *catalog.Dataset, p *purc
 	if err != nil {
 		now := time.Now().UnixNano()
 		p.unreadableAt.Store(now)
-		p.unreadableSince.CompareAndSwap(0, now)
 		s.unreadableAt.Store(now)
 		return nil, err
 	}
 	if s.cellBytes.Add(int64(cellBytes*len(totals)*shared.Cells)) > mostCellBytes {
 		s.dropCells()
 	}
-	p.unreadableSince.Store(0)
+	p.unreadableAt.Store(0)
 	p.cells.Store(&cells{shared, totals})
 	return totals, nil
 }

@@ -65,8 +65,6 @@ type purchase struct {
 	cells           atomic.Pointer[cells]
 	// unreadableAt is when its answer last could not be read, in Unix nanoseconds.
 	unreadableAt atomic.Int64
-	// unreadableSince is when the reads began to fail, or 0.
-	unreadableSince atomic.Int64
 }
 
 func purchaseOf(job *client.Job) (*purchase, error) {

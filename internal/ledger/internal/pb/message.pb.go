@@ -355,6 +355,12 @@ type Request struct {
 	AwaitsFree bool `protobuf:"varint,110,opt,name=awaits_free,json=awaitsFree,proto3" json:"awaits_free,omitempty"`
 	// With unable: the size of the job's result, if the sender has too little memory for it. A job of release 0.4.0 states none.
 	Cells uint32 `protobuf:"varint,131,opt,name=cells,proto3" json:"cells,omitempty"`
+	// Of a submission: the search for a whole answer to reply with, in place of the job's own. Its node has turned that one's answer down.
+	Wholes *Search `protobuf:"bytes,160,opt,name=wholes,proto3" json:"wholes,omitempty"`
+	// Of a watch: its sender takes invitations. Unless it is 0, it accepts the one with this number.
+	Accepts *uint64 `protobuf:"varint,161,opt,name=accepts,proto3,oneof" json:"accepts,omitempty"`
+	// Of a cancellation: as in Obstacle.
+	Deserted bool `protobuf:"varint,162,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
@@ -447,6 +453,27 @@ func (x *Request) GetCells() uint32 {
 		return x.Cells
 	}
 	return 0
+}
+
+func (x *Request) GetWholes() *Search {
+	if x != nil {
+		return x.Wholes
+	}
+	return nil
+}
+
+func (x *Request) GetAccepts() uint64 {
+	if x != nil && x.Accepts != nil {
+		return *x.Accepts
+	}
+	return 0
+}
+
+func (x *Request) GetDeserted() bool {
+	if x != nil {
+		return x.Deserted
+	}
+	return false
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -2243,6 +2270,8 @@ type Reply struct {
 	Restores []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	// See DatasetHeader.
 	ExactRestores []uint32 `protobuf:"varint,151,rep,packed,name=exact_restores,json=exactRestores,proto3" json:"exact_restores,omitempty"`
+	// To a watch: the job is charged now if its watcher accepts the invitation with this number.
+	Invitation    uint64 `protobuf:"varint,160,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2499,6 +2528,13 @@ func (x *Reply) GetExactRestores() []uint32 {
 		return x.ExactRestores
 	}
 	return nil
+}
+
+func (x *Reply) GetInvitation() uint64 {
+	if x != nil {
+		return x.Invitation
+	}
+	return 0
 }
 
 // ReadAnsweredJobs asks for some of the jobs that were answered, paid or free.
@@ -2962,13 +2998,16 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xaf\v\n" +
+	"\x06_shard\"\xa8\f\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
 	"\vawaits_free\x18n \x01(\bR\n" +
 	"awaitsFree\x12\x15\n" +
-	"\x05cells\x18\x83\x01 \x01(\rR\x05cells\x12\x18\n" +
+	"\x05cells\x18\x83\x01 \x01(\rR\x05cells\x12.\n" +
+	"\x06wholes\x18\xa0\x01 \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12\x1e\n" +
+	"\aaccepts\x18\xa1\x01 \x01(\x04H\x01R\aaccepts\x88\x01\x01\x12\x1b\n" +
+	"\bdeserted\x18\xa2\x01 \x01(\bR\bdeserted\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
 	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12,\n" +
 	"\x11submit_reuse_only\x18\x1e \x01(\fH\x00R\x0fsubmitReuseOnly\x12/\n" +
@@ -2998,7 +3037,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x06unlock\x18\x11 \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12,\n" +
 	"\x05grant\x18\x12 \x01(\v2\x14.ration.ledger.GrantH\x00R\x05grant\x122\n" +
 	"\arecover\x18\x16 \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04kind\";\n" +
+	"\x04kindB\n" +
+	"\n" +
+	"\b_accepts\";\n" +
 	"\x06Bearer\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12\x1d\n" +
 	"\n" +
@@ -3117,7 +3158,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xb7\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xd8\n" +
 	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
@@ -3152,7 +3193,10 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12@\n" +
 	"\ranswered_jobs\x18Z \x01(\v2\x1b.ration.ledger.AnsweredJobsR\fansweredJobs\x12\x1a\n" +
 	"\brestores\x182 \x03(\x04R\brestores\x12&\n" +
-	"\x0eexact_restores\x18\x97\x01 \x03(\rR\rexactRestores\"]\n" +
+	"\x0eexact_restores\x18\x97\x01 \x03(\rR\rexactRestores\x12\x1f\n" +
+	"\n" +
+	"invitation\x18\xa0\x01 \x01(\x04R\n" +
+	"invitation\"]\n" +
 	"\x10ReadAnsweredJobs\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12/\n" +
 	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"\x83\x01\n" +
@@ -3238,96 +3282,98 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*ListedAnswers_Tally)(nil), // 28: ration.ledger.ListedAnswers.Tally
 	(*Makeup_Level)(nil),        // 29: ration.ledger.Makeup.Level
 	(*Makeup_Peak)(nil),         // 30: ration.ledger.Makeup.Peak
-	(*JobKey)(nil),              // 31: ration.ledger.JobKey
-	(*Draw)(nil),                // 32: ration.ledger.Draw
-	(*Attempt)(nil),             // 33: ration.ledger.Attempt
-	(*Unlock)(nil),              // 34: ration.ledger.Unlock
-	(*Recover)(nil),             // 35: ration.ledger.Recover
-	(*Claim)(nil),               // 36: ration.ledger.Claim
-	(*Listing)(nil),             // 37: ration.ledger.Listing
-	(*Resolve)(nil),             // 38: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 39: ration.budget.Verdict
-	(*Job)(nil),                 // 40: ration.ledger.Job
-	(*budget.Outline)(nil),      // 41: ration.budget.Outline
-	(*Obstacle)(nil),            // 42: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 43: ration.budget.Snapshot
-	(*Hold)(nil),                // 44: ration.ledger.Hold
-	(*Head)(nil),                // 45: ration.ledger.Head
-	(*Waiter)(nil),              // 46: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 47: ration.scheduler.Report
-	(*SharedUse)(nil),           // 48: ration.ledger.SharedUse
-	(*Unfinished)(nil),          // 49: ration.ledger.Unfinished
-	(*Scales)(nil),              // 50: ration.ledger.Scales
+	(*Search)(nil),              // 31: ration.ledger.Search
+	(*JobKey)(nil),              // 32: ration.ledger.JobKey
+	(*Draw)(nil),                // 33: ration.ledger.Draw
+	(*Attempt)(nil),             // 34: ration.ledger.Attempt
+	(*Unlock)(nil),              // 35: ration.ledger.Unlock
+	(*Recover)(nil),             // 36: ration.ledger.Recover
+	(*Claim)(nil),               // 37: ration.ledger.Claim
+	(*Listing)(nil),             // 38: ration.ledger.Listing
+	(*Resolve)(nil),             // 39: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 40: ration.budget.Verdict
+	(*Job)(nil),                 // 41: ration.ledger.Job
+	(*budget.Outline)(nil),      // 42: ration.budget.Outline
+	(*Obstacle)(nil),            // 43: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 44: ration.budget.Snapshot
+	(*Hold)(nil),                // 45: ration.ledger.Hold
+	(*Head)(nil),                // 46: ration.ledger.Head
+	(*Waiter)(nil),              // 47: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 48: ration.scheduler.Report
+	(*SharedUse)(nil),           // 49: ration.ledger.SharedUse
+	(*Unfinished)(nil),          // 50: ration.ledger.Unfinished
+	(*Scales)(nil),              // 51: ration.ledger.Scales
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
 	23, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
 	23, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
-	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	31, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	31, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	31, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	31, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	31, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	31, // 10: ration.ledger.Request.number_computation:type_name -> ration.ledger.JobKey
-	32, // 11: ration.ledger.Request.check:type_name -> ration.ledger.Draw
-	31, // 12: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
-	8,  // 13: ration.ledger.Request.page:type_name -> ration.ledger.Page
-	9,  // 14: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	33, // 15: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	33, // 16: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
-	12, // 17: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	19, // 18: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	15, // 19: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	17, // 20: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
-	22, // 21: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
-	20, // 22: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	34, // 23: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	21, // 24: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	35, // 25: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	36, // 26: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
-	11, // 27: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	37, // 28: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	38, // 29: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	39, // 30: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	33, // 31: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	36, // 32: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 33: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	40, // 34: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	13, // 35: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	24, // 36: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
-	41, // 37: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	28, // 38: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	29, // 39: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
-	30, // 40: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
-	1,  // 41: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	42, // 42: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	37, // 43: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 44: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	43, // 45: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	44, // 46: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	45, // 47: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	46, // 48: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	47, // 49: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 50: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 51: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	18, // 52: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
-	48, // 53: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
-	49, // 54: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	32, // 55: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
-	50, // 56: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
-	50, // 57: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
-	14, // 58: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	25, // 59: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
-	27, // 60: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
-	26, // 61: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
-	27, // 62: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	31, // 4: ration.ledger.Request.wholes:type_name -> ration.ledger.Search
+	7,  // 5: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
+	32, // 6: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	32, // 7: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	32, // 8: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	32, // 9: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	32, // 10: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	32, // 11: ration.ledger.Request.number_computation:type_name -> ration.ledger.JobKey
+	33, // 12: ration.ledger.Request.check:type_name -> ration.ledger.Draw
+	32, // 13: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	8,  // 14: ration.ledger.Request.page:type_name -> ration.ledger.Page
+	9,  // 15: ration.ledger.Request.round:type_name -> ration.ledger.Round
+	34, // 16: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	34, // 17: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	12, // 18: ration.ledger.Request.read:type_name -> ration.ledger.Read
+	19, // 19: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	15, // 20: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
+	17, // 21: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
+	22, // 22: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
+	20, // 23: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	35, // 24: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	21, // 25: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	36, // 26: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	37, // 27: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	11, // 28: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	38, // 29: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	39, // 30: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	40, // 31: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	34, // 32: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	37, // 33: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 34: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	41, // 35: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	13, // 36: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	24, // 37: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
+	42, // 38: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	28, // 39: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	29, // 40: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	30, // 41: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	1,  // 42: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	43, // 43: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	38, // 44: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 45: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	44, // 46: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	45, // 47: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	46, // 48: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	47, // 49: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	48, // 50: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 51: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 52: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	18, // 53: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
+	49, // 54: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
+	50, // 55: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	33, // 56: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
+	51, // 57: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
+	51, // 58: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
+	14, // 59: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	25, // 60: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
+	27, // 61: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
+	26, // 62: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
+	27, // 63: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }

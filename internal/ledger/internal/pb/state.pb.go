@@ -1083,7 +1083,9 @@ type Obstacle struct {
 	// An earlier release priced it, and no sampler can answer it rightly for that price.
 	Outdated bool `protobuf:"varint,90,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// A database connection sent it, and none was found to wait for it.
-	Unawaited     bool `protobuf:"varint,91,opt,name=unawaited,proto3" json:"unawaited,omitempty"`
+	Unawaited bool `protobuf:"varint,91,opt,name=unawaited,proto3" json:"unawaited,omitempty"`
+	// It was cancelled because the last of its database connections had left.
+	Deserted      bool `protobuf:"varint,160,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *Obstacle) GetOutdated() bool {
 func (x *Obstacle) GetUnawaited() bool {
 	if x != nil {
 		return x.Unawaited
+	}
+	return false
+}
+
+func (x *Obstacle) GetDeserted() bool {
+	if x != nil {
+		return x.Deserted
 	}
 	return false
 }
@@ -4460,14 +4469,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	" \x01(\rR\vanswerBytes\x12%\n" +
 	"\x0echarged_millis\x18\v \x01(\x03R\rchargedMillis\x12!\n" +
 	"\fdata_history\x18\r \x01(\x06R\vdataHistory\x12#\n" +
-	"\ranswer_stripe\x18\f \x01(\rR\fanswerStripe\"\xcf\x01\n" +
+	"\ranswer_stripe\x18\f \x01(\rR\fanswerStripe\"\xec\x01\n" +
 	"\bObstacle\x120\n" +
 	"\averdict\x18\x01 \x01(\v2\x16.ration.budget.VerdictR\averdict\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\rR\vunreachable\x12\x17\n" +
 	"\ano_data\x18\x03 \x01(\bR\x06noData\x12\x1c\n" +
 	"\tunchecked\x18\x04 \x01(\bR\tunchecked\x12\x1a\n" +
 	"\boutdated\x18Z \x01(\bR\boutdated\x12\x1c\n" +
-	"\tunawaited\x18[ \x01(\bR\tunawaited\"\x82\x03\n" +
+	"\tunawaited\x18[ \x01(\bR\tunawaited\x12\x1b\n" +
+	"\bdeserted\x18\xa0\x01 \x01(\bR\bdeserted\"\x82\x03\n" +
 	"\x06Record\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x12)\n" +

@@ -1,0 +1,266 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
+)
+
+// Much can change while a job waits, and a shard reads neither SQL nor answers. So every attempt on a
+// waiting job starts with a check, in which the home asks its own node whatever is open, in this order:
+//
+//  1. After a withdrawal, may its analyst still send it? After an upgrade or a load of new values, is its plan still right?
+//  2. Is its answer an excerpt of one that somebody has since paid for?
+//  3. Do the shared tables answer it, which could not be read when it came?
+//
+// Most jobs have no open question, and go on at once. The attempt can charge the job only after
+// the node has answered all of them: doubt leaves it waiting. See journal/doubt-never-charges.md.
+
+// A Question is what a home asks its node about a waiting job.
+type Question struct {
+	// Job is the node's until it has answered. It gives it its new plan, or its excerpt.
+	Job *pb.Job
+	// Withdrawal, unless it is 0, asks whether the job's analyst may still send it at this version of the catalog.
+	Withdrawal uint64
+	// Replan asks for the sampler, the fingerprint and the searches that are right for the job at DataVersion.
+	Replan      bool
+	DataVersion uint64
+	// Whole, unless it is nil, asks for the job's excerpt of this record's answer, if it has one.
+	Whole *pb.Record
+	// SharedTables asks the node to submit the job's answer from those, if they have it.
+	SharedTables bool
+}
+
+// check is the first part of an attempt on a waiting job.
+type check struct {
+	*leader
+	attempt *attempt
+	job     *pb.Job
+	// cameInDoubt says that the job was queued because something that would make it free could not be read.
+	cameInDoubt bool
+	// unread has the whole answers that could not be read during this check.
+	unread []pb.Key
+}
+
+// checked is what a leader remembers of a waiting job's checks.
+type checked struct {
+	// The searches that it got when it was last planned. An update that adds a value gives answers other names.
+	plannedAt time.Time
+	searches  []*pb.Search
+	wholes    *pb.Search
+
+	// useless has the whole answers that have no excerpt for it.
+	useless []pb.Key
+	// isNotShared says that the shared tables were read, and do not answer it.
+	isNotShared bool
+	// unreadSince is when its free answer was first out of reach. It is zero unless it was in the last attempt.
+	unreadSince time.Time
+	// wasSure says that some attempt has had no such doubt.
+	wasSure bool
+}
+
+// searchesLife bounds how late a review learns of an update's names.
+const searchesLife = 30 * time.Second
+
+// retry starts an attempt on a waiting job that has none. It returns the
+// attempt if that is still under way.
+func (l *leader) retry(key pb.Key, probe bool) *attempt {
+	record := l.Record(key)
+	job := record.Job
+	job.UntilMillis = l.tokenEnd(job)
+	a := &attempt{
+		encoded: pb.Encode(job), key: job.Key(), claim: job.Claim, startedAt: l.now, checkedVersion: l.DataVersion(job.Claim),
+		probe: probe, ordered: l.noteOn(key).clashed, needsAcceptance: job.Mark == ledger.ConnectionMark && !probe,
+	}
+	l.attempts[a.key] = a
+	c := &check{leader: l, attempt: a, job: job, cameInDoubt: record.Obstacle.GetUnchecked()}
+	c.checkAccessAndPlan()
+	return l.attempts[key]
+}
+
+func (c *check) note() *note { return c.noteOn(c.attempt.key) }
+
+// ask calls then with the node's finding, unless the job has ended meanwhile.
+func (c *check) ask(questions *questionQueue, q *Question, then func(ledger.Finding)) {
+	q.Job = c.job
+	questions.ask(q, &c.attempt.isQueued, func(finding ledger.Finding) {
+		if c.Waiter(c.attempt.key) == nil {
+			c.stop()
+		} else {
+			then(finding)
+		}
+	})
+}
+
+// stop ends the attempt with no entry of its own.
+func (c *check) stop() {
+	c.attempt.block()
+	c.endAttempt(c.attempt, state.Result{})
+}
+
+func (c *check) checkAccessAndPlan() {
+	a := c.attempt
+	stale := c.env.Staleness(c.job, a.checkedVersion)
+	q := &Question{
+		Withdrawal: c.Withdrawal(c.Waiter(a.key)), DataVersion: a.checkedVersion,
+		Replan: stale != ledger.Staleness{} || c.job.Cells > 0, // the node that had the memory for it may have gone
+	}
+	switch {
+	case q.Withdrawal == 0 && c.isPast(c.job.UntilMillis):
+		c.start(a, c.job) // its entry cancels it
+		return
+	case q.Withdrawal == 0 && !q.Replan:
+		c.seekFreeAnswer()
+		return
+	}
+	c.ask(&c.planning, q, func(finding ledger.Finding) {
+		if q.Replan {
+			finding = c.takePlan(finding)
+		}
+		switch finding {
+		case ledger.Unknown:
+			if stale.OlderSampler { // it may wait for the end of an upgrade, so others get its room
+				c.planFor(a.claim.Dataset).bench(c.Waiter(a.key), c.now)
+			}
+			c.stop()
+		case ledger.Denied:
+			c.proposeEnd(a.key, pb.State_STATE_EXPIRED, nil, c.stop) // which the shard makes a cancellation
+		case ledger.Outdated:
+			c.proposeEnd(a.key, pb.State_STATE_CANCELLED, &pb.Obstacle{Outdated: true}, c.stop)
+		case ledger.Stands:
+			c.outlast(q.Withdrawal)
+		}
+	})
+}
+
+// takePlan goes on with the job as it was planned again, which the log then puts in the stored one's place.
+// Before format 4 the log cannot, so a job whose plan has changed waits for that.
+func (c *check) takePlan(finding ledger.Finding) ledger.Finding {
+	if finding == ledger.Stands {
+		known := &c.note().checked
+		known.plannedAt, known.searches, known.wholes = c.attempt.startedAt, c.job.Searches, c.job.Wholes
+	}
+	if c.WriteFormat() >= state.FormatV4 || finding == ledger.Denied {
+		c.attempt.encoded = pb.Encode(c.job)
+		return finding
+	}
+	stored := pb.Decode[pb.Job](c.attempt.encoded)
+	if finding != ledger.Stands || c.job.Sampler != stored.Sampler || !bytes.Equal(c.job.Fingerprint, stored.Fingerprint) {
+		return ledger.Unknown
+	}
+	c.job = stored
+	return finding
+}
+
+// outlast logs that the job reads nothing which was withdrawn at a version, unless that is 0, and goes on.
+func (c *check) outlast(withdrawal uint64) {
+	if withdrawal == 0 {
+		c.seekFreeAnswer()
+		return
+	}
+	a := c.attempt
+	end := &pb.End{Analyst: a.key.Analyst, Id: a.key.ID, Outlasts: withdrawal}
+	c.propose(&pb.Command{Kind: &pb.Command_End{End: end}}, func(state.Result) {
+		if c.Waiter(a.key) == nil {
+			c.stop()
+			return
+		}
+		c.job.RevokedAt = withdrawal
+		a.encoded = pb.Encode(c.job)
+		c.seekFreeAnswer()
+	})
+}
+
+// seekFreeAnswer asks the next open question about a free answer, or starts the attempt if there is none.
+// An answer to the very same question needs none, since the attempt looks for that itself.
+func (c *check) seekFreeAnswer() {
+	a, known := c.attempt, &c.note().checked
+	whole, search := untriedWhole(c.Shard, c.job, slices.Concat(known.useless, c.unread))
+	mayBeShared := c.cameInDoubt && !known.isNotShared && c.job.Reuse && c.OriginalFor(c.job) == nil
+	switch {
+	case whole == nil && (!mayBeShared || c.unread != nil):
+		if c.unread != nil {
+			a.given = &pb.Obstacle{Unchecked: true}
+		}
+		c.start(a, c.job)
+	case whole != nil && whole.Draw.AnswerSha256 == nil: // it is still being computed
+		c.unread = append(c.unread, whole.Job.Key())
+		c.seekFreeAnswer()
+	case c.reading.isFull():
+		a.block().Unchecked = true
+		c.stop()
+	case whole != nil:
+		c.ask(&c.reading, &Question{Whole: whole}, func(finding ledger.Finding) { c.takeExcerpt(finding, whole, search) })
+	case slices.ContainsFunc(ledger.ShardsOf(a.claim.Days(), c.shards), c.isDown):
+		a.probe = true // nobody can list that shard's purchases, and the job could not pay there either
+		c.start(a, c.job)
+	default:
+		c.ask(&c.reading, &Question{SharedTables: true}, func(finding ledger.Finding) {
+			if known.isNotShared = finding == ledger.Stands; known.isNotShared {
+				c.seekFreeAnswer()
+				return
+			}
+			a.given = &pb.Obstacle{Unchecked: true}
+			c.start(a, c.job)
+		})
+	}
+}
+
+// takeExcerpt decides the job by its excerpt of a whole answer, which a search finds. If it has none, the check goes on.
+func (c *check) takeExcerpt(finding ledger.Finding, whole *pb.Record, search *pb.Search) {
+	switch known := &c.note().checked; {
+	case finding != ledger.Stands:
+		c.unread = append(c.unread, whole.Job.Key())
+	case c.job.Derived == nil:
+		known.useless = append(known.useless, whole.Job.Key())
+	default:
+		c.job.Wholes, c.job.DataVersion, c.job.DataHistory = search, whole.Draw.DataVersion, whole.Draw.DataHistory
+		c.attempt.encoded = pb.Encode(c.job)
+		c.start(c.attempt, c.job)
+		return
+	}
+	c.seekFreeAnswer()
+}
+
+// untriedWhole returns the record of a whole answer that may hold a job's, without any seed, or nil. It also returns a search
+// that finds this very answer, since the shard takes an excerpt only of the one that its job's search finds first.
+func untriedWhole(s *state.Shard, job *pb.Job, tried []pb.Key) (*pb.Record, *pb.Search) {
+	if s.WholeFor(job) == nil || s.OriginalFor(job) != nil {
+		return nil, nil
+	}
+	own := job.Wholes
+	defer func() { job.Wholes = own }()
+	searches := []*pb.Search{own}
+	for at := range own.Fingerprints {
+		one := own.Fingerprints[at : at+1]
+		for _, scales := range s.ScalesUnder(job, &pb.Search{Fingerprints: one}) {
+			if scales != nil && scales.Value().Within(own.Limits.Value()) {
+				searches = append(searches, &pb.Search{Fingerprints: one, Limits: scales})
+			}
+		}
+	}
+	for _, job.Wholes = range searches {
+		found := s.WholeFor(job)
+		if found == nil || slices.Contains(tried, found.Key()) {
+			continue
+		}
+		if whole := s.Record(found.Key()); whole.State == pb.State_STATE_ANSWERED {
+			whole.Draw.Seed = nil
+			return whole, job.Wholes
+		}
+	}
+	return nil, nil
+}
+
+// awaitsAccessCheck reports whether the shard would cancel a waiting job, if its entry were proposed now, only because no node has checked it since a withdrawal.
+// A withdrawal that is proposed is ahead of that entry in the log, so it counts too.
+func (l *leader) awaitsAccessCheck(key pb.Key) bool {
+	waiter := l.Waiter(key)
+	return waiter != nil && (l.Withdrawal(waiter) != 0 || slices.ContainsFunc(l.configuring.GetRevocations(), func(r *pb.Revocation) bool {
+		return r.User == key.Analyst && int(waiter.Claim.Dataset) < len(r.WithdrawnAt) && r.WithdrawnAt[waiter.Claim.Dataset] > waiter.RevokedAt
+	}))
+}

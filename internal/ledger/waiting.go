@@ -1,0 +1,31 @@
+package ledger
+
+import "time"
+
+// LongestWaitForFree is how long a job waits for a free answer that cannot be read. It is then refused, well within the promised five minutes.
+const LongestWaitForFree = 2 * time.Minute
+
+// ConnectionMark is the mark of a job that a database connection has sent. Once it waits, it pays only by invitation.
+const ConnectionMark = 1<<32 - 1
+
+// Staleness says why a waiting job must be planned again before it is tried. The zero value is no reason.
+type Staleness struct {
+	// OlderSampler says that an upgrade may have mended its query.
+	OlderSampler bool
+	// FewerValues says that its data may have values which its schema lacks.
+	FewerValues bool
+}
+
+// A Finding is a node's answer to its home's check of a waiting job.
+type Finding int
+
+const (
+	// Unknown says that the node cannot tell yet. The job goes on waiting, and is checked again.
+	Unknown Finding = iota
+	// Stands says that the node has checked all that it was asked to, and that the job goes on.
+	Stands
+	// Denied says that the job reads something which its analyst has lost.
+	Denied
+	// Outdated says that the job can no longer be answered rightly for its price.
+	Outdated
+)
