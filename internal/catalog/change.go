@@ -99,7 +99,7 @@ func (c *Catalog) RevokeTokens(ctx context.Context, actor, user string) error {
 
 // CreateDataset creates a dataset. The caller has validated both arguments.
 func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings) (*Dataset, error) {
-	return c.createDataset(ctx, actor, s, settings, c.View().Allows(Release040))
+	return c.createDataset(ctx, actor, s, settings, true)
 }
 
 // CreateOnBlocks creates a dataset as release 0.3.0 did, for tests of what such a dataset needs.

@@ -17,8 +17,8 @@ func (v *View) MayHideSpend(d *Dataset) bool { return d.Created <= v.Forks.Heale
 // CheckDeletable refuses a dataset whose spend the ledger may not show in full.
 func (v *View) CheckDeletable(d *Dataset) error {
 	switch {
-	case !v.Allows(Release040) || d.KeepsBlocks():
-		return refuse(CodeUpgrading, "%s can be deleted only once every node is upgraded and its rows have migrated", d.Schema.Name)
+	case d.KeepsBlocks():
+		return refuse(CodeUpgrading, "%s can be deleted only once its rows have migrated", d.Schema.Name)
 	case v.MayHideSpend(d):
 		return refuse(CodeInvalid, "the cluster has lost some of its records, so %s may have spend that the ledger doesn't show: retire its days instead", d.Schema.Name)
 	}

@@ -132,7 +132,7 @@ func errOvertaken(subject string) error {
 func (c *Catalog) obey(ctx context.Context, actor string, view *View, entry *catalogpb.Entry) (version uint64, err error) {
 	entry.Seen = new(view.Version)
 	order, guarded := ctx.Value(orderKey{}).(Order)
-	if names, ok := ctx.Value(settingsKey{}).([]string); ok && view.Allows(Release040) {
+	if names, ok := ctx.Value(settingsKey{}).([]string); ok {
 		entry.Sets, entry.Guarded = names, guarded
 	}
 	if guarded {

@@ -4,18 +4,21 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"ration/internal/catalog/catalogpb"
 )
 
 func TestNoKindOfChangeIsProposedBeforeEveryNodeKnowsIt(t *testing.T) {
-	const lastFieldOf030 = 22
+	fieldsOf050 := []protoreflect.FieldNumber{5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 20, 21, 22, 55, 60, 61, 62, 63, 73, 74, 75, 78, 79, 92, 93, 94, 95, 100}
 	founding, _, err := Found(activeNodes(1, 1), 1, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	founding.Release = uint32(Release030)
+	founding.Release = uint32(OldestPeer)
 	c, err := Open(Config{
 		Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Founding: founding,
 		Network: silentNetwork{}, Release: ThisRelease, Logger: slog.New(slog.DiscardHandler),
@@ -30,8 +33,8 @@ func TestNoKindOfChangeIsProposedBeforeEveryNodeKnowsIt(t *testing.T) {
 	for i := range kinds.Len() {
 		kind, entry := kinds.Get(i), new(catalogpb.Entry)
 		entry.ProtoReflect().Mutable(kind)
-		if _, err := c.commit(ended, "admin", entry); hasCode(err, CodeUpgrading) != (kind.Number() > lastFieldOf030) {
-			t.Errorf("%s among nodes of 0.3.0: %v", kind.Name(), err)
+		if _, err := c.commit(ended, "admin", entry); hasCode(err, CodeUpgrading) == slices.Contains(fieldsOf050, kind.Number()) {
+			t.Errorf("%s among nodes of 0.5.0: %v", kind.Name(), err)
 		}
 	}
 }

@@ -26,37 +26,28 @@ const (
 	Release060 Release = 6
 	// ThisRelease is the running program's.
 	ThisRelease = Release060
+	// OldestPeer is the only other release whose nodes can connect to this one's. So no code asks whether a view
+	// allows it, except to apply a stored entry as its own release did.
+	OldestPeer = Release050
 )
 
 // Allows reports whether every node has the release or a later one. Once true it stays
 // true, since an older node stops when it learns of the record.
 func (v *View) Allows(release Release) bool { return v.Release >= release }
 
-// releaseOf returns the first release that knows an entry's kind of change. A kind that is not listed counts as new.
+// releaseOf returns the oldest release that may run beside this one and knows an entry's kind of change.
+// A kind that is not listed counts as new.
 func releaseOf(entry *catalogpb.Entry) Release {
-	switch change := entry.Change.(type) {
-	case *catalogpb.Entry_AddUser:
-		if change.AddUser.Source != "" {
-			return Release040
-		}
-		return Release020
-	case *catalogpb.Entry_Migrate:
-		if change.Migrate.GetAgain() {
-			return Release050
-		}
-		return Release040
-	case *catalogpb.Entry_Found, *catalogpb.Entry_AddToken, *catalogpb.Entry_RevokeTokens, *catalogpb.Entry_CreateDataset,
-		*catalogpb.Entry_Configure, *catalogpb.Entry_CommitLoad, *catalogpb.Entry_UnlockEarly, *catalogpb.Entry_Arrange,
-		*catalogpb.Entry_RaiseRelease, *catalogpb.Entry_Barrier, *catalogpb.Entry_RotateKey, *catalogpb.Entry_RenewCertificate,
-		*catalogpb.Entry_Settle, *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses:
-		return Release020 // every node that can connect knows these
-	case *catalogpb.Entry_Restore, *catalogpb.Entry_SetAccess, *catalogpb.Entry_SetUser, *catalogpb.Entry_SetProvider,
+	switch entry.Change.(type) {
+	case *catalogpb.Entry_Found, *catalogpb.Entry_AddUser, *catalogpb.Entry_AddToken, *catalogpb.Entry_RevokeTokens,
+		*catalogpb.Entry_CreateDataset, *catalogpb.Entry_Configure, *catalogpb.Entry_CommitLoad, *catalogpb.Entry_UnlockEarly,
+		*catalogpb.Entry_Arrange, *catalogpb.Entry_RaiseRelease, *catalogpb.Entry_Barrier, *catalogpb.Entry_RotateKey,
+		*catalogpb.Entry_RenewCertificate, *catalogpb.Entry_Settle, *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses,
+		*catalogpb.Entry_Restore, *catalogpb.Entry_SetAccess, *catalogpb.Entry_SetUser, *catalogpb.Entry_SetProvider,
 		*catalogpb.Entry_SetProviderKeys, *catalogpb.Entry_AttachVault, *catalogpb.Entry_SetAllowance, *catalogpb.Entry_Backfill,
-		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources,
-		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset:
-		return Release040
-	case *catalogpb.Entry_SetVaultKeys:
-		return Release050
+		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources, *catalogpb.Entry_Migrate,
+		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset, *catalogpb.Entry_SetVaultKeys:
+		return OldestPeer
 	}
 	return ThisRelease
 }
@@ -64,7 +55,7 @@ func releaseOf(entry *catalogpb.Entry) Release {
 // checkProposable keeps a change out of the log while some node does not know its kind. Refusing it
 // when it is applied would be too late: an older replica stops at any entry that it cannot read.
 func (v *View) checkProposable(entry *catalogpb.Entry) error {
-	if v.Allows(releaseOf(entry)) {
+	if needed := releaseOf(entry); needed <= OldestPeer || v.Allows(needed) {
 		return nil
 	}
 	return refuse(CodeUpgrading, `this change can be made only once every node is upgraded: finish the upgrade, which "ration status" shows`)
@@ -76,6 +67,19 @@ func (c *Catalog) RaiseRelease(ctx context.Context, actor string, view *View, re
 	change := &catalogpb.RaiseRelease{Release: uint32(release), BaseVersion: view.Arranged}
 	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RaiseRelease{RaiseRelease: change}})
 	return err
+}
+
+// ExcludeOldReleases records OldestPeer in a catalog that an earlier release left. It asks no node, since
+// older ones cannot connect. One that still runs beside a node of OldestPeer stops when it learns of the record.
+func (c *Catalog) ExcludeOldReleases(ctx context.Context) error {
+	view := c.View()
+	if view.Allows(OldestPeer) {
+		return nil
+	}
+	if err := c.RaiseRelease(ctx, ClusterActor, view, OldestPeer); err != nil && !c.View().Allows(OldestPeer) {
+		return err
+	}
+	return nil
 }
 
 func (v *View) raiseRelease(change *catalogpb.RaiseRelease) error {

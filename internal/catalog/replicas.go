@@ -28,8 +28,6 @@ func (v *View) raising(replicas, readyNodes int) (*catalogpb.Arrange, error) {
 		return v.sameArrangement(), nil
 	case replicas < v.Replicas || replicas > MaxReplicas:
 		return nil, refuse(CodeInvalid, "the cluster has %d replicas, and that can only be raised, up to %d", v.Replicas, MaxReplicas)
-	case !v.Allows(Release040):
-		return nil, refuse(CodeUpgrading, `raising the replicas needs release 0.4.0 on every node: finish the upgrade, which "ration status" shows`)
 	case replicas > readyNodes:
 		// Writes need a majority of the new number at once, and the change cannot be undone.
 		return nil, refuse(CodeTooFewNodes, "%d replicas need as many active nodes that are ready, and there are %d: add or start nodes first", replicas, readyNodes)

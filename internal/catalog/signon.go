@@ -81,7 +81,7 @@ func (c *Catalog) SignOn(ctx context.Context, claims *Claims) (*User, error) {
 		}
 	}
 	// A newer token goes on record even if its groups are the same, or one from in between would pass for the newest.
-	if err == nil && claims.Issued.Unix() > user.groupsIssued && (c.View().Allows(Release050) || !slices.Equal(claims.groups, user.Groups)) {
+	if err == nil && claims.Issued.Unix() > user.groupsIssued {
 		c.recordGroups(ctx, user, claims)
 		user, err = c.View().authenticate(hash, time.Now())
 	}

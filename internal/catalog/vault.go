@@ -75,11 +75,8 @@ func Attachment(url, id string, allowance Allowance) *catalogpb.AttachVault {
 
 // CheckAttach returns the reason why no vault can be attached, or nil.
 func (v *View) CheckAttach() error {
-	switch {
-	case v.Vault != nil:
+	if v.Vault != nil {
 		return refuse(CodeVaultExists, "the cluster already has the vault %s, and keeps it for good", v.Vault.URL)
-	case !v.Allows(Release040):
-		return refuse(CodeUpgrading, `a vault needs release 0.4.0 on every node: finish the upgrade, which "ration status" shows`)
 	}
 	return nil
 }
@@ -87,7 +84,7 @@ func (v *View) CheckAttach() error {
 // AttachVault records a vault that the caller has probed and labelled.
 func (c *Catalog) AttachVault(ctx context.Context, actor string, change *catalogpb.AttachVault) error {
 	if err := c.View().CheckAttach(); err != nil {
-		return err // a replica of release 0.3.0 would stop at the proposal
+		return err
 	}
 	entry := &catalogpb.Entry{Change: &catalogpb.Entry_AttachVault{AttachVault: change}}
 	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)

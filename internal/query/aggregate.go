@@ -108,9 +108,7 @@ func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Nod
 	default:
 		a.argument = binder.Bind(call.Args[0])
 	}
-	if a.extreme && !p.rules.Has(expr.Sampler040) {
-		syntax.Refuse(syntax.Unsupported, call.Offset, awaitsUpgrade)
-	} else if a.extreme {
+	if a.extreme {
 		p.note(extremesNote)
 	} else if a.kind != counted && (!a.discrete || a.argument.Type == expr.Untyped || !p.rules.Has(expr.Sampler040)) {
 		a.argument = expr.Number(a.argument)

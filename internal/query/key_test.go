@@ -110,7 +110,7 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 			"WHEN EXTRACT(isodow FROM visit_date) > 5 THEN 'weekend' ELSE 'open' END = 'open' GROUP BY date_trunc('week', visit_date)": nil,
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
-		older := must(PrepareBeside030(must(Parse("SELECT COUNT(*) FROM visits "+tail)), schema.Of(clinic), clinicDays, hugeRho))
+		older := must(prepareAs030(must(Parse("SELECT COUNT(*) FROM visits "+tail)), schema.Of(clinic), clinicDays, hugeRho))
 		wasRight := slices.Equal(decodeAnswer(older.Release(data.scan(older), seedOf(0), nil)).Partial, want)
 		if reused := older.Fingerprint == data.plan(t, "SELECT COUNT(*) FROM visits "+tail, hugeRho).Fingerprint; reused != wasRight {
 			t.Errorf("%s: whether the answer of sampler 2 is reused is %v", tail, reused)

@@ -149,16 +149,6 @@ func TestAnEmptyGroupOfALargeProductCanPassAThreshold(t *testing.T) {
 	}
 }
 
-func TestNewFormsWaitForTheUpgrade(t *testing.T) {
-	for _, sql := range []string{rollup, "SELECT n FROM " + bySex, "SELECT MAX(age) FROM visits", "SELECT COUNT(*) FROM visits.visits",
-		"SELECT SUM(visits.visits.age) FROM visits", "SELECT COUNT(*) FROM visits WHERE age = ANY (ARRAY[1])", "SELECT COUNT(*) FROM visits WHERE cost < 1 GROUP BY cost"} {
-		_, err := PrepareBeside030(must(Parse(sql)), withLookups(clinic), clinicDays, hugeRho)
-		if _, later := prepare(sql, clinic, clinicDays, hugeRho); err == nil || later != nil {
-			t.Errorf("%s: got %v, and after the upgrade %v", sql, err, later)
-		}
-	}
-}
-
 func BenchmarkPlanningWithLookups(b *testing.B) {
 	health := synth.HealthSchema()
 	for name, sql := range map[string]string{

@@ -80,7 +80,7 @@ func TestOnlyPickedRowsAreWidenedAndMarked(t *testing.T) {
 		if got := decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil)).Notes; !slices.Equal(got, notes) {
 			t.Errorf("%s: the notes are %q", tail, got)
 		}
-		older := must(PrepareBeside030(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, ask))
+		older := must(prepareAs030(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, ask))
 		if (older.Fingerprint == plan.Fingerprint) != (want == "") || older.Sampler() != 2 || older.IsOutdated() == (want == "") {
 			t.Errorf("%s: an answer of sampler %d is reused wrongly, or not at all", tail, older.Sampler())
 		}

@@ -171,20 +171,6 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 	return plan, err
 }
 
-// PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
-// gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, no searches, and no later sampler than its own.
-func PrepareBeside030(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	if statement.tree.Needs040 || statement.onlyTable(dataset) == nil {
-		return nil, &Error{Code: syntax.Unsupported, Message: awaitsUpgrade}
-	}
-	return planThen(statement.Under(SamplerBeside030), dataset, asked, func(p *planner) {
-		p.price(ask, p.timePrice030())
-		p.Searches = nil
-	})
-}
-
-const awaitsUpgrade = "release 0.3.0 could not finish this query: ask again once every node has been upgraded"
-
 func planThen(statement *Statement, dataset *schema.Dataset, asked day.Range, price func(*planner)) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	// JSON libraries put this character in place of bytes that are not UTF-8.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/slicing"
 )
@@ -49,7 +50,7 @@ func (p *planner) timePrice030() privacy.TimePrice {
 // chargedJitter returns the jitter that a charge paid for. One of release 0.3.0 paid for the shift of day blocks, and that of segments can be larger.
 func (p *planner) chargedJitter(charge Charge) time.Duration {
 	jitter := p.timePrice().Jitter(charge.Cost)
-	if charge.Sampler > SamplerBeside030 || p.Program != nil {
+	if charge.Sampler > expr.Sampler030 || p.Program != nil {
 		return jitter
 	}
 	return max(jitter, p.source.exposure().JitterAt(p.timePrice030().Part(charge.Cost).Float64()))

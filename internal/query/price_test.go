@@ -54,16 +54,12 @@ func TestWhoeverFinishesAJobGivesItTheJitterThatItPaidFor(t *testing.T) {
 		if plan := must(Prepare(statement, schema.Of(visits), threeYears, ask)); finished(plan) != plan.Scan.Jitter {
 			t.Errorf("%+v paid for %v and gets %v", ask, plan.Scan.Jitter, finished(plan))
 		}
-		const givenBy030 = 64 * time.Microsecond
-		if plan := must(PrepareBeside030(statement, schema.Of(visits), threeYears, ask)); min(givenBy030, finished(plan)) < plan.Scan.Jitter {
-			t.Errorf("during an upgrade, %+v paid for %v and gets %v or %v", ask, plan.Scan.Jitter, givenBy030, finished(plan))
-		}
 	}
 }
 
 func TestAJobThatPaidForDayBlocksLosesNoMoreOnSegments(t *testing.T) {
 	visits, statement := synth.Schema(), must(Parse("SELECT COUNT(*) FROM visits"))
-	priced := must(PrepareBeside030(statement, schema.Of(visits), threeYears, privacy.Ask{Rho: "1e-6"}))
+	priced := must(prepareAs030(statement, schema.Of(visits), threeYears, privacy.Ask{Rho: "1e-6"}))
 	visits.OnSegments = true
 	scan := must(PrepareCharged(statement, schema.Of(visits), Charge{Sampler: priced.Sampler(), Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost})).Scan
 	if r := float64(scan.Shift(visits)) / float64(scan.Jitter); r*r/2 > priced.TimeCost.Float64() {
@@ -75,7 +71,7 @@ func TestARepeatedRequestTakesItsEarlierAnswerButNoWorseNewOne(t *testing.T) {
 	visits, statement := usualVisits(), must(Parse(patientCount))
 	takes := func(job, source *Plan) bool { return answers(source, job) }
 	for _, ask := range []privacy.Ask{{Error: "500"}, {Rho: "0.004"}, {Epsilon: "0.1"}} {
-		if !takes(must(Prepare(statement, schema.Of(visits), threeYears, ask)), must(PrepareBeside030(statement, schema.Of(visits), threeYears, ask))) {
+		if !takes(must(Prepare(statement, schema.Of(visits), threeYears, ask)), must(prepareAs030(statement, schema.Of(visits), threeYears, ask))) {
 			t.Errorf("%+v pays again after the upgrade", ask)
 		}
 	}

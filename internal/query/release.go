@@ -16,13 +16,7 @@ import (
 // Sampler 1 draws noise from the seed itself, and later ones from noiseKey. For their other differences, see expr.Rules.
 const Sampler = expr.NewestSampler
 
-// SamplerBeside030 is the newest sampler that a node of release 0.3.0 can finish.
-const SamplerBeside030 = expr.Sampler030
-
-// SamplerBeside040 is that for release 0.4.0.
-const SamplerBeside040 = expr.Sampler040
-
-// SamplerBeside050 is that for release 0.5.0.
+// SamplerBeside050 is the newest sampler that a node of release 0.5.0 can finish.
 const SamplerBeside050 = expr.Sampler050
 
 // Sampler returns the sampler that the plan follows, which its charge must pin.

@@ -16,6 +16,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
 	"ration/internal/schema"
 )
 
@@ -144,9 +145,9 @@ func TestAnswersUseNoArithmeticThatVariesByProcessor(t *testing.T) {
 func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 	data := evenData()
 	for sql, sampler := range map[string]uint32{
-		"SELECT SUM(readmitted::int), AVG(readmitted::int) FROM visits":                            SamplerBeside030,
+		"SELECT SUM(readmitted::int), AVG(readmitted::int) FROM visits":                            expr.Sampler030,
 		"SELECT SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted": 1,
-		"SELECT AVG(age * age) FROM visits WHERE age < 18":                                         SamplerBeside030,
+		"SELECT AVG(age * age) FROM visits WHERE age < 18":                                         expr.Sampler030,
 		"SELECT COUNT(*) FROM visits WHERE SUBSTRING(sex, '2') IS NULL":                            1,
 	} {
 		priced := planOfSampler(1, sql)
@@ -169,4 +170,12 @@ func TestAChargeThatAnEarlierReleaseScannedOtherwiseGetsNoSecondAnswer(t *testin
 			t.Errorf("if it waited is %v, it gets %v", waited, err)
 		}
 	}
+}
+
+// prepareAs030 plans a job as release 0.3.0 did, with no slice and no searches.
+func prepareAs030(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	return planThen(statement.Under(expr.Sampler030), dataset, asked, func(p *planner) {
+		p.price(ask, p.timePrice030())
+		p.Searches = nil
+	})
 }

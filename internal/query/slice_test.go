@@ -57,7 +57,7 @@ func TestASliceChangesNoAnswer(t *testing.T) {
 			continue
 		}
 		plan, err := Prepare(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
-		whole, wholeErr := PrepareBeside030(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
+		whole, wholeErr := prepareAs030(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
 		if err != nil || wholeErr != nil || plan.Slice == "" || plan.Cells > 5000 {
 			continue
 		}

@@ -187,11 +187,3 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 	}
 	return nil
 }
-
-// NeedsRelease040 reports whether d has something that a node of release 0.3 would drop or refuse.
-func (d *Dataset) NeedsRelease040() bool {
-	packed := d.Pack()
-	return d.Unit.IDForm != "" || packed.Key != "" || len(packed.Tables)+len(packed.Lookups) > 0 || slices.ContainsFunc(packed.Columns, func(c Column) bool {
-		return c.ValuesOf != "" || c.Derived() && len(c.Missing) > 0 || c.Type == Date || c.Type == ID
-	})
-}

@@ -44,7 +44,7 @@ func outline(d *Dataset) (text string) {
 func TestSeveralTablesSurviveTheirJSON(t *testing.T) {
 	sent, _ := json.Marshal(mustParseHealth(t, codes).Pack())
 	d := new(Dataset)
-	if err := json.Unmarshal(sent, d); err != nil || d.ValidateNew() != nil || !d.NeedsRelease040() {
+	if err := json.Unmarshal(sent, d); err != nil || d.ValidateNew() != nil {
 		t.Fatal(err, d.ValidateNew())
 	}
 	labs := d.Table("LABS")

@@ -55,9 +55,6 @@ func (c *clocks) note(node NodeID, reading uptime.Reading, asked time.Duration) 
 
 // exchangeClocks ends a greeting that began at an uptime. The peer reads its clock only after the handshake.
 func (t *Transport) exchangeClocks(k *link, node NodeID, began time.Duration) error {
-	if k.ConnectionState().NegotiatedProtocol == protocolWithoutClocks {
-		return nil
-	}
 	if err := binary.Write(k, binary.LittleEndian, uptime.Now()); err != nil {
 		return err
 	}
@@ -74,7 +71,7 @@ func (t *Transport) exchangeClocks(k *link, node NodeID, began time.Duration) er
 	return errClockInDoubt
 }
 
-// askClock opens no connection. A node of an earlier release ignores the question.
+// askClock opens no connection.
 func (l *lane) askClock() {
 	if l.newest() != nil {
 		l.offer(frame{verb: verbAskClock, call: uint64(uptime.Now().Uptime)})

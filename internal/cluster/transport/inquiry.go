@@ -3,7 +3,7 @@ package transport
 // A request or a reply can be lost while the caller sees nothing break, as when the server writes to a
 // connection that the caller has already hung up. Signs of life can't show that, since other traffic
 // gives them too. So a caller inquires about each long call by its number, and the server disowns a call
-// that it is not working on. A node of an earlier release ignores the inquiry.
+// that it is not working on.
 
 // inquiryBeats pass between two inquiries about one call.
 const inquiryBeats = 40

@@ -127,7 +127,7 @@ func New(config Config) (*Transport, error) {
 		changed:  make(chan struct{}, 1),
 		warnedAt: -warningBeats,
 	}
-	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol, protocolWithoutClocks}, verifyProtocol
+	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol}, verifyProtocol
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.tasks.Go(t.acceptAll)
 	t.tasks.Go(t.monitor)

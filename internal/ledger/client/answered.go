@@ -21,7 +21,7 @@ var (
 func (c *Client) AnsweredJobs(ctx context.Context, users func() *catalog.View, dataset uint32, shard int, after string) (apitypes.AnsweredJobs, error) {
 	page := apitypes.AnsweredJobs{Jobs: []apitypes.AnsweredJob{}, Shards: c.Shards()}
 	read := &pb.ReadAnsweredJobs{Dataset: dataset, From: new(pb.RecordCursor)}
-	if cursor, err := base64.RawURLEncoding.DecodeString(after); err != nil || read.From.UnmarshalVT(cursor) != nil {
+	if cursor, err := base64.RawURLEncoding.DecodeString(after); err != nil || read.From.UnmarshalVTUnsafe(cursor) != nil {
 		return page, errBadCursor
 	}
 	reply, err := c.ask(ctx, shard, required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: read}))

@@ -117,7 +117,7 @@ func (c *Client) worker() Worker {
 // Finish starts work on a draw that has its seed, unless this node has done so already.
 func (c *Client) Finish(draw *Draw, work Work) (_ *Computation, started bool) {
 	name, view := nonce(draw.Nonce), c.host.View()
-	storesFirst := (view.Vault == nil || view.Vault.Backfilling) && view.Allows(catalog.Release050)
+	storesFirst := view.Vault == nil || view.Vault.Backfilling
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if running := c.computations[name]; running != nil {

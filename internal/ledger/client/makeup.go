@@ -18,7 +18,7 @@ import (
 const peaksPerRead, daysPerMakeupRead = 32, 13 * day.RunDays
 
 // Makeup returns the base of a range of days, and each column's largest counter. They include
-// the charge of every answer released before the call. Every node must run release 0.4.0.
+// the charge of every answer released before the call.
 func (c *Client) Makeup(ctx context.Context, dataset *catalog.Dataset, days day.Range) (whole budget.Makeup, err error) {
 	if _, err := c.settle(ctx, dataset, days); err != nil {
 		return whole, err
@@ -34,14 +34,8 @@ func (c *Client) Makeup(ctx context.Context, dataset *catalog.Dataset, days day.
 	return whole, err
 }
 
-// MakeupBeside030 is Makeup for a cluster that still has nodes of release 0.3.0. It charges no slices, so all is on the base.
-func (c *Client) MakeupBeside030(ctx context.Context, dataset *catalog.Dataset, days day.Range) (budget.Makeup, error) {
-	replies, err := c.settle(ctx, dataset, days)
-	return assemble(replies).Makeup(days, 0), err
-}
-
 // Fullest returns the values of a column that have the highest counters on a range of days, and whether
-// the list may have been cut short. Every node must run release 0.4.0.
+// the list may have been cut short.
 func (c *Client) Fullest(ctx context.Context, dataset *catalog.Dataset, days day.Range, column uint32) (tiers []slicing.Tier, cut bool, err error) {
 	parts, err := c.readMakeup(ctx, days, &pb.ReadMakeup{Dataset: dataset.ID, FullestOf: column, MostPeaks: peaksPerRead})
 	peaks := make([][]slicing.Peak, len(parts))

@@ -122,7 +122,6 @@ func (p *parser) infix(left *Expr, level int) *Expr {
 		return p.ranges(left, t, p.expr(level+1))
 	}
 	if level == concatenation && t.text != "||" {
-		p.needs040 = true
 		return p.notIf(t.text[0] == '!', p.node(Operator, t.offset, strings.TrimPrefix(t.text, "!"), left, p.expr(level+1)))
 	}
 	if level == comparison && p.atQuantifier() {
@@ -246,7 +245,6 @@ var opposites = map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">
 // quantified reads the rest of a comparison with ANY or ALL of a subquery or an array.
 func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
 	all := p.take().is("all")
-	p.needs040 = true
 	if opposite := opposites[operator.text]; opposite != "" && p.atSubquery() {
 		if all {
 			operator.text = opposite
@@ -275,7 +273,7 @@ func (p *parser) column() *Expr {
 		} else if p.peek().kind != word && p.peek().kind != quotedName {
 			p.expected("the name of a column")
 		}
-		e.Table, e.Text, p.needs040 = e.Text, p.take().text, p.needs040 || parts > 1
+		e.Table, e.Text = e.Text, p.take().text
 	}
 	return e
 }
@@ -305,11 +303,10 @@ func (p *parser) castTo(value *Expr) *Expr {
 	if e.Text = p.name("a type, such as integer, numeric, text or date"); e.Text == "double" {
 		p.expect("precision")
 	} else if e.Text == "character" && p.accept("varying") {
-		e.Text, p.needs040 = "varchar", true
+		e.Text = "varchar"
 	} else if e.Text == "timestamp" && p.second().is("time") && p.accept("without") {
 		p.expect("time")
 		p.expect("zone")
-		p.needs040 = true
 	}
 	if name, ok := typeNames[e.Text]; ok {
 		e.Text = name

@@ -71,7 +71,7 @@ func (p *parser) alias(source *FromItem) {
 // table reads the name of a table, a lookup or a WITH query.
 func (p *parser) table(source *FromItem) {
 	if source.Alias = p.name("the name of a table"); p.accept(".") {
-		source.Dataset, p.needs040 = source.Alias, true
+		source.Dataset = source.Alias
 		source.Alias = p.name("the name of a table")
 	}
 	for _, common := range slices.Backward(p.commons) {

@@ -8,7 +8,6 @@ type dateRange struct{ first, last *Expr }
 // ranges respells range @> date, date <@ range and range && range as comparisons.
 func (p *parser) ranges(left *Expr, operator token, right *Expr) *Expr {
 	at := operator.offset
-	p.needs040 = true
 	if operator.is("<@") {
 		left, right = right, left
 	}

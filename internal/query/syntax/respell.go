@@ -30,7 +30,6 @@ func (p *parser) similar(subject *Expr, offset int) *Expr {
 		}
 		return part
 	}) + ")$"
-	p.needs040 = true
 	return p.node(Operator, offset, "~", subject, pattern)
 }
 
@@ -67,7 +66,6 @@ func (p *parser) overlaps(first *Expr) *Expr {
 
 // multiple returns count * INTERVAL '1 unit'.
 func (p *parser) multiple(count *Expr, unit string) *Expr {
-	p.needs040 = true
 	return p.node(Operator, count.Offset, "*", count, p.node(Cast, count.Offset, "interval", p.node(String, count.Offset, "1 "+unit)))
 }
 
@@ -81,7 +79,7 @@ func (p *parser) interval(cast *Expr) *Expr {
 		return p.multiple(value.Args[0], value.Args[1].Text)
 	}
 	if value.Kind == String && noTime.MatchString(value.Text) {
-		value.Text, p.needs040 = noTime.ReplaceAllString(value.Text, ""), true
+		value.Text = noTime.ReplaceAllString(value.Text, "")
 	}
 	return cast
 }

@@ -20,7 +20,6 @@ func Parse(sql string) (statement *Select, err error) {
 	statement.SQL, statement.Digest = sql, digestOf(p.tokens)
 	statement.Overlaps = p.periodEnds
 	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
-	statement.Needs040 = p.needs040 || !statement.Flat
 	return statement, nil
 }
 
@@ -44,10 +43,10 @@ type parser struct {
 	windows []*Window // of this SELECT, that name another
 
 	// See the fields of Select.
-	tables         []*FromItem
-	counted        []*Expr
-	periodEnds     map[*Expr][]*Expr
-	flat, needs040 bool
+	tables     []*FromItem
+	counted    []*Expr
+	periodEnds map[*Expr][]*Expr
+	flat       bool
 }
 
 // is reports whether t is the given keyword or symbol.

@@ -25,8 +25,6 @@ type Select struct {
 	Tables []*FromItem
 	// Flat says that the statement is one SELECT from one table, with no subquery, window, star, DISTINCT, grouping set or list in parentheses.
 	Flat bool
-	// Needs040 says that release 0.3.0 could not parse it.
-	Needs040 bool
 	// Overlaps has the four ends of each OVERLAPS as they were written, by the CASE that spells it.
 	Overlaps map[*Expr][]*Expr
 	// Counted has the argument of each COUNT(DISTINCT ...).

@@ -19,11 +19,7 @@ func (s *Service) Slices(ctx context.Context, dataset *catalog.Dataset, days day
 	if days = days.Intersect(dataset.LoadedDays()); days.Len() == 0 {
 		return shown, nil
 	}
-	read := s.Makeup
-	if !s.catalog.View().Allows(catalog.Release040) {
-		read = s.MakeupBeside030
-	}
-	makeup, err := read(ctx, dataset, days)
+	makeup, err := s.Makeup(ctx, dataset, days)
 	if err != nil || len(makeup.Levels) == 0 {
 		return shown, err
 	}

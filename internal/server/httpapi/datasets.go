@@ -52,15 +52,8 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	if err := declared.ValidateNew(); err != nil {
 		return apitypes.Dataset{}, badRequest(catalog.CodeBadSchema, "%v", err)
 	}
-	if declared.NeedsRelease040() && !s.Catalog.View().Allows(catalog.Release040) {
-		return apitypes.Dataset{}, &catalog.Error{
-			Code: catalog.CodeUpgrading, Message: `this schema needs release 0.4.0 on every node: finish the upgrade, which "ration status" shows`,
-		}
-	}
 	settings := budget.DefaultSettings()
-	if s.Catalog.View().Allows(catalog.Release040) {
-		settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent}
-	}
+	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent}
 	settings.Immediate = declared.Unlock == schema.Immediate
 	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, declared, settings)
 	if err == nil && s.Catalog.View().SharesNames(dataset) {

@@ -43,9 +43,6 @@ func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	if !s.Catalog.View().Allows(catalog.Release040) {
-		return apitypes.SharedTables{}, &catalog.Error{Code: catalog.CodeUpgrading, Message: "shared tables need release 0.4.0 on every node: finish the upgrade"}
-	}
 	before, declared := dataset, dataset.Schema
 	dataset, err = s.Catalog.Configure(catalog.Setting(c.context(), "the shared tables of "+declared.Name), c.user.Name, declared.Name, func(settings *budget.Settings) error {
 		if err := applySharing(before, settings, change); err != nil {

@@ -132,7 +132,7 @@ func (n *node) checkList(ctx context.Context, view *catalog.View, reports []repo
 			return nil
 		}
 	}
-	if !allActiveAreReady(view, reports) || oldestRelease(view, reports) == catalog.Release030 {
+	if !allActiveAreReady(view, reports) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)

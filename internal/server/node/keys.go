@@ -40,7 +40,7 @@ var errCannotRetireKeys = apitypes.Errorf(http.StatusServiceUnavailable, catalog
 // retireExposedKeys takes the vault's key first, since the new receipt key goes to the vault.
 func (n *node) retireExposedKeys(ctx context.Context) error {
 	view := n.catalog.View()
-	for ; awaitsVaultKey(view) && !isRemoved(view, n.transport.Self()); view = n.catalog.View() {
+	for ; view.RemovedNodeHasVaultKey() && !isRemoved(view, n.transport.Self()); view = n.catalog.View() {
 		if err := n.catalog.EditVaultKeys(ctx, func(view *catalog.View) (*vault.Ring, error) { return n.nextVaultKey(ctx, view) }); err != nil {
 			return err
 		}
@@ -51,37 +51,11 @@ func (n *node) retireExposedKeys(ctx context.Context) error {
 	return n.catalog.RetireExposedKey(ctx, view)
 }
 
-// checkKeyCanBeReplaced finds the nodes that would keep a removed one's key in use, since they could not read under a new one.
-func checkKeyCanBeReplaced(view *catalog.View, reports []report, leaving transport.NodeID) error {
-	if view.Vault == nil || view.Allows(catalog.Release050) {
-		return nil
-	}
-	var older []transport.NodeID
-	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
-		if said := reports[node.ID-1].Node; node.ID != leaving && said.Up && catalog.Release(said.Release) < catalog.Release050 {
-			older = append(older, node.ID)
-		}
-	}
-	if older == nil {
-		return nil
-	}
-	return apitypes.Errorf(http.StatusConflict, "vault_key_in_use",
-		`node %d could go on reading the vault, whose key cannot be replaced until nodes %v are upgraded. Upgrade them first, `+
-			`or take that machine's access to the store away and give "--lose %s"`, leaving, older, secrecy)
-}
-
 // finishRemoval returns once no node begins a write that the removed one can read.
 func (n *node) finishRemoval(ctx context.Context, accepted stakes) error {
-	if view := n.catalog.View(); view.Vault != nil && !view.Allows(catalog.Release050) { // that node may have been the last to hold it back
-		n.recordRelease(ctx, view, n.gather(ctx, view))
-	}
 	err := n.retireExposedKeys(ctx)
-	switch view := n.catalog.View(); {
-	case err != nil || view.Vault == nil || accepted&secrecy != nothing:
+	if err != nil || n.catalog.View().Vault == nil || accepted&secrecy != nothing {
 		return err
-	case !view.Allows(catalog.Release050):
-		return apitypes.Errorf(http.StatusConflict, "vault_key_in_use",
-			"the node is removed, but can read the vault until each other node is upgraded or removed too: take its access to the store away")
 	}
 	opened := n.vault.reopen()
 	if err = opened.err; err == nil {
@@ -94,14 +68,9 @@ func (n *node) finishRemoval(ctx context.Context, accepted stakes) error {
 	return nil
 }
 
-// awaitsVaultKey is false during an upgrade, since older nodes could not read what a new key encrypts.
-func awaitsVaultKey(view *catalog.View) bool {
-	return view.RemovedNodeHasVaultKey() && view.Allows(catalog.Release050)
-}
-
 // nextVaultKey returns nil if none is due from this node.
 func (n *node) nextVaultKey(ctx context.Context, view *catalog.View) (*vault.Ring, error) {
-	if !awaitsVaultKey(view) || isRemoved(view, n.transport.Self()) {
+	if !view.RemovedNodeHasVaultKey() || isRemoved(view, n.transport.Self()) {
 		return nil, nil
 	}
 	ring, err := n.ringWithSelf(ctx, view)
@@ -233,7 +202,7 @@ func (n *node) keySyncer(ctx context.Context) chore {
 
 // checkVaultKeys finds a key that is where it should not be, or is not where it should.
 func checkVaultKeys(view *catalog.View, reports []report) (found problems) {
-	if awaitsVaultKey(view) {
+	if view.RemovedNodeHasVaultKey() {
 		found.add(nothing, "a removed node has the vault's key, which is yet to be replaced")
 	}
 	for i, said := range reports {
@@ -245,7 +214,7 @@ func checkVaultKeys(view *catalog.View, reports []report) (found problems) {
 }
 
 func vaultKeyWarnings(view *catalog.View) []string {
-	if view.Vault == nil || !view.RemovedNodeHasVaultKey() || awaitsVaultKey(view) {
+	if view.Vault == nil || !view.RemovedNodeHasVaultKey() || view.RemovedNodeHasVaultKey() {
 		return nil
 	}
 	return []string{"a removed node has the vault's key, which is replaced only once every node is upgraded"}

@@ -105,9 +105,6 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 // examineRemoval wants the rows from before the last change of nodes on all of their holders, and later ones on enough active nodes.
 func (n *node) examineRemoval(ctx context.Context, view *catalog.View, id transport.NodeID, accepted stakes) (removal catalog.Removal, err error) {
 	reports := n.gather(ctx, view)
-	if err := checkKeyCanBeReplaced(view, reports, id); err != nil && accepted&secrecy == nothing {
-		return removal, err
-	}
 	overlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged, Waited: 2 * storingTime})
 	_, found := summarize(view, n.peers(view), reports)
 	found = append(found, n.checkListWithout(ctx, view, reports, id)...)

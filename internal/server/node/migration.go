@@ -17,10 +17,10 @@ func (n *node) newMigrator() *migration.Migrator {
 
 // migrateDatasets moves the datasets of earlier releases to segments, while this node leads the catalog.
 func (n *node) migrateDatasets(ctx context.Context) {
-	warning, asking := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 2 * time.Second}
-	migrate := n.ifCatalogLeader(func(view *catalog.View) error {
-		if !view.Allows(catalog.Release040) { // loads wait for this, so it asks more often than replaceSilentNodes
-			asking.Do(func() { n.recordRelease(ctx, view, n.gather(ctx, view)) })
+	warning := rate.Sometimes{Interval: time.Minute}
+	migrate := n.ifCatalogLeader(func(*catalog.View) error {
+		if err := n.catalog.ExcludeOldReleases(ctx); err != nil {
+			return err
 		}
 		return n.migrator.MigrateAll(ctx)
 	})
@@ -38,14 +38,13 @@ func (n *node) migrateDatasets(ctx context.Context) {
 
 // checkMigrations lets "ration status --wait" end only once an upgraded cluster takes loads, and has its new allowance.
 func checkMigrations(view *catalog.View, reports []report) (found problems) {
-	isUpgraded := max(view.Release, oldestRelease(view, reports)) >= catalog.Release040
 	for _, dataset := range view.Datasets() {
-		if isUpgraded && dataset.KeepsBlocks() {
+		if dataset.KeepsBlocks() {
 			found.add(nothing, "%s is moving to this release's format, and takes no load until it has", dataset.Schema.Name)
 		}
 	}
-	if view.Vault != nil && view.Vault.HasOldDefault && max(view.Release, oldestRelease(view, reports)) >= catalog.Release050 {
-		found.add(nothing, "every node is upgraded, and the vault's allowance has yet to change from the old default to none")
+	if view.Vault != nil && view.Vault.HasOldDefault {
+		found.add(nothing, "the vault's allowance has yet to change from the old default to none")
 	}
 	if silent := holdUpUpgrade(view, reports); silent != nil {
 		found.add(nothing, "the upgrade can't finish while the lost nodes %v may come back with an older release: upgrade and start them, or remove them", silent)

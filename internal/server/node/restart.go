@@ -101,8 +101,6 @@ func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int, 
 	switch {
 	case shard < 0 || shard >= view.Shards:
 		return apitypes.Errorf(http.StatusNotFound, "unknown_shard", "the shards are 0 to %d", view.Shards-1)
-	case !view.Allows(catalog.Release040):
-		return apitypes.Errorf(http.StatusConflict, catalog.CodeUpgrading, "a restart needs release 0.4.0 on every node")
 	case n.host.Err() != nil:
 		return replicasStopped(n.host.Err())
 	case n.host.Lineage() == 0:

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
@@ -61,7 +60,7 @@ func (n *node) findDetours(ctx context.Context) {
 			n.vault.shipThrough(0)
 		}
 		if time.Since(reachedAt) < detourAfter || time.Since(searchedAt) < detourSearchGap ||
-			view.Vault == nil || !view.Allows(catalog.Release050) || !slices.ContainsFunc(n.host.Shipping(), inOutage) {
+			view.Vault == nil || !slices.ContainsFunc(n.host.Shipping(), inOutage) {
 			return
 		}
 		var sound []transport.NodeID

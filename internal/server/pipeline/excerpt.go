@@ -86,7 +86,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	}
 	derived = &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	whole.NameAsOriginal(derived)
-	if kept := holding(derived, paid.JSON); kept != nil || !s.Catalog.View().Allows(catalog.Release050) {
+	if kept := holding(derived, paid.JSON); kept != nil {
 		return kept, nil
 	}
 	derived.Compressed = false

@@ -9,37 +9,22 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bug"
 	"ration/internal/catalog"
-	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/privacy"
 	"ration/internal/query"
-	"ration/internal/schema"
+	"ration/internal/query/expr"
 	"ration/internal/store/scanning"
 )
 
 var errUpgrading = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
 	"An earlier release could not answer this query rightly, so it runs only once every node is upgraded. Retry with the same ID.")
 
-// newestSampler returns the last that a view's nodes know, or will once none runs release 0.3.0.
+// newestSampler returns the last that a view's nodes know.
 func newestSampler(view *catalog.View) uint32 {
-	if !view.Allows(catalog.Release050) {
-		return query.SamplerBeside040
-	}
 	if !view.Allows(catalog.Release060) {
 		return query.SamplerBeside050
 	}
 	return query.Sampler
-}
-
-// prepareWhileUpgrading plans a query beside nodes of release 0.3.0. It refuses one for good only if that refusal will still hold after the upgrade.
-func prepareWhileUpgrading(statement *query.Statement, dataset *schema.Dataset, days day.Range, ask privacy.Ask) (*query.Plan, error) {
-	plan, err := query.PrepareBeside030(statement, dataset, days, ask)
-	if _, refused := errors.AsType[*query.Error](err); !refused {
-		return plan, err
-	}
-	_, err = query.Prepare(statement, dataset, days, ask)
-	return nil, cmp.Or(err, error(errUpgrading))
 }
 
 // Staleness also counts values that no load has brought yet, since answers are then filed under other names.
@@ -107,10 +92,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
 	today := resolved{plan, request, dataset}
 	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()
-	if !view.Allows(catalog.Release050) {
-		job.Fingerprint = today.fingerprint040()
-	}
-	if priced.Sampler < query.SamplerBeside040 { // it has no scales, and is filed as its release would file it
+	if priced.Sampler < expr.Sampler040 { // it has no scales, and is filed as its release would file it
 		job.Fingerprint = plan.Fingerprint[:]
 	} else if later := today.asksTheSameOf(view.DatasetByID(job.Dataset)); later != nil && job.Reuse {
 		first, _ := today.Wholes(dataset.FirstDeclared)

@@ -33,7 +33,6 @@ type prepared struct {
 	meanings    uint64 // see client.Request
 	// isForfeited says that its home may have answered it before a restart, and forgotten that.
 	isForfeited bool
-	isBeside040 bool
 }
 
 // notInCatalog is a refusal that a node with a newer catalog might not give.
@@ -85,6 +84,9 @@ func (s *Service) confirmSchema(ctx context.Context, user *catalog.User, request
 // prepare plans a request. It asks its peers for a dataset or a day that it lacks. A
 // refusal for that may still be wrong: see confirmMissing.
 func (s *Service) prepare(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (p prepared, err error) {
+	if err := s.Catalog.ExcludeOldReleases(ctx); err != nil { // until then the shards keep to an older release's rules
+		return prepared{}, err
+	}
 	err = confirmDenial(ctx, s.Catalog, user, func(view *catalog.View) error {
 		if p, err = s.prepareWith(ctx, view, user, request); isNotInCatalog(err) {
 			s.Catalog.Refresh(ctx)
@@ -125,7 +127,7 @@ func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.Job
 
 func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
 	version, missing := r.dataset.Version(r.Days)
-	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last), !view.Allows(catalog.Release050)}
+	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last)}
 	if refusal := checkLoaded(r.dataset, r.Plan, missing); refusal != nil {
 		return p, notInCatalog{refusal, r.Plan, view.Version}
 	}
@@ -174,17 +176,13 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 			wholes = query.Search{}
 		}
 	}
-	fingerprint := p.fingerprint
-	if p.isBeside040 {
-		fingerprint = p.fingerprint040
-	}
 	return &client.Request{
 		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: giantCells(p.Plan),
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
-		Fingerprint: fingerprint(), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
+		Fingerprint: p.fingerprint(), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
 	}
 }
 

@@ -85,9 +85,7 @@ func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request 
 }
 
 func planStatement(view *catalog.View, statement *query.Statement, dataset *catalog.Dataset, request apitypes.JobRequest) (*query.Plan, error) {
-	if statement = statement.Within(limitsOf(request)); !view.Allows(catalog.Release040) {
-		return prepareWhileUpgrading(statement, dataset.Schema, request.Days(), askOf(request))
-	}
+	statement = statement.Within(limitsOf(request))
 	plan, err := query.Prepare(statement.Under(newestSampler(view)), dataset.Schema, request.Days(), askOf(request))
 	if _, refused := errors.AsType[*query.Error](err); refused && newestSampler(view) < query.Sampler {
 		_, err = query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))

@@ -10,6 +10,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
+	"ration/internal/query/expr"
 )
 
 // nameOf returns what a job stores of its plan: the plan's hash, and then the schema's revision unless that is 0.
@@ -46,7 +47,7 @@ func (r resolved) fingerprint() []byte {
 	return r.Fingerprint[:]
 }
 
-// fingerprint040 is the one that release 0.4.0 files and seeks a request under. So does this release, until every node has it.
+// fingerprint040 is the one that release 0.4.0 filed a request under.
 func (r resolved) fingerprint040() []byte {
 	if searches := r.searches(); len(searches) > 0 {
 		return searches[0].Fingerprints[len(searches[0].Fingerprints)-len(r.Searches[0].Fingerprints)]
@@ -131,7 +132,7 @@ func (r resolved) updates(namesTable, names func(sql, name string) bool) (update
 // Only release 0.4.0 charged a job that could miss such rows, and its answer must keep its bytes.
 func laterValuesNotes(pinned *catalog.Dataset, draw *client.Draw) (notes []string) {
 	loaded := pinned.SchemaAsOf(draw.Data.Version)
-	if loaded == pinned.Schema || draw.Request.Sampler > query.SamplerBeside040 {
+	if loaded == pinned.Schema || draw.Request.Sampler > expr.Sampler040 {
 		return nil
 	}
 	request, _, _ := chargeOf(&draw.Request) // it has been planned

@@ -19,7 +19,7 @@ func TestHasWord(t *testing.T) {
 	}
 }
 
-func TestBeside040AnAnswerIsFiledWhereThatReleaseLooks(t *testing.T) {
+func TestAJobAlsoLooksWhereRelease040FiledItsAnswer(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	labs := strings.Replace(visits, "name: visits", "name: labs", 1)
 	first, err := schema.Parse([]byte(labs))
@@ -35,11 +35,9 @@ func TestBeside040AnAnswerIsFiledWhereThatReleaseLooks(t *testing.T) {
 	var p prepared
 	p.resolved, err = f.nodes[0].resolve(t.Context(), f.catalog.View(), f.user, asked)
 	f.must(err)
-	for _, p.isBeside040 = range []bool{false, true} {
-		request := p.request(f.user, "job")
-		sought := request.Searches[0].Fingerprints // this release's, and then that of 0.4.0
-		if len(sought) != 2 || bytes.Equal(request.Fingerprint, sought[1]) != p.isBeside040 {
-			t.Errorf("beside 0.4.0: %v; it is filed under %x of %x", p.isBeside040, request.Fingerprint, sought)
-		}
+	request := p.request(f.user, "job")
+	sought := request.Searches[0].Fingerprints
+	if len(sought) != 2 || !bytes.Equal(request.Fingerprint, sought[0]) || !bytes.Equal(p.fingerprint040(), sought[1]) {
+		t.Errorf("it is filed under %x of %x", request.Fingerprint, sought)
 	}
 }

@@ -60,7 +60,7 @@ func (r *round) startOrders(ctx context.Context, earlier *catalog.Dataset) error
 			firstDays[i] = first
 		}
 	}
-	if len(firstDays) == 0 || !r.Catalog.View().Allows(catalog.Release050) {
+	if len(firstDays) == 0 {
 		return nil
 	}
 	_, err := r.Catalog.Configure(ctx, catalog.Buyer.Name, r.dataset.Schema.Name, func(settings *budget.Settings) error {

@@ -105,7 +105,7 @@ func (m *Migrator) migrate(ctx context.Context, id uint32, givesUpLostDays bool)
 	}
 	view := m.Catalog.View()
 	dataset := view.DatasetByID(id)
-	if !m.needsParcels(dataset) || !view.Allows(catalog.Release040) {
+	if !m.needsParcels(dataset) {
 		return nil
 	}
 	if givesUpLostDays {

@@ -68,9 +68,6 @@ func (s *Store) watchLoads(names map[string]bool) {
 // endIdleLoads is one round. It repeats in the next whatever has failed.
 func (s *Store) endIdleLoads() (pause time.Duration) {
 	const nodesPerRound = 20
-	if !s.view().Allows(catalog.Release050) {
-		return s.limits.round
-	}
 	ctx, cancel := context.WithTimeout(s.ctx, transferTimeout)
 	defer cancel()
 	for load := range s.leftovers.watched.Range {
