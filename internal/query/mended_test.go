@@ -23,7 +23,7 @@ import (
 // wantOutdated checks that no answer which release 0.4.0 gave to a query can be reused, and that no new job runs under its rules.
 func wantOutdated(t *testing.T, statement *Statement, dataset *schema.Dataset) {
 	t.Helper()
-	older := must(Prepare(statement.Under(SamplerBeside040), dataset, wardDays, hugeRho))
+	older := must(Prepare(statement.Under(expr.Sampler040), dataset, wardDays, hugeRho))
 	if today, err := Prepare(statement, dataset, wardDays, hugeRho); !older.IsOutdated() || err == nil && today.Fingerprint == older.Fingerprint {
 		t.Errorf("an answer of sampler 3 still serves: %s", statement.tree.SQL)
 	}
@@ -195,7 +195,7 @@ func TestAJoinThatSampler3TookForSmallFailsItsJob(t *testing.T) {
 		dataset := must(schema.ParseWith([]byte(`{name: health, cap: {rho: 1000000}, unit: {column: patient_id, days_per_year: 24}, tables: {visits: {day: {column: visit_date},
 			rows_per_day: 2, columns: {code: {type: category, values: [`+strings.Join(values, ",")+`]}}}}}`), nil))
 		year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
-		plan := must(Prepare(must(Parse(sql)).Under(SamplerBeside040), dataset, year, privacy.Ask{Rho: "0.01"}))
+		plan := must(Prepare(must(Parse(sql)).Under(expr.Sampler040), dataset, year, privacy.Ask{Rho: "0.01"}))
 		results := runParts(plan, dataset, randomPatients(dataset, year, 10, 1))
 		err := bug.Contained(func() error {
 			plan.ReleaseParts(results, privacy.NewSeed(), nil)
@@ -388,7 +388,7 @@ func TestKnownSomeThresholdsThatSeldomTieAreRefused(t *testing.T) {
 		for i, amount := range c.amounts {
 			rows[1] = append(rows[1], cohort.Row{Day: wardDays.First + day.Day(20*i), Codes: []uint32{0, amount - 1, 0}})
 		}
-		if runExactly(must(Prepare(statement.Under(SamplerBeside040), ward, wardDays, hugeRho)), ward, rows).Rows[0][0] == c.want {
+		if runExactly(must(Prepare(statement.Under(expr.Sampler040), ward, wardDays, hugeRho)), ward, rows).Rows[0][0] == c.want {
 			t.Fatal("release 0.4.0 was right:", c.test)
 		}
 		if _, err := Prepare(statement, ward, wardDays, hugeRho); err == nil {
