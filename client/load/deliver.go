@@ -105,9 +105,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
 		request.AllowNulls, request.AllowShortDays = o.AllowBadValues, o.AllowShortDays
-		if o.Repeats != KeepRepeats {
-			request.FormerDays = l.rows.FormerDays()
-		} else if o.OnlyUnnamed {
+		if o.Repeats == KeepRepeats && o.OnlyUnnamed {
 			request.BesideUnnamed = true
 		}
 	}
@@ -188,7 +186,7 @@ func (l *loader) finish(ctx context.Context, ticket apitypes.LoadTicket, request
 			err = l.failed(ctx, excess)
 		}
 	}
-	if apitypes.HasCode(err, apitypes.CodeUnsureRepeats) && ticket.SeesCounts && ticket.Schema.Key != "" { // the refusal names no row
+	if apitypes.HasCode(err, apitypes.CodeUnsureRepeats) && ticket.SeesCounts && ticket.Schema.DeclaresKey() { // the refusal names no row
 		if _, reason := l.try(ctx, ticket, request); apitypes.HasCode(reason, apitypes.CodeUnsureRepeats) {
 			err = l.failed(ctx, reason)
 		}

@@ -19,11 +19,13 @@ func newDatasetUpdate() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "say what would change, and change nothing")
+	movesNoRows := command.Flags().StringSlice("moves-no-rows", nil, "`tables` whose stored rows would get the same days, patients and keys from this schema, as when a header was only renamed")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		file, err := load.ReadSchema(args[0])
 		if err != nil {
 			return err
 		}
+		file.MovesNoRows = *movesNoRows
 		update := cluster.UpdateDataset
 		if *dryRun {
 			update = cluster.PreviewUpdate

@@ -114,9 +114,6 @@ func (a *applier) apply(before *State) error {
 	if err := a.applyRuns(); err != nil {
 		return err
 	}
-	if len(a.tallies) > 0 {
-		a.tallies[0].Unfound = len(a.chooser.unfoundKeys)
-	}
 	if err := a.countMoved(); err != nil {
 		return err
 	}
@@ -207,9 +204,6 @@ func (a *applier) hasStoredRows() bool {
 func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
 	for _, rows := range sent {
 		for row, key := range rows.Keys {
-			if a.load.Kind == Delete {
-				a.chooser.unfoundKeys[key] = true
-			}
 			if number, found := a.state.numbers.find(rows.Patients[row]); found && key != 0 {
 				a.chooser.noteKey(number, key)
 			}

@@ -20,7 +20,6 @@ type chooser struct {
 
 	keys          map[patientKey]bool // of the load's rows
 	keyedPatients RowSet              // the numbers in keys
-	unfoundKeys   map[uint64]bool     // of a deletion, until it removes a row with that key
 
 	staying, leaving, rivals, claims, revised []row // one patient's rows
 
@@ -60,7 +59,7 @@ func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) 
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
-	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, unfoundKeys: map[uint64]bool{}, resentSpans: map[uint64]bool{}, reread: map[day.Day][]int{}}
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, resentSpans: map[uint64]bool{}, reread: map[day.Day][]int{}}
 	c.spanColumns = [2]int{load.Table.Index(load.Table.Day.Span.Start), load.Table.Index(load.Table.Day.Span.End)}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]
@@ -114,9 +113,6 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		tally.Displaced = int64(before.len() - after.len())
 	}
 	for i, one := range stored {
-		if one.leaves {
-			delete(c.unfoundKeys, one.key())
-		}
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
 	}
 
@@ -222,8 +218,9 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 	if isCrowded {
 		c.rankRivals(patient, of, taken)
 	}
+	var unmatched []row
 	if isCrowded && c.load.follows(KeepsPlaces) && len(c.leaving) > len(claims) {
-		c.preferRevisions()
+		unmatched = c.preferRevisions()
 	}
 	c.rivals = slices.Insert(c.rivals, 0, claims...)
 	winners := c.rivals
@@ -231,6 +228,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 		for _, loser := range winners[free:] {
 			tally.BeyondRows.Add(int(loser.position))
 		}
+		tally.Unmatched += c.countRevisedBy(unmatched, winners[free:])
 		winners = winners[:free]
 	}
 	if len(c.leaving) > 0 && c.departed != nil {
@@ -256,13 +254,12 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 	switch {
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
 		tally.Unsure += pairOff(c.staying, c.rivals, nil)
-		tally.MayHaveOldKeys = tally.MayHaveOldKeys || c.mayHaveOldKeys(of)
 	case c.load.Kind == Append && c.load.Table.Unit.RowsPerDay > 1:
 		if len(c.ownColumns) < len(c.visitColumns) {
 			tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
 		}
 		tally.Unsure += c.countRecoded(of)
-		c.noteSharedMonths(tally)
+		c.noteOverlap(tally)
 	case c.load.Kind == Replace && c.load.Source == 0:
 		tally.Unsure += max(c.countRecoded(of), c.countOverlapping())
 	}

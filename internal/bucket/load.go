@@ -129,12 +129,11 @@ type Tally struct {
 	// is appended and differs from it only in columns that come from the patient file, or in values that an update has added.
 	// Where only the spans with no source are replaced, it is enough to overlap a source's.
 	Unsure int `json:"unsure,omitempty"`
-	// MayHaveOldKeys says that a patient has both a new key and a row that stays, on a day from before an update changed how keys are read.
-	MayHaveOldKeys bool `json:"may_have_old_keys,omitempty"`
-	// Unfound is set on a deletion's first day, and counts the keys of which it removes no row.
-	Unfound int `json:"unfound,omitempty"`
-	// SharedMonths has the months in which an append gives some patient a row without a key, beside a stored one that it doesn't repeat.
+	// SharedMonths has the dates of an appended span or month without a key, which shares a day with a stored one of its patient that the
+	// load doesn't repeat. One is enough, but release 0.5.0 lists every such month, and knows the field by this name.
 	SharedMonths []day.Range `json:"shared_months,omitempty"`
+	// Unmatched counts the replaced rows without a key that are like none of the load's, while the limit drops one that may be their correction.
+	Unmatched int `json:"unmatched,omitempty"`
 	// Unnamed counts the stored rows without a source, which Replace can't remove though its sender may have loaded them.
 	// MeetsUnnamed says that the load has a row of the same patient as one of those.
 	Unnamed      int  `json:"unnamed,omitempty"`

@@ -62,7 +62,7 @@ type keySearch struct {
 // FindUnreached searches the State before a load, and returns nil if it finds no such row. The load must list the parcels of all buckets.
 // tallies are what Try returned. With none, the limits are taken to drop no row.
 func (s *State) FindUnreached(load Load, tallies []Tally, files Files) (_ *Unreached, err error) {
-	if load.Kind.Withdraws() || load.Table.Key == "" && !load.Kind.GoesByKey() { // in a table of patients, no other row can count twice
+	if load.Kind.Withdraws() || !load.Table.DeclaresKey() && !load.Kind.GoesByKey() { // in a table of patients, no other row can count twice
 		return nil, nil
 	}
 	k := &keySearch{chooser: newChooser(load, nil), files: files, tallies: tallies, ownRows: map[day.Day]int{}}

@@ -28,12 +28,6 @@ func (c *chooser) rereadOn(of day.Day) []int {
 	return c.reread[of]
 }
 
-// mayHaveOldKeys reports whether a rival with a new key may be a stored row, which stays, and whose key was read in another way.
-func (c *chooser) mayHaveOldKeys(of day.Day) bool {
-	isSingle := func(r row) bool { return !r.paired }
-	return slices.ContainsFunc(c.staying, isSingle) && slices.ContainsFunc(c.rivals, isSingle) && slices.Contains(c.rereadOn(of), c.load.Table.Index(c.load.Table.Key))
-}
-
 func (c *chooser) mayBeRecoded(a, b row, reread []int) bool {
 	for _, column := range c.visitColumns {
 		older, newer := min(a.value(column), b.value(column)), max(a.value(column), b.value(column))

@@ -24,11 +24,18 @@ const (
 	IsFinal
 	// ReturnsDays says that the rows with no source no longer include any that were a source's. Only the catalog reads it.
 	ReturnsDays
+	// PairsLargeDays gives a corrected row its place however many of the patient's rows of the day are corrected.
+	PairsLargeDays
+	// DatesFirstRows records that a source had no rows on a day before its first load of that day. Only the catalog reads it.
+	DatesFirstRows
 
 	knownRules = 1<<iota - 1
 )
 
 // UsualRules are those of a new load.
 const UsualRules = DrawsRoom | KeepsPlaces | KeepsSpansWhole | KeepsReserves
+
+// RulesOf060 are added to them once every node has release 0.6.0.
+const RulesOf060 = PairsLargeDays | DatesFirstRows
 
 func (l *Load) follows(rule Rules) bool { return l.Rules&rule != 0 }

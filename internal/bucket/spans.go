@@ -100,17 +100,19 @@ func (c *chooser) leaveOutLostSpans(patient uint64, tally *Tally) {
 	})
 }
 
-// noteSharedMonths adds one patient's rivals to a tally's SharedMonths.
-func (c *chooser) noteSharedMonths(tally *Tally) {
-	if !c.load.Table.HasSpans() || c.spanColumns[0] != c.spanColumns[1] {
+// noteOverlap fills in a tally's SharedMonths from one patient's rivals.
+func (c *chooser) noteOverlap(tally *Tally) {
+	if !c.load.Table.HasSpans() || tally.SharedMonths != nil {
 		return
 	}
-	for _, rival := range c.rivals {
-		month := c.datesOf(rival)
-		if !slices.Contains(tally.SharedMonths, month) && slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored) == month }) {
-			tally.SharedMonths = append(tally.SharedMonths, month)
-		}
+	if i := slices.IndexFunc(c.rivals, func(r row) bool { return r.key() == 0 && c.overlapsStaying(r) }); i >= 0 {
+		tally.SharedMonths = []day.Range{c.datesOf(c.rivals[i])}
 	}
+}
+
+func (c *chooser) overlapsStaying(span row) bool {
+	dates := c.datesOf(span)
+	return slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored).Intersect(dates).Len() > 0 })
 }
 
 // countOverlapping counts the rivals that share a day with a span that stays, and so may be corrections of it.
@@ -122,8 +124,7 @@ func (c *chooser) countOverlapping() (count int) {
 		if len(c.leaving) == 0 && c.resentSpans[c.spanHash(uint64(rival.number()), rival)] { // a stored span's copy for a new year
 			continue
 		}
-		dates := c.datesOf(rival)
-		if slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored).Intersect(dates).Len() > 0 }) {
+		if c.overlapsStaying(rival) {
 			count++
 		}
 	}

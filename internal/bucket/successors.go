@@ -30,37 +30,68 @@ func (c *chooser) takeClaims(patient uint64) []row {
 
 // preferRevisions moves to the front the ranked rivals that revise a leaving row without a key.
 // The most alike are paired first, so a row that an update has had read in another way keeps its place.
-func (c *chooser) preferRevisions() {
+// It returns the leaving rows that no rival is like. The ranking alone gives those a successor.
+func (c *chooser) preferRevisions() (unmatched []row) {
 	unpair(c.rivals)
 	c.revised = slices.DeleteFunc(append(c.revised[:0], c.leaving...), func(r row) bool { return r.paired || r.key() != 0 })
 	for columns := c.load.Table.Columns; len(columns) > 0 && columns[len(columns)-1].Optional; {
 		columns = columns[:len(columns)-1]
 		c.pairAsOf(len(columns))
 	}
+	if len(c.revised) > mostComparedRows && c.load.follows(PairsLargeDays) {
+		for _, column := range c.visitColumns {
+			c.pairApartFrom(column)
+		}
+		c.revised = slices.DeleteFunc(c.revised, row.isPaired)
+	}
 	for most := 0; most <= mostTellingChanges && len(c.revised) <= mostComparedRows; most++ {
 		pairWhere(c.revised, c.rivals, func(stored, sent row) bool { return c.changesAtMost(most, stored, sent) && c.revises(stored, sent) })
 	}
+	unmatched = slices.DeleteFunc(slices.Clone(c.revised), row.isPaired)
 	pairWhere(c.revised, c.rivals, c.revises)
 	others := slices.DeleteFunc(slices.Clone(c.rivals), row.isPaired)
 	c.rivals = append(slices.DeleteFunc(c.rivals, func(r row) bool { return !r.paired }), others...)
+	return unmatched
 }
 
-// These bound the work on a crowded day. Rows that differ in more values, or of which more leave, are all equally unlike.
+// countRevisedBy counts the stored rows that one of some others may revise.
+func (c *chooser) countRevisedBy(stored, sent []row) (count int) {
+	for _, old := range stored {
+		if slices.ContainsFunc(sent, func(r row) bool { return c.revises(old, r) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// These bound the work on a crowded day. Rows that differ in more values are unlike. So are those that differ in two, if more rows than this do.
 const mostTellingChanges, mostComparedRows = 2, 64
 
 // pairAsOf pairs revised rows with the rivals that would have been just those when the table had so many columns.
 func (c *chooser) pairAsOf(columns int) {
 	older, _ := slices.BinarySearch(c.visitColumns, columns)
+	c.pairEqualIn(c.visitColumns[:older], func(stored row) bool {
+		return !slices.ContainsFunc(c.visitColumns[older:], func(column int) bool { return stored.value(column) != 0 })
+	})
+}
+
+// pairApartFrom pairs revised rows with the rivals that differ from them only in one column.
+func (c *chooser) pairApartFrom(column int) {
+	c.pairEqualIn(slices.DeleteFunc(slices.Clone(c.visitColumns), func(other int) bool { return other == column }), func(row) bool { return true })
+}
+
+// pairEqualIn pairs the revised rows that pass a test with rivals that equal them in some columns. Its time is linear in the rows.
+func (c *chooser) pairEqualIn(columns []int, test func(stored row) bool) {
 	hashOf := func(r row) uint64 {
 		hash := uint64(1)
-		for _, column := range c.visitColumns[:older] {
+		for _, column := range columns {
 			hash = mix(hash, uint64(r.value(column))<<1)
 		}
 		return hash
 	}
 	byHash := map[uint64][]*row{}
 	for i, stored := range c.revised {
-		if !stored.paired && !slices.ContainsFunc(c.visitColumns[older:], func(column int) bool { return stored.value(column) != 0 }) {
+		if !stored.paired && test(stored) {
 			hash := hashOf(stored)
 			byHash[hash] = append(byHash[hash], &c.revised[i])
 		}

@@ -33,7 +33,7 @@ type FeedDay struct {
 	Version uint64 // of the last of those loads
 	// removed is the version of the last that may have removed rows, and cleared of the last that replaced every source's.
 	removed, cleared uint64
-	replaced         uint64 // of the last that removed all of this feed's
+	replaced         uint64 // of the last that removed all of this feed's, or found that it had none
 	// took is cleared, until a load has bucket.ReturnsDays. It is only for the feed with no source.
 	took uint64
 	// Sender is the ID of the user whose file is all that the feed holds on the day, or 0 if it holds several files.
@@ -66,7 +66,7 @@ func versionsAfter(encoding []byte, load *Load) (f FeedDay) {
 	if f.Version = load.Version; !load.Appends {
 		f.removed = load.Version
 	}
-	if !load.Appends && load.replaces() {
+	if !load.Appends && load.replaces() || len(encoding) == 0 && load.Rules&bucket.DatesFirstRows != 0 {
 		f.replaced = load.Version
 	}
 	if load.Kind == bucket.ReplaceAll {

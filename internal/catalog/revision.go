@@ -86,6 +86,9 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 		if err != nil {
 			return c.unlessApplied(ctx, view, refuse(CodeBadSchema, "%v", err))
 		}
+		if err := view.CheckSchemaIsKnown(updated); err != nil {
+			return err
+		}
 		was, _ := json.Marshal(before.Pack()) // it was read from JSON
 		encoded, err := json.Marshal(updated.Pack())
 		if err != nil {
@@ -100,6 +103,15 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 		return err
 	})
 	return before, c.View().Dataset(file.Name), err
+}
+
+// CheckSchemaIsKnown refuses a schema that has a setting which some node would drop.
+func (v *View) CheckSchemaIsKnown(declared *schema.Dataset) error {
+	if declared.NeedsRelease060() && !v.Allows(Release060) {
+		return refuse(CodeUpgrading, `a key of several columns, or a change in how days, patients or keys are read, needs release 0.6.0 on every node: `+
+			`finish the upgrade, which "ration status" shows`)
+	}
+	return nil
 }
 
 func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error {

@@ -40,8 +40,7 @@ type plan struct {
 
 	visits   layout // its first field is the day
 	patients layout
-	formers  []formerReading // once visits is open
-	inputs   [][]input       // for each column one input, or its two dates, or none if it is not read
+	inputs   [][]input // for each column one input, or its two dates, or none if it is not read
 }
 
 // A layout lists what is read from one file.
@@ -134,7 +133,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	}
 	for i := range s.Columns {
 		column := &s.Columns[i]
-		if options.OnlyKeys && i != s.Index(s.Key) && column.Name != s.Day.Span.End {
+		if options.OnlyKeys && !s.IsInKey(column.Name) && column.Name != s.Day.Span.End {
 			continue
 		}
 		ignoreCase := column.IgnoresCase(s.Unit.IDRules)
@@ -155,7 +154,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 				date.nameDates(column)
 				from = p.add(source, date)
 			}
-			if from.ofPatient && i == s.Index(s.Key) {
+			if from.ofPatient && s.IsInKey(column.Name) {
 				return nil, fmt.Errorf("the key of %s is in the patient file, so it can't tell one of a patient's rows from another", s.Name)
 			}
 			p.inputs[i] = append(p.inputs[i], from)
@@ -229,11 +228,6 @@ func (p *plan) open(l *layout, path string) (err error) {
 		options.Optional = append(options.Optional, field.optional)
 	}
 	options.Wanted = append(options.Wanted, l.key)
-	if !l.ofPatients {
-		if err := p.wantFormers(&options); err != nil {
-			return err
-		}
-	}
 	if p.schema.Day.Zone == "UTC" {
 		options.INT96 = table.UTC // both clocks give the same days
 	}

@@ -82,25 +82,6 @@ func (c *coder) codeID(f *field, text []byte, kind table.Kind) (uint32, Problem)
 	return uint32(plainIDs + c.plan.hash(id)%(schema.MaxSize-plainIDs)), 0
 }
 
-// hashKeys fills in the keyColumns. A key decides which row a correction removes, so it gets all 64 bits of its hash.
-func (v *visitCoder) hashKeys() error {
-	declared := v.plan.schema
-	position := declared.Index(declared.Key)
-	f, halves := v.plan.inputs[position][0].field, v.columns[len(declared.Columns):]
-	halves[0], halves[1] = halves[0][:0], halves[1][:0]
-	for i, row := range v.selected {
-		var key uint64
-		if v.columns[position][i] != declared.Columns[position].Null() {
-			id, _ := v.readID(&v.layout.fields[f], v.batch.Columns[f][row], v.batch.Kinds[f])
-			key = max(1, v.plan.hash(id))
-		} else if v.plan.options.NeedsKeys {
-			return fmt.Errorf("%s has no readable %s, and --correct and --delete find a row by that key", v.layout.file.Where(v.lines[i]), v.layout.fields[f].header)
-		}
-		halves[0], halves[1] = append(halves[0], uint32(key>>32)), append(halves[1], uint32(key))
-	}
-	return nil
-}
-
 // WhereKey names the line that has a key's hash.
 func (d *Days) WhereKey(key uint64) string {
 	for of := d.spill.days.First; of <= d.spill.days.Last; of++ {
@@ -131,7 +112,7 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 		for same := range byPatient(sorted) {
 			if file := d.plan.visits.file; len(same) > 1 {
 				return fmt.Errorf("%s and %s have the same %s, and a key names one row; keep only the newer row, or export a key that differs between all rows",
-					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), cmp.Or(d.plan.schema.Key, d.plan.visits.key))
+					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), cmp.Or(d.plan.schema.DescribeKey(), d.plan.visits.key))
 			}
 		}
 		return nil

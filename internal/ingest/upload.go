@@ -14,7 +14,7 @@ import (
 const keyColumns = 2
 
 func uploadedColumns(table *schema.Schema) int {
-	if table.Key == "" {
+	if !table.DeclaresKey() {
 		return len(table.Columns)
 	}
 	return len(table.Columns) + keyColumns

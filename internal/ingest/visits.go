@@ -23,7 +23,6 @@ type visitCoder struct {
 
 	otherDays      int64
 	clamps         clampsByDay
-	formerDays     []daySet   // for each of plan.formers
 	joinedFindings []findings // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
@@ -39,7 +38,6 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 		patients:       patients,
 		writer:         writer,
 		clamps:         clampsByDay{},
-		formerDays:     newDaySets(len(plan.formers)),
 		joinedFindings: make([]findings, len(plan.patients.fields)),
 		joined:         make([][]uint32, len(plan.patients.fields)),
 		columns:        make([][]uint32, uploadedColumns(plan.schema)),
@@ -57,7 +55,6 @@ func (v *visitCoder) code(batch *table.Batch) error {
 		return err
 	}
 	v.listDays()
-	v.noteFormerDays()
 	if err := v.codeFields(1); err != nil {
 		return err
 	}
@@ -79,7 +76,7 @@ func (v *visitCoder) code(batch *table.Batch) error {
 	if len(v.outside) > 0 {
 		v.voidOutside()
 	}
-	if v.plan.schema.Key != "" {
+	if v.plan.schema.DeclaresKey() {
 		if err := v.hashKeys(); err != nil {
 			return err
 		}

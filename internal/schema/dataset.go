@@ -23,6 +23,9 @@ type Dataset struct {
 	Tables  []*Schema
 	Lookups []*Lookup
 	Size    Size // zero if none is stated
+	// MovesNoRows is only in the file of an update. It names the tables whose stored rows, on the steward's word,
+	// would get the same days, patients and keys from this file.
+	MovesNoRows []string
 }
 
 // Of returns the dataset that has one table, and that table's name.
@@ -142,6 +145,9 @@ func (d *Dataset) Validate() error { return d.validate((*Schema).Validate) }
 
 // ValidateNew is Validate for a dataset that is about to be created.
 func (d *Dataset) ValidateNew() error {
+	if len(d.MovesNoRows) > 0 {
+		return errors.New("moves_no_rows is only for an update")
+	}
 	if err := d.validate((*Schema).ValidateNew); err != nil {
 		return err
 	}
@@ -186,4 +192,9 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 		}
 	}
 	return nil
+}
+
+// NeedsRelease060 reports whether d has something that a node of release 0.5 would drop or refuse.
+func (d *Dataset) NeedsRelease060() bool {
+	return slices.ContainsFunc(d.Tables, func(table *Schema) bool { return len(table.KeyColumns) > 0 || table.Moves != "" })
 }

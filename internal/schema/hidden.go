@@ -40,8 +40,8 @@ func (d *Dataset) Without(hidden Hidden) *Dataset {
 		}
 		table := visible.add(*whole)
 		table.Columns = slices.DeleteFunc(slices.Clone(table.Columns), func(c Column) bool { return hidden.Covers(table.Name, c.Name) })
-		if hidden.Covers(table.Name, table.Key) {
-			table.Key = ""
+		if slices.ContainsFunc(table.KeyNames(), func(column string) bool { return hidden.Covers(table.Name, column) }) {
+			table.Key, table.KeyColumns = "", nil
 		}
 	}
 	return &visible

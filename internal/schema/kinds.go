@@ -35,7 +35,7 @@ func (s *Schema) Ends() (start, end int, ok bool) {
 func (s *Schema) IsUndated() bool { return !s.HasEvents() && !s.HasSpans() }
 
 // HasKey reports whether a load can correct single rows. In a table of patients, the patient is the key.
-func (s *Schema) HasKey() bool { return s.Key != "" || s.IsUndated() }
+func (s *Schema) HasKey() bool { return s.DeclaresKey() || s.IsUndated() }
 
 // MostDays returns the most days of a range on which one patient can have rows in the table.
 func (s *Schema) MostDays(days day.Range) int {
@@ -90,7 +90,7 @@ func (s *Schema) validateKind() error {
 		return checkName("day.column", s.Day.Column)
 	case !s.Unit.ProtectsPatient():
 		return errors.New("a cap for one patient-day would not protect a table of patients or of spans; give the unit days_per_year")
-	case s.IsUndated() && (s.Unit.RowsPerDay != 1 || s.Key != ""):
+	case s.IsUndated() && (s.Unit.RowsPerDay != 1 || s.DeclaresKey()):
 		return errors.New("a table of patients has one row for each, and no other key")
 	case s.HasSpans() && (!isDate(span.Start) || !isDate(span.End)):
 		return fmt.Errorf("the span is from %q to %q; name columns of the table's own file that have type: date", span.Start, span.End)

@@ -29,9 +29,13 @@ type Packed struct {
 	Columns    []Column      `json:"columns,omitzero"`
 	PatientKey string        `json:"patient_key,omitempty"`
 	Key        string        `json:"key,omitempty"`
+	KeyColumns []string      `json:"key_columns,omitempty"`
+	Moves      Moves         `json:"moves,omitempty"`
 	Tables     []PackedTable `json:"tables,omitempty"`
 	Lookups    []*Lookup     `json:"lookups,omitempty"`
 	Size       Size          `json:"size,omitzero"`
+
+	MovesNoRows []string `json:"moves_no_rows,omitempty" doc:"Only in an update: the tables whose stored rows would get the same days, patients and keys from this schema."`
 }
 
 // PackedTable is what a Schema does not share with its dataset's other tables.
@@ -43,6 +47,8 @@ type PackedTable struct {
 	Columns    []Column `json:"columns"`
 	PatientKey string   `json:"patient_key,omitempty"`
 	Key        string   `json:"key,omitempty"`
+	KeyColumns []string `json:"key_columns,omitempty"`
+	Moves      Moves    `json:"moves,omitempty"`
 }
 
 // Pack leaves a small schema of one table as every release can read it.
@@ -54,13 +60,14 @@ func (d *Dataset) Pack() *Packed {
 }
 
 func (d *Dataset) inFull() *Packed {
-	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Size: d.Size}
+	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Size: d.Size, MovesNoRows: d.MovesNoRows}
 	if only := d.Tables[0]; len(d.Tables) == 1 && only.Name == d.Name {
-		packed.Unit, packed.Day, packed.Columns, packed.PatientKey, packed.Key = only.Unit, only.Day, only.Columns, only.PatientKey, only.Key
+		packed.Unit, packed.Day, packed.Columns, packed.PatientKey = only.Unit, only.Day, only.Columns, only.PatientKey
+		packed.Key, packed.KeyColumns, packed.Moves = only.Key, only.KeyColumns, only.Moves
 		return packed
 	}
 	for _, t := range d.Tables {
-		packed.Tables = append(packed.Tables, PackedTable{t.Name, t.Unit.RowsPerDay, t.Unit.Source, t.Day, t.Columns, t.PatientKey, t.Key})
+		packed.Tables = append(packed.Tables, PackedTable{t.Name, t.Unit.RowsPerDay, t.Unit.Source, t.Day, t.Columns, t.PatientKey, t.Key, t.KeyColumns, t.Moves})
 	}
 	return packed
 }
@@ -83,14 +90,14 @@ func (d *Dataset) withListsShared() *Dataset {
 
 // Unpack gives each column its values. One whose ValuesOf names no earlier column gets none, and so is invalid.
 func (p *Packed) Unpack() *Dataset {
-	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Size: p.Size}
+	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Size: p.Size, MovesNoRows: p.MovesNoRows}
 	tables := p.Tables
 	if len(tables) == 0 || p.Day != (Day{}) || p.Columns != nil {
-		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key}}, tables)
+		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key, p.KeyColumns, p.Moves}}, tables)
 	}
 	d.Unit.RowsPerDay = 0
 	for _, t := range tables {
-		table := Schema{Name: t.Name, Day: t.Day, Columns: slices.Clone(t.Columns), PatientKey: t.PatientKey, Key: t.Key}
+		table := Schema{Name: t.Name, Day: t.Day, Columns: slices.Clone(t.Columns), PatientKey: t.PatientKey, Key: t.Key, KeyColumns: t.KeyColumns, Moves: t.Moves}
 		table.Unit.RowsPerDay, table.Unit.Source = t.RowsPerDay, cmp.Or(t.UnitSource, p.Unit.Source)
 		d.add(table)
 	}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -276,6 +277,20 @@ func (p *parser) text(node *yaml.Node) string {
 }
 
 func (p *parser) name(node *yaml.Node) string { return strings.ToLower(p.text(node)) }
+
+// names reads one name, or a list of them.
+func (p *parser) names(node *yaml.Node) (names []string) {
+	if node == nil {
+		return nil
+	}
+	if cmp.Or(node.Alias, node).Kind != yaml.SequenceNode {
+		return []string{p.name(node)}
+	}
+	for _, text := range p.texts(node) {
+		names = append(names, strings.ToLower(text))
+	}
+	return names
+}
 
 func (p *parser) texts(node *yaml.Node) (texts []string) {
 	for _, item := range p.content(node, yaml.SequenceNode, "a list such as [a, b]") {

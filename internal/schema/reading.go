@@ -5,21 +5,46 @@ import (
 	"slices"
 )
 
-// A DayReading is a way in which a table's files give each row its day, or each span its start. An update can change it.
-type DayReading struct {
-	Header string `json:"header"`
-	Format string `json:"format,omitempty"`
-	// Releases before 0.4.0 took the rules from the loading machine.
-	OldZoneRules bool `json:"old_zone_rules,omitempty" doc:"The zone's rules may have been a year out of date."`
+// A stored row is known by its key. With no key, it is known by its patient, its day and its values. An update can change how
+// a file gives those, and a stored row that is sent again would then count twice. Only the steward knows whether it would.
+
+// Moves is what is known of the rows that a table got before its last such update.
+type Moves string
+
+// With neither, there was no such update, or only one by a release before 0.6.0, which didn't ask.
+const (
+	MayMoveRows Moves = "maybe"
+	MovesNoRows Moves = "none" // on the steward's word
+)
+
+// KnowsRowsAs reports whether two revisions of a table read a row's key in the same way, or with no key its patient and its day.
+func (s *Schema) KnowsRowsAs(other *Schema) bool {
+	samePatient, sameDay := s.patientHeader() == other.patientHeader(), s.dayReading() == other.dayReading()
+	if !s.DeclaresKey() {
+		return s.IsUndated() || samePatient && sameDay
+	}
+	return !slices.ContainsFunc(s.KeyNames(), func(name string) bool {
+		switch at := s.Index(name); {
+		case name == s.Unit.Column:
+			return !samePatient
+		case at < 0:
+			return !sameDay
+		default:
+			own, others := &s.Columns[at], &other.Columns[at]
+			return !own.IsReadAs(others) || own.Type == Date && own.Format == "" && s.Day.Format != other.Day.Format
+		}
+	})
 }
 
-// DayReading returns the way in which the table is read now.
-func (s *Schema) DayReading() DayReading {
+func (s *Schema) patientHeader() string { return Identifier(cmp.Or(s.Unit.Source, s.Unit.Column)) }
+
+// dayReading returns the header and the format that give each row its day, or each span its start.
+func (s *Schema) dayReading() [2]string {
 	if s.HasSpans() {
 		start := &s.Columns[s.Index(s.Day.Span.Start)]
-		return DayReading{Header: start.Sources()[0], Format: cmp.Or(start.Format, s.Day.Format)}
+		return [2]string{Identifier(start.Sources()[0]), cmp.Or(start.Format, s.Day.Format)}
 	}
-	return DayReading{Header: cmp.Or(s.Day.Source, s.Day.Column), Format: s.Day.Format}
+	return [2]string{Identifier(cmp.Or(s.Day.Source, s.Day.Column)), s.Day.Format}
 }
 
 // IsReadAs reports whether a later revision of the table makes the same rows of any file that this one takes.

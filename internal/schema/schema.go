@@ -26,6 +26,10 @@ type Schema struct {
 
 	// Key names a column of type ID that tells one row from its patient's others, so that a source can correct it. It may be empty.
 	Key string `json:"key,omitempty"`
+	// KeyColumns takes the place of Key if several columns together do that. Ask KeyNames.
+	KeyColumns []string `json:"key_columns,omitempty"`
+	// Moves is set by updates.
+	Moves Moves `json:"moves,omitempty"`
 
 	// Position is the table's index in Dataset.Tables. Stored files and calls name a table by it.
 	Position int `json:"-"`

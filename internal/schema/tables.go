@@ -90,8 +90,12 @@ func (p *parser) table(fields map[string]*yaml.Node) PackedTable {
 	table := PackedTable{
 		Day:        Day{Column: p.name(day["column"]), Zone: cmp.Or(p.text(day["zone"]), "UTC"), Format: p.text(day["format"]), Source: p.text(day["source"])},
 		PatientKey: p.text(p.fields(fields["patients"], "patients", "key", "")["key"]),
-		Key:        p.name(fields["key"]),
 		Columns:    []Column{},
+	}
+	if key := p.names(fields["key"]); len(key) == 1 {
+		table.Key = key[0]
+	} else {
+		table.KeyColumns = key
 	}
 	for pair := range slices.Chunk(p.content(fields["columns"], yaml.MappingNode, "a name and a declaration for each column"), 2) {
 		table.Columns = append(table.Columns, p.column(pair[0], pair[1]))

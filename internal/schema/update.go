@@ -34,6 +34,15 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 		if err := next.updateTable(table, newer); err != nil {
 			return nil, fmt.Errorf("table %s: %w", table.Name, err)
 		}
+		if !table.KnowsRowsAs(d.Tables[table.Position]) {
+			table.Moves = MayMoveRows
+		}
+	}
+	for _, name := range file.MovesNoRows {
+		if d.Table(name) == nil {
+			return nil, fmt.Errorf("--moves-no-rows takes the name of a table, and %s has none called %q", d.Name, name)
+		}
+		next.Table(name).Moves = MovesNoRows
 	}
 	for _, newer := range file.Tables {
 		if d.Table(newer.Name) == nil {
@@ -55,8 +64,8 @@ func (d *Dataset) updateTable(table, newer *Schema) error {
 		return fmt.Errorf("rows_per_day can't be changed; the dataset's is %d", table.Unit.RowsPerDay)
 	case table.Day.Column != newer.Day.Column || table.HasEvents() && table.Day.Zone != newer.Day.Zone:
 		return fmt.Errorf("the day's column and zone can't be changed; the dataset's are %s and %s", table.Day.Column, table.Day.Zone)
-	case table.Key != newer.Key:
-		return fmt.Errorf("the key can't be changed; the dataset's is %q", table.Key)
+	case !slices.Equal(table.KeyNames(), newer.KeyNames()):
+		return fmt.Errorf("the key can't be changed; the dataset's is %q", table.DescribeKey())
 	}
 	zone := table.Day.Zone // without a day, a table has it from whichever other came first in the file
 	table.Unit.Source, table.Day, table.PatientKey = newer.Unit.Source, newer.Day, newer.PatientKey
@@ -168,7 +177,7 @@ func (d *Dataset) Share(earlier *Dataset) {
 	}
 }
 
-// ChangesSince says what a query can see in d that differs from an earlier revision, with a sentence for each change.
+// ChangesSince says what a query or a load can see in d that differs from an earlier revision, with a sentence for each change.
 func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 	changes := []string{}
 	for _, table := range d.Tables {
@@ -176,6 +185,13 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 		if before == nil {
 			changes = append(changes, fmt.Sprintf("Added the table %s.", table.Name))
 			continue
+		}
+		switch {
+		case table.Moves == MayMoveRows && !table.KnowsRowsAs(before):
+			changes = append(changes, fmt.Sprintf("Changed how the days, patients or keys of %s are read. Its stored rows must be loaded again before it takes new ones, "+
+				"unless you repeat this update with --moves-no-rows %[1]s.", table.Name))
+		case table.Moves == MovesNoRows && (before.Moves != MovesNoRows || !table.KnowsRowsAs(before)):
+			changes = append(changes, fmt.Sprintf("Noted that the stored rows of %s keep their days, patients and keys.", table.Name))
 		}
 		for i := range table.Columns {
 			column := &table.Columns[i]

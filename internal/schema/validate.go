@@ -44,8 +44,8 @@ func (s *Schema) Validate() error {
 	if err := s.validateUnitAndDay(); err != nil {
 		return err
 	}
-	if at := s.Index(s.Key); s.Key != "" && (at < 0 || s.Columns[at].Type != ID) {
-		return fmt.Errorf("key is %q; name a column that has type: id", s.Key)
+	if err := s.validateKey(); err != nil {
+		return err
 	}
 	seen := map[string]bool{s.Unit.Column: true, s.Day.Column: true}
 	for i := range s.Columns {

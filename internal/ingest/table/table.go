@@ -23,8 +23,6 @@ type Options struct {
 	Wanted []string
 	// Optional says, for the first wanted columns, whether a file may lack them. Their values are then empty.
 	Optional []bool
-	// Spare counts the last wanted columns, which are empty if a file lacks them, has them twice, or has them in a type that can't be read.
-	Spare int
 	// StandIns gives, for a wanted column, the one to read if a file lacks it.
 	StandIns map[string]string
 	// Rivals are further names for the only wanted column. Each file must have just one of them all.
@@ -51,8 +49,6 @@ type Options struct {
 	// IsDate, if set, tells a field that every row has, so that rows with other columns than the header's are known too.
 	IsDate func(field []byte) bool
 }
-
-func (o *Options) isSpare(wanted int) bool { return wanted >= len(o.Wanted)-o.Spare }
 
 // A Kind says what a column's values were before they became text.
 type Kind uint8

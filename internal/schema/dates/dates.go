@@ -114,17 +114,14 @@ func (p *Parser) Instant(unixSeconds int64) day.Day {
 	return Local(unixSeconds + int64(offsetSeconds))
 }
 
-// InstantByLastYearsRules is Instant on a machine that doesn't know that the zone's rules have changed within the year before.
+// HasNewZoneRules reports whether the zone's rules for a day have changed within the year before it.
 // Clocks change on a weekday, so under unchanged rules the offset is that of 52 or else 53 weeks earlier.
-func (p *Parser) InstantByLastYearsRules(unixSeconds int64) day.Day {
-	offset := func(weeksEarlier int64) int64 {
-		_, seconds := time.Unix(unixSeconds-weeksEarlier*7*secondsPerDay, 0).In(p.zone).Zone()
-		return int64(seconds)
+func (p *Parser) HasNewZoneRules(of day.Day) bool {
+	offset := func(weeksEarlier day.Day) int {
+		_, seconds := (of - 7*weeksEarlier).Time().In(p.zone).Zone()
+		return seconds
 	}
-	if offset(0) == offset(53) {
-		return p.Instant(unixSeconds)
-	}
-	return Local(unixSeconds + offset(52))
+	return offset(0) != offset(52) && offset(0) != offset(53)
 }
 
 // Local returns the day of a wall-clock time, counted in seconds since 1970.

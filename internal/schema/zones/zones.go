@@ -2,7 +2,7 @@
 // Go's time.LoadLocation prefers each machine's files, under which one timestamp can fall on different days.
 //
 // To update the copy, run "zip -r zoneinfo.zip [A-Z]*" in a current /usr/share/zoneinfo. New rules can move a stored row to
-// another day, so loads must then check schema.DayReading.OldZoneRules for the days that had this copy too.
+// another day, so upload's daysUnderOldZoneRules must then include the days that had this copy too.
 package zones
 
 import (

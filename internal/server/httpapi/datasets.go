@@ -52,6 +52,9 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	if err := declared.ValidateNew(); err != nil {
 		return apitypes.Dataset{}, badRequest(catalog.CodeBadSchema, "%v", err)
 	}
+	if err := s.Catalog.View().CheckSchemaIsKnown(declared); err != nil {
+		return apitypes.Dataset{}, err
+	}
 	settings := budget.DefaultSettings()
 	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent}
 	settings.Immediate = declared.Unlock == schema.Immediate

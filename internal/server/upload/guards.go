@@ -25,8 +25,6 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeFewerRows, "--final is for a file that replaces all of a source's spans, in a table whose spans have a start and an end")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
-	case !c.hasSoundFormerDays(dataset):
-		return stop(apitypes.CodeUnsureRepeats, "give former_days at most once for each of the ticket's earlier_readings, with their days in order")
 	case len(r.Clamps) != c.Days.Len():
 		return stop(apitypes.CodeBadLosses, "give clamps for each of the load's days")
 	}
@@ -101,7 +99,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // checkReplaced refuses a load that would take away stored rows by mistake.
@@ -135,6 +133,9 @@ func (t *trial) checkReplaced() error {
 		case (t.Kind == bucket.ReplaceAll || t.replacesOnlyUnnamed()) && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
+		case tally.unmatched > 0:
+			return stop(apitypes.CodeFewerRows, "the file changes %s of the stored rows on %s, whose patients have more rows than their limit. With no key, nothing shows which rows are the corrections, "+
+				"so new ones could take their places. Give --allow-fewer to let the limit choose among all of them, or --append if the stored rows are to stay as they are", t.quote(int64(tally.unmatched)), t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.replacedOfNamed > 0 && !restores:
 			return stop(apitypes.CodeFewerRows, "a load with no source would take %d of the rows on %s from their sources, which could then no longer correct them; "+
 				"give --append or --source to leave them theirs, or --allow-fewer if they are to have no source", tally.replacedOfNamed, t.quoteDay(of))
@@ -192,9 +193,6 @@ func (t *trial) checkReach() error {
 	case t.unreached != nil && t.unreached.IsOwn:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
 			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
-	case t.mayHaveOldKeys() && (t.Kind == bucket.Append || t.Kind.GoesByKey() && !t.request.SkipRepeats):
-		return stop(apitypes.CodeUnsureRepeats, "an update changed how keys are read, so some of the file's rows may be stored under other keys; "+
-			"load their days whole with --allow-fewer. If they are further rows, give --append --repeats keep, or --repeats skip with --correct or --delete")
 	case t.request.SkipRepeats || !seesCounts(t.user): // see checkUnnamed
 	case t.meetsUnnamed && lacked > 0 && t.Source != "":
 		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
@@ -225,7 +223,7 @@ func (t *trial) checkUnnamedKeys() error {
 
 // checkRepeats refuses a load if nothing can tell whether some of its rows are stored already.
 func (t *trial) checkRepeats() error {
-	if t.replacesOnlyUnnamed() && (t.load.Counts.Repeated > 0 || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.unsure > 0 }) || t.mayHaveOldKeys()) {
+	if t.replacesOnlyUnnamed() && (t.load.Counts.Repeated > 0 || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.unsure > 0 })) {
 		return stop(apitypes.CodeUnsureRepeats, "some of the file's rows may repeat or correct a source's, which would stay; take that source's rows out of the file, or give --repeats keep if both are to count")
 	}
 	if t.Kind != bucket.Append {
@@ -242,15 +240,9 @@ func (t *trial) checkRepeats() error {
 				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
 		}
 	}
-	for _, month := range t.sharedMonths {
-		if !slices.ContainsFunc(t.possibleSenders(), func(source uint32) bool { return t.dataset.HasFed(t.load.Table, source, month) }) {
-			return stop(apitypes.CodeUnsureRepeats, "an earlier file brought the month of %s in advance, with other values for some of these patients, who would count twice; "+
-				"load the whole year without --append, or append only further rows, with --repeats keep", t.quoteDay(month.First))
-		}
-	}
-	if of, found := t.mayRepeatElsewhere(); found {
-		return stop(apitypes.CodeUnsureRepeats, "the file lacks rows that were stored on %s before an update changed how days or patients are read, so it may have them "+
-			"under others; load those days whole, without --append, or append only further visits, with --repeats keep", t.quoteDay(of))
+	if len(t.overlapping) > 0 {
+		return stop(apitypes.CodeUnsureRepeats, "a row of the file that starts on %s shares days with a stored row of the same patient, and with no key it could be a correction of that row or a further one. "+
+			"If the file corrects rows, load their whole years without --append. If all of its rows are further ones, give --repeats keep", t.quoteDay(t.overlapping[0].First))
 	}
 	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.request.SkipRepeats {
 		return stop(apitypes.CodeUnsureRepeats, "beside %s new rows, the file has %s that equal stored ones in patient, day and every declared column of this file; "+

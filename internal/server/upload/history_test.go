@@ -27,6 +27,8 @@ type history struct {
 	random   *rand.Rand
 	serials  int
 	outcomes map[string]int
+	key      string // as the schema gives it
+	renamed  bool   // the patient and the key are read from other headers
 }
 
 func TestEveryKindOfTableAgreesWithAPlainOne(t *testing.T) {
@@ -38,7 +40,7 @@ func TestEveryKindOfTableAgreesWithAPlainOne(t *testing.T) {
 			outcomes := map[string]int{}
 			for seed := *modelSeed; seed < *modelSeed+uint64(*modelHistories) && !t.Failed(); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					h := &history{random: rand.New(rand.NewPCG(seed, 3)), outcomes: outcomes}
+					h := &history{random: rand.New(rand.NewPCG(seed, 3)), outcomes: outcomes, key: []string{"visit", "[id, visit, serial]"}[seed%2]}
 					if h.plainTable = (plainTable{kind: kind, hasKey: hasKey, places: []int{12, 2, 12, 3}[seed%4], lastPeriod: 2}); kind == "patients" {
 						h.places, h.lastPeriod = len(modelSources), 0
 					}
@@ -62,9 +64,11 @@ func (h *history) declared() string {
 	if h.kind == "patients" {
 		table = "one_row_per: patient"
 	} else if h.hasKey {
-		table += ", key: visit"
+		table += ", key: " + h.key
 	}
-	columns += ", visit: {type: id}"
+	if columns += ", visit: {type: id}"; h.renamed {
+		table, columns = table+", unit: {source: person}", strings.Replace(columns, "type: id", "type: id, source: encounter", 1)
+	}
 	for added := range h.updates {
 		columns += fmt.Sprintf(", added%d: {type: boolean, nullable: true}", added)
 	}
@@ -84,7 +88,7 @@ func (h *history) run(steps int) {
 	h.loaded(load.File(h.Context(), h.client, "members", h.write(nil), load.Options{Table: "others", From: h.dayOf(0), To: h.dayOf(0) + 2}))
 	h.check(h.send(plainLoad{last: h.lastPeriod}))
 	h.stored()
-	rare := []func(){h.retire, h.erase, h.erase, h.extend, h.extend, h.extend}
+	rare := []func(){h.retire, h.erase, h.erase, h.extend, h.extend, h.extend, h.rename, h.vouch, h.vouch, h.vouch}
 	for step, draw := range h.random.Perm(steps) {
 		if draw < len(rare) {
 			rare[draw]()
@@ -136,6 +140,26 @@ func (h *history) extend() {
 	h.update("%s", h.declared())
 }
 
+// rename changes headers and no value, which no load can know.
+func (h *history) rename() {
+	if h.kind == "patients" {
+		return
+	}
+	h.renamed = true
+	h.update("%s", h.declared())
+	for _, source := range modelSources {
+		for period := h.firstPeriod; period <= h.lastPeriod; period++ {
+			hadRows := slices.ContainsFunc(h.copies, func(c plainCopy) bool { return c.source() == source && c.period == period })
+			h.misread = append(h.misread, plainFeed{source, period, hadRows})
+		}
+	}
+}
+
+func (h *history) vouch() {
+	h.updateMovingNoRows("members", "%s", h.declared())
+	h.misread = nil
+}
+
 // randomLoad has most of a source's stored rows, some of them changed or moved, and some new ones.
 func (h *history) randomLoad() plainLoad {
 	source, kind := h.random.IntN(len(modelSources)), h.random.IntN(12)
@@ -185,7 +209,9 @@ func (h *history) place(r *plainRow) {
 }
 
 func (h *history) send(l plainLoad) error {
-	h.header = "id,date,serial,edition,code,began,ended,visit,added0,added1,added2"
+	if h.header = "id,date,serial,edition,code,began,ended,visit,added0,added1,added2"; h.renamed {
+		h.header = strings.NewReplacer("id,", "person,", "visit", "encounter").Replace(h.header)
+	}
 	var rows []string
 	for _, r := range l.file {
 		rows = append(rows, fmt.Sprintf("%d,%s,%d,%d,c%d,%d-03-01,%d-09-30,V%[3]d", r.patient()+1, h.dayOf(r.first), r.serial, r.edition, r.code,

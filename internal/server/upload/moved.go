@@ -10,135 +10,99 @@ import (
 	"ration/internal/schema"
 )
 
-// A row with no key is known only by its patient, its day and its values. An update can change how a file gives the first two,
-// and a stored row that is sent again would then count twice. With a key, checkReach can tell.
+// After an update of how a table's days, patients or keys are read, a stored row that is sent again may look new, and no file
+// shows whether it is. So the stored rows are replaced first, unless the steward says that none moves: see journal/asking-not-guessing.md.
 
-// earlierReadings lists the other ways in which the table's stored rows may have got their days.
-func (t ticket) earlierReadings(dataset *catalog.Dataset) (readings []schema.DayReading) {
-	table := t.table(dataset)
-	if table.HasKey() {
+// checkMoved refuses to add rows beside stored ones that were read in another way, or to delete from among those.
+func (t *trial) checkMoved() error {
+	table := t.table(t.dataset)
+	if table.Moves == schema.MovesNoRows || t.Kind == bucket.AppendRepeats || t.isStepOfRestore() || !t.addsRows && t.Kind != bucket.Delete {
 		return nil
 	}
-	for _, then := range dataset.RevisionsUpTo(t.Begun) {
-		if int(t.Table) >= len(then.Tables) {
-			break
+	for _, source := range t.possibleSenders() {
+		old := t.daysReadOtherwise(source)
+		if len(old) == 0 {
+			continue
 		}
-		if reading := then.Tables[t.Table].DayReading(); reading != table.DayReading() && !slices.Contains(readings, reading) {
-			readings = append(readings, reading)
+		all := day.Range{First: old[0], Last: old[len(old)-1]}
+		if replaces := t.Kind == bucket.ReplaceAll || t.Kind == bucket.Replace && source == t.load.Source; !replaces || all.Intersect(t.Days) != all {
+			return t.stopAtMoved(source, all)
+		}
+		if source == t.load.Source { // or else two senders' reloads would each wait for the other
+			return nil
 		}
 	}
-	if t.Table == 0 && dataset.HasUnmeasuredRows(dataset.UnretiredDays()) {
-		reading := table.DayReading()
-		reading.OldZoneRules = true
-		readings = append(readings, reading)
-	}
-	return readings
+	return nil
 }
 
-// hasSoundFormerDays bounds the work of checkFormerDays.
-func (c *candidate) hasSoundFormerDays(dataset *catalog.Dataset) bool {
-	for _, former := range c.request.FormerDays {
-		for i, days := range former.Days {
-			if days.From > days.To || i > 0 && days.From <= former.Days[i-1].To {
-				return false
-			}
-		}
+func (t *trial) stopAtMoved(source uint32, days day.Range) error {
+	table, whose := t.table(t.dataset), "with no source"
+	if source != 0 {
+		whose = "of " + t.dataset.Sources[source-1]
 	}
-	return len(c.request.FormerDays) <= len(dataset.RevisionsUpTo(c.Begun))
+	if table.HasSpans() {
+		days.Last = days.Last.NewYear(1) - 1
+	}
+	return stop(apitypes.CodeUnsureRepeats, "the rows %s from %s were loaded before an update changed how days, patients or keys are read, so any that come again would count twice. "+
+		"If the change can move a row, load all of those days again from one file or folder, with --allow-fewer and without --append. If it can't, as when a header was only renamed, "+
+		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, days, table.Name)
 }
 
-// possibleSenders returns the sources under which the load's rows may have been sent before.
+// possibleSenders returns the sources under which the load's rows may have been sent before, its own first.
 func (t *trial) possibleSenders() []uint32 {
 	sources := []uint32{t.load.Source}
 	if t.load.Source == 0 {
 		for source := range uint32(len(t.dataset.Sources)) {
 			sources = append(sources, source+1)
 		}
-	} else if seesCounts(t.user) || t.mayOwnUnnamed() {
+	} else if !t.request.BesideUnnamed {
 		sources = append(sources, 0)
 	}
 	return sources
 }
 
-// checkFormerDays refuses a row that an earlier reading puts on another day, if that day got rows by that reading, and keeps them.
-func (t *trial) checkFormerDays() error {
-	for _, former := range t.request.FormerDays {
-		for _, source := range t.possibleSenders() {
-			for _, days := range former.Days {
-				for of, stored := range t.dataset.FeedDays(t.load.Table, source, days.Days().Intersect(t.dataset.UnretiredDays())) {
-					if t.mayKeepRows(source, of, stored) && t.wasReadBy(former.Reading, of, stored) {
-						return stopAtFormerDay(former.Reading, of)
-					}
-				}
+// daysReadOtherwise returns, in order, the days on which a source may have rows that the load would not know if it brought them again.
+func (t *trial) daysReadOtherwise(source uint32) (days []day.Day) {
+	table, searched := t.table(t.dataset), t.dataset.UnretiredDays()
+	if table.IsUndated() {
+		return nil
+	}
+	if table.Moves != schema.MayMoveRows { // an earlier release let the feed go on after its update, so an upgrade doesn't stop its new days
+		searched = searched.Intersect(t.Days)
+	}
+	isOther := func(then *schema.Schema) bool { return !then.KnowsRowsAs(table) }
+	if slices.ContainsFunc(t.dataset.RevisionsUpTo(t.Begun), func(then *schema.Dataset) bool {
+		return table.Position < len(then.Tables) && isOther(then.Tables[table.Position])
+	}) {
+		for of, stored := range t.dataset.FeedDays(t.load.Table, source, searched) {
+			if mayHaveRows(t.dataset, of, stored) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOther) {
+				days = append(days, of)
 			}
 		}
 	}
-	return nil
+	if source == 0 && t.load.Table == 0 && !table.DeclaresKey() {
+		days = append(days, t.daysUnderOldZoneRules()...)
+		slices.Sort(days)
+	}
+	return days
 }
 
-// mayKeepRows reports whether a source may have rows on a day that stay after the load. For a token it goes by no stored row.
-func (t *trial) mayKeepRows(source uint32, of day.Day, stored catalog.FeedDay) bool {
-	if t.Days.Contains(of) && (t.Kind == bucket.ReplaceAll || t.Kind == bucket.Replace && source == t.load.Source) {
-		return false
-	}
-	return !seesCounts(t.user) || stored.Total.Stored() > 0 || t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of})
+func mayHaveRows(dataset *catalog.Dataset, of day.Day, stored catalog.FeedDay) bool {
+	return stored.Total.Stored() > 0 || dataset.HasUnmeasuredRows(day.Range{First: of, Last: of})
 }
 
-func (t *trial) wasReadBy(reading schema.DayReading, of day.Day, stored catalog.FeedDay) bool {
-	if reading.OldZoneRules {
-		return t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of})
+// daysUnderOldZoneRules returns the days, within one of the load's, that a release before 0.4.0 may have begun at another hour.
+// Those releases took a zone's rules from the loading machine.
+func (t *trial) daysUnderOldZoneRules() (days []day.Day) {
+	near := day.Range{First: t.Days.First - 1, Last: t.Days.Last + 1}.Intersect(t.dataset.UnretiredDays())
+	if !t.dataset.HasUnmeasuredRows(near) {
+		return nil
 	}
-	return slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), func(then *schema.Schema) bool { return then.DayReading() == reading })
-}
-
-func stopAtFormerDay(reading schema.DayReading, of day.Day) error {
-	when := "before an update changed how days are read"
-	if reading.OldZoneRules {
-		when = "by an earlier release, under the time zone's former rules"
-	}
-	return stop(apitypes.CodeUnsureRepeats, "some of the file's rows may have been stored on %s %s, and would count twice; "+
-		"load the days from then again, whole and without --append, or give --repeats keep if these rows were never sent", of, when)
-}
-
-// mayRepeatElsewhere finds one of an append's own days whose stored rows it may bring again under another day or patient. It needs no old header in the file.
-func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
-	table := t.table(t.dataset)
-	if !t.addsRows || table.HasKey() {
-		return 0, false
-	}
-	// Each append of spans covers all years, so a start that was only renamed would stop them all.
-	hasMoved := func(then *schema.Schema) bool { return then.Day != table.Day || then.Unit.Source != table.Unit.Source }
-	sources := []uint32{t.load.Source}
-	if seesCounts(t.user) { // whose feed may have had no name before
-		sources = append(sources, 0)
-	}
-	for _, source := range sources {
-		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
-			if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), hasMoved) {
-				return of, true
-			}
+	parser, _ := t.table(t.dataset).Day.Parser("") // the schema is valid
+	for of := near.First; of <= near.Last; of++ {
+		if t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of}) && parser.HasNewZoneRules(of) {
+			days = append(days, of)
 		}
 	}
-	return 0, false
-}
-
-// mayHaveOldKeys is the tallies' MayHaveOldKeys, for the days that have not been replaced since the update. A row that a deletion misses may be on any of them.
-func (t *trial) mayHaveOldKeys() bool {
-	table := t.table(t.dataset)
-	isOld := func(then *schema.Schema) bool {
-		key := table.Index(table.Key)
-		return !then.Columns[key].IsReadAs(&table.Columns[key])
-	}
-	misses := t.unfound > 0 && table.Key != ""
-	if !misses && !slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.mayHaveOldKeys }) {
-		return false
-	}
-	for _, source := range t.possibleSenders() {
-		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
-			if (misses || t.days[of-t.Days.First].mayHaveOldKeys) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOld) {
-				return true
-			}
-		}
-	}
-	return false
+	return days
 }

@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -22,6 +23,68 @@ func (c *cluster) update(format string, arguments ...any) {
 	c.check(err)
 	_, _, err = c.catalogs.Catalog(1).UpdateDataset(c.Context(), "admin", updated)
 	c.check(err)
+}
+
+// updateMovingNoRows is update with the steward's word that a table's stored rows stay where they are.
+func (c *cluster) updateMovingNoRows(table, format string, arguments ...any) {
+	c.Helper()
+	updated, err := schema.ParseDataset(fmt.Appendf(nil, format, arguments...))
+	c.check(err)
+	updated.MovesNoRows = []string{table}
+	_, err = c.client.UpdateDataset(c.Context(), updated)
+	c.check(err)
+}
+
+func TestARowThatMovesWithoutItsOldColumnCountsOnce(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"", "north"} {
+		c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+		c.header, c.options.Source = "id,booked,n", source
+		c.loaded(c.load(t.Context(), 2, true, "1,2020-12-01,1", "2,2020-12-02,2"))
+		c.update(visitsByDay, "source: seen")
+		c.header = "id,seen,n"
+		c.loaded(c.loadDay(first+2, true)) // neither an empty night nor another update ends the doubt
+		c.update(strings.Replace(visitsByDay, "columns: {", "columns: {later: {type: boolean, nullable: true}, ", 1), "source: seen")
+		for _, appends := range []bool{true, false} {
+			_, err := c.loadDay(first+2, appends, []string{"1,2020-12-03,1"})
+			c.stopsAsUnsure("from 2020-12-01 to 2020-12-02 were loaded before an update", err)
+		}
+		c.options.AllowFewer = true
+		_, err := c.loadRange(t.Context(), day.Range{First: first + 1, Last: first + 2}, false, "1,2020-12-03,1", "2,2020-12-02,2")
+		c.stopsAsUnsure("--moves-no-rows visits", err)
+		c.loaded(c.load(t.Context(), 3, false, "1,2020-12-03,1", "2,2020-12-02,2"))
+		c.options.AllowFewer = false
+		c.loaded(c.loadDay(first+3, true, []string{"1,2020-12-04,3"}))
+		c.expect("[[] [2] [1] [3]]")
+	}
+}
+
+func TestASourceThatJoinsAfterAnUpdateIsNotAskedAboutIt(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+	c.header, c.options.Source = "id,booked,n", "north"
+	c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,1"}))
+	c.update(visitsByDay, "source: seen")
+	c.header, c.options.Source = "id,seen,n", "south"
+	c.loaded(c.loadDay(first, true, []string{"2,2020-12-01,2"}))
+	c.loaded(c.loadDay(first+1, true, []string{"2,2020-12-02,3"}))
+	c.expect("[[1 2] [3]]")
+}
+
+func TestANamedFeedAndItsUnnamedHistoryAreReloadedInTurn(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+	send := func(source string, of day.Day) error {
+		c.options.Source = source
+		_, err := c.loadDay(of, false, []string{fmt.Sprintf("1,%s,%[1]s,1", of)})
+		return err
+	}
+	c.header = "id,booked,seen,n"
+	c.check(cmp.Or(send("", first), send("north", first+1)))
+	c.update(visitsByDay, "source: seen")
+	c.check(send("north", first+1))
+	c.stopsAsUnsure("with no source", send("north", first+2))
+	c.check(cmp.Or(send("", first), send("north", first+2)))
 }
 
 func TestNoLoadDoublesARowThatAnUpdateMovesIntoItsRange(t *testing.T) {
@@ -58,10 +121,14 @@ func TestAnUpdateThatMovesNoStoredRowStopsNoNewDay(t *testing.T) {
 	c.update(visitsByDay, "source: booked")
 	c.update(visitsByDay, "source: seen")
 	c.loaded(c.loadDay(first+1, true, []string{"1,2020-12-01,2020-12-02,1"}))
-	c.update(visitsByDay, "source: seen, format: DD.MM.YYYY")
+	c.updateMovingNoRows("visits", visitsByDay, "source: seen, format: DD.MM.YYYY")
 	c.loaded(c.loadDay(first+2, true, []string{"1,2020-12-01,03.12.2020,1"}))
-	c.update(visitsByDay, "source: renamed")
+	c.update(visitsByDay, "source: renamed") // the steward's word was about the update before
 	c.header = "id,booked,renamed,n"
+	_, err := c.loadDay(first+3, true, []string{"1,2020-12-01,2020-12-04,1"})
+	c.stopsAsUnsure("--moves-no-rows", err)
+	c.updateMovingNoRows("visits", visitsByDay, "source: renamed")
+	c.update(visitsByDay, "source: Renamed")
 	c.loaded(c.loadDay(first+3, true, []string{"1,2020-12-01,2020-12-04,1"}))
 	c.expect("[[1] [1] [1] [1]]")
 }
@@ -157,18 +224,15 @@ func TestAnUpdateOfTheKeysHeaderDoublesNoRow(t *testing.T) {
 	c.update(declared, "new")
 	for _, c.options.Correct = range []bool{false, true} {
 		_, err := c.load(t.Context(), 1, !c.options.Correct, "1,2020-12-01,1,V1,E1")
-		c.stopsAsUnsure("other keys", err)
-		c.loaded(c.load(t.Context(), 1, !c.options.Correct, "2,2020-12-01,2,V2,V2", "2,2020-12-01,3,V3,V3"))
+		c.stopsAsUnsure("would count twice", err)
 	}
-	c.options = load.Options{Delete: true}
-	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1", "2,2020-12-01,2,V2,V2")
-	c.stopsAsUnsure("other keys", err)
-	c.expect("[[1 2 3]]")
-	c.options.Delete = false
 	c.loaded(c.loadDay(first+1, false))
-	c.options.Delete = true
-	_, err = c.load(t.Context(), 2, false, "1,2020-12-02,1,V1,E1")
-	c.stopsAsUnsure("other keys", err)
+	c.options = load.Options{Delete: true}
+	for _, row := range []string{"1,2020-12-01,1,V1,E1", "1,2020-12-02,1,V1,E1"} {
+		_, err := c.load(t.Context(), 2, false, row)
+		c.stopsAsUnsure("before an update", err)
+	}
+	c.expect("[[1 2] []]")
 	c.options = load.Options{AllowFewer: true}
 	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1"))
 	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,4,V4,E4"))
@@ -209,12 +273,62 @@ func TestAnUndeclaredCodeIsReadAgainIfItIsDeclaredMeanwhile(t *testing.T) {
 	c.expect("[[1]]")
 }
 
-func TestADeletionOfSpansMissesKeysAndNotYears(t *testing.T) {
+func TestADeletionOfSpansAsksAfterAnUpdateOfTheKey(t *testing.T) {
 	t.Parallel()
 	c, deletes := newMembers(t, keyedSpans, "id,began,ended,plan,renamed"), load.Options{Delete: true, DryRun: true}
 	c.loaded(c.loadMembers(load.Options{}, endOf2020, "1,2018-01-01,,A,A", "2,2018-01-01,2018-02-01,B,B"))
-	c.update("%s", membersWith(strings.Replace(keyedSpans, "type: id", "type: id, source: renamed", 1)))
+	renamed := membersWith(strings.Replace(keyedSpans, "type: id", "type: id, source: renamed", 1))
+	c.update("%s", renamed)
 	_, err := c.loadMembers(deletes, endOf2020, "1,2018-01-01,2018-01-01,A,A", "2,2018-01-01,2018-01-01,B,C")
-	c.stopsAsUnsure("other keys", err)
+	c.stopsAsUnsure("before an update", err)
+	c.updateMovingNoRows("members", "%s", renamed)
 	c.loaded(c.loadMembers(deletes, endOf2020, "2,2018-01-01,,B,B"))
+}
+
+func TestAKeyedRowIsNotDoubledByAnUpdateOfBothItsKeyAndItsDay(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date, source: %s}, key: visit, " +
+		"columns: {n: {type: integer, min: 0, max: 9}, visit: {type: id, source: %s}}}"
+	c := newClusterOf(t, fmt.Sprintf(declared, "booked", "old"))
+	c.header = "id,booked,seen,n,old,new"
+	c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,2020-12-02,1,V1,E1"}))
+	c.update(declared, "seen", "old") // the key still tells a new row from a moved one
+	c.loaded(c.loadDay(first+1, true, []string{"2,2020-12-01,2020-12-02,2,V2,E2"}))
+	c.update(declared, "seen", "new")
+	_, err := c.loadDay(first+2, true, []string{"1,2020-12-01,2020-12-03,1,V1,E1"})
+	c.stopsAsUnsure("would count twice", err)
+}
+
+// crowdedDay declares a table with three columns that say nothing of n.
+const crowdedDay = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: %d, protect: day}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 999}, " +
+	"a: {type: boolean}, b: {type: boolean}, c: {type: boolean}}}"
+
+func TestACorrectedRowOfACrowdedDayKeepsItsPlaceOrTheLoadAsks(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		places int
+		values string
+		asks   bool
+	}{{3, "t,f,f", false}, {3, "t,t,f", false}, {3, "t,t,t", true}, {65, "t,f,f", false}, {400, "f,f,t", false}, {65, "t,t,f", true}} {
+		c := newClusterOf(t, fmt.Sprintf(crowdedDay, test.places))
+		c.header, c.options.MaxLossPercent, c.options.AllowBadValues = "id,date,n,a,b,c", 100, true
+		send := func(count int, values string) (*load.Report, error) {
+			var rows []string
+			for n := range count {
+				rows = append(rows, fmt.Sprintf("1,2020-12-01,%d,%s", n, values))
+			}
+			return c.loadDay(first, false, rows)
+		}
+		c.loaded(send(test.places, "f,f,f"))
+		stored := c.values(c.dataset(), first)
+		if !test.asks {
+			c.loaded(send(2*test.places, test.values))
+			c.expect(fmt.Sprint([][]uint32{stored}))
+			continue
+		}
+		c.wouldRemove(send(2*test.places, test.values))
+		c.loaded(send(test.places, test.values)) // with no rival, each row is a correction
+		c.options.AllowFewer = true
+		c.loaded(send(2*test.places, "f,f,f"))
+	}
 }

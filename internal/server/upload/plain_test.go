@@ -20,6 +20,14 @@ type plainTable struct {
 	updates                 int // each adds a column and a code
 	// hasUnnamedParts says that the rows with no source may have come in several files.
 	hasUnnamedParts bool
+	// misread has the periods that their sources have not replaced since an update of how rows are known, for which nobody has vouched.
+	misread []plainFeed
+}
+
+type plainFeed struct {
+	source  string
+	period  int
+	hadRows bool // at the update
 }
 
 const plainPatients = 4
@@ -119,13 +127,60 @@ func (p *plainTable) allSucceeded(leaving, coming []plainCopy) bool {
 	return true
 }
 
+// allComeAgain reports whether each leaving row has a coming one of its own that differs at most in its edition and the added columns.
+func allComeAgain(leaving, coming []plainCopy) bool {
+	bare := func(copies []plainCopy) (all []plainCopy) {
+		for _, c := range copies {
+			c.edition, c.added = 0, 0
+			all = append(all, c)
+		}
+		return all
+	}
+	return len(minus(bare(leaving), bare(coming))) == 0
+}
+
 // taken counts the copies that share a patient and a period with one.
 func taken(copies []plainCopy, with plainCopy) int {
 	return len(where(copies, func(c plainCopy) bool { return c.period == with.period && c.patient() == with.patient() }))
 }
 
+func (l plainLoad) clears(f plainFeed) bool {
+	return l.replaces() && l.first <= f.period && f.period <= l.last && (l.replacesAll() || l.Source == f.source)
+}
+
+// mayHaveSent reports whether a source's rows can have come from the load's sender.
+func (l plainLoad) mayHaveSent(source string) bool {
+	return source == l.Source || source == "" || l.Source == ""
+}
+
+// overlaps reports whether an append has a span or a month without a key that could be a correction of a stored one.
+func (p *plainTable) overlaps(l plainLoad) bool {
+	staying, _, coming := p.divide(l)
+	for _, r := range l.file { // a row that comes again is not corrected
+		for period := r.first; period <= r.last; period++ {
+			staying = minus(staying, []plainCopy{{r, period}})
+		}
+	}
+	return l.Append && !p.hasKey && p.kind != "events" && slices.ContainsFunc(coming, func(c plainCopy) bool {
+		return slices.ContainsFunc(staying, func(old plainCopy) bool {
+			return old.patient() == c.patient() && old.period == c.period && l.mayHaveSent(old.source())
+		})
+	})
+}
+
+// mustStop reports whether a load would leave a row that it may bring again beside one that it adds.
+func (p *plainTable) mustStop(l plainLoad, added []plainCopy) bool {
+	staying, _, _ := p.divide(l)
+	return p.overlaps(l) || len(added) > 0 && slices.ContainsFunc(staying, func(c plainCopy) bool {
+		return c.source() == l.Source && slices.Contains(p.misread, plainFeed{l.Source, c.period, true})
+	})
+}
+
 // mayStop reports whether the manual has a reason for a load to stop.
 func (p *plainTable) mayStop(l plainLoad) bool {
+	if p.overlaps(l) || slices.ContainsFunc(p.misread, func(f plainFeed) bool { return l.mayHaveSent(f.source) && !l.clears(f) }) {
+		return true
+	}
 	staying, leaving, coming := p.divide(l)
 	for _, old := range staying {
 		mayDouble := func(c plainCopy) bool {
@@ -147,7 +202,7 @@ func (p *plainTable) mayStop(l plainLoad) bool {
 	changes, isNamed := len(minus(leaving, coming)) > 0, func(c plainCopy) bool { return c.source() != "" && l.first <= c.period && c.period <= l.last }
 	isCrowded := slices.ContainsFunc(coming, func(c plainCopy) bool { return taken(staying, c)+taken(coming, c) > p.places })
 	return l.replaces() && !p.allSucceeded(leaving, coming) || l.replacesAll() && slices.ContainsFunc(p.copies, isNamed) ||
-		changes && (isCrowded && (p.hasKey || p.kind == "spans") || l.replaces() && l.Source == "" && p.hasUnnamedParts)
+		changes && (isCrowded && (p.hasKey || p.kind == "spans" || !allComeAgain(leaving, coming)) || l.replaces() && l.Source == "" && p.hasUnnamedParts)
 }
 
 // accept checks the copies that a load has left, and takes them for the table's. Which of too many get a place is not its business.
@@ -156,6 +211,9 @@ func (p *plainTable) accept(l plainLoad, after []plainCopy) (dropped int, _ erro
 	added := minus(after, staying)
 	if lost, strange := minus(staying, after), minus(added, coming); len(lost)+len(strange) > 0 {
 		return 0, fmt.Errorf("it lost %v, and added %v", lost, strange)
+	}
+	if p.mustStop(l, added) {
+		return 0, fmt.Errorf("it added %v, which may be stored already", added)
 	}
 	reread := slices.Clone(leaving) // as a file would bring them now
 	for i := range reread {
@@ -191,5 +249,6 @@ func (p *plainTable) accept(l plainLoad, after []plainCopy) (dropped int, _ erro
 		return 0, fmt.Errorf("some of %v went with no flag", leaving)
 	}
 	p.copies, p.hasUnnamedParts = after, p.hasUnnamedParts || l.Source == "" && !l.replaces()
+	p.misread = slices.DeleteFunc(p.misread, l.clears)
 	return len(missing), nil
 }

@@ -226,9 +226,26 @@ func TestAMonthThatCameInAdvanceIsKeptAndNotDoubled(t *testing.T) {
 	t.Parallel()
 	c, appends := newMembers(t, strings.Replace(monthsTable, "columns: {", "columns: {final: {type: boolean}, ", 1), "id,month,final"), load.Options{Append: true}
 	c.equal(c.loaded(c.loadMembers(appends, day.Date(2018, 2, 1), "1,2018-02-01,true", "1,2018-03-01,false")).Kept, int64(2))
-	_, err := c.loadMembers(appends, day.Date(2018, 3, 1), "1,2018-03-01,true")
-	c.stopsAsUnsure("in advance", err)
-	c.loaded(c.loadMembers(appends, day.Date(2018, 3, 1), "1,2018-02-01,false", "2,2018-03-01,true"))
+	appends.Repeats = load.SkipRepeats
+	for range 2 { // a late member takes --to into March
+		_, err := c.loadMembers(appends, day.Date(2018, 3, 31), "1,2018-03-01,true")
+		c.stopsAsUnsure("a correction of that row or a further one", err)
+		c.loaded(c.loadMembers(appends, day.Date(2018, 3, 2), "2,2018-02-01,true"))
+	}
+	c.loaded(c.loadMembers(appends, day.Date(2018, 4, 1), "1,2018-03-01,false", "1,2018-04-01,true"))
+	appends.Repeats = load.KeepRepeats
+	c.equal(c.loaded(c.loadMembers(appends, day.Date(2018, 4, 1), "1,2018-02-01,false")).Kept, int64(1))
+}
+
+func TestAnAppendedSpanThatMayCloseAStoredOneAsks(t *testing.T) {
+	t.Parallel()
+	c, appends := newMembers(t, strings.Replace(spansTable, "rows_per_year: 1", "rows_per_year: 4", 1), "id,began,ended"), load.Options{Append: true, Repeats: load.SkipRepeats}
+	c.loaded(c.loadMembers(appends, endOf2020, "1,2018-02-01,", "2,2018-02-01,2018-06-30"))
+	for _, row := range []string{"1,2018-02-01,2019-06-30", "1,2020-01-01,", "2,2018-01-01,2018-06-30"} {
+		_, err := c.loadMembers(appends, endOf2020, row)
+		c.stopsAsUnsure("a correction of that row or a further one", err)
+	}
+	c.loaded(c.loadMembers(appends, endOf2020, "1,2018-02-01,", "2,2018-07-01,", "3,2018-02-01,"))
 }
 
 func TestSpansWithNoSourceReachANewYearBesideASources(t *testing.T) {

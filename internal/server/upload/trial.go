@@ -42,9 +42,8 @@ type trial struct {
 	meetsUnnamed  bool
 	unreached     *bucket.Unreached
 	hasKeyTwice   bool
-	sharedMonths  []day.Range
+	overlapping   []day.Range
 	crowdedOut    int64
-	unfound       int
 	telling       int
 	wasUnrecorded bool
 	outlasts      bool
@@ -60,7 +59,7 @@ type dayTally struct {
 	goneOfNamed            int
 	isUnread               bool
 	wasLost, wasUnrecorded bool
-	mayHaveOldKeys         bool
+	unmatched              int
 	erasedPatients         int
 	columns                columnTallies
 }
@@ -81,6 +80,9 @@ func (c *candidate) follow(view *catalog.View) {
 		if c.request.Final {
 			c.load.Rules |= bucket.IsFinal
 		}
+	}
+	if view.Allows(catalog.Release060) {
+		c.load.Rules |= bucket.RulesOf060
 	}
 }
 
@@ -152,8 +154,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
-	sum.mayHaveOldKeys, t.sharedMonths = sum.mayHaveOldKeys || tally.MayHaveOldKeys, append(t.sharedMonths, tally.SharedMonths...)
-	t.unfound += tally.Unfound
+	sum.unmatched, t.overlapping = sum.unmatched+tally.Unmatched, append(t.overlapping, tally.SharedMonths...)
 	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
 
 	counts := &t.load.Counts

@@ -61,8 +61,8 @@ func TestAnAppendStopsIfAnUpdateMayHaveMovedItsStoredRows(t *testing.T) {
 	c.options.Source = ""
 	c.check(appendBy("id,booked,seen,n", "seen"))
 	c.stopsAsUnsure("before an update", appendBy("id,booked,seen,n", "seen", rows...))
-	c.check(appendBy("id,renamed,seen,n", "renamed", rows...))
-	c.expect("[[1] [2]]")
+	c.stopsAsUnsure("before an update", appendBy("id,renamed,seen,n", "renamed", rows...))
+	c.expect("[[1] []]")
 	c.loaded(c.load(t.Context(), 2, false, rows...))
 	c.check(appendBy("id,renamed,seen,n", "renamed", "3,2020-12-01,2020-12-01,3"))
 }

@@ -83,7 +83,7 @@ func (s *Store) tryBuckets(ctx context.Context, dataset *catalog.Dataset, load c
 					CatalogVersion: view.Version, Version: version, History: dataset.History(version), Keys: encodeKeys(lost[b]),
 				}
 				own := load
-				if dataset.Schema.Tables[load.Table].Key == "" {
+				if !dataset.Schema.Tables[load.Table].DeclaresKey() {
 					own.Parcels = parcelsWithin(&load, b.hashes())
 				}
 				if request.Data, err = json.Marshal(trialRequest{own, givesUp && lost[b] != nil}); err != nil {

@@ -1,0 +1,88 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"ration/internal/schema"
+)
+
+// A key decides which row a correction removes, so it gets all 64 bits of its hash. The hash is of what the file says, and
+// not of the stored codes: two numbers that are clamped to one, or two codes that both become the column's other, are two keys.
+// Stored rows have these hashes, so what is hashed can never change.
+
+// hashKeys fills in the keyColumns.
+func (v *visitCoder) hashKeys() error {
+	declared := v.plan.schema
+	halves, names := v.columns[len(declared.Columns):], declared.KeyNames()
+	halves[0], halves[1] = halves[0][:0], halves[1][:0]
+	var positions []int
+	for _, name := range names {
+		positions = append(positions, declared.Index(name))
+	}
+	var spelled []byte
+	for i := range v.selected {
+		var key uint64
+		var lacked int
+		if spelled, lacked = v.appendKey(spelled[:0], i, names, positions); lacked < 0 {
+			key = max(1, v.plan.hash(spelled))
+		} else if v.plan.options.NeedsKeys {
+			return fmt.Errorf("%s has no readable %s, and --correct and --delete find a row by that key",
+				v.layout.file.Where(v.lines[i]), v.layout.fields[v.plan.inputs[lacked][0].field].header)
+		}
+		halves[0], halves[1] = append(halves[0], uint32(key>>32)), append(halves[1], uint32(key))
+	}
+	return nil
+}
+
+// appendKey appends the one spelling of the i-th selected row's key. A row that lacks one of the key's IDs has no key,
+// and lacked is then that column's position. Otherwise it is -1, and NULL in a column of another type is a value like any other.
+func (v *visitCoder) appendKey(key []byte, i int, names []string, positions []int) (_ []byte, lacked int) {
+	for part, position := range positions {
+		start := len(key)
+		switch {
+		case names[part] == v.plan.schema.Unit.Column:
+			key = binary.LittleEndian.AppendUint64(key, v.hashes[i])
+		case position < 0:
+			key = binary.LittleEndian.AppendUint32(key, v.vectors[0][i])
+		default:
+			column := &v.plan.schema.Columns[position]
+			if column.Type == schema.ID && v.columns[position][i] == column.Null() {
+				return key, position
+			}
+			key = v.appendKeyValue(key, i, column, v.plan.inputs[position][0].field)
+		}
+		if len(positions) > 1 { // or else 1 and 23 would be 12 and 3
+			key = binary.LittleEndian.AppendUint32(key, uint32(len(key)-start))
+		}
+	}
+	return key, -1
+}
+
+func (v *visitCoder) appendKeyValue(key []byte, i int, column *schema.Column, position int) []byte {
+	f, text, code := &v.layout.fields[position], v.batch.Columns[position][v.selected[i]], v.vectors[position][i]
+	switch column.Type {
+	case schema.ID:
+		id, _ := v.readID(f, text, v.batch.Kinds[position])
+		return append(key, id...)
+	case schema.Integer:
+		if _, isNamed := f.mapped(text); !isNamed {
+			if id, _ := v.readID(f, text, v.batch.Kinds[position]); id != nil {
+				return append(key, id...)
+			}
+		}
+		return column.AppendText(key, code)
+	case schema.Category: // by its text, which stays the same when an update declares it
+		value := column.AppendText(nil, code)
+		if _, problem := f.category(text); problem == Undeclared {
+			value = plainText(text)
+		}
+		if f.ignoreCase {
+			value = bytes.ToLower(value)
+		}
+		return append(key, value...)
+	default:
+		return binary.LittleEndian.AppendUint32(key, code)
+	}
+}
