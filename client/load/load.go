@@ -91,6 +91,10 @@ type Options struct {
 	Quotes      Quotes
 	Multiline   bool     // quoted fields may hold line breaks
 	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
+	// HeaderLine says that the lines above this one are titles, though they may look like rows.
+	HeaderLine int64
+	// Rows, if set, is how many rows the sender says that the file or folder has, on all days. With any other number, the load stops.
+	Rows *int64
 	// IDForm declares the form of the dataset's IDs for this load and all later ones, as unit.id_form does
 	// in a schema. If the dataset has a form already, IDForm must list that too, as in <number>|T<digits:6>.
 	IDForm string
@@ -257,6 +261,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		INT96: o.INT96, Quoting: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
 		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs, HasStoredDays: len(ticket.Loaded) > 0,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, NeedsKeys: o.Correct || o.Delete, OnlyKeys: o.Delete, Final: o.Final,
+		HeaderLine: o.HeaderLine, StatedRows: o.Rows,
 	}
 	if o.Progress != nil {
 		reading.Progress = func(done, total int64) { o.Progress(Reading, done, total) }

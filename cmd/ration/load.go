@@ -68,6 +68,8 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.Final, "final", false, "the source has left, and all of its spans end by the year of --to, so it need not load later years")
 	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file; or prepare, which counts all of one table's and stores none")
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
+	statedRows := flags.Int64("rows", 0, "`number` of rows that the sender says the file or folder has, on all days; the load stops if it has any other")
+	flags.Int64Var(&options.HeaderLine, "header-line", 0, "`number` of the header's line, if a title above it looks like a row")
 	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
 	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
 	flags.StringVar((*string)(&options.Midnight), "midnight", "", "`date`, instant, or the zone whose midnights stand for dates, for timestamps such as 2026-12-01T00:00:00Z")
@@ -111,6 +113,9 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		}
 		if flags.Changed("source") && options.Source == "" {
 			return errors.New("--source is empty; give a name, or leave the flag out to load for every sender")
+		}
+		if flags.Changed("rows") {
+			options.Rows = statedRows
 		}
 		options.From, options.To, options.Undated = from.day, to.day, !flags.Changed("from")
 		progress := stagedProgress{command: command}

@@ -211,6 +211,9 @@ func (c *coder) codeFields(first int) error {
 					problem = NoColumn
 				}
 				c.findings[f].note(problem, c.batch.Lines[row], texts[row])
+				if problem == Other {
+					c.findings[f].byProblem[Other].notePatient(c.hashes[i])
+				}
 				c.noteClampedText(i, field, problem, texts[row], numbers.mark)
 				if c.layout.ofPatients {
 					c.flaws = append(c.flaws, flaw{i, f, problem})

@@ -68,7 +68,7 @@ func TestSignsTellHeadersApart(t *testing.T) {
 	expectError(t, err, "the header lacks CD4,")
 	_, _, err = readDays(testSchema(t, fmt.Sprintf(both, "cd8", "cd4")), write(t, "id,date,CD8,CD4,CD4%\n1,20261201,4,4,4\n"), Options{Days: december})
 	expectError(t, err, "cd4")
-	if text := string(draftText([]*draft{newDraft("t", []string{"NEUT#", "NEUT%"})})); !strings.Contains(text, `source: "NEUT#"`) || !strings.Contains(text, `neut_2.txt, nullable: true, source: "NEUT%"`) {
+	if text := string(draftText([]*draft{newDraft("t", []string{"NEUT#", "NEUT%"})})); !strings.Contains(text, `source: "NEUT#"`) || !strings.Contains(text, `neut_2.txt, undeclared: unlisted, nullable: true, source: "NEUT%"`) {
 		t.Errorf("the draft lacks a column:\n%s", text)
 	}
 }

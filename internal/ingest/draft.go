@@ -56,6 +56,10 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	d := newDraft(sqlName(base), header)
 	d.dateFormat, d.idForm = options.DateFormat, proposeIDForm(path, d.unit, named)
 	reading := table.Options{Encoding: named, Multiline: options.Multiline, Key: d.unit, Wanted: append([]string{d.unit, d.date}, d.numbers...)}
+	d.keyColumns = d.findKeyColumns()
+	for _, c := range d.keyColumns {
+		reading.Wanted = append(reading.Wanted, c.heading)
+	}
 	if info, _ := os.Stat(path); info == nil || !info.IsDir() && !info.Mode().IsRegular() {
 		err = errors.New("a pipe can't be read twice")
 	} else if d.kind.isOfPatients {
@@ -68,7 +72,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 			formats = append(formats, "YYYY-MM", "YYYYMM")
 		}
 		for _, format := range formats {
-			if d.rows, d.highestHash, err = readSample(ctx, path, reading, format); err == nil {
+			if d.rows, d.highestHash, err = readSample(ctx, path, reading, len(d.numbers), format); err == nil {
 				d.dateFormat = format
 				break
 			}
@@ -130,7 +134,7 @@ type guess struct {
 
 var guesses = []guess{
 	{regexp.MustCompile(`^age(_years)?$`), "type: integer", 110},
-	{regexp.MustCompile(`^(sex|gender)$`), "type: category, values: [F, M, X]", 0},
+	{regexp.MustCompile(`^(sex|gender)$`), "type: category, values: [F, M, X]" + takesUndeclared, 0},
 	{regexp.MustCompile(`^(length_of_stay|los)$`), "type: integer", 60},
 	{regexp.MustCompile(`_minutes$`), "type: integer", 600},
 	{regexp.MustCompile(`(^|_)(cost|charges?|amount|amt|paid)$`), decimalType, 50000},
@@ -140,6 +144,9 @@ var guesses = []guess{
 
 const (
 	decimalType = "type: decimal"
+	idType      = "type: id"
+	// takesUndeclared keeps one patient's new code from stopping a load, which analysts would see as a missing day.
+	takesUndeclared = ", undeclared: unlisted"
 	// noUsualMax marks a name that only suggests a measurement. Such a column is declared if the rows show numbers in it.
 	noUsualMax = 1
 )
@@ -158,6 +165,10 @@ type draft struct {
 	rows        sample // nil if they could not be read
 	highestHash uint64 // rows has every patient up to this one
 	rowsPerDay  int
+
+	keyColumns []draftColumn // those that the header suggests
+	key        []string      // once it is settled
+	isKeySure  bool
 }
 
 type draftColumn struct {

@@ -37,12 +37,15 @@ unlock: paced
 # "ration load --dry-run" shows how many rows other limits would drop.
 unit: {column: %s, %s}
 `, origin, name, role(first.unit, "patient_id")+first.idForm, days)
+	unit, _, _ := strings.Cut(role(first.unit, "patient_id"), ",")
 	if isPlain {
+		first.settleKey(unit)
 		return append(append(text, first.dayAndColumns()...), derivedHelp...)
 	}
 	text = append(text, "tables:\n"...)
 	declareSharedIDs(tables)
 	for _, d := range tables {
+		d.settleKey(unit)
 		if text = fmt.Appendf(text, "  %s:\n", d.name); d.kind.hasDay() {
 			text = fmt.Appendf(text, "    rows_per_day: %d\n", d.rowsPerDay)
 		}
@@ -68,7 +71,7 @@ func declareSharedIDs(tables []*draft) {
 		d.leftOut = slices.DeleteFunc(d.leftOut, func(c draftColumn) bool {
 			shared := tablesWith[c.name] > 1 && ofOnePatient.MatchString(c.name)
 			if shared {
-				d.columns = append(d.columns, draftColumn{c.name, c.heading, guess{declaration: "type: id"}})
+				d.columns = append(d.columns, draftColumn{c.name, c.heading, guess{declaration: idType}})
 			}
 			return shared
 		})
@@ -78,7 +81,7 @@ func declareSharedIDs(tables []*draft) {
 var ofOnePatient = regexp.MustCompile(`^(visit|visit_occurrence|encounter|stay|hadm|admission|claim)_id$`)
 
 func (d *draft) dayAndColumns() string {
-	text := []byte(d.kindText() + "columns:\n")
+	text := []byte(d.kindText() + d.keyText() + "columns:\n")
 	undecided := slices.Clone(d.undecided)
 	for _, c := range d.columns {
 		if c.guess.usualMax == noUsualMax && !d.rows.holdsNumbers(slices.Index(d.numbers, c.heading)) {
@@ -91,7 +94,7 @@ func (d *draft) dayAndColumns() string {
 		text = append(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n"...)
 	}
 	for _, c := range undecided {
-		text = fmt.Appendf(text, "  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", c.name, source(c.name, c.heading))
+		text = fmt.Appendf(text, "  # %s: {type: category, values_file: %[1]s.txt%s, nullable: true%s}\n", c.name, takesUndeclared, source(c.name, c.heading))
 	}
 	var leftOut []string
 	for _, c := range d.leftOut {
@@ -125,7 +128,7 @@ func (d *draft) bounds(c draftColumn) string {
 
 const derivedHelp = `
   # A column can also come from a patient file, or from two dates:
-  # sex: {type: category, values: [F, M], source: patients.GENDER}
+  # sex: {type: category, values: [F, M], undeclared: unlisted, source: patients.GENDER}
   # age: {type: integer, min: 0, max: 110, years_between: [patients.BIRTHDATE, START]}
   # stay: {type: integer, min: 0, max: 60, days_between: [START, STOP]}
 # patients: {key: Id}

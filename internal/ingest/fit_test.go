@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -47,7 +48,7 @@ func TestADraftKeepsOrdinaryData(t *testing.T) {
 		if err == nil {
 			_, err = schema.Parse(text)
 		}
-		if err != nil || !strings.Contains(string(text), want) {
+		if err != nil || !strings.Contains(regexp.MustCompile(`(?m)^#.*\n`).ReplaceAllString(string(text), ""), want) {
 			t.Errorf("got %v, want %s in:\n%s", err, want, text)
 		}
 	}

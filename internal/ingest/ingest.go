@@ -28,6 +28,10 @@ type Options struct {
 	Quoting     table.Quoting
 	Multiline   bool     // quoted fields may hold line breaks
 	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
+	// HeaderLine says that the lines above this one are titles, in any file that has its header there.
+	HeaderLine int64
+	// StatedRows, if set, is how many rows the sender says that the file or folder has.
+	StatedRows *int64
 
 	IDForm IDForm // the dataset's
 	// NewIDForm declares the form of the dataset's IDs, or adds to it.
@@ -128,6 +132,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err != nil {
 		return err
 	}
+	if err := checkStatedRows(plan.options.StatedRows, workers); err != nil {
+		return err
+	}
 	if err := d.gather(coders); err != nil {
 		return err
 	}
@@ -167,6 +174,21 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 		return err
 	}
 	return d.checkSomeRowIsAlone()
+}
+
+// checkStatedRows is the only way to notice plain CSV that was cut at a row's end, or a folder that lacks a file.
+func checkStatedRows(stated *int64, workers []*visitCoder) error {
+	var rows int64
+	for _, worker := range workers {
+		rows += worker.rows - worker.laterCopies
+	}
+	switch {
+	case stated == nil || rows == *stated:
+		return nil
+	case rows < *stated:
+		return fmt.Errorf("it has %d rows, and --rows says %d, so it may have been cut short; copy or export it again. Headers and blank lines don't count", rows, *stated)
+	}
+	return fmt.Errorf("it has %d rows, and --rows says %d, so it may have some twice, or be another export; check the file. Rows of other days count too", rows, *stated)
 }
 
 // Bytes returns the most that a day's rows take when encoded.

@@ -70,7 +70,8 @@ func (v *visitCoder) selectYears() error {
 		if years == 0 {
 			v.otherDays++
 		}
-		v.rows += int64(max(0, years-1))
+		copies := int64(max(0, years-1))
+		v.rows, v.laterCopies = v.rows+copies, v.laterCopies+copies
 	}
 	return nil
 }

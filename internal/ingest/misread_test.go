@@ -244,7 +244,8 @@ func TestRowsOfAnyWidthAboveTheHeaderAreNoTitles(t *testing.T) {
 	}
 	path := write(t, "Run date,2026-12-02,Run time,06:15\nPeriod,2026-12-01,Site,H1\n"+second)
 	_, _, err := readDays(s, path, Options{Days: december})
-	expectError(t, err, "--allow-bad-values")
+	expectError(t, err, "--header-line 3")
+	expectTwin(t, s, path, Options{HeaderLine: 3}, second)
 	expectTwin(t, s, path, Options{AllowBadValues: true}, second)
 }
 

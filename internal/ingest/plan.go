@@ -210,7 +210,7 @@ func findEncoding(name string) (encoding.Encoding, error) {
 // open opens a layout's file, whose batches hold the fields in order, and then the key.
 func (p *plan) open(l *layout, path string) (err error) {
 	options := table.Options{
-		Encoding: l.encoding, INT96: p.options.INT96, Quoting: p.options.Quoting, Multiline: p.options.Multiline, Key: l.key,
+		Encoding: l.encoding, INT96: p.options.INT96, Quoting: p.options.Quoting, Multiline: p.options.Multiline, Key: l.key, HeaderLine: p.options.HeaderLine,
 		StandIns: l.standIns, IsRecord: func(values [][]byte) bool { return p.isRecord(l, values) },
 	}
 	if !l.ofPatients && !p.schema.IsUndated() && !p.options.AllowBadValues {

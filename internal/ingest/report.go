@@ -30,7 +30,8 @@ type Finding struct {
 	Count         int64     `json:"count"`
 	Examples      []Example `json:"examples"` // the first maxExamples in the file
 
-	subject int // its position in coder.findings
+	subject  int      // its position in coder.findings
+	patients []uint64 // the hashes of up to fewRows of those whose rows have the problem Other
 }
 
 // An Example is a place in a file. In Parquet, Line is the row's number.
@@ -113,6 +114,12 @@ func (f *Finding) note(line int64, value []byte) {
 	}
 }
 
+func (f *Finding) notePatient(hash uint64) {
+	if len(f.patients) < fewRows && !slices.Contains(f.patients, hash) {
+		f.patients = append(f.patients, hash)
+	}
+}
+
 func (f *Finding) show(example Example) {
 	at, _ := slices.BinarySearchFunc(f.Examples, example.Line, func(e Example, line int64) int { return cmp.Compare(e.Line, line) })
 	f.Examples = slices.Insert(f.Examples, at, example)
@@ -121,6 +128,9 @@ func (f *Finding) show(example Example) {
 
 func (f *Finding) merge(other Finding) {
 	f.Count += other.Count
+	for _, hash := range other.patients {
+		f.notePatient(hash)
+	}
 	for _, example := range other.Examples {
 		f.show(example)
 	}

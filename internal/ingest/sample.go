@@ -21,8 +21,9 @@ import (
 type sample map[uint64]*sampledPatient
 
 type sampledPatient struct {
-	days   []day.Day   // of each row
-	values [][]float64 // for each column of numbers, those that are not blank, with NaN for one that is no number
+	days   []day.Day    // of each row
+	values [][]float64  // for each column of numbers, those that are not blank, with NaN for one that is no number
+	keys   []sampledKey // of each row, if the header suggests a key
 }
 
 // mostSampledRows bounds a draft's memory, to some hundreds of megabytes.
@@ -30,7 +31,8 @@ const mostSampledRows = 1 << 20
 
 // A sampler keeps the patients whose hashes are lowest, and halves their number whenever they have too many rows.
 type sampler struct {
-	dates *dates.Parser
+	dates   *dates.Parser
+	numbers int // how many of the columns are
 
 	mutex       sync.Mutex
 	patients    sample
@@ -38,8 +40,8 @@ type sampler struct {
 	highestHash uint64
 }
 
-// readSample reads a file's patients, days and numbers, which options.Wanted names in that order.
-func readSample(ctx context.Context, path string, options table.Options, dateFormat string) (_ sample, highestHash uint64, _ error) {
+// readSample reads a file's patients, days, numbers and the columns of a key, which options.Wanted names in that order.
+func readSample(ctx context.Context, path string, options table.Options, numbers int, dateFormat string) (_ sample, highestHash uint64, _ error) {
 	parser, err := dates.NewParser(dateFormat, time.UTC)
 	if err != nil {
 		return nil, 0, err
@@ -49,7 +51,7 @@ func readSample(ctx context.Context, path string, options table.Options, dateFor
 		return nil, 0, err
 	}
 	defer file.Close()
-	s := &sampler{dates: parser, patients: sample{}, highestHash: math.MaxUint64}
+	s := &sampler{dates: parser, numbers: numbers, patients: sample{}, highestHash: math.MaxUint64}
 	err = file.Scan(ctx, func() func(*table.Batch) error { return s.add })
 	if err == nil && s.rows == 0 {
 		err = errors.New("no row has both a patient and a readable date")
@@ -63,7 +65,7 @@ func readSample(ctx context.Context, path string, options table.Options, dateFor
 func (s *sampler) add(batch *table.Batch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	numbers := batch.Columns[2:]
+	numbers, ofKey := batch.Columns[2:2+s.numbers], batch.Columns[2+s.numbers:]
 	for row, id := range batch.Columns[0] {
 		hash := siphash.Hash(0, 0, id)
 		if hash > s.highestHash || isBlank(id) {
@@ -83,6 +85,9 @@ func (s *sampler) add(batch *table.Batch) error {
 		}
 		patient.days = append(patient.days, of)
 		s.rows++
+		if len(ofKey) > 0 {
+			patient.keys = append(patient.keys, sampleKey(batch, ofKey, row))
+		}
 		for c, texts := range numbers {
 			if value, ok := sampleNumber(texts[row]); ok {
 				patient.values[c] = append(patient.values[c], value)

@@ -17,6 +17,8 @@ func isMuch(count, rows int64) bool {
 
 const confirmBadValues = "or give --allow-bad-values to load the file as it is"
 
+const declareIt = `put a declared value in its place in the file, add a new code, or a map for another spelling, to the schema with "ration dataset update"`
+
 // checkValues refuses a file that would lose values or rows without the steward's having said so.
 // Of its rows, only those on the days being loaded had their IDs read, and those with an ID were selected.
 func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces bool) error {
@@ -51,6 +53,9 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			advice = `correct the file, give the column that format, or list that text in missing, with "ration dataset update"`
 		case Other:
 			dateless[finding.subject] += finding.Count
+			if column := l.fields[finding.subject].column; column != nil && column.OtherIsRare && len(finding.patients) == fewRows {
+				what, advice = "a "+finding.Column+" that the schema doesn't declare", declareIt
+			}
 		case Empty:
 			dateless[finding.subject] += finding.Count
 			if f := l.fields[finding.subject]; !f.nullable && fewRows <= finding.Count && finding.Count < selected && (f.column == nil || f.column.Type != schema.ID) {
@@ -61,7 +66,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			advice = "leave such fields empty in the file" + orSchema("missing")
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
-			advice = `put a declared value in its place in the file, add a new code, or a map for another spelling, to the schema with "ration dataset update"`
+			advice = declareIt
 		default:
 		}
 		isNever := finding.Problem == Undeclared

@@ -6,7 +6,7 @@ import (
 )
 
 // A line above the header is a title, or else a row of another export, whose columns may be in any order.
-// journal/bugs/one-row-above-the-header-is-dropped.md says how far the two can be told apart.
+// One that has an ID and a day of the load could be either, whatever else it has or lacks, so the load asks.
 
 // holdsRecord reports whether one of some texts is like the IDs below the header, and the others have that row's values.
 func (p *plan) holdsRecord(l *layout, texts, ids []string) bool {
@@ -15,7 +15,8 @@ func (p *plan) holdsRecord(l *layout, texts, ids []string) bool {
 			continue
 		}
 		isAboutAsLong := slices.ContainsFunc(ids, func(id string) bool { return len(id)-1 <= len(text) && len(text) <= len(id)+1 })
-		if hasValues, hasCode := p.findValues(l, slices.Concat(texts[:i], texts[i+1:])); hasValues && (hasCode || isAboutAsLong && outlineOf(text).hasDigits) {
+		hasDay, hasValues, hasCode := p.findValues(l, slices.Concat(texts[:i], texts[i+1:]))
+		if hasValues && hasCode || (hasDay || hasValues) && isAboutAsLong && outlineOf(text).hasDigits {
 			return true
 		}
 	}
@@ -23,8 +24,8 @@ func (p *plan) holdsRecord(l *layout, texts, ids []string) bool {
 }
 
 // findValues reports whether texts have a day that is being loaded, and a field for each column, or else nothing but values.
-// hasCode says that one of them is a category's, which a title hardly has.
-func (p *plan) findValues(l *layout, texts []string) (hasValues, hasCode bool) {
+// hasDay is false if the file has no days. hasCode says that one of the texts is a category's, which a title hardly has.
+func (p *plan) findValues(l *layout, texts []string) (hasDay, hasValues, hasCode bool) {
 	all := len(texts)
 	texts = slices.DeleteFunc(texts, func(text string) bool { return isBlank([]byte(text)) })
 	hasAll, before, blanks := true, len(texts), all-len(texts)
@@ -39,10 +40,10 @@ func (p *plan) findValues(l *layout, texts []string) (hasValues, hasCode bool) {
 		switch {
 		case i >= 0:
 			_, isNamed := f.named[texts[i]]
-			hasCode = hasCode || isNamed && outlineOf(texts[i]).hasLetters
+			hasDay, hasCode = hasDay || isDay, hasCode || isNamed && outlineOf(texts[i]).hasLetters
 			texts = slices.Delete(texts, i, i+1)
 		case isDay:
-			return false, false
+			return false, false, false
 		case f.optional || f.other != nil:
 		case f.nullable && blanks > 0:
 			blanks--
@@ -50,7 +51,7 @@ func (p *plan) findValues(l *layout, texts []string) (hasValues, hasCode bool) {
 			hasAll = false
 		}
 	}
-	return len(texts) < before && (hasAll || len(texts) == 0), hasCode
+	return hasDay, len(texts) < before && (hasAll || len(texts) == 0), hasCode
 }
 
 // isOfOtherDay reports whether an event of some date would be skipped in any case.

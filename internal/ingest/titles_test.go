@@ -5,15 +5,17 @@ import "testing"
 func TestOneRowAboveTheHeaderIsToldFromATitle(t *testing.T) {
 	const table = "id,date,kind\n17,2026-12-02,stay\n"
 	bare, kinds := testSchema(t, "columns: {}"), testSchema(t, "columns: {kind: {type: category, values: [stay]}}")
-	for _, row := range []string{"x,1,2026-12-01,stay", "stay,2026-12-01,1", "2026-12-01;1;stay", "1,2026-12-01", "123456,stay,x,2026-12-01"} {
+	for _, row := range []string{"x,1,2026-12-01,stay", "stay,2026-12-01,1", "2026-12-01;1;stay", "1,2026-12-01", "123456,stay,x,2026-12-01", "x,1,2026-12-01", "Rows,1,2026-12-01,"} {
 		_, _, err := readDays(kinds, write(t, row+"\n"+table), Options{Days: december})
 		expectError(t, err, "line 1 is a row of data above the header")
 	}
 	_, _, err := readDays(bare, write(t, "x,1,2026-12-01\n"+table), Options{Days: december})
-	expectError(t, err, "--allow-bad-values")
+	expectError(t, err, "--header-line 2")
+	_, _, err = readDays(kinds, write(t, "Visits\nx,1,2026-12-01\n"+table), Options{Days: december, HeaderLine: 2})
+	expectError(t, err, "--header-line 3")
 
 	for title, options := range map[string]Options{
-		"Rows,1,2026-12-01,": {}, "Report 7,2026-12-01": {}, "H1,2026-12-01": {}, "1,2027-01-01": {}, "x,1,2026-12-01,stay": {AllowBadValues: true},
+		"Rows,1,2026-12-01,": {HeaderLine: 2}, "Rows,50000,2026-12-01": {}, "Report 7,2026-12-01": {}, "H1,2026-12-01": {}, "1,2027-01-01": {}, "x,1,2026-12-01,stay": {AllowBadValues: true},
 	} {
 		options.Days = december
 		_, report, err := readDays(kinds, write(t, title+"\n"+table), options)
@@ -23,10 +25,11 @@ func TestOneRowAboveTheHeaderIsToldFromATitle(t *testing.T) {
 	}
 }
 
-func TestAControlRecordThatLacksANullableColumnIsATitle(t *testing.T) {
+func TestAControlRecordThatCouldBeARowNeedsTheHeadersLine(t *testing.T) {
 	const table = "id,date,kind\n17,2026-12-02,stay\n"
 	s := testSchema(t, "columns: {kind: {type: category, values: [stay], nullable: true}}")
-	expectTwin(t, s, write(t, "HDR,NORTH,20261201,1\n"+table), Options{}, table)
-	_, _, err := readDays(s, write(t, "x,,20261201,1\n"+table), Options{Days: december})
-	expectError(t, err, "above the header")
+	path := write(t, "HDR,NORTH,20261201,1\n"+table)
+	expectTwin(t, s, path, Options{HeaderLine: 2}, table)
+	_, _, err := readDays(s, path, Options{Days: december})
+	expectError(t, err, "If it is a title")
 }

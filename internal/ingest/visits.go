@@ -21,6 +21,7 @@ type visitCoder struct {
 	patients *patientTable // nil without a patient file
 	writer   *spillWriter
 
+	laterCopies    int64 // those of its rows that stand for a span in a further year
 	otherDays      int64
 	clamps         clampsByDay
 	joinedFindings []findings // for each field of the patient file, by visit

@@ -64,6 +64,8 @@ type Column struct {
 	Map        map[string]string `json:"map,omitempty"`
 	Other      *string           `json:"other,omitempty"`
 	IgnoreCase bool              `json:"ignore_case,omitempty"` // of a category's values
+	// OtherIsRare says that Other is for a few patients' new codes. A load stops if many rows would go there.
+	OtherIsRare bool `json:"other_is_rare,omitempty"`
 }
 
 // Numeric reports whether c holds integers or decimals.

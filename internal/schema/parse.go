@@ -122,7 +122,7 @@ func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
 
 func (p *parser) column(name, node *yaml.Node) Column {
 	what := "column " + name.Value
-	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other ignore_case")
+	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other undeclared ignore_case")
 	column := Column{
 		Name:         p.name(name),
 		Type:         Type(p.text(fields["type"])),
@@ -165,6 +165,15 @@ func (p *parser) column(name, node *yaml.Node) Column {
 	}
 	if other := fields["other"]; other != nil {
 		column.Other = new(p.valueOrNull(other))
+	}
+	if undeclared := fields["undeclared"]; undeclared != nil {
+		value := p.valueOrNull(undeclared)
+		if column.Type != Category || column.Other != nil || value == "" {
+			p.fail(undeclared, "undeclared names a value for a category that has no other, as in undeclared: unlisted")
+		}
+		if column.Other, column.OtherIsRare = &value, true; len(column.Values) > 0 && !slices.Contains(column.Values, value) {
+			column.Values = append(column.Values, value)
+		}
 	}
 	if fields["nullable"] == nil { // GROUP BY would otherwise leave out the rows that the schema itself makes NULL
 		column.Nullable = column.declaresNulls()

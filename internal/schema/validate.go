@@ -231,6 +231,8 @@ func (c *Column) validateMapping() error {
 	switch {
 	case c.IgnoreCase && c.Type != Category:
 		return errors.New("only a category has ignore_case")
+	case c.OtherIsRare && (c.Type != Category || c.Other == nil):
+		return errors.New("only a category with other has other_is_rare")
 	case len(c.Missing)+len(c.Map) == 0 && c.Other == nil:
 		return nil
 	case c.Type == ID && (len(c.Map) > 0 || c.Other != nil):

@@ -85,25 +85,28 @@ func (p *part) checkAbove(under header, rows []header) error {
 		dialect dialect
 		width   int
 	}
-	const orTitle = "; if it is a title, take it out or give --allow-bad-values"
+	orTitle := fmt.Sprintf(". If it is a title, which can look the same, take it out or load with --header-line %d", under.line)
 	dated, keys := map[layout]int64{}, p.keysBelow(under, rows)
 	for _, row := range rows {
 		if row.dialect.newline != under.dialect.newline || row.line >= under.line {
+			continue
+		}
+		if row.dialect == under.dialect {
+			p.titles = append(p.titles, row.line)
+		}
+		if under.line == p.options.HeaderLine {
 			continue
 		}
 		if row.dialect == under.dialect && p.isRecord(row.names, under) {
 			return fmt.Errorf(problem, row.line, under.line)
 		}
 		if p.options.HoldsRecord != nil && p.options.HoldsRecord(row.names, keys) {
-			return fmt.Errorf(problem+orTitle, row.line, under.line)
-		}
-		if row.dialect == under.dialect {
-			p.titles = append(p.titles, row.line)
+			return fmt.Errorf(problem+"%s", row.line, under.line, orTitle)
 		}
 		if p.hasDateAndID(row.names) {
 			like := layout{row.dialect, len(row.names)}
 			if line, found := dated[like]; found {
-				return fmt.Errorf(problem+orTitle, line, under.line)
+				return fmt.Errorf(problem+"%s", line, under.line, orTitle)
 			}
 			dated[like] = row.line
 		}

@@ -23,6 +23,8 @@ type Options struct {
 	Wanted []string
 	// Optional says, for the first wanted columns, whether a file may lack them. Their values are then empty.
 	Optional []bool
+	// HeaderLine says that the rows above this line are titles, if the header is on it.
+	HeaderLine int64
 	// StandIns gives, for a wanted column, the one to read if a file lacks it.
 	StandIns map[string]string
 	// Rivals are further names for the only wanted column. Each file must have just one of them all.

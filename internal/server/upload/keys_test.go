@@ -7,6 +7,7 @@ import (
 
 	"ration/client/load"
 	"ration/internal/day"
+	"ration/internal/ingest"
 )
 
 const claimLines = `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 4, protect: day}, day: {column: date}, key: %s,
@@ -63,4 +64,18 @@ func TestASpanIsKnownByItsPatientAndStartInAllOfItsYears(t *testing.T) {
 	c.loaded(c.loadMembers(load.Options{Delete: true}, endOf2020, "2,2018-02-01"))
 	c.equal(len(c.values(c.members(), endOf2020.NewYear(0))), 0)
 	c.equal(len(c.values(c.members(), day.Date(2018, 1, 1))), 1)
+}
+
+func TestUnderADraftOnePatientsNewCodeLeavesNoDayMissing(t *testing.T) {
+	t.Parallel()
+	scratch := &cluster{T: t, header: "patient_id,visit_date,sex"}
+	text, err := ingest.Draft(t.Context(), []string{scratch.write([]string{"1,2020-12-01,F"})}, ingest.DraftOptions{})
+	scratch.check(err)
+	c := newClusterOf(t, string(text))
+	c.header = scratch.header
+	c.useSourcesToken()
+	c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,F", "2,2020-12-01,U"}))
+	c.loaded(c.loadDay(first+1, true, []string{"3,2020-12-02,U"}))
+	c.expect("[[0 3] [3]]")
+	c.equal(c.dataset().Schema.Tables[0].Columns[0].Values[3], "unlisted")
 }
