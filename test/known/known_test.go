@@ -128,10 +128,10 @@ func run(t *testing.T, path string, settings []string) string {
 }
 
 func TestTheManualListsEveryKnownBug(t *testing.T) {
-	bugs, limits := read(t, "../../README.md"), read(t, "../../docs/no-vault.md")
+	bugs, limits := read(t, "../../README.md"), read(t, "../../docs/no-vault.md")+read(t, "../../docs/files.md")
 	for _, path := range scripts(t) {
 		if strings.Contains(bugs, "(test/known/"+path+")") == strings.Contains(limits, "(../test/known/"+path+")") {
-			t.Errorf("either the README or docs/no-vault.md must link to %s, and not both", path)
+			t.Errorf("either the README or a page of the manual must link to %s, and not both", path)
 		}
 	}
 }
