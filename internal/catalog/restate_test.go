@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,8 @@ func either[T any](other bool, usual, unusual T) T {
 
 func visitsFrom(source string) *schema.Dataset {
 	visits := *synth.Schema()
-	visits.Day.Source = source
+	visits.Columns = slices.Clone(visits.Columns)
+	visits.Columns[0].Source = source
 	return schema.Of(&visits)
 }
 
@@ -167,4 +169,11 @@ func TestOnlyAnUpgradedClusterOnSeparateMachinesAwaitsAChoiceOfVault(t *testing.
 			}
 		}
 	}
+}
+
+func TestAChangeInHowDaysAreReadWaitsForTheUpgrade(t *testing.T) {
+	c, moved := withAdaAndVisits(t, catalog.Release050).Catalog(1), visitsFrom("seen_on")
+	moved.Tables[0].Day.Source = "billed_on"
+	_, _, err := c.UpdateDataset(t.Context(), "admin", moved)
+	wantCode(t, err, catalog.CodeUpgrading)
 }
