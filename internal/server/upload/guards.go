@@ -50,18 +50,14 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 // They would undo the values of a load that came between, and later loads would take them for read in the new way.
 func (c *candidate) checkReading(dataset *catalog.Dataset) error {
 	if table := c.table(dataset); !table.IsReadAs(dataset.Schema.Tables[c.Table], c.request.AllowNulls) {
-		code := apitypes.CodeSchemaChanged
-		if c.request.LackedColumns == nil { // release 0.4.0 would not know that code for a final one
-			code = apitypes.CodeUnsureRepeats
-		}
-		return stop(code, "an update changed how the files of %s are read after this load began, so it changed nothing: run it again", table.Name)
+		return stop(apitypes.CodeSchemaChanged, "an update changed how the files of %s are read after this load began, so it changed nothing: run it again", table.Name)
 	}
 	return nil
 }
 
 // checkLoader refuses dates that the command of release 0.4.0 may have misread. That command is known by its not listing lacked columns.
 func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
-	if c.request.LackedColumns != nil || c.load.Rules == 0 || c.Kind == bucket.Delete {
+	if c.request.LackedColumns != nil || c.Kind == bucket.Delete {
 		return nil
 	}
 	for _, column := range c.table(dataset).Columns {

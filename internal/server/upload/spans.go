@@ -50,10 +50,7 @@ func hasLastingSpans(table *schema.Schema) bool {
 
 // checkFinal refuses to excuse a source from the later years unless none of them needs a copy of its spans.
 func (t *trial) checkFinal() error {
-	switch {
-	case t.request.Final && t.load.Rules == 0:
-		return stop(apitypes.CodeFewerRows, "--final works once every node is upgraded")
-	case t.outlasts:
+	if t.outlasts {
 		return stop(apitypes.CodeFewerRows, "--final says that no span reaches %s, but some are open or end later, and would be missing from then on; "+
 			"give those the source's last day as their end", t.Days.Last.NewYear(1))
 	}
