@@ -21,10 +21,10 @@ func reportIndex() (leaks bool) {
 	}
 	sql := fmt.Sprintf("SELECT COUNT(DISTINCT patient_id) FROM visits WHERE diagnosis < 'A%04d'", spanCodes)
 	scan := scanOf(sql, day.Range{First: today - 1, Last: today})
-	program := must(column.Compile(visits, scan))
-	open, scanner := newOpener(program), segment.NewScanner(program.Checked)
+	checked := must(column.Check(visits, scan))
+	open, scanner := newOpener(checked), segment.NewScanner(checked)
 	start := func() *segment.Pass {
-		return scanner.Start(program.NewPartial(), patients, func() bool { return true })
+		return scanner.Start(checked.NewPartial(), patients, func() bool { return true })
 	}
 	leaks = reportLone("a lone row of its day in a warm index", start, loneRecords, scan.Shift(visits))
 	for _, others := range []int{0, 1, 2, 63, 4096} { // which have the span's first code
@@ -35,7 +35,7 @@ func reportIndex() (leaks bool) {
 				if added {
 					rows.Codes[diagnosis][8192] = spanCodes / 2
 				}
-				return files(rows)
+				return segmentsOf(rows, copies)
 			}
 		}
 		name := fmt.Sprintf("an index, %d other rows in the span", others)

@@ -52,15 +52,15 @@ func reportLoneRows() (leaks bool) {
 		{"queued sum", "SELECT diagnosis, wait_minutes, SUM(age) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
 	} {
 		scan := scanOf(q[1], days)
-		program := must(column.Compile(visits, scan))
-		scanner := segment.NewScanner(program.Checked)
-		start := func() *segment.Pass { return scanner.Start(program.NewPartial(), patients, proceed) }
+		checked := must(column.Check(visits, scan))
+		scanner := segment.NewScanner(checked)
+		start := func() *segment.Pass { return scanner.Start(checked.NewPartial(), patients, proceed) }
 		leaks = reportLone("a lone row in a "+q[0], start, loneDay, scan.Shift(visits)) || leaks
 	}
 
 	scan := scanOf("SELECT COUNT(*) FROM visits WHERE diagnosis > 'M' AND wait_minutes > 90 AND payer = 'other'", days)
 	scan.Jitter = scan.Shift(visits) // so that the jitter of building is its shift
-	totals := must(column.Compile(visits, scan)).Totals(1 << 30)
+	totals := must(column.Check(visits, scan)).Totals(1 << 30)
 	words := make([]uint64, totals.Words)
 	start := func() *segment.Pass { return &segment.Pass{Pass: totals.StartBuilding(days, words, proceed)} }
 	return reportLone("a lone row in a running total", start, loneDay, totals.BuildJitter()) || leaks

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// copies of each block are timed, since a block's address moves its time too. For the same
+	// copies of each segment are timed, since a segment's address moves its time too. For the same
 	// reason, the days with and without the row swap their addresses in each of so many rounds.
 	copies, rounds = 48, 16
 	// criticalZ is that of bench/timing.
@@ -35,8 +35,7 @@ const (
 )
 
 var (
-	patience = flag.Duration("each", time.Second, "time for each pair of blocks")
-	onBlocks = flag.Bool("blocks", false, "time day blocks, and not segments")
+	patience = flag.Duration("each", time.Second, "time for each pair of segments")
 	only     = flag.String("only", "", "a pattern for the names of the cases to run")
 
 	visits = synth.Schema()
@@ -119,33 +118,15 @@ func dayRows(count int, alike, added bool) column.Rows {
 	return rows
 }
 
-// files returns the stored forms of a day, one for each copy.
-func files(rows column.Rows) [][]byte {
-	if *onBlocks {
-		return slices.Repeat([][]byte{must(column.Build(visits, rows))}, copies)
-	}
-	return segmentsOf(rows, copies)
-}
-
 // opener opens a stored day, and returns a function that scans it.
 type opener func(file []byte) (scan func())
 
-func newOpener(program *column.Program) opener {
-	if *onBlocks {
-		return func(file []byte) func() {
-			block := must(column.Open(visits, file))
-			return func() {
-				partial := program.NewPartial()
-				program.Add(partial, today, block)
-				partial.Cells(0)
-			}
-		}
-	}
-	scanner := segment.NewScanner(program.Checked)
+func newOpener(checked *column.Checked) opener {
+	scanner := segment.NewScanner(checked)
 	return func(file []byte) func() {
 		s := must(segment.Open(file))
 		return func() {
-			pass := scanner.Start(program.NewPartial(), patients, func() bool { return true })
+			pass := scanner.Start(checked.NewPartial(), patients, func() bool { return true })
 			must(0, errors.Join(pass.Add(s), pass.Finish()))
 		}
 	}
@@ -248,16 +229,15 @@ func scanOf(sql string, days day.Range) *column.Scan {
 
 func main() {
 	flag.Parse()
-	visits.OnSegments = !*onBlocks
 	leaks := false
 	for _, q := range queries() {
 		scan := scanOf(q[1], day.Range{First: today, Last: today})
-		program, paid := must(column.Compile(visits, scan)), float64(scan.Shift(visits))
-		open := newOpener(program)
+		checked, paid := must(column.Check(visits, scan)), float64(scan.Shift(visits))
+		open := newOpener(checked)
 		for _, alike := range []bool{true, false} {
 			kind := map[bool]string{true: "alike", false: "at random"}[alike]
 			dayOf := func(size int, added bool) func() [][]byte {
-				return func() [][]byte { return files(dayRows(size, alike, added)) }
+				return func() [][]byte { return segmentsOf(dayRows(size, alike, added), copies) }
 			}
 			for _, size := range sizes {
 				if size > 0 || alike {
@@ -270,10 +250,8 @@ func main() {
 			leaks = report(name, open, dayOf(many, false), dayOf(2*many, false), many, paid/float64(visits.Unit.RowsPerDay)) || leaks
 		}
 	}
-	if visits.OnSegments {
-		leaks = reportLoneRows() || leaks
-		leaks = reportIndex() || leaks
-	}
+	leaks = reportLoneRows() || leaks
+	leaks = reportIndex() || leaks
 	if leaks {
 		os.Exit(1)
 	}

@@ -9,13 +9,14 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
 )
 
 // A dataset moves from day blocks to segments in two steps. First each of its loads is given parcels with the
 // rows of its blocks, and keeps its version and its history. Then the nodes apply those loads like any others,
-// and agree on a first checkpoint. Jobs read the blocks until then. journal/migration.md has the argument.
+// and agree on a first checkpoint. Jobs wait until then. journal/migration.md has the argument.
 
-// KeepsBlocks reports whether jobs still read day blocks. Once it is false, every block of the dataset may be deleted.
+// KeepsBlocks reports whether the dataset has yet to migrate. Once it is false, every block of the dataset may be deleted.
 // While both it and OnSegments are true, the dataset takes no load.
 func (d *Dataset) KeepsBlocks() bool {
 	return !d.OnSegments() || d.Storage.Newest.Version < d.lastBlockLoad
@@ -67,7 +68,7 @@ func (v *View) migrate(change *catalogpb.Migrate) error {
 }
 
 // setStorage moves the checkpoints on. If that ends a migration, the schema gets a revision that
-// differs only in its price of time. A job that was planned before may read blocks, and keeps their price.
+// differs only in its price of time. A job that an earlier release planned before that has paid the price of blocks.
 func (d *Dataset) setStorage(next *Storage, version uint64) {
 	keptBlocks := d.KeepsBlocks()
 	if d.Storage = next; !keptBlocks || d.KeepsBlocks() {
@@ -78,9 +79,16 @@ func (d *Dataset) setStorage(next *Storage, version uint64) {
 	for _, table := range d.Schema.Tables {
 		marked.Tables = append(marked.Tables, new(*table))
 	}
-	markOnSegments(&marked)
+	markOnBlocks(&marked, false)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
 	d.Schema, d.Revision = &marked, version
+}
+
+// markOnBlocks marks a revision that no view has yet.
+func markOnBlocks(revision *schema.Dataset, onBlocks bool) {
+	for _, table := range revision.Tables {
+		table.OnBlocks = onBlocks
+	}
 }
 
 // seedOf derives the seed of a load of day blocks. Its history doesn't cover a seed, so a random

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAMigrationKeepsEveryPinAndRacesWithNoLoad(t *testing.T) {
-	view := &View{Version: 10, lastRemoval: 5, userIndex: new(sync.Map), datasets: []*Dataset{{ID: 1, Schema: schema.Of(&schema.Schema{Name: "visits"})}}}
+	view := &View{Version: 10, lastRemoval: 5, userIndex: new(sync.Map), datasets: []*Dataset{{ID: 1, Schema: schema.Of(&schema.Schema{Name: "visits", OnBlocks: true})}}}
 	step := func(what string, passes bool, entry *catalogpb.Entry) {
 		t.Helper()
 		next, err := view.Apply(entry)
@@ -54,7 +54,7 @@ func TestAMigrationKeepsEveryPinAndRacesWithNoLoad(t *testing.T) {
 	if !before.KeepsBlocks() || !after.KeepsBlocks() || view.datasets[0].AsOf(11).KeepsBlocks() {
 		t.Error("blocks must be kept exactly until the first checkpoint")
 	}
-	if last := view.datasets[0]; !last.Schema.Tables[0].OnSegments || last.SchemaAt(after.Revision).Tables[0].OnSegments {
+	if last := view.datasets[0]; last.Schema.Tables[0].OnBlocks || !last.SchemaAt(after.Revision).Tables[0].OnBlocks {
 		t.Error("only the revision after the migration may have the price of segments")
 	}
 	step("a load of parcels", true, load(&catalogpb.CommitLoad{Delivery: &catalogpb.Delivery{}}))

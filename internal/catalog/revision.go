@@ -130,19 +130,11 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
 	updated.Share(d.Schema)
-	markOnSegments(updated)
 	d.schemaLog = d.schemaLog.then(d.schemaJSON, change.SchemaPatch)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema.Shelved(d.schemaLog.beforeLast)})
 	d.Schema, d.Revision, d.schemaJSON = updated, version, text
 	d.extendRules()
 	return nil
-}
-
-// markOnSegments marks a revision that no view has yet.
-func markOnSegments(revision *schema.Dataset) {
-	for _, table := range revision.Tables {
-		table.OnSegments = true
-	}
 }
 
 // RevisionOfRows returns the newest revision under which a table can have got rows that answers on some days read, as of a version.

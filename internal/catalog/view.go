@@ -304,7 +304,8 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 	}
 	if change.OnSegments {
 		dataset.Storage = newStorage()
-		markOnSegments(dataset.Schema)
+	} else {
+		markOnBlocks(dataset.Schema, true)
 	}
 	v.datasets = append(v.datasets, dataset)
 	return nil

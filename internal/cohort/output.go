@@ -74,7 +74,7 @@ func (c *compiler) output(p *Program) (*output, error) {
 	c.limit(o, p.Limits)
 
 	counted := *p.Scan
-	counted.Measures, counted.Portion = slices.Clone(counted.Measures), column.Portion{}
+	counted.Measures = slices.Clone(counted.Measures)
 	for i, m := range p.Scan.Measures {
 		if m.Kind == column.Distinct {
 			counted.Measures[i].Kind = column.Count

@@ -23,7 +23,7 @@ var tenYears = day.Range{Last: 3649}
 // eventTables has one table, with a code and a value, of which a patient can have 1,000 days in tenYears.
 func eventTables(rowsPerDay int) []*schema.Schema {
 	return []*schema.Schema{{
-		Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: rowsPerDay, DaysPerYear: 109, Burst: 10}, OnSegments: true,
+		Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: rowsPerDay, DaysPerYear: 109, Burst: 10},
 		Columns: []schema.Column{{Type: schema.Integer, Max: 73_999}, {Type: schema.Integer, Max: 99_999}},
 	}}
 }

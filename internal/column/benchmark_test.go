@@ -25,6 +25,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
+	"ration/internal/segment"
 )
 
 var (
@@ -96,23 +97,6 @@ var (
 	generator = sync.OnceValue(func() *synth.Generator {
 		return must(synth.New(synth.Spec{From: threeYears.First, Days: threeYears.Len(), Rows: *benchmarkRows, Seed: *benchmarkSeed}))
 	})
-
-	// The blocks are all different and far larger than the caches, so memory's speed counts.
-	blocks = sync.OnceValue(func() []*column.DayBlock {
-		const builders = 8
-		built := make([]*column.DayBlock, threeYears.Len())
-		var wait sync.WaitGroup
-		for builder := range builders {
-			wait.Go(func() {
-				for i := builder; i < len(built); i += builders {
-					rows := generator().Day(threeYears.First + day.Day(i))
-					built[i] = must(column.Open(visits, onHugePages(must(column.Build(visits, rows)))))
-				}
-			})
-		}
-		wait.Wait()
-		return built
-	})
 )
 
 var hugePages struct {
@@ -120,7 +104,7 @@ var hugePages struct {
 	free []byte
 }
 
-// onHugePages copies a block to memory like that in which a node keeps it.
+// onHugePages copies a segment to memory like that in which a node keeps it.
 func onHugePages(data []byte) []byte {
 	hugePages.Lock()
 	defer hugePages.Unlock()
@@ -139,23 +123,6 @@ func plan(sql string, days day.Range) *column.Scan {
 	return must(query.Prepare(must(query.Parse(sql)), schema.Of(visits), days, privacy.Ask{Rho: "0.001"})).Scan
 }
 
-// run does all that a node does for a scan, given its days' blocks.
-func run(scan *column.Scan, blocks []*column.DayBlock) *column.Partial {
-	program := must(column.Compile(visits, scan))
-	partial := program.NewPartial()
-	for i, block := range blocks {
-		program.Add(partial, scan.Days.First+day.Day(i), block)
-	}
-	for measure := range scan.Measures {
-		partial.Cells(measure)
-	}
-	return partial
-}
-
-func job(scan *column.Scan) *column.Partial {
-	return run(scan, blocks()[scan.Days.First-threeYears.First:][:scan.Days.Len()])
-}
-
 // processorSeconds doesn't count the time that a busy machine gives to others.
 func processorSeconds() float64 {
 	var now unix.Timespec
@@ -167,7 +134,7 @@ func processorSeconds() float64 {
 
 // BenchmarkThreeYears reports each shape's least processor time.
 func BenchmarkThreeYears(b *testing.B) {
-	blocks()
+	buckets()
 	var peerSeconds []float64
 	if *withDuckDB {
 		peerSeconds = timeDuckDB(b)
@@ -242,7 +209,7 @@ func scansOf(kind string) (scans []*column.Scan) {
 
 // BenchmarkWorkloads runs the scans of traces, on as many cores as -cpu says.
 func BenchmarkWorkloads(b *testing.B) {
-	blocks()
+	buckets()
 	for _, kind := range workloads {
 		scans := scansOf(kind)
 		b.Run(kind, func(b *testing.B) {
@@ -271,17 +238,19 @@ func BenchmarkSelectivity(b *testing.B) {
 	stay := visits.Index("length_of_stay")
 	// The query stays the same and the rows differ, as in neighbouring data sets.
 	// They differ in a column that only the filter reads. The last variant is a control.
-	var variants [4][days]*column.DayBlock
-	for i := range days {
-		rows := generator().Day(month.First + day.Day(i))
-		for v := range variants {
-			for row := range rows.Patients {
-				if rows.Codes[stay][row] = 0; v == 1 && i+row == 0 || v == 2 && row%2 == 0 {
-					rows.Codes[stay][row] = 60
+	var variants [4]*segment.Table
+	for v := range variants {
+		byDay := make([]column.Rows, days)
+		for i := range byDay {
+			byDay[i] = generator().Day(month.First + day.Day(i))
+			for row := range byDay[i].Patients {
+				if byDay[i].Codes[stay][row] = 0; v == 1 && i+row == 0 || v == 2 && row%2 == 0 {
+					byDay[i].Codes[stay][row] = 60
 				}
 			}
-			variants[v][i] = must(column.Open(visits, must(column.Build(visits, rows))))
 		}
+		variants[v] = segment.NewTable(visits)
+		must(0, variants[v].Put(month.First, byDay...))
 	}
 	for _, name := range []string{"mix-count", "mix-average", "mix-diagnosis", "count-region-sex-age", "variance-facility", "median-cost-payer", "distinct", "distinct-diagnosis"} {
 		scan := plan(shapes[slices.IndexFunc(shapes, func(s shape) bool { return s.name == name })].sql, month)
@@ -292,7 +261,7 @@ func BenchmarkSelectivity(b *testing.B) {
 				var took [len(variants)]float64
 				for _, v := range rand.Perm(len(variants)) {
 					began := time.Now()
-					must(run(scan, variants[v][:]).MarshalBinary())
+					must(must(variants[v].Scan(scan)).MarshalBinary())
 					took[v] = float64(time.Since(began))
 				}
 				for v := range variants {
@@ -307,45 +276,9 @@ func BenchmarkSelectivity(b *testing.B) {
 	}
 }
 
-// BenchmarkDistinctAcrossNodes gives the wall time of three years without the
-// network: 8 nodes scan and encode, and another decodes, merges and counts.
-func BenchmarkDistinctAcrossNodes(b *testing.B) {
-	all := blocks()
-	for _, shape := range shapes {
-		if !strings.HasPrefix(shape.name, "distinct") {
-			continue
-		}
-		b.Run(shape.name, func(b *testing.B) {
-			program := must(column.Compile(visits, plan(shape.sql, threeYears)))
-			var received [8]*column.Partial
-			var sentBytes atomic.Int64
-			for b.Loop() {
-				var wait sync.WaitGroup
-				for node := range received {
-					wait.Go(func() {
-						partial := program.NewPartial()
-						for i := node; i < len(all); i += len(received) {
-							program.Add(partial, threeYears.First+day.Day(i), all[i])
-						}
-						sent := must(partial.MarshalBinary())
-						sentBytes.Add(int64(len(sent)))
-						received[node] = must(program.DecodePartial(sent))
-					})
-				}
-				wait.Wait()
-				for _, other := range received[1:] {
-					received[0].Merge(other)
-				}
-				received[0].Cells(0)
-			}
-			b.ReportMetric(float64(sentBytes.Load())/float64(b.N)/1e6, "sent-MB")
-		})
-	}
-}
-
-// BenchmarkOneWeek shows the fixed costs, on blocks that are in the cache.
+// BenchmarkOneWeek shows the fixed costs, on rows that are in the cache.
 func BenchmarkOneWeek(b *testing.B) {
-	blocks()
+	buckets()
 	for _, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
 			scan := plan(shape.sql, day.Range{First: threeYears.Last - 6, Last: threeYears.Last})
@@ -358,23 +291,14 @@ func BenchmarkOneWeek(b *testing.B) {
 }
 
 func BenchmarkCompile(b *testing.B) {
+	one := must(segment.Build(visits, segment.Header{Days: threeYears.Last.Run().Days(), Patients: bucketPatients}, nil))
 	for _, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
 			scan := plan(shape.sql, threeYears)
 			b.ReportAllocs()
 			for b.Loop() {
-				must(column.Compile(visits, scan))
+				must(0, segment.NewScanner(must(column.Check(visits, scan))).Prepare(one))
 			}
 		})
 	}
-}
-
-func BenchmarkBuild(b *testing.B) {
-	rows := generator().Day(threeYears.Last)
-	var data []byte
-	for b.Loop() {
-		data = must(column.Build(visits, rows))
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows.Patients)), "ns/row")
-	b.ReportMetric(float64(len(data))/float64(len(rows.Patients)), "bytes/row")
 }

@@ -57,9 +57,6 @@ func (c *checker) scan(s *Scan) error {
 	if c.days == 0 || c.days > math.MaxInt32 {
 		return errors.New("the range of days is empty or too long")
 	}
-	if s.Portion.Index > s.Portion.Last {
-		return errors.New("the portion of patients is past the last")
-	}
 	if err := c.optionalFilter(s.Where); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"ration/internal/day"
 )
 
-func TestCompileRefusesSenselessScans(t *testing.T) {
+func TestWeighRefusesSenselessScans(t *testing.T) {
 	deep := In(0)
 	for range MaxFilterDepth - 1 {
 		deep = Not(deep)
@@ -44,7 +44,7 @@ func TestCompileRefusesSenselessScans(t *testing.T) {
 		{"no bins", Scan{Measures: []Measure{{Kind: Histogram}}}},
 		{"unknown kind", Scan{Measures: []Measure{{Kind: 99}}}},
 	} {
-		if _, err := Compile(tableOf(10, 4_000_000_000), &c.scan); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := c.scan.Weigh(tableOf(10, 4_000_000_000), MaxProgramBytes); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
 	}

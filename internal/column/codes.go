@@ -15,7 +15,7 @@ const (
 	mostCodeBits = 15
 	// A flush takes about a nanosecond for each entry. It comes after a week, or with a key on
 	// the day, perhaps after each.
-	tilesPerWeek = 7 * typicalTiles
+	tilesPerWeek = 7 * 7
 )
 
 func (c *compiler) planCodes(t *tally, s slots, sorted []digit) plan {
@@ -26,7 +26,7 @@ func (c *compiler) planCodes(t *tally, s slots, sorted []digit) plan {
 	s.number = slices.Concat(codes, s.number)
 	entries, tiles := 1<<len(s.number), tilesPerWeek
 	if t.days != nil {
-		tiles = c.dayTiles()
+		tiles = 1
 	}
 	if isCopied(len(s.number), sorted) {
 		entries *= tableCopies

@@ -2,8 +2,6 @@ package column
 
 import (
 	"time"
-
-	"ration/internal/schema"
 )
 
 // These estimates follow from a scan alone. They are on the high side of what the
@@ -14,8 +12,7 @@ const (
 	instructionPicoseconds                                = 2
 	termPicoseconds                                       = 100
 	groupPicoseconds, mostMeasurePicoseconds              = 10, 2500
-	patientPicoseconds                                    = 25_000
-	markPicoseconds, listPicoseconds                      = 1500, 8000 // for distinct patients on segments
+	markPicoseconds, listPicoseconds                      = 1500, 8000 // for distinct patients
 	// A sum takes a pass for each bit of its column.
 	passesPerSum = 24
 
@@ -42,11 +39,11 @@ func (c Cost) Time(rows int64) time.Duration {
 	return time.Duration(float64(c.rowPicoseconds) * float64(rows) / picosecondsPerNanosecond)
 }
 
-// PartialBytes returns the memory of one Partial, apart from its patients.
+// PartialBytes returns the memory of one Partial.
 func (c Cost) PartialBytes() int64 { return int64(c.Cells) * wholeCellBytes }
 
 // Cost estimates a scan's cost. It visits a shared filter each time that it is used.
-func (s *Scan) Cost(table *schema.Schema) Cost {
+func (s *Scan) Cost() Cost {
 	var c Cost
 	common, groups := c.addFilter(s.Where), s.Groups()
 	for i := range s.Keys {
@@ -62,12 +59,9 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 		switch m.Kind {
 		case Distinct:
 			c.Distinct = true
-			switch {
-			case !table.OnSegments:
-				c.rowPicoseconds += common + patientPicoseconds // it is scanned by itself
-			case groups <= mostMarkedGroups:
+			if groups <= mostMarkedGroups {
 				c.rowPicoseconds += markPicoseconds
-			default:
+			} else {
 				c.rowPicoseconds += listPicoseconds
 			}
 		case Sum, SumOfSquares:
@@ -116,4 +110,4 @@ func testTime(spans int) int64 {
 }
 
 // Cost estimates what the checked scan takes.
-func (c *Checked) Cost() Cost { return c.scan.Cost(c.schema) }
+func (c *Checked) Cost() Cost { return c.scan.Cost() }

@@ -1,7 +1,7 @@
 package column
 
 // directCounter takes each row straight to its cell. It serves what running
-// totals cannot hold: distinct patients of day blocks, and sums of very wide codes.
+// totals cannot hold: sums of very wide codes.
 type directCounter struct {
 	noTotals
 	cells  []int32
@@ -25,19 +25,11 @@ func (d *directCounter) add(w *worker, t *totals) {
 		t.workedStep(wholeCellBytes * len(d.cells))
 		w.kernels.prefetch(w.takeAhead(stepRows / fetchRows))
 		lanes = lanes[:w.rowsOf(firstRow, lanes)]
-		if t.patients == nil {
-			values := w.decodeBeside(d.values, w.present, firstRow)
-			for i, lane := range lanes {
-				if cell, value := d.cells[lane>>1], uint64(values[i]); cell != noCell {
-					t.creditAll(cell, uint64(lane&1), value, value*value)
-				}
-			}
-			return
-		}
-		cells, offset := d.cells, uint32(t.offset)
+		values := w.decodeBeside(d.values, w.present, firstRow)
 		for i, lane := range lanes {
-			lanes[i] = tagOf(lane, cells, offset)
+			if cell, value := d.cells[lane>>1], uint64(values[i]); cell != noCell {
+				t.creditAll(cell, uint64(lane&1), value, value*value)
+			}
 		}
-		t.patients.add(w.block.patientBytes(min(w.tile*tileRows+firstRow, w.block.rows)), lanes)
 	})
 }

@@ -1,26 +1,13 @@
 package column
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
-	"sync"
 )
 
-// A scan works in tiles and chunks, so the 8,193rd row of a block would cost as
+// A scan works in tiles and chunks, so the 8,193rd row of a scan would cost as
 // much as thousands of others, and an analyst could time whether it exists. Each
 // such step is therefore rounded at random. The mean work then rises evenly with
 // the rows, and one row moves the chance of a step by at most one over its size.
-
-// tilesFor returns how many tiles to run for a block. The one after the whole tiles
-// is always run, even for an empty day. The rows in it are owed, and an empty tile is
-// run for every tileRows that are owed. A worker starts by owing the sum of two
-// draws, which leaves no number of tiles likely with a row and impossible without.
-func (w *worker) tilesFor(block *DayBlock) int {
-	w.owedRows += block.rows % tileRows
-	empty := w.owedRows / tileRows
-	w.owedRows %= tileRows
-	return block.wholeTiles + 1 + empty
-}
 
 // enterDays places the window over its days, which come after so many others of a period, and
 // returns how many tiles to run. The window starts a random number of rows early. Its length
@@ -38,11 +25,7 @@ func (w *worker) enterDays(earlierDays int) (tiles int) {
 func (w *worker) enterTile() {
 	before := w.tile * tileRows
 	w.rows = min(max(0, w.length-before), tileRows)
-	extra := 0
-	if w.block != nil && w.tile == w.block.wholeTiles { // a period's length is random already
-		extra = w.dither(chunkRows)
-	}
-	w.chunks = min(tileChunks, 1+(w.rows+extra)/chunkRows)
+	w.chunks = min(tileChunks, 1+w.rows/chunkRows)
 	switch first, end := max(0, w.first-before), w.end-before; {
 	case first == 0 && end >= tileRows:
 		w.present = w.operands[operandHigh]
@@ -57,23 +40,19 @@ func (w *worker) enterTile() {
 	}
 }
 
-// noPatients has the hashes and tags of entries that count for nothing.
-var noPatients = sync.OnceValues(func() (hashes []byte, tags []uint32) {
-	for range 2 * chunkRows {
-		hashes = binary.LittleEndian.AppendUint64(hashes, rand.Uint64())
-	}
-	return hashes, make([]uint32, 2*chunkRows)
-})
-
-// pad adds a random number of them to a set. Allocating and sending it take steps
-// at certain sizes, and the first entry is the dearest.
-func (w *worker) pad(set *patientSet) {
-	hashes, tags := noPatients()
-	set.add(hashes, tags[:w.dither(chunkRows)+w.dither(chunkRows)])
-}
-
 // dithered returns from one to two times a capacity.
 func dithered(capacity int) int { return capacity + rand.IntN(capacity+1) }
+
+// resized returns a slice of some length, in the same memory if that will do.
+func resized[T any](scratch []T, length int) []T {
+	if cap(scratch) < length {
+		return make([]T, length, dithered(length))
+	}
+	return scratch[:length]
+}
+
+// isZero returns 1 or 0, without a branch.
+func isZero(word uint64) uint64 { return (word - 1) &^ word >> 63 }
 
 // resident makes a slice whose pages are all in memory. A fresh page costs a
 // microsecond, which would otherwise be paid only if some row led to it.

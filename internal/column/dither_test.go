@@ -5,9 +5,9 @@ import (
 	"testing"
 )
 
-// meanWork adds up what the kernels are given for a block, over every draw of
+// meanWork adds up what the kernels are given for a day, over every draw of
 // a tile's and a chunk's rounding, and returns the mean of each kind of work.
-func meanWork(k kernels, scan *Scan, block *DayBlock) (mean [4]float64) {
+func meanWork(k kernels, scan *Scan, stored *storedDay) (mean [4]float64) {
 	const draws = 64
 	k.execute = func([]instruction, []*vector, []*vector) { mean[0] += 1.0 / draws }
 	k.countPairs = func(_ []quad, _ []*vector, chunks int, _ []uint64, _ []*vector) {
@@ -21,17 +21,10 @@ func meanWork(k kernels, scan *Scan, block *DayBlock) (mean [4]float64) {
 		mean[3] += float64(len(lanes)) / tileRows / draws
 	}
 	k.deal = func(_ *maskedPlanes, _ int, lanes []uint32) { k.decode(nil, nil, 0, lanes) }
-	program := must(compile(stepTable, scan, &k))
+	scanner, program := scannerOf(stepTable, scan, &k, stored)
 	for draw := range draws {
-		calls := 0
-		program.dither = func(limit int) int {
-			calls++
-			if calls == 1 {
-				return 0 // the other draw alone covers every case evenly
-			}
-			return limit / draws * draw
-		}
-		program.Add(program.NewPartial(), 0, block)
+		program.dither = func(limit int) int { return limit / draws * draw }
+		addDays(scanner, program.NewPartial(), stored)
 	}
 	return mean
 }
@@ -45,11 +38,11 @@ func TestOneMoreRowTakesNoStepOfWork(t *testing.T) {
 		if count == 0 {
 			code = func(int, int) uint32 { return 0 }
 		}
-		without, with := mustBlock(stepTable, rowsOf(stepTable, count, code)), mustBlock(stepTable, rowsOf(stepTable, count+1, code))
+		stored := store(stepTable, rowsOf(stepTable, count, code), rowsOf(stepTable, count+1, code))
 		for _, k := range everyPlan()[:5] {
 			for _, key := range []Key{{Column: 0, Groups: 520}, {Column: 1, Groups: 8}} {
 				scan := &Scan{Keys: []Key{key}, Measures: moments(2)[:2]}
-				before, after := meanWork(*k, scan, without), meanWork(*k, scan, with)
+				before, after := meanWork(*k, scan, stored[0]), meanWork(*k, scan, stored[1])
 				for kind := range before {
 					// With 64 draws, one of them may fall on the other side of the row.
 					if math.Abs(after[kind]-before[kind]) > 2.1/64 {
@@ -58,34 +51,5 @@ func TestOneMoreRowTakesNoStepOfWork(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestEveryPlaneStartsACacheLine(t *testing.T) {
-	for _, count := range []int{0, 1, 65, chunkRows - 64, chunkRows - 1, chunkRows, tileRows + 1} {
-		for _, v := range mustBlock(stepTable, randomRows(stepTable, count)).views {
-			for c, place := range v.columns {
-				for bit := range place.planes {
-					if at := v.planeOffset(c, bit, v.wholeTiles); at%chunkBytes != 0 {
-						t.Errorf("with %d rows, plane %d of column %d starts at byte %d", count, bit, c, at)
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestTheSizeOfASetOfPatientsIsNotItsRows(t *testing.T) {
-	block := mustBlock(stepTable, randomRows(stepTable, 100))
-	program := must(Compile(stepTable, &Scan{Measures: []Measure{{Kind: Distinct}}}))
-	sizes, counts := map[int]bool{}, map[Cell]bool{}
-	for _, draw := range []int{0, 1, chunkRows - 1} {
-		program.dither = func(int) int { return draw }
-		partial := program.NewPartial()
-		program.Add(partial, 0, block)
-		sizes[len(must(partial.MarshalBinary()))], counts[partial.Cells(0)[0]] = true, true
-	}
-	if len(sizes) != 3 || len(counts) != 1 {
-		t.Errorf("three draws gave the sizes %v and the counts %v", sizes, counts)
 	}
 }

@@ -12,7 +12,7 @@ func (c *compiler) stored(column int) number {
 		kind := inputPlane
 		if column == c.sorting.runColumn {
 			kind = inputRunBit
-		} else if column == DayColumn && c.onPeriods() {
+		} else if column == DayColumn {
 			kind = inputDayBit
 		}
 		*planes = c.inputPlanes(kind, column, c.coding(column).planes)
@@ -46,7 +46,7 @@ func (c *compiler) inStored(column int, spans []Span) wire {
 	switch {
 	case column == c.sorting.runColumn:
 		return c.input(input{kind: inputRuns, column: column, spans: spans})
-	case column == DayColumn && c.onPeriods() && c.dayTests < mostDayTests:
+	case column == DayColumn && c.dayTests < mostDayTests:
 		c.dayTests++
 		return c.input(input{kind: inputDays, column: column, spans: spans})
 	case c.looksUp(column, len(spans)) && c.coding(column).planes >= leastLookupBits && c.lookupBytes < mostLookupBytes:

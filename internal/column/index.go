@@ -24,7 +24,7 @@ const mostBinBits = 12
 
 // indexedColumn returns the widest category, if that is too wide to be a run column, and otherwise noColumn.
 func (s Shape) indexedColumn() int {
-	if widest := s.runColumn(1<<32 - 1); widest != noColumn && s[widest].Size > mostPeriodRunCodes {
+	if widest := s.runColumn(1<<32 - 1); widest != noColumn && s[widest].Size > mostRunCodes {
 		return widest
 	}
 	return noColumn

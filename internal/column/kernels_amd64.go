@@ -14,7 +14,7 @@ func availableKernels() []*kernels {
 }
 
 // The assembly checks no bounds. A table has a slot for every number that its
-// planes can spell, so not even a forged block can write outside one.
+// planes can spell, so not even a forged segment can write outside one.
 
 var avx512 = kernels{
 	execute:    executeAVX512,

@@ -14,7 +14,7 @@ func TestLongListsOnAWideColumn(t *testing.T) {
 		list.Spans = append(list.Spans, Span{first, first + length})
 	}
 	scan := Scan{Where: list, Keys: []Key{{Groups: 9001}}, Measures: []Measure{{Kind: Count}}}
-	if inputs := must(Compile(s, &scan)).computed; !slices.ContainsFunc(inputs, func(in input) bool { return in.kind == inputLookup }) {
+	if inputs := compile(s, &scan, fastest).computed; !slices.ContainsFunc(inputs, func(in input) bool { return in.kind == inputLookup }) {
 		t.Fatal("the list is not looked up")
 	}
 	checkScan(t, s, scan, rowsOf(s, 9001, func(row, _ int) uint32 { return uint32(row) }))

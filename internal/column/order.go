@@ -3,8 +3,6 @@ package column
 import (
 	"cmp"
 	"slices"
-
-	"ration/internal/schema"
 )
 
 // Order is one of the one or two orders in which a day's rows are stored. Each is sorted by some
@@ -29,9 +27,7 @@ const (
 	// The run column has a size between these. A narrower one is as cheap in
 	// planes, and a wider one has runs too short to pay.
 	leastRunCodes = 32
-	mostRunCodes  = 2048
-	// A period has only one bucket's rows, so its runs are shorter.
-	mostPeriodRunCodes = 1024
+	mostRunCodes  = 1024
 	// mostNarrowRuns keeps the runs of the narrow categories about a chunk long.
 	mostNarrowRuns = 256
 	// mostSidePlanes bounds the room that the side order takes.
@@ -53,24 +49,13 @@ func (s Shape) runColumn(mostCodes uint32) int {
 	return best
 }
 
-// orders returns the orders of a day block.
-func orders(s *schema.Schema) []Order { return ShapeOf(s).orders(mostRunCodes) }
-
-// Orders returns the orders of each day of a period. The first has the planes of every column.
-// The rule is part of the stored format.
+// Orders returns the orders of each day of a period. The rule is part of the stored format.
+//
+// The main order is sorted by the narrowest categories, and has the planes of every column. The side
+// order is sorted by the run column. If the table lacks either kind, there is only a main order.
 func (s Shape) Orders() []Order {
-	all := s.orders(mostPeriodRunCodes)
-	if main := &all[mainOrder]; main.runColumn != noColumn {
-		main.stored[main.runColumn], main.runColumn = true, noColumn
-	}
-	return all
-}
-
-// orders sorts the main order by the narrowest categories, and the side order by
-// the run column. If the table lacks either, there is only a main order.
-func (s Shape) orders(mostCodes uint32) []Order {
 	main := Order{stored: slices.Repeat([]bool{true}, len(s)), runColumn: noColumn}
-	side := Order{stored: make([]bool, len(s)), runColumn: s.runColumn(mostCodes)}
+	side := Order{stored: make([]bool, len(s)), runColumn: s.runColumn(mostRunCodes)}
 	var narrow []int
 	for c := range s {
 		if s[c].Size < leastRunCodes {
@@ -90,8 +75,7 @@ func (s Shape) orders(mostCodes uint32) []Order {
 	case side.runColumn == noColumn:
 		return []Order{main}
 	case main.sortedBy == nil:
-		main.runColumn, main.stored[side.runColumn] = side.runColumn, false
-		main.sortFirstBy(s, main.runColumn)
+		main.sortFirstBy(s, side.runColumn)
 		return []Order{main}
 	}
 	side.sortFirstBy(s, side.runColumn)

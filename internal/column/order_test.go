@@ -8,7 +8,7 @@ import (
 )
 
 func TestOrdersFollowTheSchema(t *testing.T) {
-	both := orders(tableOf(111, -3, -12, -200, -6, -520, -6, 2, 30))
+	both := ShapeOf(tableOf(111, -3, -12, -200, -6, -520, -6, 2, 30)).Orders()
 	if got := both[mainOrder].sortedBy; !slices.Equal(got, []int{6, 4, 1}) {
 		t.Errorf("the main order is by %v", got)
 	}
@@ -16,7 +16,7 @@ func TestOrdersFollowTheSchema(t *testing.T) {
 		t.Errorf("the side order is %+v", got)
 	}
 	for _, s := range []*schema.Schema{tableOf(-3, -6), tableOf(111, -200)} {
-		if got := orders(s); len(got) != 1 || got[mainOrder].sortedBy == nil {
+		if got := ShapeOf(s).Orders(); len(got) != 1 || got[mainOrder].sortedBy == nil {
 			t.Errorf("got %+v, want one sorted order", got)
 		}
 	}
@@ -38,7 +38,7 @@ func TestScansUseTheSideOrderOnlyIfItHasTheirColumns(t *testing.T) {
 		{Scan{Where: In(3, Span{1, 50}), Keys: wide, Measures: moments(6)[:2]}, mainOrder},
 		{Scan{Keys: wide, Measures: []Measure{{Kind: Distinct}}}, mainOrder},
 	} {
-		if got := must(Compile(s, &c.scan)).order; got != c.want {
+		if got := must(Check(s, &c.scan)).orderFor(ShapeOf(s).Orders()); got != c.want {
 			t.Errorf("scan %d reads order %d, want %d", i, got, c.want)
 		}
 		checkScan(t, s, c.scan, days...)

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// Cell is an exact total. It cannot overflow: a square is below 2^64, a block
+// Cell is an exact total. It cannot overflow: a square is below 2^64, a day
 // has at most 2^27 rows and a scan at most 2^31 days.
 type Cell struct {
 	High, Low uint64
@@ -26,26 +26,22 @@ func (c *Cell) add(other Cell) {
 	c.High += other.High + carry
 }
 
-// Partial holds a scan's exact result over some blocks. It must never reach an
+// Partial holds a scan's exact result over some rows. It must never reach an
 // analyst, and is not safe for concurrent use.
 type Partial struct {
-	checked  *Checked
-	cells    [][]Cell      // by measure
-	patients []*patientSet // by measure; nil unless it is Distinct
-	worker   *worker       // holds totals that the cells lack; nil once settled
+	checked *Checked
+	cells   [][]Cell // by measure
+	worker  *worker  // holds totals that the cells lack; nil once settled
 }
 
-// NewPartial returns the result over no blocks.
+// NewPartial returns the result over no rows.
 func (c *Checked) NewPartial() *Partial { return c.newPartial(resident[Cell]) }
 
 func (c *Checked) newPartial(zeros func(length int) []Cell) *Partial {
 	measures := c.scan.Measures
-	partial := &Partial{checked: c, cells: make([][]Cell, len(measures)), patients: make([]*patientSet, len(measures))}
+	partial := &Partial{checked: c, cells: make([][]Cell, len(measures))}
 	for m := range measures {
 		partial.cells[m] = zeros(c.groups * measures[m].BinCount())
-		if measures[m].Kind == Distinct {
-			partial.patients[m] = &patientSet{groups: c.groups, portion: c.scan.Portion}
-		}
 	}
 	return partial
 }
@@ -53,21 +49,14 @@ func (c *Checked) newPartial(zeros func(length int) []Cell) *Partial {
 // Cells returns a measure's cells, which are valid until p next changes.
 func (p *Partial) Cells(measure int) []Cell {
 	p.Settle()
-	if set := p.patients[measure]; set != nil {
-		set.count(p.cells[measure])
-	}
 	return p.cells[measure]
 }
 
-// Merge adds a result of the same scan over other blocks, which nobody else may be using.
+// Merge adds a result of the same scan over other rows, which nobody else may be using.
+// If the scan counts distinct patients, the two must have no patient in common.
 func (p *Partial) Merge(other *Partial) {
 	other.Settle()
 	for m, cells := range p.cells {
-		if set := p.patients[m]; set != nil && other.patients[m] != nil {
-			set.merge(other.patients[m])
-			continue
-		}
-		p.patients[m] = nil // one result is of periods, so the other has no day blocks
 		for i, cell := range other.cells[m] {
 			cells[i].add(cell)
 		}
@@ -85,59 +74,12 @@ func (p *Partial) Remove(other *Partial) {
 	}
 }
 
-// PatientParts is the number of parts that distinct patients are counted in.
-const PatientParts = parts
-
-// PatientCounter counts some of the parts of a Partial's distinct patients.
-// Several may work on one Partial at once.
-type PatientCounter struct {
-	partial  *Partial
-	counters []partCounter // by measure
-}
-
-// PatientCounters returns a source of counters. No more blocks may be added to p.
-func (p *Partial) PatientCounters() func() *PatientCounter {
-	p.Settle()
-	return func() *PatientCounter { return &PatientCounter{p, make([]partCounter, len(p.patients))} }
-}
-
-// Count counts one part.
-func (c *PatientCounter) Count(part int) {
-	for m, set := range c.partial.patients {
-		if set == nil || len(set.batches) == 0 {
-			continue
-		}
-		if c.counters[m].groups == nil {
-			c.counters[m].groups = resident[groupCount](set.groups)
-		}
-		c.counters[m].countPart(set.batches, part)
-	}
-}
-
-// KeepCounts replaces the distinct patients by their numbers, which frees their
-// memory. The counters must have counted each part once between them. After it, p
-// can only be read, or be merged with other Portions of the same blocks that have
-// been counted too.
-func (p *Partial) KeepCounts(counters []*PatientCounter) {
-	for m, set := range p.patients {
-		if set == nil {
-			continue
-		}
-		clear(p.cells[m])
-		for _, c := range counters {
-			c.counters[m].addTo(p.cells[m])
-		}
-		p.patients[m] = nil
-	}
-}
-
-// partialFormatFixed is the format of a Partial: this byte, and then each
-// measure. A cell is little-endian, in as many bytes as its largest possible
-// value takes, so the size tells nothing of the rows that match. Distinct
-// patients are as patientSet.append writes them. Format 1 was never released.
+// partialFormatFixed is the format of a Partial: this byte, and then each measure. A cell is little-endian, in as
+// many bytes as its largest possible value takes, so the size tells nothing of the rows that match. A measure of distinct
+// patients is a single 0, which release 0.5.0 sends if it has read no rows. Format 1 was never released.
 const partialFormatFixed = 2
 
-// partialFormatCounted has cells for distinct patients too, which a Pass has counted.
+// partialFormatCounted has cells for distinct patients too.
 const partialFormatCounted = 3
 
 const wholeCellBytes = 16
@@ -158,10 +100,6 @@ func (p *Partial) MarshalBinary() ([]byte, error) {
 	p.Settle()
 	data := append(make([]byte, 0, 256), partialFormatFixed)
 	for m, cells := range p.cells {
-		if set := p.patients[m]; set != nil {
-			data = set.append(data)
-			continue
-		}
 		if p.checked.scan.Measures[m].Kind == Distinct {
 			data[0] = partialFormatCounted
 		}
@@ -174,8 +112,7 @@ func (p *Partial) MarshalBinary() ([]byte, error) {
 	return data, nil
 }
 
-// DecodePartial reads an encoded result of the same scan. The result may refer
-// to data, which must not change.
+// DecodePartial reads an encoded result of the same scan.
 func (c *Checked) DecodePartial(data []byte) (*Partial, error) {
 	partial := c.NewPartial()
 	if err := partial.MergeBinary(data); err != nil {
@@ -184,23 +121,16 @@ func (c *Checked) DecodePartial(data []byte) (*Partial, error) {
 	return partial, nil
 }
 
-// MergeBinary is Merge for an encoded result. If that has the patients of day blocks, p then
-// refers to data, which must not change. After an error, p is useless.
+// MergeBinary is Merge for an encoded result. After an error, p is useless.
 func (p *Partial) MergeBinary(data []byte) error {
 	r := &reader{rest: data}
-	switch format := r.varint(); format {
-	case partialFormatFixed:
-	case partialFormatCounted:
-		clear(p.patients)
-	default:
+	if format := r.varint(); format != partialFormatFixed && format != partialFormatCounted {
 		return fmt.Errorf("read partial result: unknown format %d", format)
 	}
 	for m, cells := range p.cells {
 		measure := &p.checked.scan.Measures[m]
 		switch {
-		case p.patients[m] != nil:
-			p.patients[m].read(r)
-		case measure.Kind == Distinct && data[0] == partialFormatFixed: // only a result of no rows can join those of periods
+		case measure.Kind == Distinct && data[0] == partialFormatFixed:
 			r.failed = r.varint() != 0 || r.failed
 		default:
 			width := p.checked.cellBytes(measure)
@@ -252,9 +182,4 @@ func (r *reader) bytes(count int) (taken []byte) {
 	}
 	taken, r.rest = r.rest[:count], r.rest[count:]
 	return taken
-}
-
-// words consumes the bytes of count uint64s.
-func (r *reader) words(count uint64) []byte {
-	return r.bytes(8 * int(min(count, uint64(len(r.rest))+1)))
 }

@@ -14,23 +14,22 @@ func TestCellsCarryPastOneWord(t *testing.T) {
 
 func TestAPartialCanBeReadAndThenGrow(t *testing.T) {
 	s := tableOf(10)
-	block := mustBlock(s, randomRows(s, 1000))
-	program := must(Compile(s, &Scan{Measures: []Measure{{Kind: Count}}}))
+	stored := store(s, randomRows(s, 1000))[0]
+	scanner, program := scannerOf(s, &Scan{Measures: []Measure{{Kind: Count}}}, fastest, stored)
 	partial := program.NewPartial()
 	for round := range uint64(3) {
 		if got := partial.Cells(0)[0]; got != (Cell{Low: 1000 * round}) {
-			t.Fatalf("after %d blocks: %v", round, got)
+			t.Fatalf("after %d passes: %v", round, got)
 		}
-		program.Add(partial, 0, block)
+		addDays(scanner, partial, stored)
 	}
 }
 
 func TestDecodePartialRefusesWhatDoesNotFit(t *testing.T) {
 	s := tableOf(10)
-	program := must(Compile(s, &Scan{Measures: append(moments(0), Measure{Kind: Distinct})}))
-	partial := program.NewPartial()
-	program.Add(partial, 0, mustBlock(s, randomRows(s, 20)))
-	data := must(partial.MarshalBinary())
+	stored := store(s, randomRows(s, 20))[0]
+	scanner, program := scannerOf(s, &Scan{Measures: append(moments(0), Measure{Kind: Distinct})}, fastest, stored)
+	data := must(addDays(scanner, program.NewPartial(), stored).MarshalBinary())
 	for size := range data {
 		if _, err := program.DecodePartial(data[:size]); err == nil {
 			t.Fatalf("%d of %d bytes were accepted", size, len(data))

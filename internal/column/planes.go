@@ -6,10 +6,25 @@ import (
 	"unsafe"
 )
 
+const (
+	chunkBytes = 64 // a cache line, and a vector register
+	chunkRows  = 8 * chunkBytes
+	tileChunks = 16
+	tileRows   = tileChunks * chunkRows
+	tileBytes  = tileChunks * chunkBytes
+	tileWords  = tileBytes / 8
+)
+
+// vector holds one bit for each row of a tile, row r at bit r%64 of word r/64.
+// A plane is the vector of one bit of a column's codes.
+type vector [tileWords]uint64
+
+func ceilingDivide(a, b int) int { return (a + b - 1) / b }
+
 // While a tile is counted, the next one's planes are fetched from memory. That takes about as
 // long as the counting, so each stage of a tile fetches a part of them that suits its own time.
 
-// storedPlane is a plane of a block that a program reads.
+// storedPlane is a plane of a period that a program reads.
 type storedPlane struct {
 	column, bit int
 	operand     operand // operandLow if the plane is only looked up
@@ -17,7 +32,7 @@ type storedPlane struct {
 
 // fetchPlan lists a program's planes, and says which stage fetches how many. The tallies fetch the rest.
 type fetchPlan struct {
-	// stored is in the order of a block, which lets the processor see where the reads are going.
+	// stored is in the order of a segment, which lets the processor see where the reads are going.
 	stored             []storedPlane
 	perPage, inMachine int
 }

@@ -13,12 +13,12 @@ import (
 //
 // It works on a tile of rows at a time. A machine first computes filters and
 // groups from the planes, as vectors of bits, and tallies then add those up.
-// Every choice of method is made here, from the scan and the schema: a block
+// Every choice of method is made here, from the scan and the schema: a period
 // decides only how many rows there are.
 type Program struct {
 	*Checked
 	fetchPlan
-	order     int // that the blocks are read in
+	order     int // that the rows are read in
 	kernels   *kernels
 	machine   machine
 	tallies   []tally
@@ -42,9 +42,6 @@ var errTooLarge = errors.New("compile scan: its filters and keys are too intrica
 
 // Bytes returns the memory of compiling the program and running it on one core, apart from the Partial.
 func (p *Program) Bytes() int64 { return p.bytes + p.WorkerBytes() }
-
-// Compile checks a scan, which must not change afterwards.
-func Compile(s *schema.Schema, scan *Scan) (*Program, error) { return compile(s, scan, fastest) }
 
 // Weigh compiles the scan for a program of at most so many bytes, and sets ProgramBytes and Instructions.
 // Prices and refusals rest on those, so it compiles as for the plainest processor, whichever it runs on.
@@ -81,27 +78,10 @@ type compiler struct {
 	// These count the memory of the bitmaps for lookups, and of the lists of slots.
 	lookupBytes, slotCount int
 
-	// These are only for periods.
 	patientNumber number
 	meetsNewer    bool   // whether any column may hold values that the plan lacks
 	unknowns      []wire // by column: the rows that do
 	dayTests      int
-}
-
-func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
-	checked, err := Check(s, scan)
-	if err != nil {
-		return nil, err
-	}
-	return checked.compile(k, MaxProgramBytes)
-}
-
-// Compile makes the scan ready to run on rows.
-func (c *Checked) Compile() (*Program, error) { return c.compile(fastest, MaxProgramBytes) }
-
-// compile compiles for day blocks.
-func (c *Checked) compile(k *kernels, mostBytes int64) (*Program, error) {
-	return c.compileFor(layout{orders: orders(c.schema)}, k, mostBytes)
 }
 
 // compileFor stops adding gates at its limit. Bitmaps and slots have limits of their own, and a
@@ -146,7 +126,7 @@ func (c *compiler) program(tallies []tally) *Program {
 	m := c.assemble()
 	p := &Program{
 		Checked: c.Checked, fetchPlan: c.planFetches(m, tallies), order: c.order, kernels: c.kernels, machine: m, tallies: tallies,
-		warm: c.keepsWarm(c.scan, c.onPeriods()), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
+		warm: c.keepsWarm(c.scan, true), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
 	}
 	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != DayColumn }))
 	p.readsRuns = slices.ContainsFunc(p.computed, func(in input) bool { return in.kind == inputRuns || in.kind == inputRunBit }) ||
@@ -166,7 +146,7 @@ type tally struct {
 	bins     *Key
 	column   int
 	mask     wire
-	days     []digit // these are the same for a whole block, so they only move the cells
+	days     []digit // these are the same for a whole day, so they only move the cells
 	counter  counter
 	cost     int // of the counter, for a tile
 }
@@ -203,15 +183,7 @@ func (c *compiler) tallies(scan *Scan) []tally {
 	c.present = c.input(input{kind: inputPresent})
 	where := c.and(c.filter(scan.Where), c.present)
 	var tallies []tally
-	portion, set := scan.Portion, uint32(0)
 	for index, m := range scan.Measures {
-		if m.Kind == Distinct {
-			if set++; portion.Set != 0 && portion.Set != set {
-				continue
-			}
-		} else if portion.Index > 0 || portion.Set > 1 {
-			continue
-		}
 		next := tally{measures: noMeasures, column: noColumn, bins: m.Bins}
 		place, own := Count, c.filter(m.Where)
 		switch m.Kind {
@@ -262,7 +234,7 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 		place(&keys[i])
 	}
 
-	if t.distinct && c.onPeriods() {
+	if t.distinct {
 		if marks := c.newMarkCounter(t, slices.Concat(sorted, unsorted)); marks != nil {
 			t.cost = c.costs.scatterSums
 			return marks
@@ -273,10 +245,7 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 	s.mask = c.and(t.mask, s.mask)
 	if t.distinct {
 		t.cost = directCostFactor * c.costs.scatterSums
-		if c.onPeriods() {
-			return c.newDistinct(t, s)
-		}
-		return c.newDirect(t, s)
+		return c.newDistinct(t, s)
 	}
 	best := c.planScatter(t, s, sorted)
 	best = c.cheaper(best, c.planPairs(t, s, best))

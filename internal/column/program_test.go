@@ -1,6 +1,7 @@
 package column
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/big"
@@ -21,24 +22,91 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func mustBlock(s *schema.Schema, rows Rows) *DayBlock { return must(Open(s, must(Build(s, rows)))) }
+// A storedDay is a period of one day, with its sections.
+type storedDay struct {
+	Period
+	columns   [][]Planes // by order and column
+	patients  Planes
+	runStarts [][]uint32 // by order
+}
 
-// scanOnTwoNodes takes the path of a job: the scan travels, another node scans
-// every other day, and its result travels back.
-func scanOnTwoNodes(t *testing.T, s *schema.Schema, scan *Scan, blocks []*DayBlock, k *kernels) *Partial {
-	t.Helper()
+func (s *storedDay) Column(order, column int) (Planes, error) { return s.columns[order][column], nil }
+func (s *storedDay) Patients() (Planes, error)                { return s.patients, nil }
+func (s *storedDay) RunStarts(order int) ([]uint32, error)    { return s.runStarts[order], nil }
+func (*storedDay) Index() ([]byte, error)                     { return nil, nil }
+func (*storedDay) BeforeLongStep()                            {}
+
+// store lays out the days of one bucket.
+func store(table *schema.Schema, days ...Rows) (stored []*storedDay) {
+	shape, numbers := ShapeOf(table), map[uint64]uint32{}
+	for _, rows := range days {
+		for _, patient := range rows.Patients {
+			numbers[patient] = cmp.Or(numbers[patient], uint32(len(numbers)+1))
+		}
+	}
+	for _, rows := range days {
+		count := len(rows.Patients)
+		s := &storedDay{Period: Period{Shape: shape, Orders: shape.Orders(), DayStarts: []uint32{0, uint32(count)}, Patients: uint32(len(numbers) + 1)}}
+		given, patients, columns := make([]uint32, count), make([]uint32, count), make([][]uint32, len(shape))
+		for row, patient := range rows.Patients {
+			given[row], patients[row] = uint32(row), numbers[patient]
+		}
+		for c, codes := range rows.Codes {
+			columns[c] = slices.Clone(codes)
+			ColumnShape{Size: shape[c].Size}.ToValues(columns[c])
+			shape[c].ToStored(columns[c])
+		}
+		planesOf := func(numbers, sorted []uint32, planes int) Planes {
+			made := Planes{make([]byte, planes*ScanStride(count)), planes, ScanStride(count)}
+			Put([]Planes{made}, [][]uint32{numbers}, sorted, 0)
+			return made
+		}
+		for o, order := range s.Orders {
+			sorted, lengths := order.Sort(columns, given)
+			s.columns, s.runStarts = append(s.columns, nil), append(s.runStarts, []uint32{0})
+			for c := range shape {
+				s.columns[o] = append(s.columns[o], planesOf(columns[c], sorted, shape[c].Planes()))
+			}
+			for run, length := range lengths {
+				s.runStarts[o] = append(s.runStarts[o], s.runStarts[o][run]+length)
+			}
+			if o == mainOrder {
+				s.patients = planesOf(patients, sorted, PatientPlanes(s.Period.Patients))
+			}
+		}
+		stored = append(stored, s)
+	}
+	return stored
+}
+
+// scannerOf returns a scanner that uses some kernels, and its program for a stored day.
+func scannerOf(table *schema.Schema, scan *Scan, k *kernels, stored *storedDay) (*Scanner, *Program) {
+	scanner := NewScanner(must(Check(table, scan)))
+	scanner.kernels = k
+	return scanner, must(scanner.suit(&stored.Period)).program
+}
+
+// compile returns the program for a period with no rows.
+func compile(table *schema.Schema, scan *Scan, k *kernels) *Program {
+	_, program := scannerOf(table, scan, k, store(table, Rows{})[0])
+	return program
+}
+
+// addDays adds stored days to a result in one pass, as the scan's first days.
+func addDays(scanner *Scanner, partial *Partial, days ...*storedDay) *Partial {
+	pass := scanner.Start(partial, days[0].Period.Patients, func() bool { return true })
+	for i, stored := range days {
+		must(0, pass.Add(stored.DayAs(0, scanner.checked.scan.Days.First+day.Day(i)), stored))
+	}
+	return must(partial, pass.Finish())
+}
+
+// scanOnAnotherNode takes the path of a job: the scan travels, and its result travels back.
+func scanOnAnotherNode(s *schema.Schema, scan *Scan, days []*storedDay, k *kernels) *Partial {
 	var sent Scan
-	if err := sent.UnmarshalBinary(must(scan.MarshalBinary())); err != nil {
-		t.Fatal(err)
-	}
-	programs := [2]*Program{must(compile(s, scan, k)), must(compile(s, &sent, k))}
-	partials := [2]*Partial{programs[0].NewPartial(), programs[1].NewPartial()}
-	for i, block := range blocks {
-		programs[i%2].Add(partials[i%2], scan.Days.First+day.Day(i), block)
-	}
-	programs[0].Add(partials[0], scan.Days.Last+1, blocks[0])
-	partials[0].Merge(must(programs[0].DecodePartial(must(partials[1].MarshalBinary()))))
-	return partials[0]
+	must(0, sent.UnmarshalBinary(must(scan.MarshalBinary())))
+	scanner, program := scannerOf(s, &sent, k, days[0])
+	return must(must(Check(s, scan)).DecodePartial(must(addDays(scanner, program.NewPartial(), days...).MarshalBinary())))
 }
 
 func compareCells(t *testing.T, seed uint64, got *Partial, want []map[int]*big.Int) {
@@ -75,16 +143,16 @@ func everyPlan() (all []*kernels) {
 func TestScansAgreeWithTheNaiveEvaluator(t *testing.T) {
 	for seed := range *seeds {
 		m := newMaker(seed)
-		days, blocks := make([]Rows, m.days), make([]*DayBlock, m.days)
+		days := make([]Rows, m.days)
 		for i := range days {
 			days[i] = m.rows(pick(m, 0, 1, 63, 64, 512, 513, m.IntN(3000), m.IntN(3000), m.IntN(20_000)))
-			blocks[i] = mustBlock(m.schema, days[i])
 		}
+		stored := store(m.schema, days...)
 		for range 6 {
 			scan := m.scan()
 			want := naiveScan(m.schema, scan, days)
 			for _, k := range everyPlan() {
-				compareCells(t, seed, scanOnTwoNodes(t, m.schema, scan, blocks, k), want)
+				compareCells(t, seed, scanOnAnotherNode(m.schema, scan, stored, k), want)
 			}
 		}
 	}
@@ -125,13 +193,9 @@ func randomRows(s *schema.Schema, count int) Rows {
 func checkScan(t *testing.T, s *schema.Schema, scan Scan, days ...Rows) {
 	t.Helper()
 	scan.Days.Last = day.Day(len(days) - 1)
-	var blocks []*DayBlock
-	for _, rows := range days {
-		blocks = append(blocks, mustBlock(s, rows))
-	}
-	want := naiveScan(s, &scan, days)
+	stored, want := store(s, days...), naiveScan(s, &scan, days)
 	for _, k := range everyPlan() {
-		compareCells(t, 0, scanOnTwoNodes(t, s, &scan, blocks, k), want)
+		compareCells(t, 0, scanOnAnotherNode(s, &scan, stored, k), want)
 	}
 }
 
@@ -149,7 +213,7 @@ func TestPlansFollowTheNumberOfGroups(t *testing.T) {
 		scan := &Scan{Keys: []Key{{Column: c.key, Groups: int(s.Columns[c.key].Size())}}, Measures: moments(c.summed)[:2]}
 		k := portable
 		k.costs = costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000, page: 250, laneByte: 450}
-		tallies := must(compile(s, scan, &k)).tallies
+		tallies := compile(s, scan, &k).tallies
 		if got, want := fmt.Sprintf("%T", tallies[0].counter), fmt.Sprintf("%T", c.want); len(tallies) != 1 || got != want {
 			t.Errorf("average of column %d by %d: %d passes, the first by %s; want one by %s", c.summed, c.key, len(tallies), got, want)
 		}
@@ -158,15 +222,13 @@ func TestPlansFollowTheNumberOfGroups(t *testing.T) {
 
 func TestOneProgramServesManyGoroutines(t *testing.T) {
 	s := tableOf(-520, 111, 5000)
-	block := mustBlock(s, randomRows(s, 20_000))
-	program := must(Compile(s, &Scan{Keys: []Key{{Column: 0, Groups: 520}, {Column: 1, Groups: 111}}, Measures: moments(2)}))
+	stored := store(s, randomRows(s, 20_000))[0]
+	scanner, program := scannerOf(s, &Scan{Keys: []Key{{Column: 0, Groups: 520}, {Column: 1, Groups: 111}}, Measures: moments(2)}, fastest, stored)
 	var results [4][]byte
 	var wait sync.WaitGroup
 	for i := range results {
 		wait.Go(func() {
-			partial := program.NewPartial()
-			program.Add(partial, 0, block)
-			results[i] = must(partial.MarshalBinary())
+			results[i] = must(addDays(scanner, program.NewPartial(), stored).MarshalBinary())
 		})
 	}
 	wait.Wait()

@@ -71,7 +71,7 @@ func TestAnIndexIsPaidForAndReadOnlyIfItSavesMoreThanItsDelay(t *testing.T) {
 		isRead bool
 	}{{usual, few, true}, {usual, many, false}, {huge, many, true}} {
 		table := tableOf(-74_000)
-		table.Cap, table.Unit, table.OnSegments = c.limit, c.unit, true
+		table.Cap, table.Unit = c.limit, c.unit
 		scan := &Scan{Days: day.Range{Last: 1095}, Where: In(0, Span{0, 999}), Measures: []Measure{{Kind: Distinct}}}
 		wide := &Scan{Days: scan.Days, Where: In(0, Span{0, 70_000}), Measures: scan.Measures}
 		isRead, isPaid := must(Check(table, scan)).narrowing != nil, scan.Shift(table) > wide.Shift(table)

@@ -10,7 +10,7 @@ import (
 // older or a newer one. The scan speaks of the plan's codes, in which NULL is last. This file
 // translates those to what the period stores, when the scan is compiled and not for each row.
 
-// layout is all that a program must know of the periods that it can read. For day blocks it has only orders.
+// layout is all that a program must know of the periods that it can read.
 type layout struct {
 	orders   []Order
 	codings  []coding // by column of the plan; zero for those that the scan doesn't read
@@ -47,11 +47,8 @@ func (c *Checked) layoutOf(p *Period) (layout, error) {
 }
 
 // dearestLayout returns the layout that a scan is weighed for. A period of another revision may have no
-// runs of a column, and its tests then take gates. So on segments, a scan is weighed with no side order.
+// runs of a column, and its tests then take gates. So a scan is weighed with no side order.
 func (c *Checked) dearestLayout() layout {
-	if !c.schema.OnSegments {
-		return layout{orders: orders(c.schema)}
-	}
 	shape := ShapeOf(c.schema)
 	l, _ := c.layoutOf(&Period{Shape: shape, Orders: shape.Orders()[:sideOrder], Patients: math.MaxUint32}) // a table fits its own shape
 	return l
@@ -64,10 +61,8 @@ func (c *Checked) patientPlanesOf(p *Period) int {
 	return PatientPlanes(p.Patients)
 }
 
-func (c *compiler) onPeriods() bool { return c.codings != nil }
-
 func (c *compiler) coding(column int) coding {
-	if column == DayColumn || !c.onPeriods() {
+	if column == DayColumn {
 		return coding{planes: bits.Len32(c.null(column))}
 	}
 	return c.codings[column]

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
-	"slices"
 
 	"ration/internal/schema"
 )
 
-// MaxRows bounds the rows of one block.
+// MaxRows bounds the rows of one day.
 const MaxRows = 1 << 27
 
 // Rows holds one day's rows, column by column.
@@ -102,7 +101,7 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 	return seal(AppendPatients(data[:size], r.Doubted)), nil
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote. Build checks it against a schema.
+// UnmarshalBinary reads what MarshalBinary wrote.
 func (r *Rows) UnmarshalBinary(data []byte) error {
 	body, err := unseal(data, rowsFormatBytes, rowsHeaderBytes)
 	if err != nil {
@@ -153,26 +152,6 @@ func (r Rows) checkShape() error {
 	return nil
 }
 
-// check refuses rows that would break the sensitivity that noise is scaled to:
-// an undeclared code, or too many rows of one patient. Rows{} is an empty day.
-func (r Rows) check(s *schema.Schema) error {
-	if len(r.Codes) != len(s.Columns) && len(r.Codes)+len(r.Patients) > 0 {
-		return fmt.Errorf("the rows have %d columns, and the schema has %d", len(r.Codes), len(s.Columns))
-	}
-	if err := r.checkShape(); err != nil {
-		return err
-	}
-	for c, codes := range r.Codes {
-		if Largest(codes) > s.Columns[c].Null() {
-			return fmt.Errorf("column %s holds a code outside its declared values", s.Columns[c].Name)
-		}
-	}
-	if mostRows(r.Patients) > s.Unit.RowsPerDay {
-		return fmt.Errorf("a patient has more than the %d rows a day that the schema allows", s.Unit.RowsPerDay)
-	}
-	return nil
-}
-
 // Largest is slices.Max, but returns 0 for no numbers. It keeps four maxima, so that no step waits for the one before.
 func Largest(numbers []uint32) uint32 {
 	var a, b, c, d uint32
@@ -185,28 +164,19 @@ func Largest(numbers []uint32) uint32 {
 	return max(a, b, c, d)
 }
 
-// mostRows returns how often the most frequent patient occurs.
-func mostRows(patients []uint64) int {
-	if slices.IsSorted(patients) { // as the loader sends them. A large day's table would not fit the cache.
-		most := 0
-		for i, patient := range patients {
-			if patients[i-most] == patient {
-				most++
-			}
-		}
-		return most
+// AppendPatients appends patients to a list of little-endian words.
+func AppendPatients(listed []byte, patients []uint64) []byte {
+	for _, patient := range patients {
+		listed = binary.LittleEndian.AppendUint64(listed, patient)
 	}
-	// A slot holds the position, from 1, of one of a patient's rows, and the patient's count.
-	type slot struct{ row, count uint32 }
-	tableBits := bits.Len(uint(2 * len(patients)))
-	table, most := make([]slot, 1<<tableBits), uint32(0)
-	for i, patient := range patients {
-		at := patient * spread >> (64 - tableBits)
-		for table[at].row != 0 && patients[table[at].row-1] != patient {
-			at = (at + 1) & uint64(len(table)-1)
-		}
-		table[at] = slot{uint32(i + 1), table[at].count + 1}
-		most = max(most, table[at].count)
+	return listed
+}
+
+// ListedPatients reads what AppendPatients returned.
+func ListedPatients(listed []byte) (patients []uint64) {
+	patients = make([]uint64, len(listed)/8)
+	for i := range patients {
+		patients[i] = binary.LittleEndian.Uint64(listed[8*i:])
 	}
-	return int(most)
+	return patients
 }

@@ -19,16 +19,8 @@ type runCounter struct {
 	byLength bool
 }
 
-// The costs of runs were measured with this many weighings a tile, on blocks of typicalTiles.
-const measuredWeighings, typicalTiles = 93, 7
-
-// dayTiles returns the tiles of a typical day. A period has only one bucket's part of each day.
-func (c *compiler) dayTiles() int {
-	if c.onPeriods() {
-		return 1
-	}
-	return typicalTiles
-}
+// The costs of runs were measured with this many weighings a tile. A day of a bucket is taken to be one tile.
+const measuredWeighings = 93
 
 type runPass struct {
 	mask   operand
@@ -59,12 +51,12 @@ func (c *compiler) planRuns(t *tally, keys []digit, others slots) plan {
 		}
 	}
 	cost := (len(summed[Count])+min(1, len(summed[Sum])))*c.costs.runs + len(summed[Sum])*c.costs.runPlane
-	cost = c.costs.gate + cost*(tileChunks+len(r.ends)/c.dayTiles())/measuredWeighings
+	cost = c.costs.gate + cost*(tileChunks+len(r.ends))/measuredWeighings
 	if decoded != nil {
 		cost += (1 + ceilingDivide(len(decoded), 8)) * c.costs.laneByte
 	}
 	if r.byLength = t.column == noColumn && others.mask == c.present && len(others.number) == 0 && len(live) == 1; r.byLength {
-		cost = len(r.ends) / c.dayTiles()
+		cost = len(r.ends)
 	}
 	return plan{len(live) * cost, len(live) + len(decoded) + 3*len(live)*len(r.ends)/tileWords, func() counter {
 		bySlot := c.newSelector(others.number, others.mask)

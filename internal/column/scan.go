@@ -1,6 +1,5 @@
-// Package column stores one day's rows as an immutable, checksummed block and
-// computes exact aggregates over blocks. It knows no SQL, and has no clock,
-// disk or network.
+// Package column computes exact aggregates over rows that are stored as planes of bits.
+// It knows no SQL, and has no clock, disk or network.
 //
 // Every value is a code from 0 to its column's Size, and the code Size is NULL.
 package column
@@ -11,11 +10,11 @@ import (
 	"ration/internal/day"
 )
 
-// DayColumn stands for the block's day wherever a column index is expected,
+// DayColumn stands for a row's day wherever a column index is expected,
 // except in a sum. Its code is the day minus Scan.Days.First, and is never NULL.
 const DayColumn = -1
 
-// Limits on a Scan. Compile refuses anything past them.
+// Limits on a Scan. Check refuses anything past them.
 const (
 	// MaxCells bounds groups times bins, summed over the measures.
 	MaxCells = 1 << 24
@@ -34,22 +33,11 @@ type Scan struct {
 	Where    *Filter // nil passes every row
 	Keys     []Key
 	Measures []Measure
-	Portion  Portion
 	// Jitter sizes the random delay that each core which runs the scan must add: see privacy.Delay.
 	Jitter time.Duration
 	// Weigh sets these. A node reserves ProgramBytes before it compiles.
 	ProgramBytes int64
 	Instructions int // for each tile
-}
-
-// Portion is a part of a scan, so that distinct patients can be counted in several
-// passes and less memory. The parts' counts add up, and only the first part has
-// the other kinds of measure. The zero Portion is the whole scan.
-type Portion struct {
-	// The patients are divided by their hashes, into portions from 0 to Last.
-	Index, Last uint32
-	// Set, unless it is 0, picks one measure of distinct patients, counting from 1.
-	Set uint32
 }
 
 // Op says what a Filter tests.
@@ -144,7 +132,7 @@ type Measure struct {
 	Bins   *Key
 }
 
-// Groups returns the number of groups of a scan that Compile accepts.
+// Groups returns the number of groups of a scan that Check accepts.
 func (s *Scan) Groups() int {
 	groups := 1
 	for _, key := range s.Keys {

@@ -158,7 +158,6 @@ func (s *Scanner) Start(partial *Partial, patients uint32, proceed func() bool) 
 // The rounds take the Distinct measures in turn, and round 0 also takes all others.
 func (s *Scanner) StartRound(partial *Partial, patients uint32, round, rounds int, proceed func() bool) *Pass {
 	partial.Settle()
-	clear(partial.patients)
 	measures := s.checked.scan.Measures
 	pass := &Pass{scanner: s, result: partial, partial: partial, patients: patients, distinct: make([]distinctState, len(measures))}
 	pass.pacer.Restart(proceed)

@@ -252,7 +252,6 @@ func TestPassesStopAndRefuse(t *testing.T) {
 func BenchmarkRemnant(b *testing.B) {
 	const days, dayRows, patients, segments = 28, 20_000, 750_000, 16 // which are too many for the cache
 	table, m := column.TableOf(-74_000, -60), column.NewMaker(1)
-	table.OnSegments = true
 	scan := &column.Scan{Days: day.Range{Last: days - 1}, Where: column.In(0, column.Span{Last: 3999}), Measures: []column.Measure{{Kind: column.Distinct}}}
 	byDay := map[day.Day]segment.Rows{}
 	for d := range day.Day(days) {

@@ -10,6 +10,7 @@ import (
 
 // scanFormatVarints is the first format of a Scan: this number and then the
 // fields in their order, all as varints, with a length before each list.
+// Three zeros come before the jitter, where scans of day blocks had a portion of the patients.
 //
 // A filter starts with a tag. It is 0 for none and 1 for a new filter, whose
 // fields follow. Otherwise it is 2 plus the position of an earlier filter, in
@@ -43,7 +44,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Bins)
 	}
-	w.put(int64(s.Portion.Index), int64(s.Portion.Last), int64(s.Portion.Set), int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
+	w.put(0, 0, 0, int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
 	return w.data, nil
 }
 
@@ -91,22 +92,22 @@ func (w *scanWriter) key(k *Key) {
 	}
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote. Compile checks its meaning.
+// UnmarshalBinary reads what MarshalBinary wrote. Check checks its meaning.
 func (s *Scan) UnmarshalBinary(data []byte) error {
 	r := &scanReader{reader: reader{rest: data}}
 	if format := r.signed(); format != scanFormatVarints {
 		return fmt.Errorf("read scan: unknown format %d", format)
 	}
 	scan := Scan{
-		Days:         day.Range{First: day.Day(r.signed()), Last: day.Day(r.signed())},
-		Where:        r.filter(),
-		Keys:         list(r, r.key),
-		Measures:     list(r, r.measure),
-		Portion:      Portion{r.code(), r.code(), r.code()},
-		Jitter:       time.Duration(r.signed()),
-		ProgramBytes: r.signed(),
-		Instructions: int(r.signed()),
+		Days:     day.Range{First: day.Day(r.signed()), Last: day.Day(r.signed())},
+		Where:    r.filter(),
+		Keys:     list(r, r.key),
+		Measures: list(r, r.measure),
 	}
+	for range 3 {
+		r.failed = r.signed() != 0 || r.failed
+	}
+	scan.Jitter, scan.ProgramBytes, scan.Instructions = time.Duration(r.signed()), r.signed(), int(r.signed())
 	if r.failed || len(r.rest) > 0 {
 		return fmt.Errorf("read scan: %w", ErrDamaged)
 	}

@@ -30,7 +30,7 @@ func TestSharedFiltersAreSentAndCompiledOnce(t *testing.T) {
 	if err := got.UnmarshalBinary(must((&Scan{Where: f}).MarshalBinary())); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Compile(tableOf(5), &got); err != nil {
+	if err := got.Weigh(tableOf(5), MaxProgramBytes); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -40,7 +40,7 @@ func FuzzScan(f *testing.F) {
 	m := newMaker(3)
 	m.schema, m.days = tableOf(-40, 7, 601, 5_000_001), 1
 	rows := m.rows(600)
-	block := mustBlock(m.schema, rows)
+	stored := store(m.schema, rows)
 	for range 20 {
 		m.filters = nil
 		f.Add(must(m.scan().MarshalBinary()))
@@ -50,12 +50,8 @@ func FuzzScan(f *testing.F) {
 		if scan.UnmarshalBinary(data) != nil {
 			return
 		}
-		program, err := Compile(m.schema, &scan)
-		if err != nil {
-			return
+		if scan.Weigh(m.schema, MaxProgramBytes) == nil {
+			compareCells(t, 0, scanOnAnotherNode(m.schema, &scan, stored, fastest), naiveScan(m.schema, &scan, []Rows{rows}))
 		}
-		partial := program.NewPartial()
-		program.Add(partial, scan.Days.First, block)
-		compareCells(t, 0, partial, naiveScan(m.schema, &scan, []Rows{rows}))
 	})
 }

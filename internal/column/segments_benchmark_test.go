@@ -17,7 +17,7 @@ var benchmarkBuckets = flag.Uint64("buckets", 5, "buckets that the benchmarks' s
 // bucketPatients is the limit on a bucket's patients. Numbers are cut from hashes, so a few patients share one.
 const bucketPatients = 1 << 20
 
-// buckets has the same rows as blocks, in a segment for each bucket and run of days.
+// buckets has a segment for each bucket and run of days. They are far larger than the caches, so memory's speed counts.
 var buckets = sync.OnceValue(func() [][]*segment.Segment {
 	built := make([][]*segment.Segment, *benchmarkBuckets)
 	for _, days := range threeYears.Runs() {
@@ -26,7 +26,7 @@ var buckets = sync.OnceValue(func() [][]*segment.Segment {
 			rows[b] = map[day.Day]segment.Rows{}
 		}
 		for d := days.First; d <= days.Last; d++ {
-			for b, part := range dealRows(blocks()[d-threeYears.First].Rows()) {
+			for b, part := range dealRows(generator().Day(d)) {
 				rows[b][d] = toSegment(visits, part, bucketPatients)
 			}
 		}
@@ -54,7 +54,8 @@ func dealRows(rows column.Rows) []column.Rows {
 	return parts
 }
 
-func segmentJob(scan *column.Scan) *column.Partial {
+// job does all that the holders do for a scan.
+func job(scan *column.Scan) *column.Partial {
 	checked := must(column.Check(visits, scan))
 	scanner, partial := segment.NewScanner(checked), checked.NewPartial()
 	for _, segments := range buckets() {
@@ -63,30 +64,6 @@ func segmentJob(scan *column.Scan) *column.Partial {
 		}
 	}
 	return partial
-}
-
-// BenchmarkSegments times each shape on segments and on day blocks in turn, and reports the least processor times.
-func BenchmarkSegments(b *testing.B) {
-	buckets()
-	for _, span := range []struct {
-		name string
-		days day.Range
-	}{{"years", threeYears}, {"month", day.Range{First: threeYears.Last - 29, Last: threeYears.Last}}} {
-		for _, shape := range shapes {
-			b.Run(span.name+"/"+shape.name, func(b *testing.B) {
-				scan, best := plan(shape.sql, span.days), [2]float64{math.Inf(1), math.Inf(1)}
-				for b.Loop() {
-					for i, run := range []func(*column.Scan) *column.Partial{segmentJob, job} {
-						began := processorSeconds()
-						run(scan)
-						best[i] = min(best[i], processorSeconds()-began)
-					}
-				}
-				b.ReportMetric(best[0]*1e3, "segments-ms")
-				b.ReportMetric(best[1]*1e3, "blocks-ms")
-			})
-		}
-	}
 }
 
 // BenchmarkLongSteps reports the processor time between pauses: the longest, and how much of a scan is in steps of over 50 µs.
@@ -116,21 +93,6 @@ func BenchmarkLongSteps(b *testing.B) {
 			}
 			b.ReportMetric(leastLongest*1e6, "longest-µs")
 			b.ReportMetric(leastPart*100, "long-%")
-		})
-	}
-}
-
-// BenchmarkSegmentWorkloads runs the scans of traces on one core.
-func BenchmarkSegmentWorkloads(b *testing.B) {
-	buckets()
-	for _, kind := range workloads {
-		scans := scansOf(kind)
-		b.Run(kind, func(b *testing.B) {
-			began, done := processorSeconds(), 0
-			for ; b.Loop(); done++ {
-				segmentJob(scans[done%len(scans)])
-			}
-			b.ReportMetric((processorSeconds()-began)*1e6/float64(done), "core-µs/job")
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package column
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -32,12 +31,17 @@ const (
 
 // Shift bounds how far the rows of one patient-day can move the mean time of a
 // scan that has been weighed. It follows from the scan and the schema, and is the same on every processor.
-func (s *Scan) Shift(table *schema.Schema) time.Duration {
-	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
+func (s *Scan) Shift(table *schema.Schema) time.Duration { return s.reads(table).periodShift(s) }
+
+func (s *Scan) reads(table *schema.Schema) *reads {
+	r := &reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
 	r.scan(s)
-	if table.OnSegments {
-		return r.periodShift(s)
-	}
+	return r
+}
+
+// ShiftOnBlocks is what earlier releases took Shift to be on day blocks. Their stored charges and answers rest on it, so it must never change.
+func (s *Scan) ShiftOnBlocks(table *schema.Schema) time.Duration {
+	r := s.reads(table)
 	planes := r.planes()
 	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s, false)
 	row += time.Duration(max(0, s.Instructions-fewInstructions) / instructionsPerNanosecond)
@@ -51,37 +55,6 @@ func (s *Scan) Shift(table *schema.Schema) time.Duration {
 	rows := table.Unit.RowsPerDay
 	chunk := time.Duration(min(1, planes))*chunkShift + time.Duration(planes)*planeShift + time.Duration(r.spans/spansPerNanosecond)
 	return time.Duration(rows)*row + time.Duration(ceilingDivide(rows, chunkRows))*chunk
-}
-
-// A scan for distinct patients has several stages, and each has a delay of its own. The losses of the stages add up as the
-// squares of their shifts, while the job pays for the square of their sum. Of patientShift, one coldShift falls in a pass over the
-// blocks and two in the counting, which leaves 3² − 1² − 2² = 4 times coldShift² for these:
-//
-//	counting the rows beforehand      ((rowShift + warmShift) · LightStage)²   2.25
-//	encoding an entry, and decoding   2 · (warmShift · LightStage)²            0.5
-//	the noisy number of rows          PaddingRowTime²                          1
-const (
-	// LightStage divides the jitter of a stage that a row moves by only a few nanoseconds.
-	LightStage = 16
-	// PaddingRowTime turns a delay into a number of rows, to be added to the count that sizes the passes.
-	PaddingRowTime = coldShift
-)
-
-// PassJitter returns the jitter for each pass over the blocks, if each of so many sets of patients is divided into portions.
-// Every pass reads and tests a patient's rows, though the job pays for that once, so more portions need more jitter.
-// But a pass stores only one set, where the job pays for all, so more sets may need less.
-func (s *Scan) PassJitter(table *schema.Schema, sets, portions uint32) time.Duration {
-	rows := float64(table.Unit.RowsPerDay)
-	reading, storing := float64(s.Shift(table))-float64(sets)*rows*float64(patientShift), rows*float64(coldShift)
-	squares := float64(sets) * (float64(portions-1)*reading*reading + (reading+storing)*(reading+storing))
-	paid := reading + float64(sets)*storing
-	return time.Duration(math.Ceil(float64(s.Jitter) * math.Sqrt(squares) / paid))
-}
-
-// CountingJitter returns the jitter for counting each of so many sets of patients. The job pays as if one delay
-// hid them all. Each set has its own, and four delays of half the jitter hide as much as that one would.
-func (s *Scan) CountingJitter(sets uint32) time.Duration {
-	return time.Duration(math.Ceil(float64(s.Jitter) / math.Sqrt(float64(sets))))
 }
 
 // isWide reports whether a measure may go straight to its cells, which are not kept warm.

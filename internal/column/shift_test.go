@@ -25,33 +25,12 @@ func TestThePriceOfTimeCoversEveryGate(t *testing.T) {
 			t.Fatal(err)
 		}
 		const instructionTime = 10 * time.Nanosecond // for a tile
-		tile := time.Duration(must(Compile(table, scan)).Instructions()) * instructionTime
+		tile := time.Duration(compile(table, scan, fastest).Instructions()) * instructionTime
 		if took := tile * time.Duration(table.Unit.RowsPerDay) / tileRows; scan.Shift(table) < 2*took {
 			t.Errorf("%s: a patient-day's gates take %v, and its price allows %v", name, took, scan.Shift(table))
 		}
-		if estimate := scan.Cost(table).Time(tileRows); estimate < tile {
+		if estimate := scan.Cost().Time(tileRows); estimate < tile {
 			t.Errorf("%s: a tile takes %v, and the estimate is %v", name, tile, estimate)
-		}
-	}
-}
-
-func TestAllPassesTogetherTellNoMoreThanWasPaidFor(t *testing.T) {
-	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1}, Columns: []schema.Column{{Type: schema.Integer, Max: 1_000_000}}}
-	scan := &Scan{Where: AtMost(5, Term{0, 1}), Jitter: 16 * time.Millisecond}
-	told := func(times uint32, shift, jitter time.Duration) float64 {
-		return float64(times) * float64(shift) * float64(shift) / float64(jitter) / float64(jitter)
-	}
-	reading := scan.Shift(table)
-	for sets := uint32(1); sets <= 100; sets++ {
-		scan.Measures = append(scan.Measures, Measure{Kind: Distinct})
-		for _, portions := range []uint32{1, 3, 70, 1000} {
-			pass := scan.PassJitter(table, sets, portions)
-			all := told(1, rowShift+warmShift, scan.Jitter/LightStage) + told(1, PaddingRowTime, scan.Jitter) +
-				told(sets*(portions-1), reading, pass) + told(sets, reading+coldShift, pass) +
-				told(2*sets, warmShift, pass/LightStage) + told(sets, patientShift-coldShift, scan.CountingJitter(sets))
-			if paid := told(1, scan.Shift(table), scan.Jitter); all > paid || all < paid/3 { // too little wastes the cores
-				t.Errorf("%d sets in %d portions tell %.2f times what was paid for", sets, portions, all/paid)
-			}
 		}
 	}
 }

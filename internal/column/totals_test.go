@@ -66,7 +66,6 @@ func TestOneKindOfTotalServesAnyConstantsAndHidesItsRows(t *testing.T) {
 		scan := plan("SELECT payer, AVG(cost) FROM visits WHERE "+where+" GROUP BY 1", threeYears)
 		scan.Jitter = time.Millisecond
 		table := *visits
-		table.OnSegments = true
 		return must(column.Check(&table, scan)).Totals(50_000)
 	}
 	first, second := totalsOf("age >= 41 AND wait_minutes < 91"), totalsOf("wait_minutes > 7 OR age IN (3, 5)")

@@ -6,11 +6,10 @@ import (
 	"ration/internal/day"
 )
 
-// window is the rows that a worker takes tile by tile: a whole day block, or some days of a period.
+// window is the rows that a worker takes tile by tile: some days of a period.
 // Rows are counted from the window's start, which is the start of a chunk.
 type window struct {
-	block    *view    // nil for a period
-	columns  []Planes // of a period; only those that the program reads
+	columns  []Planes // only those that the program reads
 	patients Planes
 
 	start uint32 // the period's row at which the window starts
@@ -31,9 +30,6 @@ const mostWindowDays = 32
 
 // planeRow returns a column's first plane in a tile, and the bytes from each plane to the next.
 func (w *window) planeRow(column, tile int) (first unsafe.Pointer, step int) {
-	if w.block != nil {
-		return w.block.planeRow(column, tile)
-	}
 	return w.column(column).vectorsAt(int(w.start/8) + tile*tileBytes)
 }
 
@@ -46,9 +42,6 @@ func (w *window) column(column int) Planes {
 
 // planes appends all of a column's planes in a tile.
 func (w *window) planes(list []*vector, column, tile int) []*vector {
-	if w.block != nil {
-		return w.block.planes(list, column, tile)
-	}
 	first, step := w.planeRow(column, tile)
 	for bit := range w.column(column).Count {
 		list = append(list, (*vector)(unsafe.Add(first, bit*step)))

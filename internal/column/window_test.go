@@ -112,35 +112,9 @@ func TestADayThatDidNotPayChoosesNoAddress(t *testing.T) {
 	}
 }
 
-// A job may be priced for day blocks, and then run on the segments that they have become. A table takes as long in both,
-// though day blocks keep a lower price for it: see the README's known issues.
-func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
-	for seed := range *seeds {
-		m := newMaker(seed)
-		scan := m.scan()
-		must(0, scan.Weigh(m.schema, MaxProgramBytes))
-		r := reads{domains: domains{m.schema, scan.Days.Len()}, columns: make([]bool, len(m.schema.Columns))}
-		var dearer time.Duration // for each row
-		if r.scan(scan); r.lookups > mostWarmLookups || r.wideLookups {
-			dearer += time.Duration(r.lookups) * (loneShift - coldShift)
-		}
-		for _, measure := range scan.Measures {
-			if measure.Kind == Distinct && scan.Groups() > mostMarkedGroups { // for the group's counter
-				dearer += loneShift - coldShift
-			}
-			if !r.keepsWarm(scan, true) || r.isWide(&measure) {
-				dearer += loneShift - coldShift
-			} else if r.mayStray(scan, &measure) {
-				dearer += strayShift - warmShift
-			}
-		}
-		onBlocks := scan.Shift(m.schema) + time.Duration(m.schema.Unit.RowsPerDay)*dearer
-		if m.schema.OnSegments = true; scan.Shift(m.schema) >= onBlocks {
-			t.Errorf("seed %d: the shift rose from %v to %v", seed, onBlocks, scan.Shift(m.schema))
-		}
-	}
+func TestACountOfPatientsByTheIndexHasASmallShift(t *testing.T) {
 	table := tableOf(-74_000)
-	table.OnSegments, table.Unit.RowsPerDay = true, 16
+	table.Unit.RowsPerDay = 16
 	if shift := (&Scan{Where: In(0, Span{5, 900}), Measures: []Measure{{Kind: Distinct}}}).Shift(table); shift > 16*(10*time.Nanosecond+remnantShift+remnantBinShift)+remnantSpanShift {
 		t.Errorf("a count of patients has a shift of %v for 16 rows", shift)
 	}
@@ -176,7 +150,6 @@ func TestEveryScatterToSeveralSlotsPaysForAStrayRow(t *testing.T) {
 
 func TestAScanOfSegmentsIsWeighedWithTheGatesThatItMayNeed(t *testing.T) {
 	table, m := tableOf(-1500, -3), newMaker(1) // only day blocks have runs of so many values
-	table.OnSegments = true
 	var spans []Span
 	for code := uint32(0); code < 1500; code += 2 + m.Uint32N(4) {
 		spans = append(spans, Span{code, code})

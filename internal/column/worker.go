@@ -2,11 +2,9 @@ package column
 
 import (
 	"sync"
-
-	"ration/internal/day"
 )
 
-// worker holds what a Partial needs only while blocks are being added.
+// worker holds what a Partial needs only while periods are being added.
 type worker struct {
 	*Program
 	*Pacer
@@ -27,7 +25,6 @@ type worker struct {
 	window
 	tile, rows int     // rows of the tile
 	chunks     int     // of the tile that are worked on, which may be more than its rows fill
-	owedRows   int     // for which no empty tile has been run yet
 	present    *vector // the rows that the tile has
 	lastTile   *vector // scratch for present
 
@@ -49,7 +46,6 @@ type totals struct {
 	queued          int                      // likewise: its rows that wait for their batch
 	offset          int                      // what the day adds to a cell's position
 	cells           [SumOfSquares + 1][]Cell // by kind; nil if it isn't asked for
-	patients        *patientSet
 }
 
 func (t *totals) credit(to target, count uint64) {
@@ -86,7 +82,7 @@ func (p *Program) workerWords() int {
 	return words
 }
 
-// WorkerBytes returns the memory that a Partial has beside its cells while blocks are added to it.
+// WorkerBytes returns the memory that a Partial has beside its cells while periods are added to it.
 func (p *Program) WorkerBytes() int64 { return 8 * int64(max(p.workerWords(), leastWorkerWords)) }
 
 func (p *Program) newWorker(partial *Partial, pacer *Pacer) *worker {
@@ -99,7 +95,6 @@ func (p *Program) newWorker(partial *Partial, pacer *Pacer) *worker {
 		warmers:  make([]warmer, len(p.computed)),
 		totals:   make([]totals, len(p.tallies)),
 	}
-	w.owedRows = p.dither(tileRows) + p.dither(tileRows)
 	words := p.workerWords()
 	if len(*w.memory) < words {
 		*w.memory = Uncleared[uint64](max(words, leastWorkerWords))
@@ -131,37 +126,11 @@ func (p *Program) newWorker(partial *Partial, pacer *Pacer) *worker {
 		t.rows, t.stepTime = p.dither(t.flushRows), tally.cost/(2*tileRows/stepRows)
 		for kind, measure := range tally.measures {
 			if measure != noMeasure {
-				t.cells[kind], t.patients = partial.cells[measure], partial.patients[measure]
+				t.cells[kind] = partial.cells[measure]
 			}
-		}
-		if t.patients != nil {
-			w.pad(t.patients)
 		}
 	}
 	return w
-}
-
-// Add adds the rows of a day's block to a partial result of p. Days outside
-// the scan's range add nothing. The block is not read once Add has returned.
-func (p *Program) Add(partial *Partial, d day.Day, block *DayBlock) {
-	p.AddWhile(partial, d, block, func() bool { return true })
-}
-
-// AddWhile is Add, but calls proceed between short steps. If that fails, so does AddWhile, and the
-// partial result is useless. The first block's proceed serves until the partial result has settled.
-func (p *Program) AddWhile(partial *Partial, d day.Day, block *DayBlock, proceed func() bool) bool {
-	if !p.scan.Days.Contains(d) {
-		return true
-	}
-	if partial.worker == nil {
-		pacer := new(Pacer)
-		pacer.Restart(proceed)
-		partial.worker = p.newWorker(partial, pacer)
-	}
-	w, v := partial.worker, &block.views[p.order]
-	w.window = window{block: v, end: block.rows, length: block.rows, firstDay: uint32(d - p.scan.Days.First), days: 1, runStarts: v.runStarts}
-	w.moveCells(w.firstDay)
-	return w.addTiles(w.tilesFor(block))
 }
 
 // vectorTime is the nanoseconds to fetch or to fill a vector.
@@ -209,7 +178,7 @@ func (w *worker) count(tally int) {
 }
 
 // takeUpcoming makes the upcoming planes the tile's own, and finds those to fetch meanwhile. It never
-// looks into the next block, as the time to hide that fetch would come and go with the 8,192nd row.
+// looks into the next period, as the time to hide that fetch would come and go with the 8,192nd row.
 func (w *worker) takeUpcoming(tiles int) {
 	for i, plane := range w.stored {
 		if plane.operand != operandLow {
@@ -228,7 +197,7 @@ func (w *worker) computeInputs() {
 		case inputPresent:
 			w.operands[in.operand] = w.present
 		case inputLookup:
-			if w.block == nil && len(in.members) <= 1<<mostWarmLookupBits/64 {
+			if len(in.members) <= 1<<mostWarmLookupBits/64 {
 				w.warmers[i].keepWarm(in.members)
 			}
 			w.lookUp(w.operands[in.operand], in.column, in.members)
@@ -296,7 +265,7 @@ func (w *worker) release() {
 	}
 }
 
-// Settle brings the cells up to date, sorts the last patients into a batch, and gives the worker's memory back.
+// Settle brings the cells up to date, and gives the worker's memory back.
 // That work grows with the rows, so a scan settles before its delay.
 func (p *Partial) Settle() {
 	if w := p.worker; w != nil {
@@ -307,10 +276,5 @@ func (p *Partial) Settle() {
 		}
 		w.release()
 		p.worker = nil
-	}
-	for _, set := range p.patients {
-		if set != nil {
-			set.seal()
-		}
 	}
 }

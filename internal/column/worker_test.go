@@ -28,7 +28,7 @@ func TestARowThatMatchesAddsOnlyOneLaneToEachScatter(t *testing.T) {
 	const rowCount = 10_000
 	matches := []int{0, 1, fetchRows, rowCount}
 	s := tableOf(2, -40, 111, 21, -6)
-	var blocks []*DayBlock
+	var days []*storedDay
 	for _, matching := range matches {
 		rows := randomRows(s, rowCount)
 		clear(rows.Codes[0])
@@ -38,14 +38,15 @@ func TestARowThatMatchesAddsOnlyOneLaneToEachScatter(t *testing.T) {
 			}
 		}
 		copy(rows.Codes[0], slices.Repeat([]uint32{1}, matching))
-		blocks = append(blocks, mustBlock(s, rows))
+		days = append(days, store(s, rows)...)
 	}
 	for _, k := range everyPlan()[:5] {
 		for _, key := range []Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}, {Column: 4, Groups: 6}} {
 			scan := &Scan{Where: In(0, Span{1, 1}), Keys: []Key{key}, Measures: append(moments(3)[:2], Measure{Kind: Count})}
-			traces, lanes := make([][]string, len(blocks)), make([]int, len(blocks))
-			for i, block := range blocks {
-				program, queues := must(compile(s, scan, traced(*k, &traces[i], &lanes[i]))), 0
+			traces, lanes := make([][]string, len(days)), make([]int, len(days))
+			for i, stored := range days {
+				scanner, program := scannerOf(s, scan, traced(*k, &traces[i], &lanes[i]), stored)
+				queues := 0
 				for _, tally := range program.tallies {
 					if _, scatters := tally.counter.(interface{ drain(*totals) }); scatters {
 						queues++
@@ -62,11 +63,10 @@ func TestARowThatMatchesAddsOnlyOneLaneToEachScatter(t *testing.T) {
 						return calls % 2 * draw
 					}
 					traces[i] = nil
-					program.Add(partial, 0, block)
-					partial.Settle()
+					addDays(scanner, partial, stored)
 				}
 				if len(traces[i]) == 0 || !slices.Equal(traces[i], traces[0]) || lanes[i] != queues*fetchRows*(fetchRows+matches[i]) {
-					t.Fatalf("costs %v, key %d: the work on block %d differs, with %d lanes in %d queues", k.costs, key.Column, i, lanes[i], queues)
+					t.Fatalf("costs %v, key %d: the work on day %d differs, with %d lanes in %d queues", k.costs, key.Column, i, lanes[i], queues)
 				}
 			}
 		}

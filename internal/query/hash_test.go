@@ -38,7 +38,7 @@ func TestHashNamesTheQuestionAndNotItsCost(t *testing.T) {
 
 func TestOneSeedOnTwoInputsGivesIndependentNoise(t *testing.T) {
 	data, seed := evenData(), privacy.NewSeed()
-	plan := data.plan(t, "SELECT age, COUNT(*) FROM visits GROUP BY age", privacy.Ask{Rho: "1e-5"})
+	plan := data.plan(t, "SELECT age, COUNT(*) FROM visits GROUP BY age", privacy.Ask{Rho: "2e-5"})
 	all := data.scan(plan)
 	first := decodeAnswer(plan.Release(all, seed, []byte("a"))).Rows
 	none := must(column.Check(clinic, plan.Scan)).NewPartial()

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"ration/internal/privacy"
@@ -35,25 +36,44 @@ func (p storedRows) exposure() privacy.Exposure {
 }
 
 // timePrice returns the rule that gives the part of a charge that pays for the scan's time.
-func (p *planner) timePrice() privacy.TimePrice {
-	return p.source.exposure().Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice)).Reserving(p.table.Sizing())
+func (p *planner) timePrice() privacy.TimePrice { return p.timePriceOf(p.source.exposure()) }
+
+func (p *planner) timePriceOf(exposure privacy.Exposure) privacy.TimePrice {
+	return exposure.Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice)).Reserving(p.table.Sizing())
+}
+
+// exposureOnBlocks returns what earlier releases took a scan of day blocks to expose.
+func (p *planner) exposureOnBlocks() privacy.Exposure {
+	exposure := p.source.exposure()
+	exposure.Shift = p.Scan.ShiftOnBlocks(p.table)
+	return exposure
 }
 
 // timePrice030 returns the rule of release 0.3.0, which had only day blocks.
-func (p *planner) timePrice030() privacy.TimePrice {
-	onBlocks, exposure := *p.table, p.source.exposure()
-	onBlocks.OnSegments = false
-	exposure.Shift = p.Scan.Shift(&onBlocks)
+func (p *planner) timePrice030() privacy.TimePrice { return p.exposureOnBlocks().BriefPrice() }
+
+// dearestTimePrice030 allows for the instructions of day blocks, which can no longer be counted, and were a few more than those of segments.
+func (p *planner) dearestTimePrice030() privacy.TimePrice {
+	exposure, onBlocks := p.source.exposure(), *p.Scan
+	onBlocks.Instructions += onBlocks.Instructions / 4
+	exposure.Shift = onBlocks.ShiftOnBlocks(p.table)
 	return exposure.BriefPrice()
 }
 
-// chargedJitter returns the jitter that a charge paid for. One of release 0.3.0 paid for the shift of day blocks, and that of segments can be larger.
+// chargedJitter returns the jitter that a charge paid for. One from before its dataset's
+// migration paid for the shift of day blocks, and that of segments can be larger.
 func (p *planner) chargedJitter(charge Charge) time.Duration {
 	jitter := p.timePrice().Jitter(charge.Cost)
-	if charge.Sampler > expr.Sampler030 || p.Program != nil {
-		return jitter
+	switch {
+	case p.Program != nil:
+	case charge.Sampler <= expr.Sampler030:
+		return max(jitter, p.source.exposure().JitterAt(p.timePrice030().Part(charge.Cost).Float64()))
+	case p.table.OnBlocks:
+		paid := p.exposureOnBlocks()
+		longer := float64(p.source.exposure().Shift) / float64(paid.Shift)
+		return max(jitter, time.Duration(math.Ceil(longer*float64(p.timePriceOf(paid).Jitter(charge.Cost)))))
 	}
-	return max(jitter, p.source.exposure().JitterAt(p.timePrice030().Part(charge.Cost).Float64()))
+	return jitter
 }
 
 // price sets the plan's cost, and the noise and the jitter that the cost pays for.

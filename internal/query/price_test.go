@@ -60,7 +60,6 @@ func TestWhoeverFinishesAJobGivesItTheJitterThatItPaidFor(t *testing.T) {
 func TestAJobThatPaidForDayBlocksLosesNoMoreOnSegments(t *testing.T) {
 	visits, statement := synth.Schema(), must(Parse("SELECT COUNT(*) FROM visits"))
 	priced := must(prepareAs030(statement, schema.Of(visits), threeYears, privacy.Ask{Rho: "1e-6"}))
-	visits.OnSegments = true
 	scan := must(PrepareCharged(statement, schema.Of(visits), Charge{Sampler: priced.Sampler(), Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost})).Scan
 	if r := float64(scan.Shift(visits)) / float64(scan.Jitter); r*r/2 > priced.TimeCost.Float64() {
 		t.Errorf("it paid %v for time, and loses %g", priced.TimeCost, r*r/2)
@@ -86,8 +85,27 @@ func TestARepeatedRequestTakesItsEarlierAnswerButNoWorseNewOne(t *testing.T) {
 func TestAScanThatNeedsSecondsOfJitterIsRefused(t *testing.T) {
 	visits := *usualVisits()
 	visits.Unit.RowsPerDay = 1000
-	_, err := prepare(patientCount, &visits, threeYears, hugeRho)
+	_, err := prepare(patientCount+" GROUP BY facility, age", &visits, threeYears, hugeRho)
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.TooSlow {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAJobThatWasChargedBeforeItsDatasetMigratedLosesNoMoreThanItPaid(t *testing.T) {
+	visits := usualVisits()
+	visits.OnBlocks = true
+	for _, sql := range []string{patientCount, "SELECT facility, wait_minutes, COUNT(*) FROM visits GROUP BY 1, 2"} {
+		for _, rho := range []json.Number{"1e-6", "1e-4", "1e-2"} {
+			statement := must(Parse(sql))
+			var paid privacy.Rho
+			priced := must(planThen(statement, schema.Of(visits), threeYears, func(p *planner) {
+				p.price(privacy.Ask{Rho: rho}, p.timePriceOf(p.exposureOnBlocks()))
+				paid = p.TimeCost
+			}))
+			scan := must(PrepareCharged(statement, schema.Of(visits), Charge{Sampler: priced.Sampler(), Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost})).Scan
+			if r := float64(scan.Shift(visits)) / float64(scan.Jitter); float64(mergedDays(visits.Unit, threeYears, nil))*r*r/2 > paid.Float64() {
+				t.Errorf("%s at %s paid %v for time, and has too short a jitter of %v", sql, rho, paid, scan.Jitter)
+			}
+		}
 	}
 }

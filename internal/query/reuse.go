@@ -44,7 +44,7 @@ func (p *planner) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity, 
 	earlier := Search{Limits: present.Limits}
 	// Where time cost more under release 0.3.0, the same rho or epsilon bought more noise. A request
 	// that is repeated must still get that answer free.
-	if earlierPrice := p.timePrice030(); forTime != earlierPrice && ask.Error == "" {
+	if earlierPrice := p.dearestTimePrice030(); forTime != earlierPrice && ask.Error == "" {
 		if _, noises, err := privacy.Calibrate(p.table.Cap, ask, measures, earlierPrice); err == nil {
 			for i := range noises {
 				noises[i].Scale = max(noises[i].Scale, p.Noises[i].Scale)

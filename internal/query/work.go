@@ -62,7 +62,7 @@ func (p *planner) weigh() {
 	groups := p.Scan.Groups()
 	rows := min(groups, p.limit)
 	p.compile()
-	w := Work{Scan: p.Scan.Cost(p.table), AnswerBytes: p.answerBytes(rows)}
+	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.answerBytes(rows)}
 	w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
 	if !p.accepted {
 		p.checkWork(w, rows)
@@ -151,7 +151,7 @@ func (p *planner) compile() {
 		most = column.MaxProgramBytes
 	}
 	var err error
-	p.pauser.compute(p.Scan.Cost(p.table).Compile, func() { err = p.Scan.Weigh(p.table, most) })
+	p.pauser.compute(p.Scan.Cost().Compile, func() { err = p.Scan.Weigh(p.table, most) })
 	if err != nil {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions and groups are too intricate: list fewer values, or ask for fewer groups or aggregates")
 	}

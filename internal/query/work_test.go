@@ -46,7 +46,7 @@ func TestTooMuchWorkIsRefusedFromThePlan(t *testing.T) {
 		"escapes":               {"SELECT COUNT(*), '" + strings.Repeat("\x01", 120) + "'" + groups, syntax.TooLarge},
 		"a long key":            {"SELECT COUNT(*), sex || " + long(2000) + " FROM visits GROUP BY 2, diagnosis, age", syntax.TooLarge},
 		"long noisy text":       {"SELECT (COUNT(*) * 1e300)::bigint::text || (COUNT(*) * 1e300)::bigint::text" + groups, syntax.TooLarge},
-		"many distinct counts":  {distinctCounts(100), syntax.TooSlow},
+		"many distinct counts":  {distinctCounts(100) + " GROUP BY diagnosis", syntax.TooSlow},
 		"a slow match":          {"SELECT (COUNT(*)::text || " + long(6000) + ")" + slowMatch + " FROM visits", syntax.TooComplex},
 		"a slow match of a key": {"SELECT COUNT(*) FROM visits WHERE (diagnosis || " + long(400) + ")" + slowMatch, syntax.TooComplex},
 		"slow constants": {

@@ -33,9 +33,9 @@ type Schema struct {
 
 	// Position is the table's index in Dataset.Tables. Stored files and calls name a table by it.
 	Position int `json:"-"`
-	// OnSegments says that no job which is planned under this revision can read a day block, so that it
-	// may pay the lower price of time on segments. The catalog sets it, and never changes it for a revision.
-	OnSegments bool `json:"-"`
+	// OnBlocks says that the dataset had yet to migrate from day blocks, so that a job of this revision may have paid
+	// their price of time. The catalog sets it, and never changes it for a revision.
+	OnBlocks bool `json:"-"`
 }
 
 // Unlock says when a block's budget becomes available.

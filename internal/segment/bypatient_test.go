@@ -9,7 +9,7 @@ import (
 
 func TestEachArrayOfPatientsIsToldOfOnce(t *testing.T) {
 	t.Parallel()
-	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 100, Burst: 14}, OnSegments: true}
+	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 100, Burst: 14}}
 	built, err := Build(table, Header{Days: day.UndatedRange, Patients: 512}, map[day.Day]Rows{day.Undated: {Patients: []uint32{7}}})
 	if err != nil {
 		t.Fatal(err)

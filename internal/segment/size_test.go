@@ -15,7 +15,7 @@ func bytesRead(t *testing.T, seed byte, rows int) int {
 
 func bytesReadOf(t *testing.T, h Header, rows int) (bytes int) {
 	h.Days, h.Patients = day.Range{Last: 27}, 2
-	table := &schema.Schema{Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 16, DaysPerYear: 100, Burst: 14}, OnSegments: true}
+	table := &schema.Schema{Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 16, DaysPerYear: 100, Burst: 14}}
 	built, err := Build(table, h, map[day.Day]Rows{1: {Patients: make([]uint32, rows)}})
 	if err != nil {
 		t.Fatal(err)
@@ -85,7 +85,7 @@ func TestBothFormatsKeepTheirSpareRoom(t *testing.T) {
 	t.Parallel()
 	for afresh, want := range map[bool]int{false: 3344, true: 3092} {
 		h := Header{Days: day.Range{Last: 27}, Stamp: 7, Seed: [16]byte{1}, DrawsRoomAfresh: afresh}
-		built, err := Build(&schema.Schema{Unit: schema.Unit{RowsPerDay: 1}, OnSegments: true}, h, nil)
+		built, err := Build(&schema.Schema{Unit: schema.Unit{RowsPerDay: 1}}, h, nil)
 		if err == nil {
 			built, err = Open(built.Bytes())
 		}

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"archive/zip"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
@@ -78,6 +80,30 @@ func TestAMigrationSurvivesTheDeathOfAllNodesAtEachStep(t *testing.T) {
 	})
 }
 
+// The blocks are away until one node is down. Each is then sound on only one of the other two.
+func TestAMigrationNeedsOnlyOneSoundCopyOfEachBlock(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	unpack(t, archiveOf(visitsArchives, "0.3.0"), folder)
+	for _, path := range filesUnder(folder, ".block") {
+		clustertest.Must(t, os.Rename(path, path+".away"))
+	}
+	cluster := startCopy(t, folder)
+	cluster.Kill(3)
+	for id := 1; id <= nodes; id++ {
+		for i, path := range filesUnder(filepath.Join(cluster.Dir, "data", fmt.Sprint("node", id)), ".away") {
+			file, err := os.ReadFile(path)
+			if clustertest.Must(t, err); i%2 == id%2 {
+				file[len(file)/2]++
+			}
+			clustertest.Must(t, errors.Join(os.WriteFile(path, file, 0o600), os.Rename(path, strings.TrimSuffix(path, ".away"))))
+		}
+	}
+	awaitNoFiles(t, filepath.Join(cluster.Dir, "data", "node1"), ".block")
+	cluster.Restart(3)
+	checkCluster(t, cluster)
+}
+
 // The script beside the archive says what release 0.3.0 loaded into it.
 func TestKeptDaysAndLostDaysMigrateAndReachTheVault(t *testing.T) {
 	t.Parallel()
@@ -124,7 +150,16 @@ func TestKeptDaysAndLostDaysMigrateAndReachTheVault(t *testing.T) {
 	if status, err := cluster.Admin.Status(t.Context()); err != nil || !status.Vault.Backfilling {
 		t.Fatalf("the vault counts as filled without the dataset that can't migrate yet: %v", err)
 	}
-	wantCounts("holed", 1)
+	waiting := client.JobRequest{SQL: "SELECT COUNT(*) FROM holed", From: client.Date(2026, 10, 1), To: client.Date(2026, 10, 1), Rho: "1000"}
+	if job, err := cluster.Admin.Submit(t.Context(), "waiting", waiting, 0); err != nil || job.State != apitypes.Waiting {
+		t.Fatalf("a job should wait for the migration: %+v, %v", job, err)
+	}
+	clustertest.Await(t, func() error {
+		if status, _ := cluster.Command("status").CombinedOutput(); !strings.Contains(string(status), "every copy of holed from 2026-10-02 to 2026-10-02 is lost") {
+			return fmt.Errorf("the status does not name the lost day: %s", status)
+		}
+		return nil
+	})
 	for _, flag := range []string{"--append", "--dry-run", "--restore=all"} {
 		if output, err := load("holed", 2, 2, "1:2", flag); err == nil || !strings.Contains(output, "is lost") || filesUnder(cluster.Dir, ".block") == nil {
 			t.Fatalf("a load with %s gave up the lost day: %s", flag, output)
@@ -133,6 +168,9 @@ func TestKeptDaysAndLostDaysMigrateAndReachTheVault(t *testing.T) {
 	mustLoad("holed", 2, 2, "1:2", "--restore", "all", "--allow-fewer")
 	mustLoad("holed", 4, 4, "1:4 2:4")
 	wantCounts("holed", 1, 1, 1, 1)
+	if job, err := cluster.Admin.Job(t.Context(), "waiting", time.Minute); err != nil || fmt.Sprint(job.Rows) != "[[1]]" {
+		t.Errorf("the job that waited got %+v, %v", job, err)
+	}
 	awaitNoFiles(t, cluster.Dir, ".block")
 	cluster.AwaitHealthy()
 	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(1))

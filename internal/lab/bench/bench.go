@@ -133,9 +133,6 @@ func (r *replay) read(ctx context.Context, source io.Reader) error {
 			r.outcomes = append(r.outcomes, outcome{Job: job})
 		}
 	}
-	for _, table := range r.dataset.Schema.Tables {
-		table.OnSegments = true // which the prices depend on
-	}
 	if len(r.outcomes) == 0 || len(r.dataset.Loaded) == 0 {
 		return errors.New("the trace needs at least one job, and the dataset at least one loaded day")
 	}

@@ -14,16 +14,7 @@ import (
 	"ration/internal/segment"
 )
 
-// HealthOnSegments returns the health dataset's schema as a cluster plans with it.
-func HealthOnSegments() *schema.Dataset {
-	health := synth.HealthSchema()
-	for _, table := range health.Tables {
-		table.OnSegments = true
-	}
-	return health
-}
-
-var healthOnSegments = sync.OnceValue(HealthOnSegments)
+var healthSchema = sync.OnceValue(synth.HealthSchema)
 
 // HealthBucket stores a part of the health dataset in memory, in runs of 28 days.
 func HealthBucket(spec synth.HealthSpec) (cohort.Segments, error) {
@@ -31,7 +22,7 @@ func HealthBucket(spec synth.HealthSpec) (cohort.Segments, error) {
 	if err != nil {
 		return nil, err
 	}
-	tables := healthOnSegments().Tables
+	tables := healthSchema().Tables
 	free, last := rand.Perm(1<<bits.Len(uint(spec.Patients/max(1, spec.Parts)))), uint64(0)
 	numbers, byDay := map[uint64]uint32{}, make([]segment.Rows, len(tables)*spec.Days.Len())
 	for index := range generator.Batches() {

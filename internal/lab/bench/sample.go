@@ -89,7 +89,7 @@ func CheckSample(ctx context.Context, sample io.Reader, spec synth.HealthSpec) (
 }
 
 func readSample(sample io.Reader) (jobs []*exactJob, err error) {
-	health := HealthOnSegments()
+	health := synth.HealthSchema()
 	for lines := json.NewDecoder(sample); lines.More(); {
 		job := new(exactJob)
 		if err := lines.Decode(&job.sampled); err != nil {

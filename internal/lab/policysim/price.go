@@ -53,7 +53,7 @@ func newPricer(header workload.Header) (*pricer, error) {
 	if err != nil {
 		return nil, err
 	}
-	table.Cap, table.OnSegments = limit, true
+	table.Cap = limit
 	return &pricer{limit, schema.Of(table), map[request]price{}}, nil
 }
 

@@ -82,8 +82,8 @@ func (g *Generator) rowsOn(d day.Day) int {
 	return g.ends[i] - g.ends[i-1]
 }
 
-// Day returns the visits of one of the spec's days, coded against Schema and
-// ready for column.Build. A plain hash stands in for the keyed one.
+// Day returns the visits of one of the spec's days, coded against Schema.
+// A plain hash stands in for the keyed one.
 func (g *Generator) Day(d day.Day) column.Rows {
 	var rows column.Rows
 	for _, part := range g.parts(day.Range{First: d, Last: d}) {

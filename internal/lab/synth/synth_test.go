@@ -19,19 +19,18 @@ func generator(t *testing.T, days, rows int, seed uint64) *Generator {
 	return g
 }
 
-// Build refuses an undeclared code, and a patient who is seen twice on a day.
 func TestEveryRowIsKeptByTheSchema(t *testing.T) {
 	visits := Schema()
 	for _, size := range [][2]int{{1, 0}, {30, 7}, {1, 100_000}, {40_000, 50_000}} {
 		g, total := generator(t, size[0], size[1], 1), 0
 		for d := g.Days().First; d <= g.Days().Last; d++ {
 			rows := g.Day(d)
-			if _, err := column.Build(visits, rows); err != nil {
-				t.Fatalf("%s: %v", d, err)
+			if len(slices.Compact(slices.Sorted(slices.Values(rows.Patients)))) != len(rows.Patients) {
+				t.Fatalf("%s: a patient is seen twice", d)
 			}
 			for c, codes := range rows.Codes {
-				if slices.Contains(codes, visits.Columns[c].Null()) {
-					t.Fatalf("%s: %s holds NULL", d, visits.Columns[c].Name)
+				if len(codes) != len(rows.Patients) || column.Largest(codes) >= visits.Columns[c].Null() {
+					t.Fatalf("%s: %s holds NULL or an undeclared code, or lacks some", d, visits.Columns[c].Name)
 				}
 			}
 			total += len(rows.Patients)

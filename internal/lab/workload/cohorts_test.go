@@ -49,7 +49,7 @@ func cohortPlans(t testing.TB, health *schema.Dataset, shape string, count float
 func meanDelay(plan *query.Plan) time.Duration { return 4 * plan.Scan.Jitter }
 
 func TestTheCohortMixIsPlannedWithDelaysUnderASecondButForThreeShapes(t *testing.T) {
-	health := bench.HealthOnSegments()
+	health := synth.HealthSchema()
 	slower := map[string]time.Duration{"then": 3 * time.Second, "readmission": 1500 * time.Millisecond, "new-use": 1500 * time.Millisecond}
 	for _, shape := range workload.CohortShapes() {
 		t.Run(shape, func(t *testing.T) {
@@ -76,7 +76,7 @@ func scanAll(b *testing.B, health *schema.Dataset, plan *query.Plan, all []cohor
 
 // BenchmarkCohorts reports one core's time for a job of each shape, and the delays that a real cap would add.
 func BenchmarkCohorts(b *testing.B) {
-	health, all := bench.HealthOnSegments(), make([]cohort.Segments, *buckets)
+	health, all := synth.HealthSchema(), make([]cohort.Segments, *buckets)
 	var group errgroup.Group
 	for part := range all {
 		group.Go(func() (err error) {

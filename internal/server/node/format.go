@@ -13,7 +13,6 @@ import (
 	"ration/internal/ledger/state"
 	"ration/internal/stall"
 	"ration/internal/store/answerstore"
-	"ration/internal/store/blockstore"
 	"ration/internal/store/segmentstore"
 )
 
@@ -50,7 +49,7 @@ const rowsPatience = 10 * time.Second
 // writes rows in a new format only once the catalog allows that, and such a catalog stops this one too.
 func checkFormatOfRows(dir string, patience time.Duration) error {
 	checked := make(chan error, 1)
-	go func() { checked <- errors.Join(blockstore.CheckFormat(dir), segmentstore.CheckFormat(dir)) }()
+	go func() { checked <- segmentstore.CheckFormat(dir) }()
 	select {
 	case err := <-checked:
 		return err

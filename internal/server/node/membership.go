@@ -108,6 +108,11 @@ func (n *node) examineRemoval(ctx context.Context, view *catalog.View, id transp
 	overlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged, Waited: 2 * storingTime})
 	_, found := summarize(view, n.peers(view), reports)
 	found = append(found, n.checkListWithout(ctx, view, reports, id)...)
+	for _, dataset := range view.Datasets() {
+		if dataset.KeepsBlocks() && n.blocks.NeedsNode(ctx, dataset, id) {
+			found.add(blocks, "node %d may have the only copy of some days of %s, which has yet to move to this release's format", id, dataset.Schema.Name)
+		}
+	}
 	atStake, err := found.checkRemoval(uint32(id), accepted)
 	if removal.LosesAnswers = atStake&answers != nothing; err != nil || accepted&blocks != nothing {
 		return removal, err
@@ -118,9 +123,6 @@ func (n *node) examineRemoval(ctx context.Context, view *catalog.View, id transp
 	if removal.Examined, err = n.segments.ConfirmOnActiveNodes(ctx); err != nil {
 		found.add(blocks, "the newest rows have yet to reach enough other nodes")
 		_, err = found.checkRemoval(uint32(id), accepted)
-	}
-	if slices.ContainsFunc(view.Datasets(), (*catalog.Dataset).KeepsBlocks) {
-		removal.Examined = view.Version // only the reports tell of day blocks
 	}
 	return removal, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"ration/internal/admission"
+	"ration/internal/store/scanning"
 )
 
 const (
@@ -73,11 +74,11 @@ func blockMemory(config Config, size admission.Config) int64 {
 
 // limitHeap makes the collector keep garbage within the memory that blocks leave.
 // Admission bounds only what is in use. An operator's GOMEMLIMIT can lower the limit.
-func (n *node) limitHeap(ctx context.Context, memoryBytes int64) {
+func limitHeap(ctx context.Context, memoryBytes int64, rows *scanning.Memory) {
 	given := debug.SetMemoryLimit(-1)
 	headroom := max(memoryBytes/headroomParts, min(memoryBytes/smallHeadroomParts, leastHeadroomBytes))
 	for {
-		left := memoryBytes - headroom - n.store.MemoryBytes()
+		left := memoryBytes - headroom - rows.RoughUse()
 		debug.SetMemoryLimit(min(given, max(left, memoryBytes/leastHeapParts)))
 		select {
 		case <-ctx.Done():

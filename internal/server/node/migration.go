@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,17 +13,19 @@ import (
 )
 
 func (n *node) newMigrator() *migration.Migrator {
-	return migration.New(migration.Config{Catalog: n.catalog, DayBlocks: n.store, Parcels: n.segments, OldestPin: n.lastingPin})
+	return migration.New(migration.Config{Catalog: n.catalog, DayBlocks: n.blocks, Parcels: n.segments, OldestPin: n.lastingPin})
 }
 
-// migrateDatasets moves the datasets of earlier releases to segments, while this node leads the catalog.
+// migrateDatasets moves the datasets of earlier releases to segments, while this node leads the catalog. Every node then deletes its blocks.
 func (n *node) migrateDatasets(ctx context.Context) {
 	warning := rate.Sometimes{Interval: time.Minute}
 	migrate := n.ifCatalogLeader(func(*catalog.View) error {
 		if err := n.catalog.ExcludeOldReleases(ctx); err != nil {
 			return err
 		}
-		return n.migrator.MigrateAll(ctx)
+		lost, err := n.migrator.MigrateAll(ctx)
+		n.lostBlocks.Store(&lost)
+		return err
 	})
 	for {
 		select {
@@ -30,7 +33,7 @@ func (n *node) migrateDatasets(ctx context.Context) {
 			return
 		case <-time.After(choreInterval):
 		}
-		if err := migrate(n.catalog.View()); err != nil && ctx.Err() == nil {
+		if err := errors.Join(migrate(n.catalog.View()), n.blocks.Sweep()); err != nil && ctx.Err() == nil {
 			warning.Do(func() { n.logger.Warn("cannot yet move a dataset to this release's format", "error", err) })
 		}
 	}
@@ -40,7 +43,7 @@ func (n *node) migrateDatasets(ctx context.Context) {
 func checkMigrations(view *catalog.View, reports []report) (found problems) {
 	for _, dataset := range view.Datasets() {
 		if dataset.KeepsBlocks() {
-			found.add(nothing, "%s is moving to this release's format, and takes no load until it has", dataset.Schema.Name)
+			found.add(nothing, "%s is moving to this release's format, and its jobs and loads wait until it has", dataset.Schema.Name)
 		}
 	}
 	if view.Vault != nil && view.Vault.HasOldDefault {

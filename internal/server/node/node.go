@@ -22,6 +22,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
 	"ration/internal/server/account"
@@ -58,18 +59,20 @@ type node struct {
 	admission *admission.Controller
 	transport *transport.Transport
 	catalog   *catalog.Catalog
-	store     *blockstore.Store
+	blocks    *blockstore.Store
 	segments  *segmentstore.Store
 	migrator  *migration.Migrator
-	answers   *answerstore.Store
-	ledger    *client.Client
-	accounts  *account.Service
-	jobs      *pipeline.Service
-	waiters   *pgwire.Waiters
-	signOn    *signon.Service
-	host      *replica.Host
-	restores  restore.Restorer
-	vault     *vaultLink
+	// lostBlocks has, by dataset, the days that kept this node's last try from migrating it.
+	lostBlocks atomic.Pointer[map[string][]day.Range]
+	answers    *answerstore.Store
+	ledger     *client.Client
+	accounts   *account.Service
+	jobs       *pipeline.Service
+	waiters    *pgwire.Waiters
+	signOn     *signon.Service
+	host       *replica.Host
+	restores   restore.Restorer
+	vault      *vaultLink
 
 	urls                 sync.Map // by node ID, as each last said
 	answerChecker        *answerstore.Checker
@@ -212,16 +215,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.frozenShards, n.shardIsFenced, size.MemoryBytes
 	n.accounts = account.New(n.catalog, n.ledger)
 	memory := scanning.NewMemory(blockMemory(n.config, size))
-	n.store, err = blockstore.Open(blockstore.Config{
-		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog,
-		Spared:    n.ledger.Spared,
-		OldestPin: n.ledger.OldestPin,
-		Memory:    memory, Admission: n.admission, Logger: n.logger,
-	})
-	if err != nil {
-		return err
-	}
-	defer n.store.Close()
+	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)
 	if n.segments, err = n.openSegments(memory); err != nil {
 		return err
 	}
@@ -241,7 +235,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.waiters = pgwire.NewWaiters(n.catalog, n.transport)
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
-		Catalog:   n.catalog, Rows: rows{n.store, n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
+		Catalog:   n.catalog, Rows: rows{n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
 		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.mostCellsOfAny,
 	})
 	defer n.jobs.Close()
@@ -280,7 +274,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.watchDisks(ctx, disks, stop) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
-	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
+	loops.Go(func() { limitHeap(ctx, size.MemoryBytes, memory) })
 	loops.Go(n.listenForPostgres(ctx))
 
 	n.logger.Info("started", "url", n.config.URL, "version", Version())

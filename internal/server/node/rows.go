@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,12 +12,11 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/store/blockstore"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
 )
 
-// openSegments starts the store of segments, which shares its folder and its memory with the day blocks.
+// openSegments starts the store of segments, which shares its folder with any day blocks.
 func (n *node) openSegments(memory *scanning.Memory) (*segmentstore.Store, error) {
 	return segmentstore.Open(segmentstore.Config{
 		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: &fencedLink{Link: n.vault, view: n.catalog.View},
@@ -34,84 +34,53 @@ func (n *node) lastingPin(ctx context.Context, dataset *catalog.Dataset, days da
 	return n.ledger.OldestPin(ctx, dataset, days)
 }
 
-// rows is the pipeline's view of both stores. A dataset of an earlier release is read from its day blocks until it has migrated.
-type rows struct {
-	blocks   *blockstore.Store
-	segments *segmentstore.Store
-}
+// rows is the pipeline's view of the segments. Those of an earlier release's dataset are out of reach until it has migrated, so its jobs wait.
+type rows struct{ *segmentstore.Store }
 
-// reach is what both stores know of their copies.
-type reach interface {
-	Reachable(*catalog.Dataset, day.Range) bool
-	ReachableByAny(*catalog.Dataset, day.Range) bool
-	Lost(*catalog.Dataset, day.Range) bool
-}
-
-func (r rows) of(dataset *catalog.Dataset) reach {
-	if dataset.KeepsBlocks() {
-		return r.blocks
-	}
-	return r.segments
-}
+var errMigrating = errors.New("the dataset has yet to move to this release's format")
 
 func (r rows) Reachable(dataset *catalog.Dataset, days day.Range) bool {
-	return r.of(dataset).Reachable(dataset, days)
+	return !dataset.KeepsBlocks() && r.Store.Reachable(dataset, days)
 }
 
 func (r rows) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
-	return r.of(dataset).ReachableByAny(dataset, days)
+	return !dataset.KeepsBlocks() && r.Store.ReachableByAny(dataset, days)
 }
 
 func (r rows) CanRead(dataset *catalog.Dataset, days day.Range, tables []int) bool {
-	if dataset.KeepsBlocks() {
-		return r.blocks.ReachableByAny(dataset, days)
-	}
-	return r.segments.CanRead(dataset, days, tables)
+	return !dataset.KeepsBlocks() && r.Store.CanRead(dataset, days, tables)
 }
 
 func (r rows) Lost(dataset *catalog.Dataset, days day.Range) bool {
-	return r.of(dataset).Lost(dataset, days)
+	return !dataset.KeepsBlocks() && r.Store.Lost(dataset, days)
 }
 
 func (r rows) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
 	if dataset.KeepsBlocks() {
-		return r.blocks.Scan(ctx, dataset, scan)
+		return nil, errMigrating
 	}
-	return r.segments.Scan(ctx, dataset, table, scan)
+	return r.Store.Scan(ctx, dataset, table, scan)
 }
 
 func (r rows) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
 	if dataset.KeepsBlocks() {
-		return nil, errors.New("day blocks cannot run a program")
+		return nil, errMigrating
 	}
-	return r.segments.Run(ctx, dataset, program)
+	return r.Store.Run(ctx, dataset, program)
 }
 
-func (r rows) ScanBytes(cost column.Cost) int64 {
-	return max(r.blocks.ScanBytes(cost), r.segments.ScanBytes(cost))
-}
-
-func (r rows) Advanced() bool {
-	inBlocks := r.blocks.Advanced()
-	return r.segments.Advanced() || inBlocks
-}
-
-// rowsStatus joins the two stores' figures.
+// rowsStatus is that of the segments. A dataset that has yet to migrate has lost only the days whose blocks are lost,
+// since its parcels are made again. The catalog's leader knows those.
 func (n *node) rowsStatus() segmentstore.Status {
-	status, blocks := n.segments.Status(), n.store.Status()
-	status.Version, status.Missing = min(status.Version, blocks.Version), status.Missing+blocks.Missing
-	status.AwaitsMerge = status.AwaitsMerge && blocks.Missing == 0
-	if status.Whole = min(status.Whole, blocks.Version); blocks.Missing > 0 {
-		status.Whole = 0
-	}
-	status.Segments, status.Fetched = status.Segments+blocks.Blocks, status.Fetched+blocks.Fetched
-	status.Calls, status.Failures = status.Calls+blocks.Calls, status.Failures+blocks.Hedges
-	status.Lost = slices.DeleteFunc(slices.Clone(status.Lost), func(lost segmentstore.LostDays) bool {
-		dataset := n.catalog.View().Dataset(lost.Dataset)
-		return dataset != nil && dataset.KeepsBlocks() // whose parcels are made again
-	})
-	for _, lost := range blocks.Lost {
-		status.Lost = append(status.Lost, segmentstore.LostDays(lost))
+	status, view := n.segments.Status(), n.catalog.View()
+	keepsBlocks := func(name string) bool { return view.Dataset(name) != nil && view.Dataset(name).KeepsBlocks() }
+	status.Lost = slices.DeleteFunc(slices.Clone(status.Lost), func(lost segmentstore.LostDays) bool { return keepsBlocks(lost.Dataset) })
+	if lost := n.lostBlocks.Load(); lost != nil && n.host.Leader(catalog.Group) == n.transport.Self() {
+		for _, name := range slices.Sorted(maps.Keys(*lost)) {
+			for i := 0; i < len((*lost)[name]) && keepsBlocks(name); i++ {
+				status.Lost = append(status.Lost, segmentstore.LostDays{Dataset: name, Days: (*lost)[name][i]})
+			}
+		}
 	}
 	return status
 }

@@ -74,7 +74,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	}}
 	r.Rollbacks, r.Node.Release = n.host.Rollbacks(), uint32(catalog.ThisRelease)
 	slow, outpaced := n.host.Slowness()
-	hangs := n.store.DiskHangs() || n.segments.DiskHangs()
+	hangs := n.segments.DiskHangs()
 	r.Node.Slow, r.OnlyLate, r.Outpaced = slow || hangs, slow && !hangs, outpaced
 	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait

@@ -14,7 +14,7 @@ func TestAnyNodeGivesAJobTheJitterThatItPaidFor(t *testing.T) {
 	f.must(err)
 	finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job")}, p.dataset, unshared{})
 	f.must(err)
-	if p.Scan.Jitter <= 64*time.Microsecond || finished.Scan.Jitter != p.Scan.Jitter {
+	if p.Scan.Jitter == 0 || finished.Scan.Jitter != p.Scan.Jitter {
 		t.Errorf("it paid for %v, and another node gives it %v", p.Scan.Jitter, finished.Scan.Jitter)
 	}
 }

@@ -25,7 +25,7 @@ const claimBytes = 40
 const leastPatienceForData = 5 * time.Minute
 
 var errNoData = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
-	"No copy of some of the job's days can be reached from this node. Retry with the same ID.")
+	"No copy of some of the job's days can be reached from this node, or an upgrade has yet to convert them. Retry with the same ID.")
 
 // ErrClosed is for a database connection that has closed, or cancelled its query, before that was sent to its home.
 var ErrClosed = apitypes.Errorf(http.StatusConflict, "cancelled", "the query was cancelled before it became a job, and paid nothing")

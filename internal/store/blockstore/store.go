@@ -1,13 +1,8 @@
-// Package blockstore keeps and scans the day blocks of release 0.3.0 and earlier. It serves a dataset only during
-// an upgrade: until every node has this release, and package migration has moved the rows to segments.
+// Package blockstore reads the day blocks of release 0.3.0 and earlier, so that package migration can move their rows to segments.
 //
-// A block is immutable and named by its dataset, day and load. The catalog says
-// which load is current for a day, and where copies belong follows from the
-// catalog too, so the store has no replicated state of its own. Any copy may be
-// read, and every node repairs its own.
-//
-// Exact results and blocks travel only between nodes. No error, log line or
-// figure from this package depends on a block's rows.
+// A block is immutable, and is named by its dataset, day and load. The store never writes, copies or repairs one. It leaves
+// each copy where an earlier release put it, takes the first sound one that it finds, and deletes them all after the migration.
+// Blocks travel only between nodes, and no error or log line from this package depends on a block's rows.
 package blockstore
 
 import (
@@ -15,210 +10,167 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"ration/internal/admission"
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/store/scanning"
+	"ration/internal/store/blockstore/blockstorepb"
 )
 
-// MaxBlockBytes bounds one day's block, so that it fits one call.
-const MaxBlockBytes = transport.MaxPayloadBytes - 1<<20
+// patience bounds a node's silence in a call. One that takes longer to check its files goes on, and knows more at the next call.
+const patience = 20 * time.Second
 
-var (
-	// ErrUnavailable means that too few of the nodes that are needed can be reached.
-	ErrUnavailable = errors.New("too few data nodes are reachable")
-	// ErrAltered means that a day of a load was put twice, with different bytes.
-	ErrAltered = errors.New("this load already has other rows for one of these days, so start a new one")
-)
-
-func unavailable(k key) error {
-	return fmt.Errorf("%w: none has a copy of %s; retry, or use another node", ErrUnavailable, k.day)
-}
-
-// Config is what a Store needs.
-type Config struct {
-	Dir       string // holds nothing but blocks
-	Transport *transport.Transport
-	Catalog   *catalog.Catalog
-	Logger    *slog.Logger
-	// OldestPin returns a catalog version such that every charge on these days that
-	// has no stored answer, now or in future, is made under it or a later one. It only
-	// rises. A superseded block is kept, repaired and moved like a current one, until
-	// the pin reaches the load that superseded it. Calls may overlap, and begin
-	// before Open returns.
-	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (catalogVersion uint64, err error)
-	// Admission shares the cores and the memory of scans among users.
-	Admission *admission.Controller
-	// Memory holds the newest blocks.
-	Memory *scanning.Memory
-	// Spared, unless it is nil, names the nodes that should scan only what no other holder
-	// can. This node may be one. It is called for every scan, so it must be quick.
-	Spared func(transport.NodeID) bool
-}
-
-// limits are the same on every node. Only tests shorten them.
-type limits struct {
-	round    time.Duration // between rounds of maintenance
-	scrubAge time.Duration // before a file is read again
-	lease    time.Duration // for which a load that shows no sign of life may still commit
-	stuck    time.Duration // before the first call for a block is taken to be stuck
-	stalled  time.Duration // before a read that makes no progress is given up
-	learning time.Duration // for which a node that starts waits to hear what is out of reach
-
-	entriesPerPortion uint64
-}
-
-var standardLimits = limits{
-	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, learning: time.Second,
-	stalled: 4 * time.Second, entriesPerPortion: entriesPerPortion,
-}
-
-// Store is one node's part of the block store. It is safe for concurrent use.
+// Store is one node's part of the block store. It is safe for concurrent use, except for Sweep.
 type Store struct {
-	self      transport.NodeID
 	transport *transport.Transport
-	catalog   *catalog.Catalog
-	limits    limits
-	shelf     *shelf
-	memory    *scanning.Memory
-	admission *admission.Controller
-	peers     scanning.Peers
-	progress  scanning.Progress
-	isSpared  func(transport.NodeID) bool
-	placement atomic.Pointer[placement] // the last one computed
-
-	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
-	superseded superseded
-	sightings  sightings
-
-	// Only maintenance uses these.
-	soughtAt    time.Time // when it last looked for doubtful blocks
-	cannotStore bool      // its last write failed, which is logged once
-
-	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
-	report   atomic.Pointer[Status]       // what maintenance last counted
-	rebuilt  atomic.Uint64
-	wake     chan struct{}
-	ctx      context.Context // ends at Close
-	stop     context.CancelFunc
-	loops    sync.WaitGroup
+	view      func() *catalog.View
+	folder    folder
+	// supplier is the node that had the last block. The next day's is usually there too.
+	supplier atomic.Uint32
+	// swept is how many datasets had migrated when Sweep last succeeded, or -1.
+	swept int
 }
 
-// Open lists the node's blocks and starts to serve and maintain them. It reads
-// them into memory in the background, newest first.
-func Open(config Config) (*Store, error) { return open(config, standardLimits) }
+// New starts to serve the blocks in a folder to the other nodes.
+func New(dir string, network *transport.Transport, view func() *catalog.View, logger *slog.Logger) *Store {
+	s := &Store{transport: network, view: view, folder: folder{dir: dir, logger: logger}, swept: -1}
+	s.supplier.Store(uint32(network.Self()))
+	network.Serve(transport.Block, s.serve)
+	return s
+}
 
-func open(config Config, limits limits) (*Store, error) {
-	s := &Store{
-		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
-		memory:    config.Memory,
-		admission: config.Admission,
-		isSpared:  config.Spared,
-		wake:      make(chan struct{}, 1),
-
-		oldestPin:  config.OldestPin,
-		superseded: superseded{blocks: map[key]retirement{}, histories: map[uint32]*history{}, wake: make(chan struct{}, 1)},
-		sightings:  sightings{blocks: map[key]sighting{}, wake: make(chan struct{}, 1)},
-	}
-	var err error
-	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge, s.catalog.View); err != nil {
-		return nil, fmt.Errorf("opening the block store: %w", err)
-	}
-	s.shelf.reader.Patience = limits.stalled
-	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.steering.Store(s.catalog.View())
-	s.report.Store(new(Status))
-	s.transport.Serve(transport.Scan, s.serveScan)
-	s.transport.Serve(transport.Block, s.serveBlock)
-	seen := s.catalog.View()
-	s.catalog.Watch(func(view *catalog.View) {
-		if view.Arranged != seen.Arranged || !slices.Equal(view.Datasets(), seen.Datasets()) {
-			s.nudge()
+// Sweep deletes this node's blocks of the datasets that have migrated. It does nothing unless there is a new one.
+func (s *Store) Sweep() error {
+	view, migrated := s.view(), 0
+	for _, dataset := range view.AllDatasets() {
+		if hasMigrated(dataset) {
+			migrated++
 		}
-		seen = view
-	})
-	s.transport.OnChange(func(transport.NodeID, bool) { s.noteStripesDown() })
-	s.learnUnfound(s.catalog.View())
-	s.loops.Go(s.followPins)
-	s.loops.Go(s.searchForever)
-	s.loops.Go(s.maintain)
-	return s, nil
-}
-
-// Close stops maintenance and all writing. Other calls from other nodes end with the transport.
-func (s *Store) Close() {
-	s.stopLoops()
-	s.shelf.close()
-}
-
-func (s *Store) stopLoops() {
-	s.stop()
-	s.loops.Wait()
-}
-
-// Status is the state of one node's copies.
-type Status struct {
-	// Version is that of the catalog by which Missing and Surplus were counted.
-	Version uint64 `json:"version"`
-
-	Blocks  int `json:"blocks"`  // copies held
-	Missing int `json:"missing"` // wanted here, and neither here nor lost
-	Surplus int `json:"surplus"` // not wanted here, but not yet safe elsewhere
-	Damaged int `json:"damaged"` // found unreadable by the last round of maintenance
-	Waiting int `json:"waiting"` // scans queued for a core
-
-	Lost []LostDays `json:"lost"` // of the current blocks that are wanted here
-
-	// Since the node started:
-	Fetched uint64 `json:"fetched"` // copies fetched or rebuilt
-	Calls   uint64 `json:"calls"`   // scan calls to other nodes
-	Hedges  uint64 `json:"hedges"`  // failed calls whose blocks were asked for elsewhere
-}
-
-// LostDays are consecutive days of which no node has a sound copy.
-type LostDays struct {
-	Dataset string
-	Days    day.Range
-}
-
-// Status returns figures for operators.
-func (s *Store) Status() Status {
-	status := *s.report.Load()
-	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.admission.Cores.Usage().Waiting, s.rebuilt.Load()
-	status.Calls, status.Hedges = s.peers.Counts()
-	return status
-}
-
-// MemoryBytes returns roughly the size of the blocks in memory. It sets the
-// heap's limit, which is a metric, so it moves in large steps at places that are secret.
-func (s *Store) MemoryBytes() int64 {
-	return s.memory.RoughUse()
-}
-
-func (s *Store) spared(node transport.NodeID) bool { return s.isSpared != nil && s.isSpared(node) }
-
-func (s *Store) placementOf(view *catalog.View) *placement {
-	p := s.placement.Load()
-	if p == nil || p.Arranged != view.Arranged {
-		p = newPlacement(view)
-		s.placement.Store(p)
 	}
-	return p
+	if migrated == s.swept {
+		return nil
+	}
+	err := s.folder.sweep(view)
+	if err == nil {
+		s.swept = migrated
+	}
+	return err
 }
 
-// datasetsOf returns the datasets that have yet to move to segments.
-func datasetsOf(view *catalog.View) []*catalog.Dataset {
-	return slices.DeleteFunc(slices.Clone(view.Datasets()), func(dataset *catalog.Dataset) bool { return !dataset.KeepsBlocks() })
+// Get returns all that a day's block holds. The block is the one that is current in the Dataset value, which may be an earlier one.
+func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (column.Rows, error) {
+	keys := currentKeys(dataset, day.Range{First: of, Last: of})
+	if keys == nil {
+		return column.Rows{}, fmt.Errorf("%s is not loaded", of)
+	}
+	supplier := transport.NodeID(s.supplier.Load())
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(s.view().Peers())), func(node transport.NodeID) bool { return node == supplier })
+	for _, node := range slices.Insert(others, 0, supplier) {
+		for _, file := range s.ask(ctx, node, blockstorepb.BlockRequest_FETCH, keys).GetFiles() {
+			if block, err := unseal(dataset, keys[0], file); err == nil {
+				s.supplier.Store(uint32(node))
+				return decode(dataset.Schema.Tables[0], block)
+			}
+		}
+	}
+	return column.Rows{}, errors.Join(ctx.Err(), fmt.Errorf("no node that can be reached has a sound copy of %s", of))
 }
 
-// hasMigrated reports whether a block's dataset is wholly on segments, so that no job will read the block again.
-func hasMigrated(view *catalog.View, k key) bool {
-	dataset := view.DatasetByID(k.dataset)
-	return dataset != nil && !dataset.KeepsBlocks()
+// Absent returns those of some days whose block no node has named, and whether every node has answered. Only then are they lost,
+// since a silent node may have a copy until it is removed. The Dataset value may be an earlier one.
+func (s *Store) Absent(ctx context.Context, dataset *catalog.Dataset, days day.Range) (absent []day.Range, areLost bool) {
+	keys := currentKeys(dataset, days)
+	holders, allAnswered := s.seek(ctx, keys)
+	for _, k := range keys {
+		if last := len(absent) - 1; holders[k] == nil && last >= 0 && absent[last].Last+1 == k.day {
+			absent[last].Last = k.day
+		} else if holders[k] == nil {
+			absent = append(absent, day.Range{First: k.day, Last: k.day})
+		}
+	}
+	return absent, absent != nil && allAnswered
+}
+
+// NeedsNode reports whether a node may have the only copy of some block of a dataset that has yet to migrate.
+// A replaced block that nobody names does not count, since earlier releases deleted those that no job needed.
+func (s *Store) NeedsNode(ctx context.Context, dataset *catalog.Dataset, node transport.NodeID) bool {
+	var keys []key
+	for _, load := range dataset.Loads {
+		keys = appendKeys(keys, dataset.ID, load.ID, load.Days)
+	}
+	holders, allAnswered := s.seek(ctx, keys)
+	isOnlyThere := func(k key) bool { return slices.Equal(holders[k], []transport.NodeID{node}) }
+	isUnseen := func(k key) bool { return holders[k] == nil && !allAnswered }
+	return slices.ContainsFunc(keys, isOnlyThere) || slices.ContainsFunc(currentKeys(dataset, dataset.LoadedDays()), isUnseen)
+}
+
+// seek asks every node which of some blocks it has. One that knows of a later arrangement of nodes
+// has not answered, since a copy may then be on a node that was not asked.
+func (s *Store) seek(ctx context.Context, keys []key) (holders map[key][]transport.NodeID, allAnswered bool) {
+	view := s.view()
+	holders, allAnswered = map[key][]transport.NodeID{}, true
+	var mutex sync.Mutex
+	var questions sync.WaitGroup
+	for node := range view.Peers() {
+		questions.Go(func() {
+			reply := s.ask(ctx, node, blockstorepb.BlockRequest_SEEK, keys)
+			mutex.Lock()
+			defer mutex.Unlock()
+			allAnswered = allAnswered && reply != nil && reply.Arranged <= view.Arranged
+			for _, k := range decodeKeys(reply.GetKeys()) {
+				holders[k] = append(holders[k], node)
+			}
+		})
+	}
+	questions.Wait()
+	return holders, allAnswered
+}
+
+// ask returns nil if the node is down or fails.
+func (s *Store) ask(ctx context.Context, node transport.NodeID, verb blockstorepb.BlockRequest_Verb, keys []key) *blockstorepb.BlockReply {
+	payload, err := proto.Marshal(&blockstorepb.BlockRequest{Verb: verb, Keys: encodeKeys(keys)})
+	if err != nil || !s.transport.Up(node) {
+		return nil
+	}
+	reply := new(blockstorepb.BlockReply)
+	if payload, err = s.transport.CallWithin(ctx, patience, node, transport.Block, payload); err != nil || proto.Unmarshal(payload, reply) != nil {
+		return nil
+	}
+	return reply
+}
+
+// serve also answers nodes of release 0.5.0, which still scan and repair blocks. It names no block for their
+// other verbs, so they never drop a copy on this node's word.
+func (s *Store) serve(_ context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+	request, view := new(blockstorepb.BlockRequest), s.view()
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	keys, dataset := decodeKeys(request.Keys), view.DatasetByID(request.Keys.GetDataset())
+	if dataset == nil && keys != nil {
+		return nil, errors.New("this node's catalog is behind")
+	}
+	var held []key
+	reply := &blockstorepb.BlockReply{Arranged: view.Arranged}
+	switch request.Verb {
+	case blockstorepb.BlockRequest_FETCH:
+		for i := 0; i < len(keys) && held == nil; i++ {
+			if file := s.folder.read(dataset, keys[i]); file != nil {
+				held, reply.Files = keys[i:i+1], [][]byte{file}
+			}
+		}
+	case blockstorepb.BlockRequest_SEEK, blockstorepb.BlockRequest_SEEK_STRAYS:
+		held = slices.DeleteFunc(keys, func(k key) bool { return !s.folder.has(dataset, k) })
+	default:
+	}
+	reply.Keys = encodeKeys(held)
+	return proto.Marshal(reply)
 }

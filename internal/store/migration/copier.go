@@ -34,13 +34,13 @@ func (c *copier) copy(ctx context.Context, days []day.Day) error {
 		if err != nil {
 			only := day.Range{First: of, Last: of}
 			current, _ := c.dataset.Version(only)
-			if isReplaced := current != c.load.Version; c.DayBlocks.Lost(asLoaded, only) && (isReplaced || c.givesUpLostDays) {
+			if isReplaced := current != c.load.Version; (isReplaced || c.givesUpLostDays) && c.hasLost(ctx, asLoaded, only) {
 				continue
 			}
 			return err
 		}
-		c.batch = append(c.batch, bucket.DayRows{Day: of, Rows: block.RowsAndRecord()})
-		if rows += block.Len(); rows >= batchRows {
+		c.batch = append(c.batch, bucket.DayRows{Day: of, Rows: block})
+		if rows += len(block.Patients); rows >= batchRows {
 			if err := c.storeBatch(ctx); err != nil {
 				return err
 			}

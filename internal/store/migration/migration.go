@@ -26,9 +26,9 @@ type Catalog interface {
 
 // DayBlocks is the store that a migration reads. A Dataset value that it is given may be an earlier one.
 type DayBlocks interface {
-	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.DayBlock, error)
-	// Lost reports whether every node lacks the block of one of some days.
-	Lost(dataset *catalog.Dataset, days day.Range) bool
+	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (column.Rows, error)
+	// Absent returns those of some days whose block no node has named. They are lost if every node has answered.
+	Absent(ctx context.Context, dataset *catalog.Dataset, days day.Range) (absent []day.Range, areLost bool)
 }
 
 // Parcels is the store that a migration writes.
@@ -58,29 +58,39 @@ type Migrator struct {
 	copied map[uint64][]catalog.Parcel
 }
 
+// A lostError lists the days whose blocks every node lacks.
+type lostError []day.Range
+
+func (e lostError) Error() string { return fmt.Sprintf("every copy of %v is lost", []day.Range(e)) }
+
 // New returns a Migrator.
 func New(config Config) *Migrator {
 	return &Migrator{config, make(chan struct{}, 1), map[uint64][]catalog.Parcel{}}
 }
 
-// MigrateAll migrates each dataset that is still on day blocks, once every node is upgraded.
-// It leaves one that has lost days, since their blocks may only be on a disk that is not mounted.
-func (m *Migrator) MigrateAll(ctx context.Context) (err error) {
+// MigrateAll migrates each dataset that is still on day blocks. It leaves one that has lost days,
+// since their blocks may only be on a disk that is not mounted, and returns those days by the dataset's name.
+func (m *Migrator) MigrateAll(ctx context.Context) (lost map[string][]day.Range, err error) {
+	lost = map[string][]day.Range{}
 	for _, dataset := range m.Catalog.View().Datasets() {
-		if failure := m.migrate(ctx, dataset.ID, false); failure != nil {
+		failure := m.migrate(ctx, dataset.ID, false)
+		if loss, isLoss := errors.AsType[lostError](failure); isLoss {
+			lost[dataset.Schema.Name] = loss
+		}
+		if failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", dataset.Schema.Name, failure))
 		}
 	}
-	return err
+	return lost, err
 }
 
 // BeforeLoad returns the error for a load into a dataset that can't migrate, because it has lost days. No guard can try a load
 // until it has. So only if a steward replaces a lost day, and says that the lost blocks may go, does BeforeLoad migrate the dataset without them.
 func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, replaces bool) error {
 	switch {
-	case !m.needsParcels(dataset) || !m.DayBlocks.Lost(dataset, dataset.LoadedDays()):
+	case !m.needsParcels(dataset) || !m.hasLost(ctx, dataset, dataset.LoadedDays()):
 		return nil
-	case replaces && m.DayBlocks.Lost(dataset, days):
+	case replaces && m.hasLost(ctx, dataset, days):
 		// It goes on if the client gives up, or else a large dataset would never get through.
 		if err := m.migrate(context.WithoutCancel(ctx), dataset.ID, true); err != nil {
 			return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, "%s can't yet move to this release's format: %v", dataset.Schema.Name, err)
@@ -89,6 +99,12 @@ func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, day
 	}
 	return apitypes.Errorf(http.StatusConflict, apitypes.CodeDayLost, "every copy of some days of %s is lost, so it can't yet move to this release's format; "+
 		`put their files back, or give up all days that "ration status" lists as lost: load one again with --allow-fewer, and without --append or --dry-run`, dataset.Schema.Name)
+}
+
+// hasLost reports whether every node lacks the block of one of some days.
+func (c Config) hasLost(ctx context.Context, dataset *catalog.Dataset, days day.Range) bool {
+	_, areLost := c.DayBlocks.Absent(ctx, dataset, days)
+	return areLost
 }
 
 // needsParcels is true again if some have lost every copy before their checkpoint. Until that, the blocks have all rows.
@@ -103,13 +119,16 @@ func (m *Migrator) migrate(ctx context.Context, id uint32, givesUpLostDays bool)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	view := m.Catalog.View()
-	dataset := view.DatasetByID(id)
+	dataset := m.Catalog.View().DatasetByID(id)
 	if !m.needsParcels(dataset) {
 		return nil
 	}
 	if givesUpLostDays {
 		defer clear(m.copied) // no later try may take these parcels for whole
+	} else if absent, areLost := m.DayBlocks.Absent(ctx, dataset, dataset.LoadedDays()); areLost {
+		return lostError(absent)
+	} else if absent != nil {
+		return fmt.Errorf("no node that can be reached has a sound copy of %v", absent)
 	}
 	needed, err := m.neededDays(ctx, dataset)
 	if err != nil {

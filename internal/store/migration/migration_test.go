@@ -37,14 +37,14 @@ type blockKey struct {
 // A world stands in for the catalog and both stores.
 type world struct {
 	view      *catalog.View
-	blocks    map[blockKey]*column.DayBlock
+	blocks    map[blockKey]*column.Rows
 	files     sync.Map
 	committed map[uint64][]catalog.Parcel
 }
 
 // newWorld has a dataset with random loads, which replace some of each other's days.
 func newWorld(t *testing.T) *world {
-	w, random := &world{view: catalogtest.New(t, 1, 1, 1).Catalog(1).View(), blocks: map[blockKey]*column.DayBlock{}}, rand.New(rand.NewPCG(1, 1))
+	w, random := &world{view: catalogtest.New(t, 1, 1, 1).Catalog(1).View(), blocks: map[blockKey]*column.Rows{}}, rand.New(rand.NewPCG(1, 1))
 	creation := &catalogpb.CreateDataset{SchemaJson: must(json.Marshal(table))}
 	w.view = must(w.view.Apply(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: creation}}))
 	for id := range uint64(12) {
@@ -56,7 +56,7 @@ func newWorld(t *testing.T) *world {
 			for range random.IntN(8) {
 				rows.Patients, rows.Codes[0] = append(rows.Patients, random.Uint64()), append(rows.Codes[0], random.Uint32N(1000))
 			}
-			w.blocks[blockKey{w.view.Version, day.Day(of)}] = must(column.Open(table, must(column.Build(table, rows))))
+			w.blocks[blockKey{w.view.Version, day.Day(of)}] = &rows
 		}
 	}
 	return w
@@ -74,23 +74,29 @@ func (w *world) CommitMigration(_ context.Context, _ *catalog.Dataset, parcels m
 	return nil
 }
 
-func (w *world) Get(_ context.Context, dataset *catalog.Dataset, of day.Day) (*column.DayBlock, error) {
+func (w *world) Get(_ context.Context, dataset *catalog.Dataset, of day.Day) (column.Rows, error) {
 	version, _ := dataset.Version(day.Range{First: of, Last: of})
 	if block := w.blocks[blockKey{version, of}]; block != nil {
-		return block, nil
+		return *block, nil
 	}
-	return nil, errors.New("no node has the block")
+	return column.Rows{}, errors.New("no node has the block")
 }
 
-// Lost is false for a nil block, which stands for one on a node that is down.
-func (w *world) Lost(dataset *catalog.Dataset, days day.Range) bool {
+// Absent takes a nil block for one on a node that is down.
+func (w *world) Absent(_ context.Context, dataset *catalog.Dataset, days day.Range) (absent []day.Range, areLost bool) {
+	allAnswered := true
 	for of := days.First; of <= days.Last; of++ {
 		version, _ := dataset.Version(day.Range{First: of, Last: of})
-		if _, exists := w.blocks[blockKey{version, of}]; !exists {
-			return true
+		if block, isListed := w.blocks[blockKey{version, of}]; block == nil {
+			absent, allAnswered = append(absent, day.Range{First: of, Last: of}), allAnswered && !isListed
 		}
 	}
-	return false
+	return absent, absent != nil && allAnswered
+}
+
+func migrateAll(t *testing.T, m *Migrator) error {
+	_, err := m.MigrateAll(t.Context())
+	return err
 }
 
 type parcelStore struct{ *world }
@@ -146,7 +152,7 @@ func (w *world) check(t *testing.T, mayBeLost func(version uint64, of day.Day) b
 			if err != nil && mayBeLost(load.Version, of) {
 				continue
 			}
-			if want := must(w.Get(t.Context(), asLoaded, of)).Rows().Codes[0]; err != nil || !slices.Equal(costs, slices.Sorted(slices.Values(want))) {
+			if want := must(w.Get(t.Context(), asLoaded, of)).Codes[0]; err != nil || !slices.Equal(costs, slices.Sorted(slices.Values(want))) {
 				t.Fatalf("at version %d, %s held %v, and now holds %v, %v", load.Version, of, want, costs, err)
 			}
 		}
@@ -171,7 +177,7 @@ func TestEveryVersionThatAJobMayPinKeepsItsRows(t *testing.T) {
 	w := newWorld(t)
 	loads, copiedLoads := w.dataset().Loads, []int{}
 	for _, pin := range []uint64{0, loads[5].Version, loads[11].Version} {
-		must(0, w.migrator(pin).MigrateAll(t.Context()))
+		must(0, migrateAll(t, w.migrator(pin)))
 		w.check(t, func(version uint64, _ day.Day) bool { return version < pin })
 		copiedLoads = append(copiedLoads, len(w.committed))
 	}
@@ -185,15 +191,15 @@ func TestAMigrationWaitsForEachBlockAndCopiesLostParcelsAgain(t *testing.T) {
 	m, replaced := w.migrator(0), blockKey{w.dataset().Loads[3].Version, 29}
 	block := w.blocks[replaced]
 	w.blocks[replaced] = nil
-	if m.MigrateAll(t.Context()) == nil || w.committed != nil {
+	if migrateAll(t, m) == nil || w.committed != nil {
 		t.Fatal("a pinned block was passed over while its node was down")
 	}
 	w.blocks[replaced] = block
 	w.files.Clear()
-	if m.MigrateAll(t.Context()) == nil || w.committed != nil {
+	if migrateAll(t, m) == nil || w.committed != nil {
 		t.Fatal("parcels without copies were committed")
 	}
-	must(0, m.MigrateAll(t.Context()))
+	must(0, migrateAll(t, m))
 	w.check(t, func(uint64, day.Day) bool { return false })
 }
 
@@ -202,7 +208,7 @@ func TestOnlyALoadThatReplacesALostDayGivesItUp(t *testing.T) {
 	m, lost := w.migrator(0), blockKey{w.view.Version, 29}
 	delete(w.blocks, lost)
 	lostDay, otherDay := day.Range{First: 29, Last: 29}, day.Range{First: 30, Last: 30}
-	errs := []error{m.MigrateAll(t.Context()), m.BeforeLoad(t.Context(), w.dataset(), lostDay, false), m.BeforeLoad(t.Context(), w.dataset(), otherDay, true)}
+	errs := []error{migrateAll(t, m), m.BeforeLoad(t.Context(), w.dataset(), lostDay, false), m.BeforeLoad(t.Context(), w.dataset(), otherDay, true)}
 	if slices.Contains(errs, nil) || w.committed != nil {
 		t.Fatalf("the dataset migrated without its lost day: %v", errs)
 	}
@@ -218,15 +224,15 @@ func (w *world) applyCommitted() {
 func TestParcelsThatAreLostBeforeTheirCheckpointAreMadeAgain(t *testing.T) {
 	w := newWorld(t)
 	m, lost := w.migrator(0), blockKey{w.view.Version, 29}
-	must(0, m.MigrateAll(t.Context()))
+	must(0, migrateAll(t, m))
 	w.applyCommitted()
 	w.files.Clear()
-	must(0, m.MigrateAll(t.Context()))
+	must(0, migrateAll(t, m))
 	w.check(t, func(uint64, day.Day) bool { return false })
 
 	w.files.Clear()
 	delete(w.blocks, lost)
-	if m.MigrateAll(t.Context()) == nil {
+	if migrateAll(t, m) == nil {
 		t.Fatal("the dataset migrated without its lost day")
 	}
 	must(0, m.BeforeLoad(t.Context(), w.dataset(), day.Range{First: 29, Last: 29}, true))

@@ -51,7 +51,7 @@ func TestAColdScanTakesAsLongWhateverItsReadsTake(t *testing.T) {
 func TestArraysOfPatientsTakeAsLongWhateverTheirRows(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		const numbers = 1 << 18
-		s, table := c.node(1).store, &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 100, Burst: 14}, OnSegments: true}
+		s, table := c.node(1).store, &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 100, Burst: 14}}
 		timeOf := func(patients uint32) time.Duration {
 			var rows segment.Rows
 			for patient := range patients {

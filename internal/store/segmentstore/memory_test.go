@@ -17,7 +17,7 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 	t.Parallel()
 	const patients, groups = 150_000, 1000
 	table := &schema.Schema{
-		Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 10}, OnSegments: true,
+		Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 10},
 		Columns: []schema.Column{{Type: schema.Integer, Max: groups - 1}},
 	}
 	rows := segment.Rows{Values: make([][]uint32, 1)}
@@ -54,7 +54,7 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 func TestMemoryFollowsOnlyTheRowsThatWerePaidForAndHidesThem(t *testing.T) {
 	t.Parallel()
 	const rowsEachDay, draws = 50_000, 2000
-	table := &schema.Schema{Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 2}, OnSegments: true, Columns: []schema.Column{{Type: schema.Integer, Max: 999}}}
+	table := &schema.Schema{Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 2}, Columns: []schema.Column{{Type: schema.Integer, Max: 999}}}
 	rows := segment.Rows{Values: [][]uint32{slices.Repeat([]uint32{1}, rowsEachDay)}}
 	for patient := range uint32(rowsEachDay) {
 		rows.Patients = append(rows.Patients, patient)

@@ -47,7 +47,7 @@ func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *q
 	if q.result, err = column.Check(revision.Tables[table], scan); err != nil {
 		return nil, err
 	}
-	q.cost, q.scanner = scan.Cost(revision.Tables[table]), segment.NewScanner(q.result)
+	q.cost, q.scanner = scan.Cost(), segment.NewScanner(q.result)
 	if q.followsPatients() {
 		q.addCounters(revision, scan.Shift(revision.Tables[table]))
 	}

@@ -7,11 +7,12 @@
 package blockstorepb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -21,95 +22,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ScanReply_Outcome int32
-
-const (
-	ScanReply_SCANNED   ScanReply_Outcome = 0
-	ScanReply_TOO_LARGE ScanReply_Outcome = 2 // ask again for fewer blocks
-)
-
-// Enum value maps for ScanReply_Outcome.
-var (
-	ScanReply_Outcome_name = map[int32]string{
-		0: "SCANNED",
-		2: "TOO_LARGE",
-	}
-	ScanReply_Outcome_value = map[string]int32{
-		"SCANNED":   0,
-		"TOO_LARGE": 2,
-	}
-)
-
-func (x ScanReply_Outcome) Enum() *ScanReply_Outcome {
-	p := new(ScanReply_Outcome)
-	*p = x
-	return p
-}
-
-func (x ScanReply_Outcome) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ScanReply_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes[0].Descriptor()
-}
-
-func (ScanReply_Outcome) Type() protoreflect.EnumType {
-	return &file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes[0]
-}
-
-func (x ScanReply_Outcome) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ScanReply_Outcome.Descriptor instead.
-func (ScanReply_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{2, 0}
-}
-
 type BlockRequest_Verb int32
 
 const (
 	BlockRequest_UNKNOWN     BlockRequest_Verb = 0
-	BlockRequest_STORE       BlockRequest_Verb = 1  // sync files
-	BlockRequest_FETCH       BlockRequest_Verb = 2  // return the files held, as many as fit one reply
-	BlockRequest_RENEW       BlockRequest_Verb = 3  // renew the leases of those held, and return the digest of each in place of its file
-	BlockRequest_VOUCH       BlockRequest_Verb = 4  // name those that the node will keep, as of catalog_version or later
-	BlockRequest_SEEK        BlockRequest_Verb = 5  // name those held
-	BlockRequest_SEEK_STRAYS BlockRequest_Verb = 6  // the same, for blocks that their keepers did not name
-	BlockRequest_UNFOUND     BlockRequest_Verb = 7  // name those that the node has searched for in vain
-	BlockRequest_SEEK_ONWARD BlockRequest_Verb = 8  // ask their holders now, and name those that one has
-	BlockRequest_EVER_KEPT   BlockRequest_Verb = 10 // in place of each file, its patients that pass patient_filter
-	BlockRequest_TURN        BlockRequest_Verb = 11 // a load of the keys' dataset is overdue
+	BlockRequest_FETCH       BlockRequest_Verb = 2 // return the file of the first that is held; release 0.5.0 may return more
+	BlockRequest_SEEK        BlockRequest_Verb = 5 // name those held
+	BlockRequest_SEEK_STRAYS BlockRequest_Verb = 6 // the same, which only release 0.5.0 asks
 )
 
 // Enum value maps for BlockRequest_Verb.
 var (
 	BlockRequest_Verb_name = map[int32]string{
-		0:  "UNKNOWN",
-		1:  "STORE",
-		2:  "FETCH",
-		3:  "RENEW",
-		4:  "VOUCH",
-		5:  "SEEK",
-		6:  "SEEK_STRAYS",
-		7:  "UNFOUND",
-		8:  "SEEK_ONWARD",
-		10: "EVER_KEPT",
-		11: "TURN",
+		0: "UNKNOWN",
+		2: "FETCH",
+		5: "SEEK",
+		6: "SEEK_STRAYS",
 	}
 	BlockRequest_Verb_value = map[string]int32{
 		"UNKNOWN":     0,
-		"STORE":       1,
 		"FETCH":       2,
-		"RENEW":       3,
-		"VOUCH":       4,
 		"SEEK":        5,
 		"SEEK_STRAYS": 6,
-		"UNFOUND":     7,
-		"SEEK_ONWARD": 8,
-		"EVER_KEPT":   10,
-		"TURN":        11,
 	}
 )
 
@@ -124,11 +58,11 @@ func (x BlockRequest_Verb) String() string {
 }
 
 func (BlockRequest_Verb) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes[1].Descriptor()
+	return file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes[0].Descriptor()
 }
 
 func (BlockRequest_Verb) Type() protoreflect.EnumType {
-	return &file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes[1]
+	return &file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes[0]
 }
 
 func (x BlockRequest_Verb) Number() protoreflect.EnumNumber {
@@ -137,7 +71,7 @@ func (x BlockRequest_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockRequest_Verb.Descriptor instead.
 func (BlockRequest_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{1, 0}
 }
 
 // Keys names blocks of one dataset.
@@ -193,203 +127,18 @@ func (x *Keys) GetStretches() []*Keys_Stretch {
 	return nil
 }
 
-// ScanRequest asks a node to scan those of the blocks that it holds.
-type ScanRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In place of a scan: the caller asks only for idle_millis.
-	OnlyProgress   bool   `protobuf:"varint,85,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
-	LastResort     bool   `protobuf:"varint,86,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"` // no node has read these blocks promptly, so wait longer for the disk
-	Keys           *Keys  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
-	Scan           []byte `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
-	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // one that has the blocks' loads
-	User           uint32 `protobuf:"varint,4,opt,name=user,proto3" json:"user,omitempty"`                                           // whom the work counts against
-	PatientBytes   int64  `protobuf:"varint,5,opt,name=patient_bytes,json=patientBytes,proto3" json:"patient_bytes,omitempty"`       // an estimate of the sets of patients in the reply
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *ScanRequest) Reset() {
-	*x = ScanRequest{}
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ScanRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ScanRequest) ProtoMessage() {}
-
-func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
-func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ScanRequest) GetOnlyProgress() bool {
-	if x != nil {
-		return x.OnlyProgress
-	}
-	return false
-}
-
-func (x *ScanRequest) GetLastResort() bool {
-	if x != nil {
-		return x.LastResort
-	}
-	return false
-}
-
-func (x *ScanRequest) GetKeys() *Keys {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *ScanRequest) GetScan() []byte {
-	if x != nil {
-		return x.Scan
-	}
-	return nil
-}
-
-func (x *ScanRequest) GetCatalogVersion() uint64 {
-	if x != nil {
-		return x.CatalogVersion
-	}
-	return 0
-}
-
-func (x *ScanRequest) GetUser() uint32 {
-	if x != nil {
-		return x.User
-	}
-	return 0
-}
-
-func (x *ScanRequest) GetPatientBytes() int64 {
-	if x != nil {
-		return x.PatientBytes
-	}
-	return 0
-}
-
-type ScanReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time since any scan on the node made progress.
-	IdleMillis    int64             `protobuf:"varint,85,opt,name=idle_millis,json=idleMillis,proto3" json:"idle_millis,omitempty"`
-	Stalled       bool              `protobuf:"varint,86,opt,name=stalled,proto3" json:"stalled,omitempty"` // some block was skipped because the disk was slow to read it
-	Outcome       ScanReply_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=ration.blockstore.ScanReply_Outcome" json:"outcome,omitempty"`
-	Partial       []byte            `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"`
-	Skipped       *Keys             `protobuf:"bytes,3,opt,name=skipped,proto3" json:"skipped,omitempty"`                                // the blocks that partial leaves out
-	WorkedMicros  int64             `protobuf:"varint,4,opt,name=worked_micros,json=workedMicros,proto3" json:"worked_micros,omitempty"` // the rest of the call's time was spent waiting
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ScanReply) Reset() {
-	*x = ScanReply{}
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ScanReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ScanReply) ProtoMessage() {}
-
-func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
-func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ScanReply) GetIdleMillis() int64 {
-	if x != nil {
-		return x.IdleMillis
-	}
-	return 0
-}
-
-func (x *ScanReply) GetStalled() bool {
-	if x != nil {
-		return x.Stalled
-	}
-	return false
-}
-
-func (x *ScanReply) GetOutcome() ScanReply_Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return ScanReply_SCANNED
-}
-
-func (x *ScanReply) GetPartial() []byte {
-	if x != nil {
-		return x.Partial
-	}
-	return nil
-}
-
-func (x *ScanReply) GetSkipped() *Keys {
-	if x != nil {
-		return x.Skipped
-	}
-	return nil
-}
-
-func (x *ScanReply) GetWorkedMicros() int64 {
-	if x != nil {
-		return x.WorkedMicros
-	}
-	return 0
-}
-
-// BlockRequest is any request that moves or counts copies.
+// BlockRequest asks a node about its own copies.
 type BlockRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Verb           BlockRequest_Verb      `protobuf:"varint,1,opt,name=verb,proto3,enum=ration.blockstore.BlockRequest_Verb" json:"verb,omitempty"`
-	Keys           *Keys                  `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
-	Files          [][]byte               `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // one for each key
-	CatalogVersion uint64                 `protobuf:"varint,4,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	PatientFilter  []byte                 `protobuf:"bytes,10,opt,name=patient_filter,json=patientFilter,proto3" json:"patient_filter,omitempty"`
-	// For EVER_KEPT, one for each key: the digest that the copy must have, or nothing.
-	Digests       [][]byte `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
-	Base          *Base    `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"` // for STORE
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verb          BlockRequest_Verb      `protobuf:"varint,1,opt,name=verb,proto3,enum=ration.blockstore.BlockRequest_Verb" json:"verb,omitempty"`
+	Keys          *Keys                  `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[3]
+	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +150,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[3]
+	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +163,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BlockRequest) GetVerb() BlockRequest_Verb {
@@ -431,110 +180,6 @@ func (x *BlockRequest) GetKeys() *Keys {
 	return nil
 }
 
-func (x *BlockRequest) GetFiles() [][]byte {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-func (x *BlockRequest) GetCatalogVersion() uint64 {
-	if x != nil {
-		return x.CatalogVersion
-	}
-	return 0
-}
-
-func (x *BlockRequest) GetPatientFilter() []byte {
-	if x != nil {
-		return x.PatientFilter
-	}
-	return nil
-}
-
-func (x *BlockRequest) GetDigests() [][]byte {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
-}
-
-func (x *BlockRequest) GetBase() *Base {
-	if x != nil {
-		return x.Base
-	}
-	return nil
-}
-
-// Base is what an uncommitted load was made against. See catalog.LoadBase.
-type Base struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstDay      int32                  `protobuf:"zigzag32,1,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
-	LastDay       int32                  `protobuf:"zigzag32,2,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	Begun         uint64                 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
-	Alone         bool                   `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Base) Reset() {
-	*x = Base{}
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Base) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Base) ProtoMessage() {}
-
-func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Base.ProtoReflect.Descriptor instead.
-func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Base) GetFirstDay() int32 {
-	if x != nil {
-		return x.FirstDay
-	}
-	return 0
-}
-
-func (x *Base) GetLastDay() int32 {
-	if x != nil {
-		return x.LastDay
-	}
-	return 0
-}
-
-func (x *Base) GetBegun() uint64 {
-	if x != nil {
-		return x.Begun
-	}
-	return 0
-}
-
-func (x *Base) GetAlone() bool {
-	if x != nil {
-		return x.Alone
-	}
-	return false
-}
-
 type BlockReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          *Keys                  `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"` // those for which the verb succeeded
@@ -546,7 +191,7 @@ type BlockReply struct {
 
 func (x *BlockReply) Reset() {
 	*x = BlockReply{}
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
+	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +203,7 @@ func (x *BlockReply) String() string {
 func (*BlockReply) ProtoMessage() {}
 
 func (x *BlockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[5]
+	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +216,7 @@ func (x *BlockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReply.ProtoReflect.Descriptor instead.
 func (*BlockReply) Descriptor() ([]byte, []int) {
-	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BlockReply) GetKeys() *Keys {
@@ -607,7 +252,7 @@ type Keys_Stretch struct {
 
 func (x *Keys_Stretch) Reset() {
 	*x = Keys_Stretch{}
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[6]
+	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +264,7 @@ func (x *Keys_Stretch) String() string {
 func (*Keys_Stretch) ProtoMessage() {}
 
 func (x *Keys_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[6]
+	mi := &file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,54 +312,16 @@ const file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDesc = "" 
 	"\aStretch\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xf6\x01\n" +
-	"\vScanRequest\x12#\n" +
-	"\ronly_progress\x18U \x01(\bR\fonlyProgress\x12\x1f\n" +
-	"\vlast_resort\x18V \x01(\bR\n" +
-	"lastResort\x12+\n" +
-	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x12\n" +
-	"\x04scan\x18\x02 \x01(\fR\x04scan\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x12\n" +
-	"\x04user\x18\x04 \x01(\rR\x04user\x12#\n" +
-	"\rpatient_bytes\x18\x05 \x01(\x03R\fpatientBytes\"\xa5\x02\n" +
-	"\tScanReply\x12\x1f\n" +
-	"\vidle_millis\x18U \x01(\x03R\n" +
-	"idleMillis\x12\x18\n" +
-	"\astalled\x18V \x01(\bR\astalled\x12>\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2$.ration.blockstore.ScanReply.OutcomeR\aoutcome\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\fR\apartial\x121\n" +
-	"\askipped\x18\x03 \x01(\v2\x17.ration.blockstore.KeysR\askipped\x12#\n" +
-	"\rworked_micros\x18\x04 \x01(\x03R\fworkedMicros\"+\n" +
-	"\aOutcome\x12\v\n" +
-	"\aSCANNED\x10\x00\x12\r\n" +
-	"\tTOO_LARGE\x10\x02\"\x04\b\x01\x10\x01\"\xb6\x03\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xda\x01\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
-	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
-	"\x05files\x18\x03 \x03(\fR\x05files\x12'\n" +
-	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\x12%\n" +
-	"\x0epatient_filter\x18\n" +
-	" \x01(\fR\rpatientFilter\x12\x18\n" +
-	"\adigests\x18\v \x03(\fR\adigests\x12+\n" +
-	"\x04base\x18\f \x01(\v2\x17.ration.blockstore.BaseR\x04base\"\x91\x01\n" +
+	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\"Q\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
-	"\x05STORE\x10\x01\x12\t\n" +
-	"\x05FETCH\x10\x02\x12\t\n" +
-	"\x05RENEW\x10\x03\x12\t\n" +
-	"\x05VOUCH\x10\x04\x12\b\n" +
+	"\x05FETCH\x10\x02\x12\b\n" +
 	"\x04SEEK\x10\x05\x12\x0f\n" +
-	"\vSEEK_STRAYS\x10\x06\x12\v\n" +
-	"\aUNFOUND\x10\a\x12\x0f\n" +
-	"\vSEEK_ONWARD\x10\b\x12\r\n" +
-	"\tEVER_KEPT\x10\n" +
-	"\x12\b\n" +
-	"\x04TURN\x10\v\"j\n" +
-	"\x04Base\x12\x1b\n" +
-	"\tfirst_day\x18\x01 \x01(\x11R\bfirstDay\x12\x19\n" +
-	"\blast_day\x18\x02 \x01(\x11R\alastDay\x12\x14\n" +
-	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x14\n" +
-	"\x05alone\x18\x04 \x01(\bR\x05alone\"k\n" +
+	"\vSEEK_STRAYS\x10\x06\"\x04\b\x01\x10\x01\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04\"\x04\b\a\x10\vJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\r\"k\n" +
 	"\n" +
 	"BlockReply\x12+\n" +
 	"\x04keys\x18\x01 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\x12\x14\n" +
@@ -733,33 +340,25 @@ func file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescGZIP() 
 	return file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDescData
 }
 
-var file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_store_blockstore_blockstorepb_blockstore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_store_blockstore_blockstorepb_blockstore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_store_blockstore_blockstorepb_blockstore_proto_goTypes = []any{
-	(ScanReply_Outcome)(0), // 0: ration.blockstore.ScanReply.Outcome
-	(BlockRequest_Verb)(0), // 1: ration.blockstore.BlockRequest.Verb
-	(*Keys)(nil),           // 2: ration.blockstore.Keys
-	(*ScanRequest)(nil),    // 3: ration.blockstore.ScanRequest
-	(*ScanReply)(nil),      // 4: ration.blockstore.ScanReply
-	(*BlockRequest)(nil),   // 5: ration.blockstore.BlockRequest
-	(*Base)(nil),           // 6: ration.blockstore.Base
-	(*BlockReply)(nil),     // 7: ration.blockstore.BlockReply
-	(*Keys_Stretch)(nil),   // 8: ration.blockstore.Keys.Stretch
+	(BlockRequest_Verb)(0), // 0: ration.blockstore.BlockRequest.Verb
+	(*Keys)(nil),           // 1: ration.blockstore.Keys
+	(*BlockRequest)(nil),   // 2: ration.blockstore.BlockRequest
+	(*BlockReply)(nil),     // 3: ration.blockstore.BlockReply
+	(*Keys_Stretch)(nil),   // 4: ration.blockstore.Keys.Stretch
 }
 var file_internal_store_blockstore_blockstorepb_blockstore_proto_depIdxs = []int32{
-	8, // 0: ration.blockstore.Keys.stretches:type_name -> ration.blockstore.Keys.Stretch
-	2, // 1: ration.blockstore.ScanRequest.keys:type_name -> ration.blockstore.Keys
-	0, // 2: ration.blockstore.ScanReply.outcome:type_name -> ration.blockstore.ScanReply.Outcome
-	2, // 3: ration.blockstore.ScanReply.skipped:type_name -> ration.blockstore.Keys
-	1, // 4: ration.blockstore.BlockRequest.verb:type_name -> ration.blockstore.BlockRequest.Verb
-	2, // 5: ration.blockstore.BlockRequest.keys:type_name -> ration.blockstore.Keys
-	6, // 6: ration.blockstore.BlockRequest.base:type_name -> ration.blockstore.Base
-	2, // 7: ration.blockstore.BlockReply.keys:type_name -> ration.blockstore.Keys
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 0: ration.blockstore.Keys.stretches:type_name -> ration.blockstore.Keys.Stretch
+	0, // 1: ration.blockstore.BlockRequest.verb:type_name -> ration.blockstore.BlockRequest.Verb
+	1, // 2: ration.blockstore.BlockRequest.keys:type_name -> ration.blockstore.Keys
+	1, // 3: ration.blockstore.BlockReply.keys:type_name -> ration.blockstore.Keys
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_blockstore_blockstorepb_blockstore_proto_init() }
@@ -772,8 +371,8 @@ func file_internal_store_blockstore_blockstorepb_blockstore_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDesc), len(file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
