@@ -160,6 +160,7 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 			e = p.referent(e)
 		}
 		key := p.rowBinder("GROUP BY").Bind(e)
+		p.groupBy = append(p.groupBy, key)
 		if i := slices.IndexFunc(keys, func(other *expr.Node) bool { return expr.Equal(key, other) }); i >= 0 {
 			p.recheckSame(key, keys[i])
 		} else if key.Op != expr.Constant {

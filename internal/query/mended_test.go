@@ -442,14 +442,6 @@ func TestAnOuterQueryCountsNoBandOfAPlainScanThatWhereRulesOut(t *testing.T) {
 	}
 }
 
-func TestKnownAnOuterQueryCountsBandsThatWhereRulesOut(t *testing.T) {
-	const sql = "SELECT COUNT(*), SUM(n) FROM (SELECT (a.amount + b.amount) / 10, COUNT(*) n FROM drugs a JOIN drugs b USING (patient_id) WHERE a.amount < 10 - b.amount GROUP BY 1) t"
-	if got := runExactly(planWard(sql, Limits{}), ward, make(cohort.Memory, len(ward.Tables))).Rows[0][0]; got == 1.0 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: WHERE allows one band, and the others are counted too")
-}
-
 func TestAFloatOf17DigitsIsRoundedOnce(t *testing.T) {
 	t.Parallel()
 	var queries []string

@@ -37,12 +37,13 @@ func (s *Statement) parts() (parts []*Statement) {
 	if len(s.bound.Aggregates) > maxParts {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "a query has at most %d SELECTs of aggregates across patients: merge some, with GROUP BY or FILTER (WHERE ...)", maxParts)
 	}
-	joint := s.bound.outline().Joint
+	joint, countsGroups := s.bound.outline().Joint, s.bound.CountsGroups()
 	for _, a := range s.bound.Aggregates {
 		part := *s.bound
 		if part.Query, part.isPart = (&tree.Query{Aggregates: []*tree.Aggregate{a}, Lookups: part.Lookups}), true; joint {
 			part.jointParts = len(s.bound.Aggregates)
 		}
+		part.countsGroups = countsGroups
 		own := *s
 		own.bound, parts = &part, append(parts, &own)
 	}

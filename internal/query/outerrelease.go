@@ -51,7 +51,7 @@ func (r *result) rows(added int) []tree.Row {
 	}
 	rows := make([]tree.Row, 0, r.groups)
 	for group := range r.groups {
-		if r.loadKeys(group); slices.ContainsFunc(r.groupTests, func(test *expr.Node) bool { return !test.Eval(r.values).IsTrue() }) {
+		if r.loadKeys(group); !r.passesGroupTests(r.values) || r.ruledOut != nil && r.ruledOut[group] {
 			continue
 		}
 		r.loadAggregates(group)

@@ -78,6 +78,7 @@ type Plan struct {
 	outputs     []output
 	having      *expr.Node   // may be nil
 	groupTests  []*expr.Node // see bindKeyTests
+	ruledOut    []bool       // by group, or nil: see findRuledOut
 	order       []ordering
 	slots       int
 	limit, skip int
@@ -108,6 +109,7 @@ type planner struct {
 	statement   *boundStatement
 	omitsGroups bool // that WHERE rules out
 	keyTests    []tree.KeyTest
+	groupBy     []*expr.Node // each of its terms, also one that repeats another
 
 	tree   *syntax.Select
 	source rowOrigin
@@ -274,6 +276,7 @@ func (p *planner) plan() {
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys, where)
 	p.bindKeyTests(keys)
+	p.findRuledOut(keys)
 	p.checkDigits()
 	p.recheckResults()
 	p.findTinyResults()

@@ -80,6 +80,8 @@ type boundStatement struct {
 
 	// isPart says that it has only one of the aggregates of a plan of parts. See outer.go.
 	isPart, unsliced bool
+	// countsGroups says that the outer query of that plan counts empty groups. See ruledout.go.
+	countsGroups bool
 	// jointParts, unless it is 0, is the number of parts whose intervals must all hold together.
 	jointParts int
 }

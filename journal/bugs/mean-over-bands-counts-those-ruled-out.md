@@ -14,6 +14,6 @@
 
 **Cost.** Answers of 0.4.0 that had such a group are not reused. Planning can take 500,000 more steps for each key, or about 20 ms by the planner's estimate.
 
-**Still open.** A cohort does not see a condition in other words, such as `day >= born + 400` for a key of `day - born`, nor a key that also reads another column, or that rounds floats. That would take reasoning about pairs of columns, where a cohort's domains are of one column each.
+**Other words.** A condition such as `day >= born + 400`, for a key of `day - born`, [takes a search](../ruled-out-groups.md).
 
 **Tests.** `TestAnOuterQueryCountsNoGroupThatWhereRulesOut` and `TestAnOuterQueryCountsNoBandOfAPlainScanThatWhereRulesOut`.

@@ -32,6 +32,7 @@ type deriver struct {
 	program *cohort.Program
 
 	rounded    []string // see Derived
+	roundsKey  bool
 	replaced   []replacement
 	references []*tree.Expr // to the table's columns, which are bound once the table is complete
 }
@@ -95,7 +96,7 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	s.Having = d.ofGroup(d.withPlaces(s.Having))
 
-	derived.Rounded = d.rounded
+	derived.Rounded, derived.RoundsKey = d.rounded, d.roundsKey
 	d.program.Root, derived.Aggregate = d.root.node, &tree.Aggregate{Input: tree.NewTable(d.table), Select: &s}
 	for _, reference := range d.references {
 		columns := derived.Aggregate.Input.Columns

@@ -217,6 +217,7 @@ func (d *deriver) computedByProgram(e *tree.Expr, purpose use) *tree.Expr {
 	if d.isEndless(v) && (purpose != asKey || c.domainOf(v).Size() > fewValues) {
 		d.refuseEndless(e.Offset)
 	}
+	d.roundsKey = d.roundsKey || purpose == asKey && v.cut
 	return d.newColumn(v, n, purpose)
 }
 

@@ -55,7 +55,9 @@ type Derived struct {
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
 	// Rounded names the columns that hold their values only to the nearest unit.
-	Rounded    []string
+	Rounded []string
+	// RoundsKey says that a key, too, is held only so.
+	RoundsKey  bool
 	Notes      []string
 	Undeclared Undeclared
 }

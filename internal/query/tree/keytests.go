@@ -93,3 +93,22 @@ func (r *Relation) conditionsOnEveryRow() (conditions []*Expr) {
 	}
 	return conditions
 }
+
+// CountsGroups reports whether an empty group of an aggregate can change what the outer query makes of the others.
+// It can't if that only takes their SUM or MAX, as a share of the total does.
+func (q *Query) CountsGroups() bool {
+	ignoresEmpty := func(c *Column) bool {
+		if c.Value.Text != "sum" && c.Value.Text != "max" {
+			return false
+		}
+		total := ColumnOf(c.Value.Args[0])
+		return total != nil && total.Of.Op == Noisy && total.Position >= total.Of.Keys
+	}
+	combines, counts := false, false
+	for r := range q.Outer.Input.Walk {
+		isAcrossRows := r.Op == Group || r.Op == Window
+		combines = combines || isAcrossRows
+		counts = counts || r.Op == Top && (r.Limit != syntax.NoLimit || r.Skip > 0) || isAcrossRows && slices.ContainsFunc(r.Columns[r.Keys:], func(c *Column) bool { return !ignoresEmpty(c) })
+	}
+	return combines && counts
+}

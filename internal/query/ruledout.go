@@ -1,0 +1,101 @@
+package query
+
+import (
+	"slices"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/ruledout"
+	"ration/internal/query/syntax"
+)
+
+// An outer AVG or COUNT sees a row for each group that the conditions allow, also an empty one. A part lists its groups by the domains of
+// single columns, which may allow more. So where that matters, each listed group is shown to be allowed, or is left out, or the query is refused.
+
+// mostRuledOutSteps limits that search. A step takes about 40 ns.
+const mostRuledOutSteps = 10_000_000
+
+// findRuledOut sets the plan's ruledOut.
+func (p *planner) findRuledOut(keys []*expr.Node) {
+	if !p.statement.countsGroups || len(keys) == 0 || p.accepted && !p.rules.Has(expr.Sampler060) {
+		return
+	}
+	ruledOut, isDecided := make([]bool, p.Scan.Groups()), false
+	syntax.RefuseOnlyIf(func() bool { return false }, func() { p.searchGroups(keys, ruledOut, &isDecided) })
+	if isDecided && !slices.Contains(ruledOut, true) || !p.rules.Mends(expr.Sampler060) {
+		return
+	}
+	if !isDecided {
+		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "the outer query would count empty groups too, and it is too hard to tell which groups the conditions allow: "+
+			"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
+	}
+	if p.ruledOut = ruledOut; !slices.Contains(ruledOut, false) {
+		refuseNoRows(nil)
+	}
+}
+
+// searchGroups sets isDecided once it has tried all keys. Conditions that bear on none are then taken to allow some row, if it runs out of steps.
+func (p *planner) searchGroups(keys []*expr.Node, ruledOut []bool, isDecided *bool) {
+	steps, days := 0, p.Days
+	spend := func(more int) {
+		if steps += more; steps > mostRuledOutSteps {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "too many groups")
+		}
+		p.pauser.count(more)
+	}
+	source, isDerived := p.source.(*derivedRows)
+	if isDerived {
+		days = source.derived.Days
+	}
+	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, spend) {
+		if *isDecided = problem.Keys == nil; !isDerived && problem.ReadsOneColumn() { // whose codes the planner has tried
+			continue
+		} else if isDerived && source.derived.RoundsKey && problem.Keys != nil {
+			return
+		}
+		lists, listOf := p.listsOfValues(keys, problem.Keys, spend)
+		allowed := problem.Allowed(lists)
+		for group, list := range listOf {
+			ruledOut[group] = ruledOut[group] || list >= 0 && !allowed[list]
+		}
+	}
+	*isDecided = true
+}
+
+// listsOfValues returns the different lists of values that the terms of GROUP BY at some positions have, and which of them each group has.
+// That is -1 for a group that groupTests leave out.
+func (p *planner) listsOfValues(keys []*expr.Node, positions []int, spend func(int)) (lists [][]expr.Value, listOf []int) {
+	terms := make([]*expr.Node, len(positions))
+	for i, position := range positions {
+		terms[i] = p.groupBy[position] // which stays if it is a constant
+		if key := slices.IndexFunc(keys, func(key *expr.Node) bool { return expr.Equal(key, terms[i]) }); key >= 0 {
+			terms[i] = terms[i].StandIn(p.keySlot(key))
+		}
+	}
+	values, known := make([]expr.Value, p.firstSlot()+p.slots), map[string]int{}
+	for group := range p.Scan.Groups() {
+		spend(2 * len(keys))
+		digits := group
+		for _, d := range slices.Backward(p.dimensions) {
+			d.load(p.Plan, values, digits%d.key.Groups)
+			digits /= d.key.Groups
+		}
+		if !p.passesGroupTests(values) {
+			listOf = append(listOf, -1)
+			continue
+		}
+		list, name := make([]expr.Value, len(terms)), []byte(nil)
+		for i, term := range terms {
+			list[i] = term.Eval(values)
+			name = list[i].Append(name)
+		}
+		if _, isKnown := known[string(name)]; !isKnown {
+			known[string(name)], lists = len(lists), append(lists, list)
+		}
+		listOf = append(listOf, known[string(name)])
+	}
+	return lists, listOf
+}
+
+func (p *Plan) passesGroupTests(values []expr.Value) bool {
+	return !slices.ContainsFunc(p.groupTests, func(test *expr.Node) bool { return !test.Eval(values).IsTrue() })
+}

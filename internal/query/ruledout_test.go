@@ -1,0 +1,166 @@
+//go:build unix
+
+package query
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// groupsSeen returns how many groups an outer query sees of an aggregate, whatever the rows are.
+func groupsSeen(dataset *schema.Dataset, days day.Range, inner string, sampler uint32) (groups int, isOutdated bool, err error) {
+	statement := must(Parse("SELECT COUNT(*), SUM(n) FROM (" + inner + ") t")).Under(sampler)
+	plan, err := Prepare(statement, dataset, days, hugeRho)
+	if err != nil {
+		return 0, false, err
+	}
+	charged := must(PrepareCharged(statement, dataset, Charge{Sampler: sampler, Days: plan.Days, Noises: plan.Noises, Cost: plan.Cost, Slice: plan.Slice}))
+	return int(runExactly(charged, dataset, make(cohort.Memory, len(dataset.Tables))).Rows[0][0].(float64)), plan.IsOutdated(), nil
+}
+
+var ruledOutPhrases = map[string][]string{
+	"rows": {
+		"SELECT day, a, b, code, a + 1 c, day + 2 other FROM first",
+		"SELECT f.day, a, b, code, c, s.day other FROM first f JOIN second s USING (patient_id)",
+		"SELECT f.day, a, b, code, c, s.day other FROM first f LEFT JOIN second s ON s.patient_id = f.patient_id AND c > a",
+		"SELECT day, a, b, code, 5 - a c, day other FROM first f WHERE EXISTS (SELECT 1 FROM second s WHERE patient_id = f.patient_id AND c > a + b AND s.day > f.day + a)",
+		"SELECT DISTINCT ON (patient_id) f.day, a, b, code, c, s.day other FROM first f JOIN second s USING (patient_id) WHERE s.day >= f.day + c ORDER BY patient_id",
+		"SELECT day, a, MIN(b) b, code, a c, day other FROM first WHERE b > 3 - a GROUP BY patient_id, day, a, code",
+		"SELECT day, a, b, code, 1 c, day other FROM first WHERE a < b UNION ALL SELECT day, c, c + 1, 'x', c, day + c FROM second WHERE c > 2",
+		"SELECT day, a, b, code, c, day + c other FROM first JOIN (VALUES (0, 2), (3, 4), (5, 9)) v(c, top) ON a BETWEEN c AND top",
+	},
+	"leaf":    {"a", "b", "c", "(other - day)", "EXTRACT(day FROM day)::int"},
+	"term":    {"{leaf}", "({term} + {term})", "({term} - {term})", "({term} / 3)", "({term} % 3)", "({term} * 2)", "LEAST({term}, {term})", "COALESCE(b, {term})"},
+	"compare": {"<", "<=", "=", ">=", ">"},
+	"simple":  {"{term} {compare} {term}", "{term} {compare} {term}", "{term} {compare} 3", "other {compare} day + {leaf}", "code = 'x'"},
+	"test":    {"{simple}", "{simple}", "({simple} OR {simple})", "{simple} AND {simple}"},
+	"key":     {"{term}", "{term}", "{term}", "FLOOR({term} / 2.5)", "CASE WHEN {simple} THEN 'p' WHEN {simple} THEN 'q' ELSE 'r' END", "{leaf} || code", "day"},
+	"inner": {
+		"SELECT {key}, COUNT(*) n FROM ({rows}) r WHERE {test} GROUP BY 1",
+		"SELECT {key}, {key}, COUNT(*) n FROM ({rows}) r WHERE {test} GROUP BY 1, 2",
+	},
+}
+
+// PostgreSQL has a patient for each choice of declared values, so its groups are just those that the conditions allow.
+func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *testing.T) {
+	t.Parallel()
+	dataset := must(schema.ParseDataset([]byte(`{name: all, cap: {rho: 1}, unit: {column: patient_id, days_per_year: 24}, tables: {
+  first: {day: {column: day}, rows_per_day: 1, columns: {a: {type: integer, min: 0, max: 6}, b: {type: integer, min: -1, max: 4, nullable: true}, code: {type: category, values: [x, y]}}},
+  second: {day: {column: day}, rows_per_day: 1, columns: {c: {type: integer, min: 0, max: 5}}}}}`)))
+	days := day.Range{First: day.Date(2026, 3, 1), Last: day.Date(2026, 3, 6)}
+	script := `CREATE TABLE every AS SELECT ROW_NUMBER() OVER () patient_id, DATE '2026-03-01' + i AS day, a, NULLIF(b, 5) b, code, DATE '2026-03-01' + j AS other, c
+		FROM generate_series(0, 5) i, generate_series(0, 6) a, generate_series(-1, 5) b, unnest(ARRAY['x', 'y']) code, generate_series(0, 5) j, generate_series(0, 6) c;
+		CREATE TABLE first AS SELECT patient_id, day, a, b, code FROM every; CREATE TABLE second AS SELECT patient_id, other AS day, c FROM every WHERE c < 6; ANALYZE;`
+	var queries []string
+	for i := range *postgresQueries / 5 {
+		queries = append(queries, phraseOf(ruledOutPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 15)), "inner", 1+int(i%2)))
+		script += "SELECT COUNT(*) FROM (" + queries[i] + ") t;\n\\echo ====\n"
+	}
+	outputs, outcomes := strings.Split(startPostgres(t)(script), "====\n"), map[string]int{}
+	for i, sql := range queries {
+		got, _, err := groupsSeen(dataset, days, sql, Sampler)
+		if refusal, refused := errors.AsType[*Error](err); refused {
+			if outcomes[refusal.Code]++; refusal.Code == syntax.NoRows && outputs[i] != "count\n0\n" || strings.Contains(refusal.Message, "too hard to tell") {
+				t.Errorf("%s: %v", sql, err)
+			}
+			continue
+		}
+		if outcomes["compared"]++; fmt.Sprintf("count\n%d\n", got) != outputs[i] {
+			t.Errorf("%s: got %d, want %q", sql, got, outputs[i])
+		}
+		if older, isOutdated, err := groupsSeen(dataset, days, sql, expr.Sampler050); older != got && err == nil && !isOutdated {
+			t.Errorf("%s: sampler 4 sees %d groups, and is not outdated", sql, older)
+		}
+	}
+	if t.Log(outcomes); outcomes["compared"] < len(queries)*3/4 {
+		t.Error("too few queries were compared")
+	}
+}
+
+var decades = must(schema.ParseDataset([]byte(`{name: health, cap: {rho: 1}, unit: {column: patient_id, days_per_year: 24}, tables: {
+  visits: {day: {column: day}, rows_per_day: 2, columns: {cost: {type: decimal, places: 2, min: 0, max: 100000}, paid: {type: decimal, places: 2, min: 0, max: 100000}, region: {type: category, values: [n, s]}}},
+  patients: {one_row_per: patient, columns: {born: {type: date, min: 1925-01-01, max: 2029-12-31}}},
+  enrolment: {span: {start: s, end: e}, rows_per_year: 2, columns: {s: {type: date, min: 2000-01-01, max: 2039-12-31}, e: {type: date, min: 2000-01-01, max: 2039-12-31, nullable: true}}}}}`)))
+
+var since2024 = day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2026, 12, 31)}
+
+func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
+	t.Parallel()
+	const aged, covered = " FROM visits JOIN patients USING (patient_id)", " FROM visits JOIN enrolment USING (patient_id) WHERE day BETWEEN s AND COALESCE(e, '2026-12-31')"
+	const age = "EXTRACT(year FROM AGE(day, born))"
+	for inner, want := range map[string]int{
+		"(day - born) / 3653, COUNT(*) n" + aged + " WHERE day >= born + 7306 GROUP BY 1":                                                                  9,
+		age + ", COUNT(*) n" + aged + " WHERE born <= day - INTERVAL '65 years' GROUP BY 1":                                                                37,
+		"FLOOR((day - born) / 365.25 / 10) * 10 || '+', COUNT(*) n" + aged + " WHERE born + INTERVAL '18 years' <= day GROUP BY 1":                         10,
+		"CASE WHEN " + age + " < 18 THEN 'child' ELSE region END, COUNT(*) n" + aged + " WHERE " + age + " >= 18 GROUP BY 1":                               2,
+		"date_trunc('month', day), (day - born) / 3653, COUNT(*) n" + aged + " WHERE day >= born + 32877 GROUP BY 1, 2":                                    60,
+		"(day - s) / 365, COUNT(*) n" + covered + " GROUP BY 1":                                                                                            28,
+		"date_trunc('week', day), COUNT(*) n" + aged + " WHERE " + age + " * 12 + EXTRACT(month FROM AGE(day, born)) BETWEEN 6 AND 11 GROUP BY 1":          157,
+		"EXTRACT(dow FROM day), EXTRACT(month FROM day), COUNT(*) n" + covered + " AND EXTRACT(month FROM s) = EXTRACT(month FROM day) + 6 GROUP BY 1, 2":  42,
+		"day, region, COUNT(*) n" + covered + " GROUP BY 1, 2":                                                                                             2 * 1096,
+		"EXTRACT(year FROM e), COUNT(*) n FROM visits JOIN enrolment USING (patient_id) WHERE day <= e + 30 GROUP BY 1":                                    18,
+		"(first - born) / 3653, COUNT(*) n FROM (SELECT born, MIN(day) first" + aged + " WHERE day >= born + 7306 GROUP BY patient_id, born) p GROUP BY 1": 9,
+		"(last - first) / 100, COUNT(*) n FROM (SELECT MIN(day) first, MAX(day) last FROM visits GROUP BY patient_id) p GROUP BY 1":                        11,
+		"FLOOR(mean / 10000), COUNT(*) n FROM (SELECT AVG(cost) mean FROM visits GROUP BY patient_id) p WHERE mean / 2 >= 20000 GROUP BY 1":                7,
+		"LEAST(visits, 20), COUNT(*) n FROM (SELECT COUNT(*) visits FROM visits GROUP BY patient_id HAVING COUNT(*) > 2) p GROUP BY 1":                     18,
+	} {
+		if got, _, err := groupsSeen(decades, since2024, "SELECT "+inner, Sampler); got != want {
+			t.Errorf("%s: got %d groups, want %d: %v", inner, got, want, err)
+		}
+	}
+}
+
+func TestAnOuterQueryIsRefusedIfItCountsGroupsThatAreTooHardToRuleOut(t *testing.T) {
+	t.Parallel()
+	const bands = " FROM (SELECT FLOOR((cost - paid) / 10000) band, COUNT(*) n FROM visits JOIN patients USING (patient_id) WHERE paid <= cost GROUP BY 1) t"
+	if _, err := Prepare(must(Parse("SELECT AVG(n)"+bands)), decades, since2024, hugeRho); !strings.Contains(fmt.Sprint(err), "too hard to tell which groups") {
+		t.Errorf("a mean got %v", err)
+	}
+	if _, err := Prepare(must(Parse("SELECT band, n / SUM(n) OVER ()"+bands)), decades, since2024, hugeRho); err != nil {
+		t.Errorf("a share got %v", err)
+	}
+}
+
+func TestNoGroupThatIsRuledOutHasARow(t *testing.T) {
+	t.Parallel()
+	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+	patients, spans := randomPatients(ward, wardDays, 200, *postgresSeed), membersWithOpenSpans(year, *postgresSeed)
+	outcomes := map[string]int{}
+	for i := range *postgresQueries / 2 {
+		sql, dataset, days, rows := randomCohortQuery(*postgresSeed+i), ward, wardDays, patients
+		if i%3 == 0 {
+			grammar := maps.Clone(openEndPhrases)
+			grammar["question"] = []string{"SELECT {number} / 400, COUNT(*) FROM ({rows}) t WHERE {test} GROUP BY 1"}
+			sql, dataset, days, rows = phraseOf(grammar, rand.New(rand.NewPCG(*postgresSeed+i, 16)), "question", 1), openSpans, year, spans
+		}
+		statement, err := must(Parse(sql)).boundTo(dataset)
+		if err != nil || statement.bound.Outer != nil || statement.bound.Aggregates[0].Select.GroupBy == nil {
+			continue
+		}
+		statement.bound.isPart, statement.bound.countsGroups = true, true
+		plan, err := Prepare(statement, dataset, days, hugeRho)
+		if strings.Contains(fmt.Sprint(err), "too hard to tell") {
+			outcomes["too hard"]++
+		} else if outcomes["others"]++; err == nil && plan.ruledOut != nil {
+			outcomes["ruled out"]++
+			for group, total := range plan.statistics[0].exact(run(plan, dataset, rows), plan.Scan.Groups())[:len(plan.ruledOut)] {
+				if plan.trees == nil && plan.ruledOut[group] && total.Low != 0 {
+					t.Fatalf("%s: group %d has rows", sql, group)
+				}
+			}
+		}
+	}
+	if t.Log(outcomes); outcomes["ruled out"] == 0 || outcomes["too hard"] > outcomes["others"]/10 {
+		t.Error("too few were searched")
+	}
+}
