@@ -32,9 +32,28 @@ Each kind of file is compared with whatever names it, and is only ever overwritt
 
 ## What it costs
 
-Up to about 12 GB of reads a day, and 1.4 GB more for each group. A small vault is read whole within minutes. In a large one, damage or a lost pack can go unseen for weeks, and a new leader of the catalog starts from the beginning. A drill reads everything at once, and a rebuild mends everything.
+At first each kind was read at a fixed rate, about 12 GB a day in all. A terabyte of rows then took half a year, and a new leader of the catalog started from the beginning, so it might never end.
+
+## A round that ends within a week
+
+| Option | Why not |
+|---|---|
+| A rate of the vault's size over a week | The size of the answers is known only once they are listed, which is most of the work. And an outage leaves the round late. |
+| A fixed rate for some days, and then as fast as possible | The whole of a large vault is read in one burst, with little time left. |
+| Progress in the catalog | An entry for each step, kept for good and shown to auditors, and a gate on the release. |
+
+A round starts at 64 KB/s, and doubles its rate every six hours. That needs no size, and makes up for outages by itself. The next round begins once the last one's bytes would have been read at the first rate, and at most five days after that one began. So a vault of up to 28 GB costs what it did, and a larger one a fifth of its size each day.
+In `TestAScrubEndsEachWeekAtAnySizeThoughItsProcessKeepsChanging`, behind a simulated link of 200 MB/s and with a new process each hour, a first round of 100 MB took 21 minutes, of 10 GB 15 hours, of 1 TB 54 hours and of 20 TB 92 hours.
+One node does the reading, so its link bounds the size. Beyond that, the status says that the check is overdue.
+
+The progress is a file in the vault for each of rows, answers and logs. It is not written while the leader knows of damaged rows that it has yet to mend, or a new leader would go on past them. Logs are now read by the same rounds, since a group's leader also began again at each election.
 
 ## Why the status can't show all damage
 
 A store can change a file's bytes and keep its name, length, time and tag. Every call but a read of that file then gives what it gave before. So a status that is never wrong must read the whole vault each time, and is out of date when it ends.
 A file of rows that is cut short or overwritten [is found by the next listing](bugs/overwritten-rows-in-the-vault-go-unseen.md).
+
+## A bucket that gains versioning
+
+Only attaching looked for versioning, so an erasure could be called complete with all its rows left as old versions. Refusing writes would turn a setting into an outage. Asking only whether versioning is on misses what was written before it was suspended. So an erasure lists the versions of the dataset's files, and is complete only if none is noncurrent.
+That takes a right which the manual never asked for. Without it, the erasure is complete unless some node has ever got a version's ID, which it notes in the file `versioned`. Ration deletes no version itself: somebody turned versioning on to keep them, and should decide.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -51,6 +52,9 @@ func newEraseCommand() *cobra.Command {
 			status, err = load.Erase(ctx, cluster, args[0], *patients, options)
 		}
 		for err == nil && *wait && !status.Complete {
+			if status.VaultFault != "" {
+				return fmt.Errorf("no job counts the erased patients, but the erasure is not complete, since %s", printable(status.VaultFault))
+			}
 			time.Sleep(time.Second / 2)
 			status, err = cluster.Erasure(ctx, args[0])
 		}
@@ -117,6 +121,6 @@ func printErasure(w io.Writer, dataset string, status client.Erasure) {
 		fmt.Fprintf(w, "Not complete: nodes %v are silent, or have yet to delete old files.\n", status.Nodes)
 	}
 	if status.Vault {
-		fmt.Fprintln(w, "Not complete: the vault is silent, or still has old files.")
+		fmt.Fprintf(w, "Not complete: %s.\n", cmp.Or(printable(status.VaultFault), "the vault is silent, or still has old files"))
 	}
 }

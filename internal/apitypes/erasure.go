@@ -21,11 +21,12 @@ type EraseRequest struct {
 
 // Erasure says how far a dataset's last erasure or retirement has come, and so all earlier ones. It doesn't show whether any row was removed.
 type Erasure struct {
-	Version  uint64   `json:"version" doc:"Of the catalog's change, or 0 if there has been none."`
-	Complete bool     `json:"complete" doc:"No node has the rows any more, and neither has the vault."`
-	Merging  bool     `json:"merging,omitempty" doc:"The old files are still needed: new ones are being written, or a job that was charged earlier has no answer yet."`
-	Nodes    []uint32 `json:"nodes,omitempty" doc:"After merging, the nodes that are silent or still have old files."`
-	Vault    bool     `json:"vault,omitempty" doc:"After merging, the vault is silent or still has old files."`
+	Version    uint64   `json:"version" doc:"Of the catalog's change, or 0 if there has been none."`
+	Complete   bool     `json:"complete" doc:"No node has the rows any more, and neither has the vault."`
+	Merging    bool     `json:"merging,omitempty" doc:"The old files are still needed: new ones are being written, or a job that was charged earlier has no answer yet."`
+	Nodes      []uint32 `json:"nodes,omitempty" doc:"After merging, the nodes that are silent or still have old files."`
+	Vault      bool     `json:"vault,omitempty" doc:"After merging, the vault is silent or still has old files."`
+	VaultFault string   `json:"vault_fault,omitempty" doc:"Why the files that were deleted from the vault may still be in it, if waiting will not mend that, as in a bucket with versioning."`
 }
 
 // ReclaimRequest names the days to reclaim. Both fields are required.

@@ -3,6 +3,7 @@ package shipping
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 )
@@ -86,17 +87,37 @@ func IsWhole(files Files, r Reading) (bool, error) {
 	if r.GetHead() == nil {
 		return false, nil
 	}
-	names, _, err := filesOf(files, r)
-	for i := 0; i < len(names) && err == nil; i++ {
-		var tag string
-		if _, tag, err = files.Get(names[i]); err == nil && tag == "" {
-			err = ErrLacksFiles
+	for _, err := range ReadFiles(files, r, 0) {
+		if errors.Is(err, ErrLacksFiles) {
+			return false, nil
+		} else if err != nil {
+			return false, err
 		}
 	}
-	if errors.Is(err, ErrLacksFiles) || errors.Is(err, ErrDamaged) {
-		return false, nil
+	return true, nil
+}
+
+// ReadFiles reads the files of a record with a head, but for so many at the start, and yields the length of each.
+// An error ends it, and is ErrLacksFiles if one is missing or damaged.
+func ReadFiles(files Files, r Reading, skipped int) iter.Seq2[int, error] {
+	return func(yield func(int, error) bool) {
+		names, _, err := filesOf(files, r)
+		for i := skipped; i < len(names) && err == nil; i++ {
+			data, tag, failure := files.Get(names[i])
+			if err = failure; err == nil && tag == "" {
+				err = ErrLacksFiles
+			}
+			if err == nil && !yield(len(data), nil) {
+				return
+			}
+		}
+		if errors.Is(err, ErrDamaged) {
+			err = ErrLacksFiles
+		}
+		if err != nil {
+			yield(0, err)
+		}
 	}
-	return err == nil, err
 }
 
 // ReportSpoiled has the group's leader replace the files of a record with a head.

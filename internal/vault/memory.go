@@ -151,3 +151,6 @@ func inOrder(find func() ([]string, error)) iter.Seq2[string, error] {
 
 // Outage implements Link. Nothing checks a Memory, so its callers meet every fault themselves.
 func (*Memory) Outage() error { return nil }
+
+// ConfirmDeleted implements Link.
+func (*Memory) ConfirmDeleted(context.Context, string) error { return nil }

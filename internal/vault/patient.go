@@ -15,7 +15,12 @@ const (
 type patient struct{ Store }
 
 // Patient returns a Store that repeats the reads which fail. It is for work of many reads, which one failure would undo.
-func Patient(store Store) Store { return patient{store} }
+func Patient(store Store) Store {
+	if _, isPatient := store.(patient); isPatient {
+		return store
+	}
+	return patient{store}
+}
 
 func repeat(ctx context.Context, read func() error) error {
 	for tries, pause := 1, firstPause; ; tries, pause = tries+1, 2*pause {

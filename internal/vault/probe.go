@@ -18,14 +18,16 @@ var ErrIgnoresConditions = errors.New("this store does not honour conditional wr
 const ProbeTimeout = 30 * time.Second
 
 // WriteProbe is the name of an empty file that anybody may write, to see whether the store takes writes.
-const WriteProbe = "probes/write"
+const WriteProbe = probesFolder + "write"
+
+const probesFolder = "probes/"
 
 // probeTries lets a probe pass although some replies are lost.
 const probeTries = 4
 
 // Probe tries Swap on a file of its own, in each way that must succeed and each that must fail, alone and in a race.
 func Probe(ctx context.Context, store Store) error {
-	name := "probes/" + rand.Text()
+	name := probesFolder + rand.Text()
 	for _, probe := range []func(context.Context, Store, string) error{probeSwaps, probeRaces} {
 		err := probe(ctx, store, name)
 		if err := cmp.Or(err, persist(func() error { return store.Delete(ctx, name) })); err != nil {

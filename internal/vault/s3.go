@@ -27,8 +27,8 @@ type s3Store struct {
 	partBytes int
 	// written has the Tag that this store's last Swap gave each file, by name.
 	written sync.Map
-	// keepsVersions says that the last write got a version's ID.
-	keepsVersions atomic.Bool
+	// keepsVersions says that the last write got a version's ID, and saidVersioned that this store has written versionedName.
+	keepsVersions, saidVersioned atomic.Bool
 }
 
 func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
@@ -65,7 +65,7 @@ func (s *s3Store) put(ctx context.Context, name string, data []byte, options min
 	options.DisableContentSha256 = true // sign the whole body's hash, since not every store takes signed chunks
 	info, err := s.client.PutObject(ctx, s.name, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
 	if err == nil {
-		s.keepsVersions.Store(info.VersionID != "" && info.VersionID != "null")
+		s.noteVersion(ctx, name, info.VersionID)
 	}
 	return Tag(info.ETag), translate(err)
 }
@@ -84,7 +84,10 @@ func (s *s3Store) Swap(ctx context.Context, name string, old Tag, data []byte) (
 		}
 	}
 	if err == nil {
-		tag, err = s.put(ctx, name, data, options)
+		err = errConflict
+		for tries := 0; tries < conflictTries && errors.Is(err, errConflict); tries++ {
+			tag, err = s.put(ctx, name, data, options)
+		}
 	}
 	if errors.Is(err, ErrNotFound) {
 		err = ErrChanged
@@ -98,6 +101,10 @@ func (s *s3Store) Swap(ctx context.Context, name string, old Tag, data []byte) (
 
 func (s *s3Store) Get(ctx context.Context, name string) ([]byte, Tag, error) {
 	body, info, _, err := s.client.GetObject(ctx, s.name, s.prefix+name, minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.AuthorizationHeaderMalformed {
+		// The library has only now learnt the bucket's region. A Vault's first call is a Get, or is repeated.
+		body, info, _, err = s.client.GetObject(ctx, s.name, s.prefix+name, minio.GetObjectOptions{})
+	}
 	if err != nil {
 		return nil, Absent, translate(err)
 	}
@@ -138,6 +145,11 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	return err
 }
 
+// errConflict says that S3 wrote nothing, and has not tested the condition. So the same write is tried again.
+var errConflict = errors.New("the vault's S3 bucket was busy with another write of the same file")
+
+const conflictTries = 4
+
 // translate turns S3's errors into those of Store. A missing bucket is an outage, and not a missing file.
 func translate(err error) error {
 	if err == nil {
@@ -149,8 +161,10 @@ func translate(err error) error {
 			return errors.New("the vault's S3 endpoint replies with a 404 that is not S3's, as a gateway does while its store is away")
 		}
 		return ErrNotFound
-	case minio.PreconditionFailed, "ConditionalRequestConflict":
+	case minio.PreconditionFailed:
 		return ErrChanged
+	case "ConditionalRequestConflict":
+		return errConflict
 	}
 	return fmt.Errorf("the vault's S3 bucket: %w", err)
 }

@@ -48,4 +48,6 @@ type Link interface {
 	Store
 	// Outage returns why the last check failed, or nil. With it, work that can do without the vault need not wait for it.
 	Outage() error
+	// ConfirmDeleted fails unless the files that were deleted under a prefix are known to be gone.
+	ConfirmDeleted(ctx context.Context, prefix string) error
 }

@@ -65,7 +65,7 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 	if err := Probe(ctx, v.common); err != nil {
 		return "", err
 	}
-	if bucket, ok := v.plain.(*s3Store); ok && bucket.keepsVersions.Load() {
+	if v.KeepsVersions() {
 		return "", ErrKeepsVersions
 	}
 	if v.id != "" {

@@ -8,14 +8,19 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"ration/internal/format"
 	"ration/internal/vault/vaulttest"
@@ -204,7 +209,81 @@ func TestOnlyS3sOwnReplySaysThatAFileIsMissingOrChanged(t *testing.T) {
 	expectOutage(t, store)
 	status, body = http.StatusConflict, "<Error><Code>ConditionalRequestConflict</Code></Error>"
 	_, err := store.Swap(t.Context(), "record", Absent, nil)
-	expect(t, "a swap that meets another", err, ErrChanged)
+	expect(t, "a swap that keeps meeting another", err, errConflict)
+}
+
+// behind returns a store for MinIO behind a gateway, which may reply by itself.
+func behind(t *testing.T, query string, replies func(http.ResponseWriter, *http.Request) bool) *Vault {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: vaulttest.MinIO(t)})
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !replies(w, r) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(gateway.Close)
+	return must(Open(Config{URL: "s3://" + vaulttest.Bucket + "?endpoint=" + gateway.URL + query, Keys: testKeys}, keyOf(1)))
+}
+
+func failWith(w http.ResponseWriter, status int, code string) bool {
+	http.Error(w, "<Error><Code>"+code+"</Code></Error>", status)
+	return true
+}
+
+func TestAConflictIsNoAnswerToACondition(t *testing.T) {
+	t.Parallel()
+	var swaps atomic.Int64
+	vault := behind(t, "&region=us-east-1", func(w http.ResponseWriter, r *http.Request) bool {
+		return r.Header.Get("If-None-Match") != "" && swaps.Add(1) == 1 && failWith(w, http.StatusConflict, "ConditionalRequestConflict")
+	})
+	_, err := vault.Claim(t.Context())
+	expect(t, "claiming", err, nil)
+}
+
+func TestABucketsRegionIsLearntWithoutTheRightToAskForIt(t *testing.T) {
+	t.Parallel()
+	vault := behind(t, "", func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("location") {
+			return failWith(w, http.StatusForbidden, "AccessDenied")
+		}
+		w.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
+		return !strings.Contains(r.Header.Get("Authorization"), "/eu-west-1/") && failWith(w, http.StatusBadRequest, "AuthorizationHeaderMalformed")
+	})
+	_, err := vault.Check(t.Context())
+	expect(t, "the first call", err, ErrNoLabel)
+}
+
+func TestAFileIsNotDeletedWhileABucketHasAVersionOfIt(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	var mayNotList atomic.Bool
+	vault := behind(t, "&region=us-east-1", func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Query().Has("versions") && mayNotList.Load() && failWith(w, http.StatusForbidden, "AccessDenied")
+	})
+	bucket := vault.plain.(*s3Store).client
+	check := func(when string, listing, notListing error) {
+		for _, want := range []error{notListing, listing} {
+			mayNotList.Store(!mayNotList.Load())
+			expect(t, when, vault.ConfirmDeleted(ctx, "segments/1/"), want)
+		}
+	}
+	must(vault.Claim(ctx))
+	expect(t, "writing", errors.Join(vault.Put(ctx, "segments/1/a", nil), vault.Delete(ctx, "segments/1/a")), nil)
+	check("with no versioning", nil, nil)
+
+	expect(t, "enabling", errors.Join(bucket.EnableVersioning(ctx, vaulttest.Bucket), vault.Put(ctx, "segments/1/b", nil)), nil)
+	if !vault.KeepsVersions() {
+		t.Error("a write has not shown the versioning")
+	}
+	expect(t, "suspending", errors.Join(bucket.SuspendVersioning(ctx, vaulttest.Bucket), vault.Delete(ctx, "segments/1/b")), nil)
+	check("once versioning is suspended", ErrOldVersions, ErrOldVersions)
+	if vault.KeepsVersions() {
+		t.Error("a write has not shown the suspension")
+	}
+
+	for object := range bucket.ListObjectsIter(ctx, vaulttest.Bucket, minio.ListObjectsOptions{Prefix: "segments/", Recursive: true, WithVersions: true}) {
+		expect(t, "expiring", bucket.RemoveObject(ctx, vaulttest.Bucket, object.Key, minio.RemoveObjectOptions{VersionID: object.VersionID}), nil)
+	}
+	check("once the versions have expired", nil, ErrOldVersions)
 }
 
 func TestABucketThatKeepsVersionsIsRefused(t *testing.T) {

@@ -24,7 +24,7 @@ func OpenRestorer(dir string) (restore.Restorer, error) {
 	if err != nil {
 		return restore.Restorer{}, err
 	}
-	return newRestorer(dir, store, identity)
+	return newRestorer(dir, vault.Patient(store), identity) // a command has no loop that would try again
 }
 
 // claimantAt names the node that runs from a configuration folder on this machine, until the machine boots.

@@ -107,6 +107,7 @@ type vaultLink struct {
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
 	hasStrayRows            atomic.Bool // until the next tidying begins
+	scrubs                  scrubs
 }
 
 type openedVault struct {
@@ -147,6 +148,20 @@ func (l *vaultLink) Outage() error {
 		return outage.cause
 	}
 	return nil
+}
+
+// ConfirmDeleted implements vault.Link.
+func (l *vaultLink) ConfirmDeleted(ctx context.Context, prefix string) error {
+	opened := l.current()
+	if opened.err != nil {
+		return opened.err
+	}
+	return opened.vault.ConfirmDeleted(ctx, prefix)
+}
+
+func (l *vaultLink) keepsVersions() bool {
+	opened := l.current()
+	return opened.err == nil && opened.vault.KeepsVersions()
 }
 
 // Unreached is true in an outage, and also until the node has checked its vault for the first time.
@@ -224,7 +239,9 @@ func (n *node) checkVault(ctx context.Context) {
 	if err == nil {
 		checking, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
 		defer cancel()
-		_, err = opened.vault.Check(checking)
+		if _, err = opened.vault.Check(checking); err == nil && opened.vault.KeepsVersions() {
+			_ = opened.vault.Put(checking, vault.WriteProbe, nil) // only a write shows that versioning has been suspended
+		}
 	}
 	n.vault.reached.Store(err == nil || err == vault.ErrNone)
 	switch outage := n.vault.outage.Load(); {

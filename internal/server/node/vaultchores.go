@@ -12,7 +12,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/store/answerstore"
-	"ration/internal/store/segmentstore"
+	"ration/internal/vault"
 )
 
 const (
@@ -36,8 +36,9 @@ func (n *node) tendVault(ctx context.Context) {
 		"store the vault's keys":                   n.keySyncer(ctx),
 		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
 		"list the vault's segments":                n.ifCatalogLeader(n.rowLister(ctx)),
-		"read the vault's segments":                n.ifCatalogLeader(n.rowScrubber(ctx)),
-		"check the vault's answers":                n.ifCatalogLeader(n.answerScrubber(ctx)),
+		"read the vault's segments":                n.scrubber(ctx, "rows", n.scrubRows),
+		"check the vault's answers":                n.scrubber(ctx, "answers", n.answerScrubber()),
+		"read the vault's logs":                    n.scrubber(ctx, "logs", logScrub{n.vault, n.catalog.View}.read),
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
 	}
@@ -77,7 +78,7 @@ func (n *node) ifCatalogLeader(do chore) chore {
 // backfiller copies what the cluster had stored before its vault was attached or rebuilt.
 func (n *node) backfiller(ctx context.Context) chore {
 	var answers *answerstore.Backfill
-	var rows *segmentstore.VaultScrub // nil once it has read all that the vault still had
+	var rows vault.Stretch // of those that the vault still had
 	var logs logCheck
 	var started uint64
 	return func(view *catalog.View) error {
@@ -85,13 +86,13 @@ func (n *node) backfiller(ctx context.Context) chore {
 			return nil
 		}
 		if started != view.Vault.BackfillStarted {
-			answers, rows, logs, started = n.answers.NewBackfill(), n.segments.NewVaultScrub(), newLogCheck(), view.Vault.BackfillStarted
+			answers, rows, logs, started = n.answers.NewBackfill(), vault.Stretch{}, newLogCheck(), view.Vault.BackfillStarted
 		}
-		if rows != nil && started != view.Vault.Attached {
-			if _, err := rows.Step(ctx, math.MaxInt64); err != nil {
+		if !rows.IsLast && started != view.Vault.Attached {
+			var err error
+			if rows, err = n.segments.NewVaultScrub().Read(ctx, rows.Next, math.MaxInt64); err != nil {
 				return err
 			}
-			rows = nil
 		}
 		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view, logs)); err != nil {
 			return err

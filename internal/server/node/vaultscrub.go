@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"ration/internal/catalog"
@@ -16,63 +19,127 @@ import (
 )
 
 // The catalog's leader keeps comparing the vault with what the catalog and the ledger say that it must have.
-// Each group's own leader does so for its log.
+// Each group's own leader also does so for its log, which finds a missing file sooner.
 
-const (
-	// scrubInterval is the time between two listings of the vault's rows, and the least between two steps of a scrub.
-	scrubInterval = 30 * time.Second
-	// A step reads about scrubStepBytes. The pause after it keeps each scrub to a rate, since a store may charge for reads.
-	scrubStepBytes      = 16 << 20
-	scrubBytesPerSecond = 64 << 10
-)
+// scrubs has a node's scrubs, by the kind of file that each reads.
+type scrubs struct{ byKind sync.Map }
 
-// paced returns a chore that takes a step now and then, while the vault is not being filled.
-func paced(step func(*catalog.View) (readBytes int64, _ error)) chore {
-	dueAt := time.Now().Add(scrubInterval)
-	return func(view *catalog.View) error {
-		if view.Vault.Backfilling || time.Now().Before(dueAt) {
-			return nil
+func (s *scrubs) overdue() (kinds []string) {
+	for kind, scrub := range s.byKind.Range {
+		if scrub.(*vault.Scrub).Overdue() {
+			kinds = append(kinds, kind.(string))
 		}
-		readBytes, err := step(view)
-		dueAt = time.Now().Add(max(scrubInterval, time.Duration(readBytes/scrubBytesPerSecond)*time.Second))
-		return err
 	}
+	return slices.Sorted(slices.Values(kinds))
 }
 
-// rowScrubber finds the damaged files of rows, for rowLister.
-func (n *node) rowScrubber(ctx context.Context) chore {
-	scrub := n.segments.NewVaultScrub()
-	return paced(func(*catalog.View) (int64, error) { return scrub.Step(ctx, scrubStepBytes) })
+// scrubber returns the chore that advances a scrub, while this node leads the catalog and the vault is not being filled.
+func (n *node) scrubber(ctx context.Context, kind string, read func(context.Context, string, int64) (vault.Stretch, error)) chore {
+	scrub, store := &vault.Scrub{Name: kind, Read: read}, &fencedLink{Link: n.vault, view: n.catalog.View}
+	n.vault.scrubs.byKind.Store(kind, scrub)
+	return n.ifCatalogLeader(func(view *catalog.View) error {
+		if view.Vault.Backfilling {
+			return nil
+		}
+		return scrub.Advance(ctx, store)
+	})
+}
+
+// scrubRows finds the damaged files of rows, which segmentTidier puts back.
+func (n *node) scrubRows(ctx context.Context, after string, mostBytes int64) (vault.Stretch, error) {
+	read, err := n.segments.NewVaultScrub().Read(ctx, after, mostBytes)
+	if read.HasDamage {
+		n.vault.lacksRows.Store(true)
+	}
+	return read, err
 }
 
 // rowLister has segmentTidier put back the files that are missing or damaged, and delete those that the machines from before a restore have put back.
 func (n *node) rowLister(ctx context.Context) chore {
-	watch := n.segments.NewVaultWatch()
-	return paced(func(view *catalog.View) (int64, error) {
+	watch, dueAt := n.segments.NewVaultWatch(), time.Now().Add(vault.ScrubInterval)
+	return func(view *catalog.View) error {
+		if view.Vault.Backfilling || time.Now().Before(dueAt) {
+			return nil
+		}
 		lacks, err := watch.LacksFiles(ctx)
 		if watch.FoundStray && view.Restored != 0 {
 			n.vault.hasStrayRows.Store(true)
 		}
-		watch.FoundStray = false
+		watch.FoundStray, dueAt = false, time.Now().Add(vault.ScrubInterval)
 		if err == nil {
 			n.vault.lacksRows.Store(lacks)
 		}
-		return 0, err
-	})
+		return err
+	}
 }
 
-// answerScrubber puts back the answers that are missing or damaged.
-func (n *node) answerScrubber(ctx context.Context) chore {
-	scrub := n.answers.NewVaultScrub()
-	return paced(func(view *catalog.View) (int64, error) {
+// answerScrubber puts back the answers that are missing or damaged. Its position is the time before which all were read.
+func (n *node) answerScrubber() func(context.Context, string, int64) (vault.Stretch, error) {
+	walk := n.answers.NewVaultScrub()
+	return func(ctx context.Context, from string, mostBytes int64) (vault.Stretch, error) {
 		ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 		defer cancel()
-		readBytes, err := scrub.Step(ctx, n.answerList(view, n.gather(ctx, view)), scrubStepBytes)
+		view := n.catalog.View()
+		millis, _ := strconv.ParseUint(from, 10, 64) // a round begins at 0
+		walk.MoveTo(millis)
+		readBytes, err := walk.Step(ctx, n.answerList(view, n.gather(ctx, view)), mostBytes)
 		if lacks := errors.Is(err, answerstore.ErrVaultLacks); lacks || err == nil {
 			n.vault.lacksAnswers.Store(lacks)
 		}
-		return readBytes, err
-	})
+		return vault.Stretch{Next: strconv.FormatUint(walk.Position(), 10), IsLast: err == nil && walk.Position() == 0, ReadBytes: readBytes}, err
+	}
+}
+
+// A logScrub reads the files of each group's log in turn, and asks the group's leader to replace them if one is damaged.
+type logScrub struct {
+	store vault.Store
+	view  func() *catalog.View
+}
+
+// logPosition has a group, the ID of its snapshot, and how many of its files were read.
+const logPosition = "%d %d %d"
+
+func (s logScrub) read(ctx context.Context, from string, mostBytes int64) (read vault.Stretch, _ error) {
+	var group, done int
+	var snapshot uint64
+	_, _ = fmt.Sscanf(from, logPosition, &group, &snapshot, &done) // a round begins at zeros
+	files := restore.Files(ctx, vault.Patient(s.store))
+	for ; group <= s.view().Shards; group, snapshot, done = group+1, 0, 0 {
+		read.Next = fmt.Sprintf(logPosition, group, snapshot, done)
+		record, err := shipping.Read(files, shipping.Group(group))
+		if err != nil && !errors.Is(err, shipping.ErrDamaged) {
+			return read, err
+		}
+		// The group's leader sees to a record that is lost. And if the snapshot has been replaced, all files are from this round.
+		if record.GetHead() == nil || done > 0 && record.Snapshot.Id != snapshot {
+			continue
+		}
+		for sizeBytes, err := range shipping.ReadFiles(files, record, done) {
+			if errors.Is(err, shipping.ErrLacksFiles) {
+				if err = reportIfCurrent(files, record); err == nil {
+					break
+				}
+			}
+			if err != nil {
+				return read, err
+			}
+			done, read.ReadBytes = done+1, read.ReadBytes+int64(sizeBytes)
+			if read.Next = fmt.Sprintf(logPosition, group, record.Snapshot.Id, done); read.ReadBytes >= mostBytes {
+				return read, nil
+			}
+		}
+	}
+	read.IsLast = true
+	return read, nil
+}
+
+// reportIfCurrent leaves out a record whose snapshot has been replaced, since its files may rightly be gone.
+func reportIfCurrent(files shipping.Files, record shipping.Reading) error {
+	now, err := shipping.Read(files, record.Group)
+	if err != nil || now.GetSnapshot().GetId() != record.Snapshot.Id {
+		return err
+	}
+	return shipping.ReportSpoiled(files, record)
 }
 
 // scrubTimeout ends a walk's wait for a shard that has no leader. The next try carries on.

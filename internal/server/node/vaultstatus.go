@@ -23,6 +23,10 @@ type vaultReport struct {
 	Lacks []string
 	// RefusesMerge is segmentstore.Status.VaultRefusesMerge. A full vault may still take the small files of a log.
 	RefusesMerge bool
+	// KeepsVersions is true if the vault is a bucket whose versioning has been turned on.
+	KeepsVersions bool
+	// Overdue names the kinds of files whose scrub has not ended for a week. Only the catalog's leader knows.
+	Overdue []string
 	// HolderKey is the public key to which the vault's key is sealed for the node.
 	HolderKey ed25519.PublicKey
 
@@ -56,7 +60,10 @@ func (n *node) reportVault() (r vaultReport) {
 			r.Lacks = append(r.Lacks, what)
 		}
 	}
-	r.HolderKey = n.vault.keyring.Public()
+	if leads {
+		r.Overdue = n.vault.scrubs.overdue()
+	}
+	r.HolderKey, r.KeepsVersions = n.vault.keyring.Public(), n.vault.keepsVersions()
 	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Backlog().Unvaulted
 	return r
 }
@@ -96,6 +103,10 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 		if r.Vault.RefusesMerge {
 			found.add(nothing, "the vault does not take the files of a merge, so replaced and erased rows stay: make room there, or see the log of node %d", i+1)
 		}
+		for _, what := range r.Vault.Overdue {
+			found.add(nothing, "the check of the vault's %s is overdue, as it has not ended for a week, so damage there may have gone unseen: "+
+				"see the log of node %d, which reads them as fast as it can", what, i+1)
+		}
 		if r.Vault.Fault != "" {
 			status.OutOfReach, fault = append(status.OutOfReach, uint32(i+1)), r.Vault.Fault
 			status.OutageSeconds = max(status.OutageSeconds, r.Vault.Outage.Round(time.Second).Seconds())
@@ -103,6 +114,9 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	}
 	if fault != "" {
 		found.add(nothing, "nodes %v have not reached the vault for up to %v s: %s", status.OutOfReach, status.OutageSeconds, fault)
+	}
+	if slices.ContainsFunc(reports, func(r report) bool { return r.Vault.KeepsVersions }) {
+		found.add(nothing, "the vault's bucket has versioning, so erased rows stay in it: suspend that, and delete its noncurrent versions")
 	}
 	for _, what := range slices.Compact(slices.Sorted(slices.Values(lacks))) {
 		found.add(nothing, "the vault lacks %s, which the nodes have yet to copy again", what)
@@ -122,6 +136,8 @@ func (n *node) measureVault(gauge func(name, help string, value float64, labels 
 	gauge("vault_attached", "Whether the cluster has a vault.", oneIf(attached != nil), nil)
 	gauge("vault_undecided", "Whether an operator has yet to attach a vault or decline one.", oneIf(n.catalog.View().AwaitsChoiceOfVault()), nil)
 	gauge("vault_backfilling", "Whether the vault lacks files from before it was attached, or that it has lost.", oneIf(attached != nil && attached.Backfilling || r.Lacks != nil), nil)
+	gauge("vault_scrub_overdue", "Whether this node leads the catalog, and some of the vault's files have not been read for a week.", oneIf(r.Overdue != nil), nil)
+	gauge("vault_keeps_versions", "Whether the vault's bucket had versioning at this node's last write.", oneIf(r.KeepsVersions), nil)
 	gauge("vault_outage_seconds", "For how long this node has not reached the vault.", r.Outage.Seconds(), nil)
 	gauge("vault_lag_entries", "Log entries that the vault has yet to get, of the groups that this node leads.", float64(r.LagEntries), nil)
 	gauge("vault_lag_seconds", "The longest time for which one of those groups has waited for the vault.", r.Lag.Seconds(), nil)

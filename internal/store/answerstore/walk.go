@@ -45,6 +45,17 @@ func newVaultWalk(store vault.Store) *VaultWalk {
 	return &VaultWalk{store: vault.Patient(store), begun: map[tally.Period][]recordKey{}, readers: semaphore.NewWeighted(parallelPacks)}
 }
 
+// Position returns the time before which all answers are done. It is 0 between two rounds.
+func (w *VaultWalk) Position() uint64 { return w.next }
+
+// MoveTo has the walk carry on from a Position, which may be another walk's.
+func (w *VaultWalk) MoveTo(position uint64) {
+	if position != w.next {
+		w.next = position
+		clear(w.begun)
+	}
+}
+
 // Run goes on to the end of the list, and the next call starts again.
 func (w *VaultWalk) Run(ctx context.Context, list List) error {
 	_, err := w.Step(ctx, list, math.MaxInt64)

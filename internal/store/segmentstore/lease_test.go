@@ -10,7 +10,7 @@ import (
 )
 
 type vaultLink struct {
-	vault.Store
+	vault.Link
 	isAway *atomic.Bool
 }
 

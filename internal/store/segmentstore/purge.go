@@ -82,6 +82,14 @@ func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 		}
 		status.Vault = err != nil || s.hasLeftovers(dataset, place, names, liveFile.vaultName) ||
 			status.Nodes == nil && s.clearVaultDrafts(ctx, &s.leftovers.draftsCleared, dataset.Withdrawn) != nil
+		if !status.Vault {
+			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+			defer cancel()
+			err := s.config.Vault.ConfirmDeleted(ctx, fmt.Sprintf(datasetFolderPattern, id))
+			if status.Vault = err != nil; errors.Is(err, vault.ErrOldVersions) {
+				status.VaultFault = namelessError{err}.Error()
+			}
+		}
 	}
 	status.Complete = status.Nodes == nil && !status.Vault
 	return status

@@ -116,14 +116,18 @@ func TestAFileThatTheVaultHasLostOrDamagedIsPutBack(t *testing.T) {
 			func() error { return c.vault.Put(s.ctx, name, []byte("damaged")) },
 		} {
 			c.must(spoil())
+			var read vault.Stretch
 			for range s.vaultFilesOf(s.ctx, c.dataset()) {
-				must(scrub.Step(s.ctx, 1))
+				read = must(scrub.Read(s.ctx, read.Next, 1))
+			}
+			if !read.IsLast {
+				c.t.Error("a step for each file has not ended the round")
 			}
 			if !must(s.NewVaultWatch().LacksFiles(s.ctx)) {
 				c.t.Fatal("the scrub has found nothing")
 			}
 			c.must(s.FillVault(s.ctx))
-			must(scrub.Step(s.ctx, math.MaxInt64))
+			must(scrub.Read(s.ctx, "", math.MaxInt64))
 			if _, lost, err := c.checkVault(); lost != nil || err != nil || must(s.NewVaultWatch().LacksFiles(s.ctx)) {
 				c.t.Errorf("the vault still lacks %v: %v", lost, err)
 			}

@@ -1,51 +1,50 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
 	"ration/internal/catalog"
+	"ration/internal/vault"
 )
 
-// A VaultScrub reads the vault's live files in turn, so that FillVault replaces those that are damaged. It is for one goroutine.
-type VaultScrub struct {
-	store *Store
-	read  sync.Map // has the name of each file that this round has read
-}
+// A VaultScrub reads the vault's live files in the order of their names, so that FillVault replaces those that are damaged.
+type VaultScrub struct{ store *Store }
 
 // leastReadBytes is what the reading of a small file counts as.
 const leastReadBytes = 16 << 10
 
-// NewVaultScrub returns one that has read nothing yet.
-func (s *Store) NewVaultScrub() *VaultScrub { return &VaultScrub{store: s} }
+// NewVaultScrub returns one.
+func (s *Store) NewVaultScrub() VaultScrub { return VaultScrub{s} }
 
-// Step reads about so many bytes of the files that this round has left, and returns their number. Once
-// none is left, the next call begins a new round. After an error it carries on.
-func (v *VaultScrub) Step(ctx context.Context, mostBytes int64) (readBytes int64, _ error) {
-	var due []liveFile
-	isLast := true
+// Read reads about so many bytes of the files whose names come after one. It passes none over, so it fails while a manifest is out of reach.
+func (v VaultScrub) Read(ctx context.Context, after string, mostBytes int64) (vault.Stretch, error) {
+	read, files := vault.Stretch{Next: after}, map[string]liveFile{}
+	var unlearnt error
 	for _, dataset := range datasetsOf(v.store.view()) {
-		for _, file := range v.store.vaultFilesOf(ctx, dataset) {
-			if _, wasRead := v.read.Load(file.vaultName()); !wasRead && readBytes < mostBytes {
-				due, readBytes = append(due, file), readBytes+max(file.sizeBytes, leastReadBytes)
-			} else if !wasRead {
-				isLast = false
-			}
+		live, err := v.store.filesForVault(ctx, dataset)
+		unlearnt = cmp.Or(unlearnt, err)
+		for _, file := range slices.Concat(slices.Collect(maps.Values(live))...) {
+			files[file.vaultName()] = file
 		}
 	}
-	err := forEachFile(ctx, due, func(ctx context.Context, file liveFile) error {
-		if err := v.store.checkInVault(ctx, file); err != nil {
-			return err
+	left := those(slices.Sorted(maps.Keys(files)), func(name string) bool { return name > after })
+	err := unlearnt
+	for err == nil && len(left) > 0 && read.ReadBytes < mostBytes {
+		var batch []liveFile // after each, an error no longer undoes the reading so far
+		for len(batch) < min(len(left), 8*vaultCalls) && read.ReadBytes < mostBytes {
+			file := files[left[len(batch)]]
+			batch, read.ReadBytes = append(batch, file), read.ReadBytes+max(file.sizeBytes, leastReadBytes)
 		}
-		v.read.Store(file.vaultName(), nil)
-		return nil
-	})
-	if err == nil && isLast {
-		v.read.Clear()
+		if err = forEachFile(ctx, batch, v.store.checkInVault); err == nil {
+			read.Next, left = left[len(batch)-1], left[len(batch):]
+		}
 	}
-	return readBytes, err
+	read.IsLast = err == nil && len(left) == 0
+	read.HasDamage = slices.ContainsFunc(slices.Collect(maps.Values(files)), v.store.isDamagedInVault)
+	return read, err
 }
 
 // vaultFilesOf leaves out the files of a manifest that is out of reach.

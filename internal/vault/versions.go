@@ -1,0 +1,75 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// Claim refuses a bucket with versioning, but its owner can turn that on later. A deletion then only hides a file, and so
+// it does for good for the files that were written meanwhile. Only a listing of versions shows those, and that takes a
+// right which the nodes need not have. So a store that gets a version's ID leaves a file to say that the listing is needed.
+
+// versionedName is that file. It is empty, and is never deleted.
+const versionedName = "versioned"
+
+// ErrOldVersions means that files which were deleted from a bucket may still be in it, until an operator acts.
+var ErrOldVersions = errors.New("the vault's bucket keeps old versions of deleted files")
+
+var errNoncurrent = fmt.Errorf("%w: an operator must suspend its versioning, and delete its noncurrent versions", ErrOldVersions)
+
+// noteVersion takes the ID, if any, of the version that a write has made.
+func (s *s3Store) noteVersion(ctx context.Context, name, id string) {
+	isKept := id != "" && id != "null"
+	s.keepsVersions.Store(isKept)
+	if isKept && name != versionedName && !strings.HasPrefix(name, probesFolder) && !s.saidVersioned.Load() {
+		s.saidVersioned.Store(s.Put(ctx, versionedName, nil) == nil) // or else the next write tries again
+	}
+}
+
+// KeepsVersions reports whether the store is a bucket that had versioning at this Vault's last write.
+func (v *Vault) KeepsVersions() bool {
+	bucket, isBucket := v.plain.(*s3Store)
+	return isBucket && bucket.keepsVersions.Load()
+}
+
+// ConfirmDeleted fails unless the files that were deleted under a prefix are known to be gone.
+func (v *Vault) ConfirmDeleted(ctx context.Context, prefix string) error {
+	bucket, isBucket := v.plain.(*s3Store)
+	if !isBucket {
+		return nil
+	}
+	unlisted := bucket.findOldVersion(ctx, prefix)
+	if unlisted == nil || unlisted == errNoncurrent {
+		return unlisted
+	}
+	if err := v.Put(ctx, WriteProbe, nil); err != nil {
+		return err
+	}
+	if v.KeepsVersions() {
+		return errNoncurrent
+	}
+	switch _, _, err := bucket.Get(ctx, versionedName); {
+	case errors.Is(err, ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("%w, or has done so: the nodes need the right to list its versions, to see that none is left (%w)", ErrOldVersions, unlisted)
+}
+
+// findOldVersion returns errNoncurrent if some file under a prefix has content in a version that is not its newest.
+func (s *s3Store) findOldVersion(ctx context.Context, prefix string) error {
+	for object := range s.client.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, WithVersions: true}) {
+		if object.Err != nil {
+			return translate(object.Err)
+		}
+		if !object.IsLatest && !object.IsDeleteMarker {
+			return errNoncurrent
+		}
+	}
+	return ctx.Err() // the library ends a cancelled listing as if it were whole
+}
