@@ -88,7 +88,7 @@ A retirement is the same kind of entry, over all days up to one, with no parcels
 A new dataset of the same name has a fresh cap, so the old one must have released nothing. Reading its spend and then deleting it would race with a charge.
 
 1. Refuse if anything is spent or held. This only spares the jobs of a dataset that is plainly in use.
-2. The catalog *closes* the dataset. A home that has logged this cancels the dataset's jobs, in the step that would otherwise charge them. Wait until all homes have.
+2. The catalog *closes* the dataset. A home that has logged this cancels a job of the dataset, in the step that would otherwise charge it. Its leader [holds waiting jobs back](bugs/failed-deletion-cancels-jobs.md) from that step. Wait until all homes have.
 3. Read the settled spend again. It is final for as long as the dataset stays closed. If it is not 0, open the dataset again, and refuse.
 4. The catalog deletes the dataset, but only if it has been closed ever since the version that step 2 waited for. The same entry revokes its sources' tokens, which name the dataset by its name.
 

@@ -101,6 +101,11 @@ func (e *environment) TokensEnd(user uint32, version uint64) int64 {
 	return tokensEnd(e.client.host.View(), user, version)
 }
 
+func (e *environment) IsDeleted(id uint32) bool {
+	dataset := e.client.host.View().DatasetByID(id)
+	return dataset != nil && dataset.IsDeleted()
+}
+
 func (e *environment) Nodes() []uint32 { return workers(e.client.host.View(), e.Up) }
 
 // workers lists the active nodes that are up, or if there is none the draining ones.

@@ -248,7 +248,7 @@ func (l *leader) conclude(a *attempt) {
 		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
 		return
 	}
-	if a.submitter == nil && l.awaitsAccessCheck(a.key) {
+	if a.submitter == nil && l.wouldCancelInDoubt(a.key) {
 		a.block()
 		l.resolveAttempt(a, false)
 		l.endAttempt(a, state.Result{})

@@ -110,6 +110,9 @@ func (c *check) checkAccessAndPlan() {
 		Replan: stale != ledger.Staleness{} || c.job.Cells > 0, // the node that had the memory for it may have gone
 	}
 	switch {
+	case c.awaitsDeletion(c.Waiter(a.key)): // even a hold would make that fail
+		c.stop()
+		return
 	case q.Withdrawal == 0 && c.isPast(c.job.UntilMillis):
 		c.start(a, c.job) // its entry cancels it
 		return
@@ -256,11 +259,25 @@ func untriedWhole(s *state.Shard, job *pb.Job, tried []pb.Key) (*pb.Record, *pb.
 	return nil, nil
 }
 
-// awaitsAccessCheck reports whether the shard would cancel a waiting job, if its entry were proposed now, only because no node has checked it since a withdrawal.
-// A withdrawal that is proposed is ahead of that entry in the log, so it counts too.
-func (l *leader) awaitsAccessCheck(key pb.Key) bool {
+// wouldCancelInDoubt reports whether the shard would cancel a waiting job, if its entry were proposed now, for a reason that may yet
+// prove to be none: a withdrawal that no node has checked it against, or a deletion that may fail.
+// A change of the catalog that is proposed is ahead of that entry in the log, so it counts too.
+func (l *leader) wouldCancelInDoubt(key pb.Key) bool {
 	waiter := l.Waiter(key)
-	return waiter != nil && (l.Withdrawal(waiter) != 0 || slices.ContainsFunc(l.configuring.GetRevocations(), func(r *pb.Revocation) bool {
-		return r.User == key.Analyst && int(waiter.Claim.Dataset) < len(r.WithdrawnAt) && r.WithdrawnAt[waiter.Claim.Dataset] > waiter.RevokedAt
-	}))
+	if waiter == nil {
+		return false
+	}
+	dataset := waiter.Claim.Dataset
+	withdraws := func(r *pb.Revocation) bool {
+		return r.User == key.Analyst && int(dataset) < len(r.WithdrawnAt) && r.WithdrawnAt[dataset] > waiter.RevokedAt
+	}
+	closes := func(change *pb.DatasetChange) bool { return change.Id == dataset && change.Closed }
+	return l.Withdrawal(waiter) != 0 || slices.ContainsFunc(l.configuring.GetRevocations(), withdraws) ||
+		l.awaitsDeletion(waiter) || slices.ContainsFunc(l.configuring.GetDatasets(), closes)
+}
+
+// awaitsDeletion reports whether a waiting job's dataset is closed for a deletion that may yet fail, and its token is still good.
+func (l *leader) awaitsDeletion(waiter *pb.Waiter) bool {
+	claim := waiter.Claim
+	return l.Dataset(claim.Dataset).IsClosed() && !l.env.IsDeleted(claim.Dataset) && !l.IsRevoked(claim.Analyst, waiter.RevokedAt)
 }

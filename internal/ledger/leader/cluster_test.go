@@ -46,6 +46,7 @@ type cluster struct {
 	firstWithData      int32  // earlier days are out of reach
 	daysLookedUp       int    // in all questions about reach
 	unchecking         bool   // no node says whether it can read an answer
+	deleted            bool   // the dataset
 	checks             int    // how often a node was asked to read an answer
 	lameNode           uint32 // can read no answer
 	downNode           uint32

@@ -17,8 +17,6 @@ const (
 	longestTurnGap = 250 * time.Millisecond
 	// clockInterval bounds the time that a new leader does not know to have passed.
 	clockInterval = 10 * time.Second
-	// recheckPause is how soon a job that a withdrawal has made due is looked at again.
-	recheckPause = time.Second
 	// These keep a long queue from holding up a turn for more than a few milliseconds.
 	expiriesPerTick, sweptPerTick = 256, 4096
 )
@@ -39,7 +37,7 @@ type expiry struct {
 	ticket uint64
 }
 
-// expiryOf makes a job due at once if its token is revoked, its access withdrawn, or one of its days retired. Ending it then cancels it.
+// expiryOf makes a job due at once if its token is revoked, its access withdrawn, or one of its days retired. Ending it then cancels it. See endsEarly.
 func expiryOf(s *state.Shard, waiter *pb.Waiter) expiry {
 	if s.IsRetired(waiter.Claim) {
 		return expiry{0, waiter.Ticket}
@@ -89,7 +87,7 @@ func (l *leader) sweepRevoked() {
 			l.unsweptTicket = waiter.Ticket
 			return
 		}
-		if l.HasLostAccess(waiter.Claim, waiter.RevokedAt) || l.IsRetired(waiter.Claim) {
+		if l.endsEarly(waiter) {
 			heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
 		}
 		swept++
@@ -97,17 +95,16 @@ func (l *leader) sweepRevoked() {
 	l.unsweptTicket = 0
 }
 
+// endsEarly reports whether something other than its patience is sure to end a waiting job. A withdrawal is left to the job's check.
+func (l *leader) endsEarly(waiter *pb.Waiter) bool {
+	return (l.HasLostAccess(waiter.Claim, waiter.RevokedAt) || l.IsRetired(waiter.Claim)) && l.Withdrawal(waiter) == 0 && !l.awaitsDeletion(waiter)
+}
+
 // expire ends a waiting job, after a last look for an answer that it can reuse.
 func (l *leader) expire(key pb.Key) {
 	waiter := l.Waiter(key)
-	if due := expiryOf(l.Shard, waiter); due.millis > l.clock.Milliseconds() { // it has outlasted the withdrawal that made it due
-		heap.Push(&l.expiries, due)
-		return
-	} else if l.Withdrawal(waiter) != 0 && waiter.ExpiryMillis > l.clock.Milliseconds() { // its check ends it, or lets it outlast that
-		heap.Push(&l.expiries, expiry{(l.clock + recheckPause).Milliseconds(), waiter.Ticket})
-		if l.attempts[key] == nil && !l.planning.isFull() {
-			l.retry(key, true)
-		}
+	if waiter.ExpiryMillis > l.clock.Milliseconds() && !l.endsEarly(waiter) { // what made it due has been undone, or may be
+		heap.Push(&l.expiries, expiry{waiter.ExpiryMillis, waiter.Ticket})
 		return
 	}
 	end := func() { l.proposeEnd(key, pb.State_STATE_EXPIRED, nil, func() {}) }

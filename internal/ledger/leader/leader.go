@@ -253,7 +253,7 @@ func (l *leader) followCatalog() {
 			l.expiries = allExpiries(l.Shard)
 		}
 		if len(configure.Revocations) > 0 || slices.ContainsFunc(configure.Datasets, retiresDays) {
-			l.unsweptTicket = 1
+			l.unsweptTicket, l.reviewedAt = 1, time.Time{}
 		}
 		l.wakeDormant()
 		l.setReach(l.reach) // for the days that are new

@@ -39,6 +39,8 @@ type Env interface {
 	// Pin names the content of a claim's days at a version of the data. It returns nil if this
 	// node's catalog does not have that version, or some day has no copy within reach.
 	Pin(claim *pb.Claim, version uint64) *pb.Pin
+	// IsDeleted reports whether this node's catalog has a dataset's deletion.
+	IsDeleted(dataset uint32) bool
 	// Staleness says why a waiting job must be planned again before it is tried on a version of its data.
 	Staleness(job *pb.Job, dataVersion uint64) ledger.Staleness
 	// Check answers a question about a waiting job. It alone may block, and is called only from work given to Go.

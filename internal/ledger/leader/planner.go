@@ -193,7 +193,7 @@ func (l *leader) competes(waiter *pb.Waiter) bool {
 	if note := l.notes[waiter.Key()]; note != nil && (note.unawaited || note.obstacle.GetUnchecked()) {
 		return false
 	}
-	return !l.stillLacksData(waiter) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
+	return !l.stillLacksData(waiter) && !l.awaitsDeletion(waiter) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
 }
 
 // bench leaves a job out of the next passes.

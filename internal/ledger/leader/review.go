@@ -8,7 +8,7 @@ import (
 )
 
 // A pass knows a waiting job only by its claim. So the home also walks round its queue, and looks again
-// at the jobs that another's answer has made free, whose stated reason is an outage, or whose token has expired.
+// at the jobs that another's answer has made free, whose stated reason is an outage, whose token has expired, or whose analyst has lost some access.
 // On its way it notes which have no data within reach.
 
 // reviewedPerTick takes a turn about a millisecond, and goes round 150,000 jobs in under a minute.
@@ -29,14 +29,16 @@ func (l *leader) reviewWaiting() {
 	}
 	seen := 0
 	for waiter := range l.WaitersFrom(l.unreviewedTicket) {
-		if seen == reviewedPerTick || !l.mayRetry() {
+		if seen == reviewedPerTick || !l.mayRetry() || l.planning.isFull() {
 			l.unreviewedTicket = waiter.Ticket
 			return
 		}
 		seen++
 		key := waiter.Key()
 		l.noteLackOfData(waiter)
-		if l.attempts[key] == nil && l.needsReview(waiter) {
+		if l.endsEarly(waiter) { // a deletion may have put that off
+			l.expire(key)
+		} else if l.attempts[key] == nil && l.needsReview(waiter) {
 			l.retryInTurn(key, true)
 		}
 	}
@@ -44,6 +46,9 @@ func (l *leader) reviewWaiting() {
 }
 
 func (l *leader) needsReview(waiter *pb.Waiter) bool {
+	if l.Withdrawal(waiter) != 0 {
+		return true
+	}
 	key := waiter.Key()
 	record := l.Record(key)
 	obstacle := record.Obstacle

@@ -8,7 +8,7 @@ import (
 // deriveWaiting ends a waiting job with an answer from shared tables. As with a cancellation, an
 // attempt that is under way finds it ended.
 func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
-	if l.awaitsAccessCheck(key) {
+	if l.wouldCancelInDoubt(key) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		return
 	}

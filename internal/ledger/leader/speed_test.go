@@ -56,6 +56,7 @@ func (*hotEnv) Go(func())                           {}
 func (*hotEnv) Wake(time.Duration)                  {}
 
 func (*hotEnv) Staleness(*pb.Job, uint64) ledger.Staleness { return ledger.Staleness{} }
+func (*hotEnv) IsDeleted(uint32) bool                      { return false }
 func (*hotEnv) Check(*Question) ledger.Finding             { return ledger.Unknown }
 
 func (*hotEnv) Catalog(after uint64) *pb.Configure {

@@ -61,4 +61,5 @@ func (*observer) Go(func())                      {}
 func (*observer) Wake(time.Duration)             {}
 
 func (*observer) Staleness(*pb.Job, uint64) ledger.Staleness { return ledger.Staleness{} }
+func (*observer) IsDeleted(uint32) bool                      { return false }
 func (*observer) Check(*leader.Question) ledger.Finding      { return ledger.Unknown }

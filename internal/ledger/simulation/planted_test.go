@@ -190,6 +190,7 @@ var plantedVaultBugs = map[string][]patch{
 var plantedCheckBugs = map[string][]patch{
 	"silence accepts an invitation":         {{"ledger/leader/invitation.go", "false; acceptance == nil {", "false; false {"}},
 	"a watch brings no job back":            {{"ledger/leader/home.go", "if note.unawaited {", "if false {"}},
+	"a proposed withdrawal is missed":       {{"ledger/leader/check.go", "slices.ContainsFunc(l.configuring.GetRevocations(), withdraws)", "withdraws == nil"}},
 	"doubt passes a check":                  {{"ledger/client/check.go", "finding := worker.Check(q)", "finding := max(worker.Check(q), ledger.Stands)"}},
 	"a job pays for an answer out of reach": {{"ledger/leader/original.go", "!heard || !readable && mayComeBack", "!heard && mayComeBack"}},
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/internal/pb"
@@ -13,7 +14,7 @@ import (
 
 // This file stands in for a node's side of the check of a waiting job, and for database connections.
 
-// RunWithChecks plays a seed in which waiting jobs must be planned again, and many come from connections that may close without a word.
+// RunWithChecks plays a seed in which waiting jobs must be planned again or outlast withdrawals, and many come from connections that may close without a word.
 func RunWithChecks(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
 		w.checksWaiting = true
@@ -25,11 +26,12 @@ func RunWithChecks(seed uint64, trace io.Writer) Report {
 type hazards struct {
 	isStale    bool // it must be planned again
 	isOutdated bool // which ends it
+	isDenied   bool // it reads whatever its analyst loses
 	// connection is nil unless it came from one.
 	connection *connection
 
 	// The model's knowledge.
-	hasWaited, wasReplanned, wasAccepted bool
+	hasWaited, wasReplanned, wasAccepted, wasDenied bool
 }
 
 type connection struct{ isClosed bool }
@@ -40,12 +42,26 @@ func (w *world) drawHazards(j *job) {
 	}
 	j.isStale = w.chance(0.3)
 	j.isOutdated = j.isStale && w.chance(0.2)
+	if j.isDenied = w.chance(0.2); w.chance(0.1) {
+		w.after(w.between(0, 5*time.Second), w.withdraw)
+	}
 	if w.chance(0.4) {
 		j.connection = &connection{}
 		w.after(0, func() { w.holdConnection(j) })
 		if w.chance(0.5) {
 			w.after(w.between(0, 10*time.Second), func() { j.connection.isClosed = true })
 		}
+	}
+}
+
+// withdraw takes the dataset from every analyst, and gives it back.
+func (w *world) withdraw() {
+	if w.twins > 0 || w.model.fork != nil {
+		return // the versions of the catalog are no longer one line
+	}
+	w.count("check: access withdrawn")
+	for _, rule := range []*catalogpb.SetAccess{{Dataset: datasetName}, {Dataset: datasetName, Everyone: true}} {
+		w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_SetAccess{SetAccess: rule}})
 	}
 }
 
@@ -96,12 +112,18 @@ func (w worker) Check(q client.Question) ledger.Finding {
 	switch {
 	case w.chance(0.2):
 		return ledger.Unknown
+	case q.Withdrawal != 0 && j.isDenied:
+		w.count("check: job denied")
+		j.wasDenied = true
+		return ledger.Denied
 	case q.Replan && j.isOutdated:
 		w.count("check: job outdated")
 		return ledger.Outdated
 	case q.Replan:
 		w.count("check: job planned again")
 		j.wasReplanned, q.Job.Fingerprint = true, fmt.Append(nil, j.claim.First, j.claim.Last)
+	case q.Withdrawal != 0:
+		w.count("check: job still allowed")
 	}
 	return ledger.Stands
 }
@@ -120,6 +142,11 @@ func (m *model) checkWaited(j *job, draw *pb.Draw) {
 	case j.connection != nil:
 		m.count("job: charged by invitation")
 	}
+}
+
+// failsCheck reports whether a job's check is a reason to cancel it. So is a withdrawal that is still unchecked when its patience ends.
+func (m *model) failsCheck(j *job) bool {
+	return j.isOutdated || j.wasDenied || m.checksWaiting && m.now-m.submissionOf(j.logged).at+time.Second >= j.patience
 }
 
 // lacksFreeAnswer reports whether a job is refused for want of an earlier answer, and some job has paid for one.

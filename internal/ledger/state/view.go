@@ -49,6 +49,9 @@ func (d *Dataset) Book() *budget.Book { return d.book }
 // Demand returns the advice for unlocking, which is no part of the replicated state.
 func (d *Dataset) Demand() *scheduler.Demand { return &d.demand }
 
+// IsClosed reports whether the dataset is deleted, or is being deleted.
+func (d *Dataset) IsClosed() bool { return d.isClosed }
+
 // Head returns the end of the charge log.
 func (d *Dataset) Head() *pb.Head { return d.charges.head() }
 

@@ -92,7 +92,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	claim := stored.Claim
 	outcome := Outcome{dataset: dataset, claim: claim, Deserted: stored.Obstacle.Deserted, Job: apitypes.Job{
 		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
-		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
+		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset),
 	}}
 	switch outcome.State {
 	case apitypes.Waiting:
@@ -134,10 +134,6 @@ func sqlOf(stored *client.Job) string {
 }
 
 func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
-	var settings *budget.Settings
-	if dataset := s.Catalog.View().DatasetByID(stored.Dataset); dataset != nil {
-		settings = dataset.Settings
-	}
 	if verdict := proto.CloneOf(stored.Obstacle.Verdict); stored.State == client.Waiting && verdict != nil {
 		// A list checks no job again, so its least wait and its queue could be days old.
 		verdict.Steps, verdict.Ahead = min(verdict.Steps, 1), 0
@@ -145,13 +141,21 @@ func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
 	}
 	return apitypes.JobSummary{
 		ID: stored.ID, SQL: sqlOf(stored), From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
-		Charged: stored.Cost(), Reason: reasonFor(stored, settings), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
+		Charged: stored.Cost(), Reason: reasonFor(stored, s.Catalog.View().DatasetByID(stored.Dataset)), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
 	}
 }
 
-// reasonFor says why a job has no answer, or returns nil if it has one.
-func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
+// reasonFor says why a job has no answer, or returns nil if it has one. The dataset may be nil.
+func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
+	var settings *budget.Settings
+	if dataset != nil {
+		settings = dataset.Settings
+	}
 	switch stored.State {
+	case client.Waiting:
+		if dataset != nil && dataset.Closed != 0 {
+			return &apitypes.Reason{Code: "being_deleted", Message: "A steward has begun to delete the dataset. The job is cancelled if that succeeds, and goes on if it fails."}
+		}
 	case client.Charged, client.Reused:
 		return nil
 	case client.Abandoned:
