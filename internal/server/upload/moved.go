@@ -40,12 +40,16 @@ func (t *trial) stopAtMoved(source uint32, days day.Range) error {
 	if source != 0 {
 		whose = "of " + t.dataset.Sources[source-1]
 	}
+	change := "an update changed how days, patients or keys are read"
+	if source == 0 && t.daysUnderOldZoneRules() != nil {
+		change = "an upgrade brought new rules for the time zone"
+	}
 	if table.HasSpans() {
 		days.Last = days.Last.NewYear(1) - 1
 	}
-	return stop(apitypes.CodeUnsureRepeats, "the rows %s from %s were loaded before an update changed how days, patients or keys are read, so any that come again would count twice. "+
+	return stop(apitypes.CodeUnsureRepeats, "the rows %s from %s were loaded before %s, so any that come again would count twice. "+
 		"If the change can move a row, load all of those days again from one file or folder, with --allow-fewer and without --append. If it can't, as when a header was only renamed, "+
-		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, days, table.Name)
+		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, days, change, table.Name)
 }
 
 // possibleSenders returns the sources under which the load's rows may have been sent before, its own first.
@@ -80,7 +84,7 @@ func (t *trial) daysReadOtherwise(source uint32) (days []day.Day) {
 			}
 		}
 	}
-	if source == 0 && t.load.Table == 0 && !table.DeclaresKey() {
+	if source == 0 {
 		days = append(days, t.daysUnderOldZoneRules()...)
 		slices.Sort(days)
 	}
@@ -91,18 +95,29 @@ func mayHaveRows(dataset *catalog.Dataset, of day.Day, stored catalog.FeedDay) b
 	return stored.Total.Stored() > 0 || dataset.HasUnmeasuredRows(day.Range{First: of, Last: of})
 }
 
-// daysUnderOldZoneRules returns the days, within one of the load's, that a release before 0.4.0 may have begun at another hour.
-// Those releases took a zone's rules from the loading machine.
-func (t *trial) daysUnderOldZoneRules() (days []day.Day) {
-	near := day.Range{First: t.Days.First - 1, Last: t.Days.Last + 1}.Intersect(t.dataset.UnretiredDays())
-	if !t.dataset.HasUnmeasuredRows(near) {
+// daysUnderOldZoneRules returns the days that a release before 0.4.0 may have begun at another hour, if one of them is within
+// a day of the load's. Those releases took a zone's rules from the loading machine.
+func (t *trial) daysUnderOldZoneRules() []day.Day {
+	if t.load.Table != 0 || t.table(t.dataset).DeclaresKey() { // they had one table, and no keys
 		return nil
 	}
-	parser, _ := t.table(t.dataset).Day.Parser("") // the schema is valid
-	for of := near.First; of <= near.Last; of++ {
-		if t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of}) && parser.HasNewZoneRules(of) {
-			days = append(days, of)
+	among := func(searched day.Range) (days []day.Day) {
+		if !t.dataset.HasUnmeasuredRows(searched) {
+			return nil
 		}
+		parser, _ := t.table(t.dataset).Day.Parser("") // the schema is valid
+		for _, loaded := range t.dataset.TableDays(0, searched) {
+			for of := loaded.First; of <= loaded.Last; of++ {
+				if t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of}) && parser.HasNewZoneRules(of) {
+					days = append(days, of)
+				}
+			}
+		}
+		return days
 	}
-	return days
+	unretired := t.dataset.UnretiredDays()
+	if among(unretired.Intersect(day.Range{First: t.Days.First - 1, Last: t.Days.Last + 1})) == nil {
+		return nil
+	}
+	return among(unretired)
 }
