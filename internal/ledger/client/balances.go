@@ -70,6 +70,17 @@ type Prospect struct {
 	Open int
 	// Available is the largest cost that its days would take from its analyst, on its slice.
 	Available privacy.Rho
+	// Share is the equal share that each of its days can give its analyst.
+	Share privacy.Rho
+}
+
+// Share returns Prospect.Share for a user's claim, as of a moment ago.
+func (c *Client) Share(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim) (privacy.Rho, error) {
+	book, _, err := c.readBook(ctx, user, dataset, readOf(dataset, claim.Days, pb.Freshness_FRESHNESS_LOOSE), required)
+	if err != nil {
+		return 0, err
+	}
+	return book.ShareOn(claim.Analyst, claim.Days), nil
 }
 
 // Check says what would become of a user's request, and changes nothing.
@@ -85,7 +96,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 		return Prospect{}, err
 	}
 	book.UnlockForArrival(claim.Days)
-	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim), Available: book.LargestCost(claim)}
+	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim), Available: book.LargestCost(claim), Share: book.ShareOn(claim.Analyst, claim.Days)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
 		prospect.Reusable = prospect.Reusable || reply.GetReusable() != nil

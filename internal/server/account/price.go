@@ -7,14 +7,18 @@ import (
 	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/slicing"
 )
 
-// Price describes a claim's cost to its analyst. It reads no balance, so it tells nothing of other jobs.
-func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim) apitypes.Price {
-	price := apitypes.Price{Cost: claim.Cost, Cap: dataset.Schema.DayCap()}
-	price.Share = client.EqualShare(s.catalog.View(), dataset, claim)
+// Price describes a claim's cost to its analyst, beside the share that the ledger says its days can give them.
+// If the ledger has not said, or the days have nothing left, the share is 0, and the dataset's settings stand in.
+func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim, share privacy.Rho) apitypes.Price {
+	price := apitypes.Price{Cost: claim.Cost, Cap: dataset.Schema.DayCap(), Share: share}
+	if share <= 0 {
+		price.Share = client.EqualShare(s.catalog.View(), dataset, claim)
+	}
 	price.PartOfCap = float64(price.Cost) / float64(max(1, price.Cap))
 	price.PartOfShare = float64(price.Cost) / float64(max(1, price.Share))
 	if slice := claim.Sliced.Slice; slice != "" {

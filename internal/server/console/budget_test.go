@@ -126,7 +126,7 @@ func TestTheBudgetPage(t *testing.T) {
 		share := budget.EqualShare // which no analyst's spend has lowered yet
 		spend(t, cluster.Admin, "", days.First, share/5*2)
 		spend(t, cluster.Admin.WithToken(credential.Token), "", days.First+1, share/10*19)
-		b.refreshUntil("Your share used\n40%", "on 2024-01-01, where you spent most")
+		b.refreshUntil("Your share used\n40%", "on 2024-01-01, where you used most of it")
 		if shown := cluster.Run("budget", "visits"); !strings.Contains(shown, fmt.Sprintf("on 2024-01-01, where an equal share is %s.", share)) {
 			t.Errorf("the command shows\n%s", shown)
 		}

@@ -123,6 +123,15 @@ func TestTheForm(t *testing.T) {
 		f.await(`document.querySelector("#query").textContent.includes("F199, F200")`)
 		f.do(chromedp.Evaluate[chromedp.Void](`location.hash = "#/jobs/strange"`))
 		f.expect("#jobs", "You have no job with this ID.")
+		f.do(chromedp.Evaluate[chromedp.Void](`location.hash = "#/jobs/" + encodeURIComponent("no id")`))
+		f.expect("#jobs", "Job no id", "You have no job with this ID.")
+	})
+
+	run("says-that-a-former-analysts-job-is-cancelled", func(f *form) {
+		f.leaveAJobWaiting()
+		_, err := cluster.Admin.ChangeUser(f.t.Context(), f.name, client.UserChange{Roles: []string{"auditor"}})
+		clustertest.Must(f.t, err)
+		f.await(`/cancelled/.test(document.querySelector("#query").textContent) && !document.querySelector("#waiting, #unknown")`)
 	})
 
 	run("pays-once", func(f *form) {

@@ -205,7 +205,7 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 	case outcome.Repeated:
 		s.notice("Charged rho 0: job %s has already paid %v for this answer.", outcome.ID, outcome.Charged)
 	default:
-		s.notice("Charged rho %v on each day from %v to %v: job %s. %s", outcome.Charged, outcome.From, outcome.To, outcome.ID, s.Jobs.PriceOf(outcome).Sentence())
+		s.notice("Charged rho %v on each day from %v to %v: job %s. %s", outcome.Charged, outcome.From, outcome.To, outcome.ID, s.Jobs.PriceOf(s.request.ctx, s.user, outcome).Sentence())
 	}
 	for _, note := range answer.Notes {
 		s.notice("%s", note)

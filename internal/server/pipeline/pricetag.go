@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/query"
 )
 
@@ -26,23 +28,24 @@ func (s *Service) Price(ctx context.Context, user *catalog.User, id string) (api
 	if err != nil {
 		return apitypes.Price{}, err
 	}
-	return s.Accounts.Price(dataset, stored.Claim), nil
+	return s.PriceOf(ctx, user, Outcome{dataset: dataset, claim: stored.Claim}), nil
 }
 
 // PriceOf is Price for a job that the caller has just been told of.
-func (s *Service) PriceOf(job Outcome) apitypes.Price {
-	return s.Accounts.Price(job.dataset, job.claim)
+func (s *Service) PriceOf(ctx context.Context, user *catalog.User, job Outcome) apitypes.Price {
+	// Jobs that take under a millionth of a cap can be many enough for a read each to load the ledger.
+	const negligible, patience = 1_000_000, time.Second
+	var share privacy.Rho
+	if job.claim.Cost > job.dataset.Schema.DayCap()/negligible {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		share, _ = s.Ledger.Share(ctx, user, job.dataset, job.claim) // no answer is held back for this
+	}
+	return s.Accounts.Price(job.dataset, job.claim, share)
 }
 
-const hiddenCountersNote = "Analysts of this dataset are not shown what others have asked about, so this quote assumes that no value is fuller than those of its slice. " +
-	"The job may have more room than the quote says."
-
 // describePrice adds to a quote what helps a person to judge its cost.
-func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) {
-	quote.Price = s.Accounts.Price(p.dataset, p.claim(user))
-	if quote.Price.Slice != nil && !client.ShowsCounters(p.dataset) {
-		quote.Notes = append([]string{hiddenCountersNote}, quote.Notes...)
-	}
+func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p prepared, request apitypes.JobRequest) {
 	if limitsOf(request) != (query.Limits{}) {
 		s.describeSaving(ctx, quote, p, request)
 		return

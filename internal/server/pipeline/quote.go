@@ -48,7 +48,8 @@ func (s *Service) quoteBudget(
 ) (apitypes.Quote, error) {
 	claim := p.claim(user)
 	quote.Reused, quote.Available = prospect.Reusable || quote.FromSharedTables, prospect.Available
-	s.describePrice(ctx, &quote, p, user, request)
+	quote.Price = s.Accounts.Price(p.dataset, claim, prospect.Share)
+	s.describePrice(ctx, &quote, p, request)
 	awaitsFree := s.stock.AwaitsCells(p.dataset, p.Days, p.sharedQuestion(user, request))
 	if prospect.Stored != nil && !quote.FromSharedTables {
 		_, err := s.readAnswer(ctx, *prospect.Stored, time.Time{})

@@ -6,7 +6,7 @@ import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
 import { paidPrice } from "./price.js";
-import { askLedger, cancelJob, retryMillis } from "./verdict.js";
+import { askLedger, cancelJob, retryMillis, whyUnreadable } from "./verdict.js";
 import { currentMark, ownCopiesOf, recall } from "./work.js";
 
 const mostRows = 1000;
@@ -66,6 +66,10 @@ export async function follow(place, id, { body, maxCost, signal, heard }) {
     } catch (error) {
       signal.throwIfAborted();
       if (error.reason?.code === "id_reused") throw error;
+      if (whyUnreadable(error)) {
+        heard?.("cancelled");
+        return fill(place, notice("info", whyUnreadable(error)));
+      }
       if (method === "PUT") sendFailure = `When it was sent: ${error.message}`;
       if (![429, 503].includes(error.status)) body = undefined;
       if (error.reason?.code === "finishing") {

@@ -109,11 +109,11 @@ export async function budgetPage({ user, argument, signal }) {
 const spanOf = (loaded) => ({ from: loaded[0].from, to: loaded.at(-1).to });
 const dayWithMost = (blocks, field) => blocks.reduce((best, block) => (block[field] > best[field] ? block : best));
 
-// shareFigure compares the spend and the share of one day. A node of release 0.4.0 gives only the least share of all days.
+// shareFigure compares the spend and the share of one day.
 function shareFigure(blocks, leastShare) {
-  const { day, mine, share = leastShare } = dayWithMost(blocks, "mine");
+  const { day, mine, share } = dayWithMost(blocks.map((block) => ({ ...block, used: block.mine && block.mine / block.share })), "used");
   if (mine === 0) return figure("Your share used", percent(0), `each of these days can give you at least ρ = ${rough(leastShare)}`);
-  return figure("Your share used", percent(mine / share), `of an equal share, ρ = ${rough(share)}, on ${day}, where you spent most`);
+  return figure("Your share used", percent(mine / share), `of an equal share, ρ = ${rough(share)}, on ${day}, where you used most of it`);
 }
 
 // figures sums up the days.

@@ -8,6 +8,12 @@ export const retryMillis = 1000;
 
 export const isDenial = (error) => error.reason?.code === "access_denied";
 
+// whyUnreadable returns what to say if no later request about a job could fare better than one that failed.
+export function whyUnreadable({ reason }) {
+  if (reason?.code === "bad_id") return "You have no job with this ID.";
+  if (reason?.code === "wrong_role") return "You are no longer an analyst, so you can't read your jobs. Those that were still waiting are cancelled, and pay nothing.";
+}
+
 // askLedger returns the job as it is logged, or throws: the outcome is then unknown.
 // An answered job is withheld if its analyst may no longer read it. A PUT can be denied with no job behind it.
 export async function askLedger(method, id, { body, maxCost, mark, signal, wait = 0 } = {}) {
@@ -42,6 +48,10 @@ export async function cancelJob(name, report) {
       if (currentToken() === token) remember({ unwanted: unwanted().filter((other) => other !== name) });
       return job;
     } catch (error) {
+      if (whyUnreadable(error)) {
+        if (currentToken() === token) remember({ unwanted: unwanted().filter((other) => other !== name) });
+        return void report(whyUnreadable(error));
+      }
       report(`Job ${id} is not yet known to be cancelled, and may still be charged. This tab keeps trying to cancel it. ${error.message}`);
       await sleep(retryMillis);
     }
