@@ -17,6 +17,11 @@ func (p *Plan) ReadsColumn(table *schema.Schema, column int) bool {
 	return slices.Contains(p.columns, place{table.Position, column})
 }
 
+// ReadsLookup is ReadsColumn for a lookup.
+func (p *Plan) ReadsLookup(name string) bool {
+	return slices.ContainsFunc(p.lookups, func(lookup *schema.Lookup) bool { return lookup.Name == name })
+}
+
 // columns returns those of the stored tables that the statement reads.
 func (s *boundStatement) columns() (places []place) {
 	for _, a := range s.Aggregates {

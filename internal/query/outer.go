@@ -74,7 +74,7 @@ func prepareParts(statement *Statement, asked day.Range, ask privacy.Ask) (_ *Pl
 	// A charge has at most one slice.
 	if slices.ContainsFunc(parts, func(part *Plan) bool { return part.Slice != parts[0].Slice }) {
 		for i, part := range parts {
-			if statements[i].bound.unsliced = true; part.Slice != "" {
+			if statements[i] = statements[i].Unsliced(); part.Slice != "" {
 				prepare(i)
 			}
 		}
@@ -90,6 +90,10 @@ func prepareParts(statement *Statement, asked day.Range, ask privacy.Ask) (_ *Pl
 	}
 	// A receipt lists the noises together, and an auditor prices them so. For Laplace noise that is more than the sum of the parts' prices.
 	plan.Cost = max(plan.Cost, privacy.Price(plan.table.Cap, plan.Noises)+plan.TimeCost)
+	plan.SliceIsDearer = slices.ContainsFunc(parts, func(part *Plan) bool { return part.SliceIsDearer })
+	if plan.SliceIsDearer && plan.Cost > plan.table.DayCap() {
+		return prepareParts(statement.Unsliced(), asked, ask)
+	}
 	plan.checkOuter(ask)
 	question := plan.fingerprint("", "")
 	plan.Searches, plan.Fingerprint = []Search{{Fingerprints: [][]byte{question[:]}}}, question

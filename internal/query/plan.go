@@ -49,6 +49,8 @@ type Plan struct {
 	Work    Work
 	// Slice, if set, has every row that can add to the answer. See Sliced.
 	Slice slicing.Slice
+	// SliceIsDearer says that the Unsliced statement has a lower Cost, all of it on the base.
+	SliceIsDearer bool
 	// Searches describe the stored answers that can stand in for this plan's. Its own is filed under the first's only fingerprint.
 	Searches []Search
 	// Fingerprint is what release 0.3.0 would file its answer under. It is used only if there are no Searches.
@@ -58,6 +60,7 @@ type Plan struct {
 
 	table         *schema.Schema
 	columns       []place           // see ReadsColumn
+	lookups       []*schema.Lookup  // see ReadsLookup
 	unitText      string            // as the answer describes it, if that is not the table's
 	digest        [sha256.Size]byte // see boundStatement
 	normalForm    [sha256.Size]byte
@@ -159,16 +162,28 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 	} else if statement.bound.Outer != nil {
 		plan, err = prepareParts(statement, asked, ask)
 	} else {
-		plan, err = planThen(statement, dataset, asked, func(p *planner) {
-			p.price(ask, p.timePrice())
-			if slice := p.worthwhileSlice(); slice != "" && !statement.bound.unsliced {
-				syntax.Abandon(p.source.restrictTo(slice))
-				p.price(ask, p.timePrice())
-			}
-		})
+		plan, err = prepareScan(statement, dataset, asked, ask)
 	}
 	if err == nil {
-		plan.columns = statement.bound.columns()
+		plan.columns, plan.lookups = statement.bound.columns(), statement.bound.Lookups
+	}
+	return plan, err
+}
+
+// prepareScan plans a statement of one aggregate. A slice only serves to charge less, so it is left out if it would get the query refused.
+func prepareScan(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	var onBase privacy.Rho // stays 0 unless a slice is tried
+	plan, err := planThen(statement, dataset, asked, func(p *planner) {
+		p.price(ask, p.timePrice())
+		if slice := p.worthwhileSlice(); slice != "" && !statement.unsliced {
+			onBase = p.Cost
+			syntax.Abandon(p.source.restrictTo(slice))
+			p.price(ask, p.timePrice())
+			p.SliceIsDearer = p.Cost > onBase
+		}
+	})
+	if _, isRefused := errors.AsType[*Error](err); onBase > 0 && (isRefused || err == nil && plan.SliceIsDearer && plan.Cost > plan.table.DayCap()) {
+		return prepareScan(statement.Unsliced(), dataset, asked, ask)
 	}
 	return plan, err
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -249,5 +250,34 @@ func TestTheScanReadsOnlyTheChargedSlice(t *testing.T) {
 	mistaken := must(PrepareCharged(statement, schema.Of(tiny), charge))
 	if exact := scanDays(tiny, mistaken.Scan, []day.Day{0}, tinyDay([2]int{0, 2})); exact.Cells(0)[0].Low != 1 {
 		t.Errorf("it counted %v rows, of which one is in the slice", exact.Cells(0)[0])
+	}
+}
+
+func TestASliceGetsNoQueryRefused(t *testing.T) {
+	dataset := must(schema.ParseDataset([]byte(`{name: omop, cap: {epsilon: 10, delta: 1.0e-7}, unit: {column: patient_id, days_per_year: 100, burst: 14},
+		tables: {events: {day: {column: day}, rows_per_day: 8, columns: {code: {type: integer, min: 0, max: 2147483647}}}}}`)))
+	tenYears, sliced := day.Range{First: day.Date(2017, 1, 1), Last: day.Date(2026, 12, 31)}, 0
+	for _, sql := range []string{
+		"SELECT COUNT(DISTINCT patient_id) FROM events WHERE code = 7",
+		"SELECT COUNT(*) FROM (SELECT 1 FROM events WHERE code IN (2000000, 4000000) GROUP BY patient_id HAVING MAX(day) - MIN(day) > 9) t",
+		"SELECT n * 2 FROM (SELECT COUNT(DISTINCT patient_id) n FROM events WHERE code = 7 UNION ALL SELECT COUNT(*) FROM events WHERE code = 7) t",
+	} {
+		statement := must(Parse(sql))
+		for size := 1.0; size < 1e9; size *= 1.3 {
+			for _, ask := range []privacy.Ask{{Error: json.Number(fmt.Sprint(size))}, {Rho: json.Number(fmt.Sprintf("%.12f", 0.01/size))}} {
+				whole, err := Prepare(statement.Unsliced(), dataset, tenYears, ask)
+				if err != nil || whole.Cost > dataset.DayCap() {
+					continue
+				}
+				if plan, err := Prepare(statement, dataset, tenYears, ask); err != nil || plan.Cost > dataset.DayCap() {
+					t.Fatalf("%s runs for %+v only with no slice: %v", sql, ask, err)
+				} else if plan.Slice != "" {
+					sliced++
+				}
+			}
+		}
+	}
+	if sliced == 0 {
+		t.Error("no query had a slice")
 	}
 }

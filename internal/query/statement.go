@@ -17,11 +17,12 @@ import (
 
 // Statement is a parsed query. It is immutable.
 type Statement struct {
-	tree    *syntax.Select
-	limits  Limits
-	sampler uint32
-	sharer  Sharer          // may be nil
-	bound   *boundStatement // see boundTo
+	tree     *syntax.Select
+	limits   Limits
+	sampler  uint32
+	unsliced bool
+	sharer   Sharer          // may be nil
+	bound    *boundStatement // see boundTo
 }
 
 // Under returns the statement as a sampler reads it. That of a new statement is Sampler.
@@ -29,7 +30,16 @@ func (s *Statement) Under(sampler uint32) *Statement {
 	if sampler == s.sampler {
 		return s
 	}
-	return &Statement{tree: s.tree, limits: s.limits, sampler: sampler, sharer: s.sharer}
+	other := *s
+	other.sampler, other.bound = sampler, nil
+	return &other
+}
+
+// Unsliced returns the statement with no slice, so that its whole cost is charged on the base.
+func (s *Statement) Unsliced() *Statement {
+	other := *s
+	other.unsliced = true
+	return &other
 }
 
 // Parse reads one SELECT statement.
@@ -79,7 +89,7 @@ type boundStatement struct {
 	normalForm [sha256.Size]byte
 
 	// isPart says that it has only one of the aggregates of a plan of parts. See outer.go.
-	isPart, unsliced bool
+	isPart bool
 	// countsGroups says that the outer query of that plan counts empty groups. See ruledout.go.
 	countsGroups bool
 	// jointParts, unless it is 0, is the number of parts whose intervals must all hold together.

@@ -12,7 +12,7 @@ A job also searches under the old fingerprint, so that answers of 0.4.0 stay fre
 A second tester found that old nodes missed answers under the new fingerprint, and that a shared table no longer answered a job which had waited since 0.4.0. So jobs are filed under the old one until every node is upgraded,
 and a waiting job is offered its answer under both. The second part has no test, and was checked with that tester's script.
 
-**Still open.** An alias, a comment, or a namesake in another table of the same query still ends reuse. `Plan.ReadsColumn` alone would mend that. But by reading, it has only the columns in the terms of
-the aggregates, and none that only a cohort's inner query reads. To miss one would give a stale answer, which is worse than a second charge. That was not tried.
+**The rest, mended in 0.6.0.** An alias, a comment, or a namesake in another table of the same query still ended reuse. The fear was that `Plan.ReadsColumn` lacks the columns of a cohort's inner queries, which was a
+misreading: it walks every relation. So a fingerprint now covers just the columns and lookups that the plan reads, and a job also searches under both older ones.
 
-**Tests.** `TestAnUpdateOfNamesakesLeavesAQuestionFree`, and `TestKnownAnUpdateOfAColumnThatIsNamedLikeAnAliasEndsReuse` for the rest.
+**Tests.** `TestAnUpdateOfNamesakesLeavesAQuestionFree`, whose last step changes a column that only an inner query reads, and `TestAnUpdateOfAColumnThatIsNamedLikeAnAliasLeavesAQuestionFree`.

@@ -67,7 +67,7 @@ const (
 	tableLine  = "  %s: {day: {column: date}, rows_per_day: 2, columns: {%s}}\n"
 )
 
-func TestKnownAnUpdateOfAColumnThatIsNamedLikeAnAliasEndsReuse(t *testing.T) {
+func TestAnUpdateOfAColumnThatIsNamedLikeAnAliasLeavesAQuestionFree(t *testing.T) {
 	t.Parallel()
 	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
 	c.Run("dataset", "create", c.file(tablesHead+fmt.Sprintf(tableLine, "visits", firstColumns)))
@@ -77,10 +77,9 @@ func TestKnownAnUpdateOfAColumnThatIsNamedLikeAnAliasEndsReuse(t *testing.T) {
 	_, err := c.Admin.Query(t.Context(), request)
 	clustertest.Must(t, err)
 	c.Run("dataset", "update", c.file(tablesHead+fmt.Sprintf(tableLine, "visits", firstColumns+", frequent: {type: boolean, nullable: true}")))
-	if job, err := c.Admin.Query(t.Context(), request); err != nil || job.Reused {
-		t.Fatal("the bug may have gone, so take it out of the README's known issues:", err)
+	if job, err := c.Admin.Query(t.Context(), request); err != nil || !job.Reused {
+		t.Errorf("got %+v, %v", job, err)
 	}
-	t.Skip("KNOWN BUG: the question paid again, though it does not read the new column")
 }
 
 func TestAnUpdateOfNamesakesLeavesAQuestionFree(t *testing.T) {

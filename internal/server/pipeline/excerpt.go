@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"slices"
 	"time"
 
 	"ration/internal/admission"
@@ -142,7 +143,7 @@ func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *
 	}
 	if err != nil || p.Days != job.Claim.Days {
 		return nil, nil //nolint:nilerr // An update has changed the question.
-	} else if p.dataset.Revision == job.Revision() || bytes.Equal(p.fingerprint(), job.Fingerprint) || bytes.Equal(p.fingerprint040(), job.Fingerprint) {
+	} else if p.dataset.Revision == job.Revision() || slices.ContainsFunc(p.filedUnder(), func(own []byte) bool { return bytes.Equal(own, job.Fingerprint) }) {
 		return w.excerpt(ctx, p, whole)
 	}
 	first := p

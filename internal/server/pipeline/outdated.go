@@ -91,7 +91,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	}
 	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
 	today := resolved{plan, request, dataset}
-	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()
+	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprintIn(view.Release), today.searches()
 	if priced.Sampler < expr.Sampler040 { // it has no scales, and is filed as its release would file it
 		job.Fingerprint = plan.Fingerprint[:]
 	} else if later := today.asksTheSameOf(view.DatasetByID(job.Dataset)); later != nil && job.Reuse {

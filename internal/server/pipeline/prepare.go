@@ -33,6 +33,7 @@ type prepared struct {
 	meanings    uint64 // see client.Request
 	// isForfeited says that its home may have answered it before a restart, and forgotten that.
 	isForfeited bool
+	release     catalog.Release // of the oldest node
 }
 
 // notInCatalog is a refusal that a node with a newer catalog might not give.
@@ -94,6 +95,9 @@ func (s *Service) prepare(ctx context.Context, user *catalog.User, request apity
 		}
 		return err
 	})
+	if err == nil && p.SliceIsDearer {
+		p, err = s.dropSliceThatHinders(ctx, user, p)
+	}
 	if p.Plan != nil {
 		if crowded := s.Admission.Grow(ctx, p.Work.PlanBytes); crowded != nil {
 			return prepared{}, crowded
@@ -127,7 +131,7 @@ func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.Job
 
 func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
 	version, missing := r.dataset.Version(r.Days)
-	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last)}
+	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last), view.Release}
 	if refusal := checkLoaded(r.dataset, r.Plan, missing); refusal != nil {
 		return p, notInCatalog{refusal, r.Plan, view.Version}
 	}
@@ -182,7 +186,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
-		Fingerprint: p.fingerprint(), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
+		Fingerprint: p.fingerprintIn(p.release), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
 	}
 }
 

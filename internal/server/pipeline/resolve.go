@@ -12,6 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/ledger/client"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
 )
@@ -85,7 +86,9 @@ func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request 
 }
 
 func planStatement(view *catalog.View, statement *query.Statement, dataset *catalog.Dataset, request apitypes.JobRequest) (*query.Plan, error) {
-	statement = statement.Within(limitsOf(request))
+	if statement = statement.Within(limitsOf(request)); !client.ShowsCounters(dataset) {
+		statement = statement.Unsliced() // the ledger would charge the base anyway
+	}
 	plan, err := query.Prepare(statement.Under(newestSampler(view)), dataset.Schema, request.Days(), askOf(request))
 	if _, refused := errors.AsType[*query.Error](err); refused && newestSampler(view) < query.Sampler {
 		_, err = query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))

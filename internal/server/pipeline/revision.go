@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"ration/internal/catalog"
@@ -47,36 +48,65 @@ func (r resolved) fingerprint() []byte {
 	return r.Fingerprint[:]
 }
 
-// fingerprint040 is the one that release 0.4.0 filed a request under.
-func (r resolved) fingerprint040() []byte {
-	if searches := r.searches(); len(searches) > 0 {
-		return searches[0].Fingerprints[len(searches[0].Fingerprints)-len(r.Searches[0].Fingerprints)]
+// filedUnder returns the fingerprints that this release and earlier ones give the request, this release's first.
+func (r resolved) filedUnder() (fingerprints [][]byte) {
+	searches := r.searches()
+	if len(searches) == 0 {
+		return [][]byte{r.Fingerprint[:]}
 	}
-	return r.Fingerprint[:]
+	for ofRelease := range slices.Chunk(searches[0].Fingerprints, len(r.Searches[0].Fingerprints)) {
+		fingerprints = append(fingerprints, ofRelease[0])
+	}
+	return fingerprints
+}
+
+// fingerprintIn returns the one to file the request under, so that nodes of a release find it too.
+func (r resolved) fingerprintIn(release catalog.Release) []byte {
+	if release >= catalog.Release060 || len(r.Searches) == 0 {
+		return r.fingerprint()
+	}
+	return revised(r.Searches[0].Fingerprints[0], r.updates(namedIn050(r.asked.SQL)))
 }
 
 // searches returns the plan's searches for an answer to reuse. An update can change what the same words
 // ask, so the fingerprints cover each update to something that it reads. Other questions stay free.
 func (r resolved) searches() []client.Search {
-	updates := [][]byte{r.updates(hasWord, hasWord)}
-	// Release 0.4.0 took any part of the SQL for the name of a column, of any table.
-	if earlier := r.updates(func(_, _ string) bool { return true }, strings.Contains); !bytes.Equal(earlier, updates[0]) {
-		updates = append(updates, earlier)
+	updates := [][]byte{nil}
+	if r.dataset.Revision > 0 {
+		// Earlier releases also covered whatever the SQL seemed to name, and their answers are filed so.
+		updates = slices.CompactFunc([][]byte{r.updates(nil), r.updates(namedIn050(r.asked.SQL)), r.updates(namedIn040(r.asked.SQL))}, bytes.Equal)
 	}
 	searches := make([]client.Search, len(r.Searches))
 	for i, search := range r.Searches {
 		searches[i].Limits = search.Limits
 		for _, described := range updates {
 			for _, fingerprint := range search.Fingerprints {
-				if described != nil {
-					revised := sha256.Sum256(append(described, fingerprint...))
-					fingerprint = revised[:]
-				}
-				searches[i].Fingerprints = append(searches[i].Fingerprints, fingerprint)
+				searches[i].Fingerprints = append(searches[i].Fingerprints, revised(fingerprint, described))
 			}
 		}
 	}
 	return searches
+}
+
+func revised(fingerprint, updates []byte) []byte {
+	if updates == nil {
+		return fingerprint
+	}
+	sum := sha256.Sum256(slices.Concat(updates, fingerprint))
+	return sum[:]
+}
+
+// A nameTest reports whether a query seems to name a table's column, or a lookup if the table is empty.
+type nameTest func(table, name string) bool
+
+func namedIn050(sql string) nameTest {
+	sql = strings.ToLower(sql)
+	return func(table, name string) bool { return (table == "" || hasWord(sql, table)) && hasWord(sql, name) }
+}
+
+func namedIn040(sql string) nameTest {
+	sql = strings.ToLower(sql)
+	return func(_, name string) bool { return strings.Contains(sql, name) }
 }
 
 // hasWord reports whether a name occurs in some SQL other than within a longer one. Both are in lower case.
@@ -96,20 +126,14 @@ func hasWord(sql, name string) bool {
 	return false
 }
 
-// updates describes the columns and lookups that the plan reads or its SQL names, and that are not as they were
-// created. It returns nil if there are none. A name that occurs by chance can only cost a reuse.
-func (r resolved) updates(namesTable, names func(sql, name string) bool) (updates []byte) {
-	dataset := r.dataset
-	if dataset.Revision == 0 {
-		return nil
-	}
-	sql := strings.ToLower(r.asked.SQL)
-	created := dataset.SchemaAt(0)
-	for _, table := range dataset.Schema.Tables {
-		isNamed := namesTable(sql, table.Name)
+// updates describes the columns and lookups that the plan reads, or that pass a test, and that are not as they
+// were created. It returns nil if there are none.
+func (r resolved) updates(isNamed nameTest) (updates []byte) {
+	created := r.dataset.SchemaAt(0)
+	for _, table := range r.dataset.Schema.Tables {
 		for position := range table.Columns {
 			now, number := &table.Columns[position], table.ColumnNumber(position)
-			if !r.ReadsColumn(table, position) && (!isNamed || !names(sql, now.Name)) {
+			if !r.ReadsColumn(table, position) && (isNamed == nil || !isNamed(table.Name, now.Name)) {
 				continue
 			}
 			if _, was := created.ColumnByNumber(number); was == nil || was.Groups() != now.Groups() {
@@ -117,8 +141,8 @@ func (r resolved) updates(namesTable, names func(sql, name string) bool) (update
 			}
 		}
 	}
-	for _, lookup := range dataset.Schema.Lookups {
-		if !names(sql, lookup.Name) {
+	for _, lookup := range r.dataset.Schema.Lookups {
+		if isNamed == nil && !r.ReadsLookup(lookup.Name) || isNamed != nil && !isNamed("", lookup.Name) {
 			continue
 		}
 		if was, digest := created.Lookup(lookup.Name), lookup.Digest(); was == nil || was.Digest() != digest {

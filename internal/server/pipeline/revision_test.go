@@ -37,7 +37,7 @@ func TestAJobAlsoLooksWhereRelease040FiledItsAnswer(t *testing.T) {
 	f.must(err)
 	request := p.request(f.user, "job")
 	sought := request.Searches[0].Fingerprints
-	if len(sought) != 2 || !bytes.Equal(request.Fingerprint, sought[0]) || !bytes.Equal(p.fingerprint040(), sought[1]) {
+	if len(sought) != 2 || !bytes.Equal(request.Fingerprint, sought[0]) || !bytes.Equal(p.filedUnder()[1], sought[1]) {
 		t.Errorf("it is filed under %x of %x", request.Fingerprint, sought)
 	}
 }

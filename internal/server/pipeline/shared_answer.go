@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -234,7 +233,7 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	}
 	// The home takes the answer only if no update has changed the question.
 	meant := s.asFirstMeant(ctx, waiting, p.resolved)
-	for _, planned.Fingerprint = range slices.CompactFunc([][]byte{meant.fingerprint(), meant.fingerprint040()}, bytes.Equal) {
+	for _, planned.Fingerprint = range meant.filedUnder() {
 		if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
 			return nil
 		} else if err != nil {

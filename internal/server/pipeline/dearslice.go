@@ -1,0 +1,39 @@
+package pipeline
+
+import (
+	"context"
+
+	"ration/internal/admission"
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/query"
+)
+
+// dropSliceThatHinders takes a job whose slice makes it dearer, and returns it with no slice if it would
+// then run sooner. The ledger's word is only advice here, so without it the job keeps its slice.
+func (s *Service) dropSliceThatHinders(ctx context.Context, user *catalog.User, sliced prepared) (prepared, error) {
+	onSlice, err := s.Ledger.Check(ctx, user, sliced.dataset, sliced.request(user, ""))
+	if err != nil || onSlice.Verdict == nil {
+		return sliced, nil //nolint:nilerr // The job's own call to the ledger will meet the fault.
+	}
+	unsliced := sliced
+	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(sliced.asked.SQL, planning)
+		if err == nil {
+			unsliced.Plan, err = planStatement(s.Catalog.View(), statement.Unsliced(), sliced.dataset, sliced.asked)
+		}
+		return err
+	})
+	if err != nil {
+		return sliced, refusal(err)
+	}
+	if onBase, err := s.Ledger.Check(ctx, user, sliced.dataset, unsliced.request(user, "")); err == nil && runsSooner(onBase.Verdict, onSlice.Verdict) {
+		return unsliced, nil
+	}
+	return sliced, nil
+}
+
+// runsSooner reports whether one claim runs now and the other does not, or may wait where the other is refused.
+func runsSooner(one, other *budget.Verdict) bool {
+	return one == nil && other != nil || !one.Final() && other.Final()
+}
