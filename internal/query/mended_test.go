@@ -82,7 +82,7 @@ func TestDigitsThatAFunctionLostDecideNothing(t *testing.T) {
 		weight + " * 1e7 * b.amount > 0.5": true, "b.amount / " + weight + " > 1": true, weight + " * b.amount > 0": true, weight + " * b.amount > 0.0000001": true,
 		weight + " * b.amount > 0.01": false, "b.amount / (1 + " + weight + ") > 3": false, "b.amount + " + weight + " > 3": false,
 		"CEIL(" + weight + " * b.amount) = 1000": true, "CEIL(" + weight + " + b.amount) > 200": true, "FLOOR(b.amount - " + weight + ") > 200": true,
-		"CEIL(a.amount * b.amount * 1e-12::float) = 1": true, "FLOOR(" + weight + " * GREATEST(b.amount, 0)) = 1": false,
+		"CEIL(a.amount * b.amount * 1e-13::float) = 1": true, "FLOOR(" + weight + " * GREATEST(b.amount, 0)) = 1": false,
 	} {
 		statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE " + test))
 		if _, err := Prepare(statement, ward, wardDays, hugeRho); strings.Contains(fmt.Sprint(err), "nine decimal places") != refused || !refused && err != nil {
@@ -347,7 +347,7 @@ func TestAThresholdIsExactOrRefused(t *testing.T) {
 		{"SUM(amount / (amount + 2.0)) + MAX(amount / (amount + 2.0)) >= 4 / 3.0", passes},
 		{"SUM(amount * 4.0 / (amount + 8)) >= 4 / 3.0", passes},
 		{"300000 * AVG(amount / (amount + 2.0)) >= 100000", passes},
-		{"FLOOR(3000000 * AVG(amount / (amount + 2.0))) = 1000000", refused},
+		{"FLOOR(3000000 * AVG(amount / (amount + 2.0))) = 1000000", passes},
 		{"MAX(LOG(LEAST(amount, 2) + 1)) + MAX(LOG(LEAST(amount, 2) + 4)) + MAX(EXP(-25 - amount::float)) > 1", refused},
 		{"1 / (1 + EXP(2 - 0.5 * COUNT(*) - 0.01 * MAX(amount))) > 0.3", passes},
 		{"LN(1 + SQRT(COUNT(*) + MAX(amount))) > 1", passes},
@@ -363,39 +363,6 @@ func TestAThresholdIsExactOrRefused(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", c.test, got, c.want)
 		}
 	}
-}
-
-func TestKnownAnInexactValueNextToAThresholdCountsAsOnIt(t *testing.T) {
-	for _, test := range []string{"MAX(LN(amount + 1)) < 0.693147181", "AVG(amount / (amount + 2.0)) > 0.333333333"} {
-		if got := countOfOnePatient(test); got != "[[0]]" {
-			t.Fatal("the bug has gone, so take it out of the README's known issues:", test, got)
-		}
-	}
-	t.Skip("KNOWN BUG: a patient who passes each of these tests is not counted")
-}
-
-func TestKnownSomeThresholdsThatSeldomTieAreRefused(t *testing.T) {
-	// Each has the amounts of a patient whom release 0.4.0 put on the wrong side.
-	for _, c := range []struct {
-		test    string
-		amounts []uint32
-		want    float64
-	}{
-		{"AVG(1 / (1 + EXP(5 - amount))) >= 0.8", []uint32{30, 30, 30, 5, 5}, 0},
-		{"SUM(1.0 / amount) / SUM(2.0 / amount) >= 0.5", []uint32{6}, 1},
-	} {
-		statement, rows := must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+c.test+") t")), cohort.Memory{2: nil}
-		for i, amount := range c.amounts {
-			rows[1] = append(rows[1], cohort.Row{Day: wardDays.First + day.Day(20*i), Codes: []uint32{0, amount - 1, 0}})
-		}
-		if runExactly(must(Prepare(statement.Under(expr.Sampler040), ward, wardDays, hugeRho)), ward, rows).Rows[0][0] == c.want {
-			t.Fatal("release 0.4.0 was right:", c.test)
-		}
-		if _, err := Prepare(statement, ward, wardDays, hugeRho); err == nil {
-			t.Fatal("the bug has gone, so take it out of the README's known issues:", c.test)
-		}
-	}
-	t.Skip("KNOWN BUG: these are refused even if no patient is near the threshold")
 }
 
 func TestASmallQuotientByAMeanIsNotTakenForZero(t *testing.T) {
@@ -472,15 +439,6 @@ func TestAComputedNumberOf17DigitsIsRoundedOnce(t *testing.T) {
 		wantOutdated(t, must(Parse(queries[len(queries)-1])), ward)
 	}
 	requireAnswers(t, ward, wardDays, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}, queries)
-}
-
-func TestKnownANumberOf17DigitsBecomesTheNextFloatInACohort(t *testing.T) {
-	plan := planWard("SELECT COUNT(*) FROM (SELECT MAX(code) code, MAX(amount) amount FROM visits GROUP BY patient_id) t "+
-		"WHERE amount::float >= CASE WHEN code = 'c' THEN 37.300000000000004 ELSE 37::float END", Limits{})
-	if runExactly(plan, ward, cohort.Memory{{{Day: wardDays.First, Codes: []uint32{0, 373, 0, 0}}}, nil, nil}).Rows[0][0] == 0.0 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: a row with 37.3 is counted")
 }
 
 func TestAQuotedTruthInAnAggregateIsRefused(t *testing.T) {

@@ -4,7 +4,9 @@ package query
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +56,31 @@ var thresholdPhrases = map[string][]string{
 	"question": {"SELECT COUNT(*) FROM {patients} WHERE {test}", "SELECT {test}, COUNT(*) FROM {patients} GROUP BY 1"},
 }
 
+// closePhrases have functions, and constants that lie within a billionth of what many patients have.
+var closePhrases = func() map[string][]string {
+	phrases := maps.Clone(thresholdPhrases)
+	phrases["ofRow"] = []string{
+		"(1# / amount)", "(2# / (amount + 1))", "LN(amount#)", "SQRT(amount#)", "LOG(amount#)", "POWER(amount#, -0.5)", "EXP(amount# / -3)", "(1 / (1 + EXP(3 - amount# / 2)))",
+		"(LN(amount#) * (1 + (code = 'a')::int))", "(amount / SQRT(amount# + (code = 'a')::int))", "(SQRT(amount#) * SQRT(amount# + (code = 'a')::int))",
+		"((amount - 2) / (amount * SQRT(amount# + 1)))", "LN(1 + SQRT(amount# + (code = 'a')::int))",
+	}
+	phrases["figure"] = []string{"SUM({ofRow})", "AVG({ofRow})", "MAX({ofRow})", "MIN({ofRow})", "AVG({ofRow}) FILTER (WHERE code = 'a')", "AVG(amount#)"}
+	phrases["patients"] = append(slices.Clone(phrases["patients"]),
+		"(SELECT {ofRow} x, {ofRow} y, amount::bigint n FROM drugs JOIN (SELECT DISTINCT patient_id FROM drugs) d USING (patient_id)) t",
+		"(SELECT x, MAX(y) y, COUNT(*) n FROM (SELECT patient_id, LN(amount#) x, {ofRow} y FROM drugs) s GROUP BY patient_id, x) t",
+		"(SELECT SUM({ofRow}) OVER w x, AVG({ofRow}) OVER w y, amount::bigint n FROM drugs WINDOW w AS (PARTITION BY patient_id ORDER BY day)) t",
+		"(SELECT (SELECT {figure} FROM drugs WHERE patient_id = d.patient_id AND day < d.day) x, 1# / amount y, amount::bigint n FROM drugs d) t",
+		"(SELECT x, v.y, n FROM {each} e JOIN (VALUES (1, 0.3333333333), (2, 0.69314718056), (2, 0.5), (3, 1.41421356237)) v(k, y) ON k <= n) t",
+	)
+	phrases["constant"] = []string{
+		"0", "1", "2", "0.5", "(1# / 3)", "0.333333333", "0.666666667", "0.693147181", "0.69314718", "1.414213562", "1.414213563", "0.707106781", "1.098612289", "0.301029996", "1.732050808",
+	}
+	phrases["factor"] = []string{"2", "3", "6", "0.75", "(-3)", "1000", "n"}
+	phrases["step"] = append(slices.Clone(phrases["step"]), "ROUND([{term}]#, 8) * 1e8")
+	phrases["test"] = append(slices.Clone(phrases["test"]), "[{leaf}] {compare} [{constant}]", "[{leaf}] {compare} [{constant}]")
+	return phrases
+}()
+
 // phraseOf writes a random phrase, in which a term that lies too deep is a leaf.
 func phraseOf(grammar map[string][]string, random *rand.Rand, name string, depth int) (text string) {
 	if name == "term" {
@@ -86,9 +113,18 @@ func patientsOnThresholds(seed uint64) cohort.Memory {
 
 func TestRandomThresholdsAgreeWithPostgreSQL(t *testing.T) {
 	t.Parallel()
+	compareThresholds(t, thresholdPhrases, 3)
+}
+
+func TestRandomCloseThresholdsAgreeWithPostgreSQL(t *testing.T) {
+	t.Parallel()
+	compareThresholds(t, closePhrases, 2)
+}
+
+func compareThresholds(t *testing.T, grammar map[string][]string, deepest uint64) {
 	var queries []string
 	for i := range *postgresQueries / 5 {
-		queries = append(queries, phraseOf(thresholdPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 12)), "question", 1+int(i%3)))
+		queries = append(queries, phraseOf(grammar, rand.New(rand.NewPCG(*postgresSeed+i, 12)), "question", 1+int(i%deepest)))
 	}
 	rows, outcomes := patientsOnThresholds(*postgresSeed), map[string]int{}
 	const nullAt = "CREATE FUNCTION null_at(x numeric, y numeric) RETURNS numeric IMMUTABLE RETURN CASE WHEN ROUND(x, 50) <> y THEN x END;"
@@ -99,7 +135,7 @@ func TestRandomThresholdsAgreeWithPostgreSQL(t *testing.T) {
 		err := compareAnswers(ward, wardDays, rows, sql, outputs[i])
 		if refusal, refused := errors.AsType[*Error](err); err == nil {
 			outcomes["compared"]++
-		} else if refused && (refusal.Code == syntax.TooComplex || refusal.Code == syntax.NoRows) {
+		} else if refused && (slices.Contains([]string{syntax.TooComplex, syntax.TooSlow, syntax.NoRows}, refusal.Code) || strings.Contains(refusal.Message, "more than 18 digits")) {
 			outcomes[refusal.Code]++
 		} else {
 			t.Errorf("%v: %s", err, sql)

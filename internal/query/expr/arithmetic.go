@@ -12,4 +12,7 @@ var (
 	// These are tabulated, but a program must know where their steps are.
 	Sign, Truncate          = ofOneNumber["sign"].Function, ofOneNumber["trunc"].Function
 	TruncateAt, RoundToEven = truncateAt, roundToEven
+
+	// Shortened changes only a float's last digits.
+	Shortened = shortened
 )

@@ -20,8 +20,8 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.Over:      func(c compiler, args []value) value { return c.quotientOf(args[0], args[1]) },
 	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
 	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
-	expr.RoundDown: func(c compiler, args []value) value { return c.floorOf(c.forSteps(args[0], 1)) },
-	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(c.forSteps(args[0], 1)) },
+	expr.RoundDown: func(c compiler, args []value) value { return c.floorOf(c.forSteps(args[0], 1, withAnySign)) },
+	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(c.forSteps(args[0], 1, nowhere)) },
 	expr.ToWhole:   func(c compiler, args []value) value { return c.roundedAt(args[0], cohort.Number(0)) },
 	expr.RoundAt:   func(c compiler, args []value) value { return c.roundedAt(args[0], args[1].number) },
 
@@ -170,8 +170,11 @@ func (c compiler) roundedAt(v value, places *cohort.Expr) value {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery, ROUND takes a constant number of places from -%d to %[1]d", most)
 	}
 	scale := expr.PowerOfTen(int(max(0, places.Value)))
-	v = c.forSteps(v, 2*scale)
-	if c.checkRounding(v, scale); scale < coarsestScale/10 { // so that the tolerance is far under a step
+	given := v
+	if v = c.forSteps(v, 2*scale, ifPositive); v.vanished.exists() {
+		c.checkRounding(given, scale)
+	}
+	if scale < coarsestScale/10 { // so that the tolerance is far under a step
 		v = c.awayFromZero(v, scale)
 	}
 	if places.Value >= 0 {

@@ -73,8 +73,12 @@ func (c compiler) test(conditions ...*tree.Expr) *cohort.Expr {
 // ordered compiles an expression so that its integers are in the order of its values.
 func (c compiler) ordered(e *tree.Expr) value {
 	values := []value{c.kept(e)}
+	f, hasFraction := c.fractions[values[0]]
 	if c.alike(values, true, e.Offset).role == tree.ID {
 		refuseIdentifier(e.Offset)
+	}
+	if hasFraction && c.places > 0 { // it would else be lost, which only a test of the value can notice
+		c.fractions[values[0]] = f
 	}
 	return values[0]
 }
@@ -147,7 +151,7 @@ func (c compiler) unmeasured(n *expr.Node) value {
 			number = int64(n.Value.Float() * float64(e.scale))
 			e.noteResult(n.Value, number, false)
 		}
-		return value{cohort.Number(number), e}
+		return refiner{c}.keep(value{cohort.Number(number), e}, func() *precise { return refiner{c}.ofResults(constantResult(n.Value)) })
 	case n.Op == expr.Variable:
 		return c.column(c.columns[n.Reads])
 	case n.Reads >= 0 && n.Op != expr.IsNull && !isArithmetic(n):
@@ -187,7 +191,7 @@ func (c compiler) byOperation(n *expr.Node) value {
 		sum, terms := c.sumOfTerms(n)
 		cut := slices.DeleteFunc(terms, func(term value) bool { return !term.cut && sum.scale%term.scale == 0 })
 		if _, isExact := c.fractions[sum]; len(cut) > 1 && !isExact && c.rules.Mends(expr.Sampler050) {
-			return snapped(sum, cohort.Number(int64(len(cut))))
+			return refiner{c}.keep(snapped(sum, cohort.Number(int64(len(cut)))), func() *precise { return refiner{c}.of(sum) })
 		}
 		return sum
 	}
@@ -201,8 +205,16 @@ func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
 	if test := c.comparedExactly(cohort.Equal, sides); test != nil {
 		return test
 	}
+	refined, isFinal := refiner{c}.compared(cohort.Equal, sides)
+	if isFinal {
+		return refined
+	}
 	c.checkComparable(sides[0], sides[1])
 	c.refuseTieIf(c.mayHideLess(sides[0], sides[1]) || c.mayHideLess(sides[1], sides[0]))
+	if refined != nil {
+		c.checkFaintTerms(sides)
+		return refined
+	}
 	given := slices.Clone(sides)
 	common := c.alike(sides, false, offset)
 	if given[0].slop != given[1].slop || given[0].slop > 1/float64(given[0].scale) { // or else both are plain results of functions
@@ -225,20 +237,35 @@ func (c compiler) comparison(kind cohort.Kind, n *expr.Node) value {
 	if test := c.comparedExactly(kind, sides); test != nil {
 		return value{test, whole}
 	}
+	test, isFinal := refiner{c}.compared(kind, sides)
+	if isFinal {
+		return value{test, whole}
+	}
 	c.checkComparable(sides[0], sides[1])
 	mayErr := kind == cohort.Less && c.mayHideLess(sides[0], sides[1]) || kind == cohort.AtMost && c.mayHideLess(sides[1], sides[0])
-	given := slices.Clone(sides)
-	compared := c.ofOrdered(kind, n.Args[0].Offset, sides)
-	result := value{compared.number, whole}
-	if units := c.tolerance(compared.scale, given...); units != never && kind == cohort.Less {
-		result.number = cohort.Apply(kind, plus(sides[0].number, units), sides[1].number)
-	} else if units != never {
-		result.number = cohort.Apply(kind, sides[0].number, plus(sides[1].number, units))
+	if test != nil {
+		c.checkFaintTerms(sides)
+	} else {
+		test = c.comparedAsCut(kind, n.Args[0].Offset, sides)
 	}
 	if mayErr && c.rules.Mends(expr.Sampler050) {
-		return c.tieBroken(n, result)
+		return c.tieBroken(n, value{test, whole})
 	}
-	return result
+	return value{test, whole}
+}
+
+// comparedAsCut compares the sides' integers, with the tolerance of older samplers.
+func (c compiler) comparedAsCut(kind cohort.Kind, offset int, sides []value) *cohort.Expr {
+	given := slices.Clone(sides)
+	compared := c.ofOrdered(kind, offset, sides)
+	switch units := c.tolerance(compared.scale, given...); {
+	case units == never:
+		return compared.number
+	case kind == cohort.Less:
+		return cohort.Apply(kind, plus(sides[0].number, units), sides[1].number)
+	default:
+		return cohort.Apply(kind, sides[0].number, plus(sides[1].number, units))
+	}
 }
 
 // ofOrdered applies an operation that depends on the order of its arguments.
@@ -271,16 +298,18 @@ func (c compiler) choice(n *expr.Node) value {
 func (c compiler) oneOf(results []value, testOf func(int) *cohort.Expr, offset int) value {
 	end := c.inOneOrder(results)
 	r, fractions := c.reckon(results...)
+	given, tests := slices.Clone(results), make([]*cohort.Expr, len(results)-1)
 	common, last := c.alike(results, false, offset), len(results)-1
 	number, exact := results[last].number, fractions[last]
 	for i, result := range slices.Backward(results[:last]) {
 		test := testOf(i)
+		tests[i] = test
 		if number = choose(test, result.number, number); !r.failed {
 			exact = r.chosen(test, fractions[i], exact)
 		}
 	}
 	common.end = end
-	return r.keep(value{number, common}, exact)
+	return refiner{c}.keep(r.keep(value{number, common}, exact), func() *precise { return refiner{c}.choice(given, tests) })
 }
 
 // isFallback reports whether the arm of a CASE at some position is WHEN x IS NOT NULL THEN x.
@@ -320,11 +349,16 @@ func (c compiler) ofOneArgument(n *expr.Node) value {
 		return c.monthsLater(function, arguments[0])
 	}
 	if steps := stepsOf(n); steps > 0 {
-		arguments[0] = c.onStep(c.forSteps(arguments[0], steps), steps)
+		arguments[0] = c.onStep(c.forSteps(arguments[0], steps, nowhere), steps)
+	} else if arguments[0].cut && n.Function == expr.Shortened && c.rules.Mends(expr.Sampler060) { // a table would take nine places for all that it has
+		return refiner{c}.ofFunction(function, arguments[0], arguments[0])
 	}
 	v, fits := c.tabulated(function, arguments[0])
 	if !fits {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this function's argument has too many values: cap it with LEAST, or band it with FLOOR")
+	}
+	if arguments[0].cut && stepsOf(n) == 0 {
+		return refiner{c}.ofFunction(function, arguments[0], v)
 	}
 	return v
 }

@@ -12,7 +12,7 @@ import (
 
 // A quotient's integer is cut to nine places, so 3 * (2/3) would come to 1.999999998. Beside each such value, lowering.fractions therefore
 // keeps the exact fraction for as long as that fits in a program's integers. Arithmetic, comparisons and rounding all go by the fraction.
-// A value that has none falls to slop.go. The key is the whole value, so one that is changed in any other way loses its fraction.
+// A value that has none falls to refine.go. The key is the whole value, so one that is changed in any other way loses its fraction.
 
 func isCut(v value) bool { return v.cut }
 
@@ -43,8 +43,10 @@ var exactArithmetic = map[*expr.Function]func(*reckoning, fraction, fraction) fr
 func (c compiler) calculated(function *expr.Function, args []value, roughly func(compiler, []value) value) value {
 	operation, isRough := exactArithmetic[function], slices.ContainsFunc(args, isCut)
 	onlyRescales := function == expr.Over && isNumber(args[1].number) && args[1].number.Value > 0
+	refined := refiner{c}
 	if operation == nil || !isRough && (function != expr.Over || onlyRescales) {
-		return roughly(c, args)
+		given := slices.Clone(args)
+		return refined.keep(roughly(c, args), func() *precise { return refined.applied(function, given) })
 	}
 	r := &reckoning{compiler: c}
 	sides := r.fractionsOf(args...)
@@ -52,10 +54,10 @@ func (c compiler) calculated(function *expr.Function, args []value, roughly func
 	if isRough && !onlyRescales && !r.failed {
 		if v, fits := c.cutOnce(result); fits && c.rules.Mends(expr.Sampler050) {
 			v.grows = args[0].grows || args[1].grows && function != expr.Over
-			return r.keep(v, result)
+			return refined.keep(r.keep(v, result), func() *precise { return refined.applied(function, args) })
 		}
 	}
-	return r.keep(roughly(c, args), result)
+	return refined.calculated(function, args, !r.failed, func() value { return r.keep(roughly(c, args), result) })
 }
 
 // cutOnce keeps up to nine places of a fraction, and leaves room for a sum of such values if it can.
@@ -108,30 +110,34 @@ func (c compiler) comparedExactly(kind cohort.Kind, sides []value) *cohort.Expr 
 }
 
 // forSteps takes the argument of a function that changes only at multiples of 1/steps, as FLOOR does at those of 1.
-// If its fraction is known, it returns a value for which that function has the exact result.
-func (c compiler) forSteps(v value, steps int64) value {
+// It returns a value for which that function has the exact result.
+func (c compiler) forSteps(v value, steps int64, stays staying) value {
 	r, f := c.reckon(v)
-	if r.failed || v.scale%steps == 0 && keepsApart(v, float64(steps)) {
+	if !v.cut || v.scale%steps == 0 && keepsApart(v, float64(steps)) {
 		return v
 	}
-	exact := r.between(f[0], steps)
-	if exact.grows = v.grows; r.failed || !c.rules.Mends(expr.Sampler050) {
-		return v
+	if !r.failed {
+		exact := r.between(f[0], steps)
+		if exact.grows = v.grows; !r.failed && c.rules.Mends(expr.Sampler050) {
+			return exact
+		}
 	}
-	return exact
+	return refiner{c}.forSteps(v, steps, stays)
 }
 
 // extreme returns LEAST or GREATEST of two values.
 func (c compiler) extreme(kind cohort.Kind, offset int, sides []value) value {
 	r, f := c.reckon(sides...)
-	switch result := c.ofOrdered(kind, offset, sides); {
+	refined, given := refiner{c}, slices.Clone(sides)
+	result := c.ofOrdered(kind, offset, sides)
+	switch {
 	case r.failed:
-		return result
 	case kind == cohort.Least:
-		return r.keep(result, r.least(f[0], f[1]))
+		result = r.keep(result, r.least(f[0], f[1]))
 	default:
-		return r.keep(result, r.least(f[0].negated(), f[1].negated()).negated())
+		result = r.keep(result, r.least(f[0].negated(), f[1].negated()).negated())
 	}
+	return refined.keep(result, func() *precise { return refined.extreme(kind, refined.of(given[0]), refined.of(given[1])) })
 }
 
 // exactMean gives a mean its fraction, if its argument was not cut. inside is for the rows that have the argument.
@@ -150,6 +156,7 @@ func (l *lowering) carry(from, to value, move func(*cohort.Expr) *cohort.Expr) {
 		f.above, f.below = move(f.above), move(f.below)
 		l.fractions[to] = f
 	}
+	l.carryPrecise(from, to, move)
 }
 
 // carryUnion is carry for a column of a Union, which had some value in each arm. field adds a column with an integer from each.

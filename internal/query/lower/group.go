@@ -86,6 +86,7 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 			v.grows, v.vanished.isFixed, v.vanished.shrinks = true, false, false
 		case cohort.Min, cohort.Max:
 			inside.carryExtreme(argument, v, alike)
+			refiner{inside}.keep(v, func() *precise { return refiner{inside}.extremeOf(argument, alike) })
 		default:
 			l.carry(argument, v, alike)
 		}
@@ -97,6 +98,10 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 		if drifts {
 			v = snapped(v, count.number)
 		}
+		var total func(count limb) *precise
+		if (isMean || drifts) && l.places > 0 {
+			total = refiner{inside}.totalOf(argument, isMean, alike)
+		}
 		if r.values[column] = v; isMean {
 			totals = append(totals, func() {
 				mean := asMeanOf(argument, inside.amongValuesOf(argument, l.on(r).quotientOf(v, count)))
@@ -104,6 +109,11 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 			})
 		} else if drifts {
 			totals = append(totals, func() { r.values[column] = asSumOf(argument, v, l.on(r).size(count)) })
+		}
+		if total != nil {
+			totals = append(totals, func() {
+				refiner{inside}.keep(r.values[column], func() *precise { return total(limb{count.number, 0, l.on(r).size(count)}) })
+			})
 		}
 	}
 	for _, finish := range totals {

@@ -37,6 +37,8 @@ type Request struct {
 	Rules       *expr.Rules
 	// Spend is told of each step of work.
 	Spend func(steps int)
+
+	places int // see refine.go
 }
 
 // Derived is a lowered aggregate.
@@ -95,8 +97,10 @@ type lowering struct {
 	bound        map[*tree.Expr]*expr.Node
 	columns      map[int]*tree.Column // by number, once they have been bound
 	sizes        map[*cohort.Expr]int
-	fractions    map[value]fraction // see exact.go
-	casts        []expr.TextCast    // to or from text, which are checked on each value that they meet
+	fractions    map[value]fraction     // see exact.go
+	precise      map[cutNumber]*precise // see refine.go
+	places       int                    // that those keep, or 0 if none is needed
+	casts        []expr.TextCast        // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
 	dictionaries []*dictionary // of stored columns
 }
@@ -106,7 +110,7 @@ func newLowering(request Request) *lowering {
 	l := &lowering{
 		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules, omitsGroups: request.OmitsGroups, report: request.Spend,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
-		fractions: map[value]fraction{},
+		fractions: map[value]fraction{}, precise: map[cutNumber]*precise{}, places: request.places,
 	}
 	l.spend = func(more int) {
 		if steps += more; steps > mostSteps {
@@ -122,7 +126,9 @@ func newLowering(request Request) *lowering {
 
 // Lower translates an aggregate.
 func Lower(request Request) *Derived {
-	return withOpenEnds(request, func(l *lowering) *Derived { return l.translate(request) })
+	return withEnoughPlaces(request, func(request Request) *Derived {
+		return withOpenEnds(request, func(l *lowering) *Derived { return l.translate(request) })
+	})
 }
 
 func (l *lowering) translate(request Request) *Derived {
@@ -149,9 +155,11 @@ func (l *lowering) translate(request Request) *Derived {
 
 // Days returns a range within the request's that has every row which can matter. A table of spans, too, is narrowed by the query's conditions.
 func Days(request Request) day.Range {
-	return withOpenEnds(request, func(l *lowering) day.Range {
-		l.seeksDays, l.analysis.SplitsNulls = true, true
-		return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
+	return withEnoughPlaces(request, func(request Request) day.Range {
+		return withOpenEnds(request, func(l *lowering) day.Range {
+			l.seeksDays, l.analysis.SplitsNulls = true, true
+			return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
+		})
 	})
 }
 

@@ -44,6 +44,7 @@ func conditionsOf(keys []publicKey) (conditions []*tree.Expr) {
 // expand joins rows to a public table. The program gets only the public rows that some row could match, and only the columns that are needed.
 func (l *lowering) expand(op cohort.Operator, r rows, public *tree.Relation, conditions []*tree.Expr, above need) rows {
 	c, keys := l.on(r), keysOf(public, conditions)
+	keys = slices.DeleteFunc(keys, func(key publicKey) bool { return c.compile(key.lookedUp).cut && c.needsPrecise() }) // each is then tested as any other condition
 	rest := slices.DeleteFunc(slices.Clone(conditions), func(condition *tree.Expr) bool { return slices.Contains(conditionsOf(keys), condition) })
 	columns := above.reading(rest...).among(public.Columns)
 	l.spend(3 * len(public.Rows) * (len(keys) + len(columns)))
@@ -66,20 +67,26 @@ func (l *lowering) expand(op cohort.Operator, r rows, public *tree.Relation, con
 		})
 		node.Values, encodings, positions = append(node.Values, v.number), append(encodings, v.encoding), append(positions, position)
 	}
-	expanded := r.under(node)
+	expanded, isNumbered := r.under(node), false // each row may end with its place
 	for _, column := range columns {
 		position, values := slices.Index(public.Columns, column), make([]expr.Value, len(kept))
 		for i, row := range kept {
 			values[i] = row[position]
 		}
 		encodings, positions = append(encodings, encodingFor(column.Variable.Type, values)), append(positions, position)
-		expanded.values[column] = value{cohort.At(l.width(r) + len(positions)), encodings[len(encodings)-1]}
+		expanded.values[column] = refiner{c}.keep(value{cohort.At(l.width(r) + len(positions)), encodings[len(encodings)-1]}, func() *precise {
+			isNumbered = true
+			return refiner{c}.ofPublic(cohort.At(l.width(r)+1+len(keys)+len(columns)), values)
+		})
 	}
-	for _, row := range kept {
+	for place, row := range kept {
 		numbers := []int64{1}
 		for i, position := range positions {
 			number, _ := encodings[i].encode(row[position])
 			numbers = append(numbers, number)
+		}
+		if isNumbered {
+			numbers = append(numbers, int64(place))
 		}
 		node.Public = append(node.Public, numbers)
 	}

@@ -95,6 +95,7 @@ func (l *lowering) union(relation *tree.Relation, above need) rows {
 		common.end = end
 		result.values[column] = value{field(numbersOf(values)), common}
 		l.carryUnion(arms, given, result.values[column], field)
+		refiner{l.on(arms[0])}.keep(result.values[column], func() *precise { return l.preciseOfUnion(arms, given, field) })
 	}
 	return result
 }

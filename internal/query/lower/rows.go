@@ -118,6 +118,11 @@ func (l *lowering) reshaped(op cohort.Operator, r rows, columns, padded []*tree.
 		}
 		result.values[column] = v
 	}
+	for _, column := range inOrder(slices.Clone(columns)) {
+		if v := result.values[column]; op == cohort.Group && v.number.Kind == cohort.Field {
+			refiner{c}.keep(v, func() *precise { return refiner{c}.ofKey(c.column(column), result.node) })
+		}
+	}
 	return result
 }
 

@@ -60,7 +60,9 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	default:
 		result.number = all(not(isNull(variable.number)), result.number)
 	}
-	return result, true
+	return refiner{c}.keep(result, func() *precise {
+		return refiner{c}.ofResults(&results{variable.number, t.steps, append(t.results, forNull)})
+	}), true
 }
 
 // listed returns the texts that pass a list or a prefix, or its negation. That is far quicker than evaluating each text.

@@ -226,3 +226,8 @@ func (c compiler) refuseTieIf(decides bool) {
 			"say that it should not, as with ROUND(EXP(-weeks)::numeric, 8), or test it apart from the other terms")
 	}
 }
+
+// checkFaintTerms refuses a comparison of a side that has a tiny term beside several others, since those can tie unseen.
+func (c compiler) checkFaintTerms(sides []value) {
+	c.refuseTieIf(slices.ContainsFunc(sides, func(v value) bool { return v.cut && v.vanished.exists() && v.vanished.cutTerms > 1 }))
+}
