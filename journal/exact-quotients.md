@@ -28,6 +28,8 @@ By the planner's estimate over three years, a plain test of a mean costs the sam
 
 ## Limits
 
+Sampler 5 replaces rule 2, and the first two of these, with [precise numbers](precise-tests.md).
+
 - A value of rule 2 that truly lies within its tolerance counts as a tie. A sum of quotients has no bounded denominator, and a logarithm has none at all.
 - The tolerance of a sum covers about 250 rows. Beyond that, only thresholds with up to six places are safe.
 - Keys and sorts go by the cut integer. Equal fractions have equal ones.

@@ -85,7 +85,7 @@ func TestClinicalFormulasRunInACohort(t *testing.T) {
 		{"1.0 * d.amount / NULLIF(v.end_day - v.day, 0)", "0.8"}, // adherence
 	} {
 		queries = append(queries, fmt.Sprintf("SELECT COUNT(*)%s AND %s < %s", pairs, c.formula, c.threshold),
-			fmt.Sprintf("SELECT LEAST(GREATEST(FLOOR(3 * (%s) / %s), 0), 5), COUNT(*)%s GROUP BY 1", c.formula, c.threshold, pairs))
+			fmt.Sprintf("SELECT LEAST(GREATEST(FLOOR(3 * (%s) / %s + 0.0001), 0), 5), COUNT(*)%s GROUP BY 1", c.formula, c.threshold, pairs))
 		for _, total := range []string{"AVG", "MIN", "MAX"} {
 			queries = append(queries, fmt.Sprintf("SELECT COUNT(*) FROM (SELECT 1%s GROUP BY patient_id HAVING %s(%s) >= %s) t", pairs, total, c.formula, c.threshold))
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -135,6 +136,7 @@ func compareThresholds(t *testing.T, grammar map[string][]string, deepest uint64
 		err := compareAnswers(ward, wardDays, rows, sql, outputs[i])
 		if refusal, refused := errors.AsType[*Error](err); err == nil {
 			outcomes["compared"]++
+			wantSameProgramUnlessMended(t, sql)
 		} else if refused && (slices.Contains([]string{syntax.TooComplex, syntax.TooSlow, syntax.NoRows}, refusal.Code) || strings.Contains(refusal.Message, "more than 18 digits")) {
 			outcomes[refusal.Code]++
 		} else {
@@ -143,5 +145,17 @@ func compareThresholds(t *testing.T, grammar map[string][]string, deepest uint64
 	}
 	if t.Log(outcomes); outcomes["compared"] < len(queries)*3/4 {
 		t.Error("too few queries were compared")
+	}
+}
+
+// wantSameProgramUnlessMended checks that an answer of sampler 4 is reused only if its program is the one that runs today.
+func wantSameProgramUnlessMended(t *testing.T, sql string) {
+	today := must(Prepare(must(Parse(sql)), ward, wardDays, hugeRho))
+	older, err := Prepare(must(Parse(sql)).Under(SamplerBeside050), ward, wardDays, hugeRho)
+	if err != nil {
+		return
+	}
+	if isReused := older.Fingerprint == today.Fingerprint; isReused == older.IsOutdated() || isReused && !reflect.DeepEqual(older.Program, today.Program) {
+		t.Errorf("an answer of sampler 4 is reused wrongly, or not at all: %s", sql)
 	}
 }

@@ -12,6 +12,6 @@
 
 **A tester of this fix** found that 0.4.0's wrong answer to `x::float IN (37.300000000000004, 36)` was reused, since a list drops its constants' marks. Such a constant again ends reuse wherever it stands.
 
-**Still open.** The tester also found it after `ROUND`, from computed text, and in a cohort's `CASE` or `VALUES`, as in 0.4.0. A cohort keeps nine places of such a value. The other two were not traced, and no fix was tried for any (`TestKnownSomeNumbersOf17DigitsBecomeTheNextFloat`). And a wrong answer of 0.4.0 is still reused if the number is only in an outer query's `WHERE`, which is bound with rules of its own (`TestKnownAnOlderAnswerWithAMisreadFloatInItsOuterQueryIsReused`).
+**Left open in 0.5.0,** and [since mended](extreme-values-of-sampler-4.md). The tester also found it after `ROUND`, from computed text, and in a cohort's `CASE` or `VALUES`, as in 0.4.0. A cohort keeps nine places of such a value. The other two were not traced, and no fix was tried for any (`TestKnownSomeNumbersOf17DigitsBecomeTheNextFloat`). And a wrong answer of 0.4.0 is still reused if the number is only in an outer query's `WHERE`, which is bound with rules of its own (`TestKnownAnOlderAnswerWithAMisreadFloatInItsOuterQueryIsReused`).
 
 **Tests.** `TestAFloatOf17DigitsIsRoundedOnce` and `TestAComputedNumberOf17DigitsIsRoundedOnce`.

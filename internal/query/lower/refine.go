@@ -352,7 +352,7 @@ func (r refiner) extremeOf(v value, aggregate func(*cohort.Expr) *cohort.Expr) *
 	for steps > 1 && ((p.size()+1)*float64(steps) >= mostInLimb || decimal == nil && max(errorOf(v), 1e-5)*float64(steps) > 0.1) {
 		steps, places = steps/10, places-1
 	}
-	extreme, most := p.offGrid(), (p.size()+1)*float64(steps)
+	extreme, most := p.offGrid(), float64((p.size()+1)*float64(steps))
 	if decimal != nil {
 		extreme = decimal.offGrid()
 	}
