@@ -4,6 +4,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -100,5 +101,33 @@ func TestATestThatCannotBeWorkedOutIsRefused(t *testing.T) {
 	}
 	if _, err := Prepare(must(Parse(strings.Replace(sql, "/ total", "/ ROUND(total, 4)", 1))), ward, wardDays, hugeRho); err != nil {
 		t.Errorf("once it is rounded, got %v", err)
+	}
+}
+
+func TestAKeyThatLostDigitsIsNotTestedAfterGroupBy(t *testing.T) {
+	t.Parallel()
+	const patients = " FROM (SELECT MIN(LN(LEAST(amount, 3))) x FROM drugs GROUP BY patient_id) t "
+	const groups = "(SELECT x, COUNT(*) n" + patients + "GROUP BY x)"
+	refused := []string{
+		"SELECT x, COUNT(*)" + patients + "GROUP BY x HAVING x < 0.693147181",
+		"SELECT FLOOR(1e9 * x), COUNT(*)" + patients + "GROUP BY x",
+		"SELECT SUM(n) FILTER (WHERE x < 0.693147181) FROM " + groups + " u",
+		"SELECT SUM(n) FROM (SELECT 2 * x y, n FROM " + groups + " u UNION ALL SELECT 1, COUNT(*) FROM labs) v WHERE y < 1.386294362",
+	}
+	sound := []string{
+		"SELECT x, COUNT(*)" + patients + "WHERE x < 0.693147181 GROUP BY x HAVING COUNT(*) > 1 ORDER BY x",
+		"SELECT x < 0.693147181, COUNT(*)" + patients + "GROUP BY 1",
+		"SELECT ROUND(x::numeric, 2), COUNT(*)" + patients + "GROUP BY 1 HAVING ROUND(x::numeric, 2) > 0.5",
+		"SELECT x, a.n, b.n FROM " + groups + " a JOIN " + groups + " b USING (x)",
+		"SELECT ROUND((SUM(x * n) / SUM(n))::numeric, 3) FROM " + groups + " u",
+	}
+	queries := slices.Concat(refused, sound)
+	for i, refusal := range compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 200, 1), queries) {
+		if (refusal != nil) != (i < len(refused)) || refusal != nil && !strings.Contains(refusal.Message, "as a key") {
+			t.Errorf("%s: got %v", queries[i], refusal)
+		}
+	}
+	for _, sql := range refused {
+		wantMendedIn060(t, sql)
 	}
 }

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,10 +32,10 @@ type deriver struct {
 	table   *schema.Schema
 	program *cohort.Program
 
-	rounded    []string // see Derived
-	roundsKey  bool
-	replaced   []replacement
-	references []*tree.Expr // to the table's columns, which are bound once the table is complete
+	rounded     []string     // see Derived
+	roundedKeys []*tree.Expr // that stand for cut values
+	replaced    []replacement
+	references  []*tree.Expr // to the table's columns, which are bound once the table is complete
 }
 
 // use is what an aggregate does with an expression.
@@ -96,13 +97,29 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	s.Having = d.ofGroup(d.withPlaces(s.Having))
 
-	derived.Rounded, derived.RoundsKey = d.rounded, d.roundsKey
+	if derived.Rounded, derived.RoundsKey = d.rounded, d.roundedKeys != nil; derived.RoundsKey {
+		d.checkRoundedKeys(&s)
+	}
 	d.program.Root, derived.Aggregate = d.root.node, &tree.Aggregate{Input: tree.NewTable(d.table), Select: &s}
 	for _, reference := range d.references {
 		columns := derived.Aggregate.Input.Columns
 		reference.Bound = columns[slices.IndexFunc(columns, func(column *tree.Column) bool { return column.Name == reference.Text })]
 	}
 	return derived
+}
+
+// checkRoundedKeys refuses a test or a rounding of a key after GROUP BY, if the derived table has only its first places.
+func (d *deriver) checkRoundedKeys(s *syntax.Select) {
+	isRounded := func(e *tree.Expr) bool { return slices.Contains(d.roundedKeys, e) }
+	exprs := append(tree.SortKeys(s.OrderBy), s.Having)
+	for _, item := range s.Items {
+		exprs = append(exprs, item.Expr)
+	}
+	step := cmp.Or(tree.FindStep(isRounded, exprs...), d.aggregate.FindOuterStep(func(i int) bool { return s.Items[i].Expr.Find(isRounded) != nil }))
+	if step != nil && d.rules.Mends(expr.Sampler060) {
+		syntax.Refuse(syntax.Unsupported, step.Offset, "a quotient or a function's result keeps only nine decimal places as a key, so this could put a group on the wrong side: "+
+			"test it in WHERE before GROUP BY, or group by its ROUND")
+	}
 }
 
 // isNeedless reports whether a column's domain already reflects a test. It also drops the test of a key that is rounded in the derived table.

@@ -217,8 +217,11 @@ func (d *deriver) computedByProgram(e *tree.Expr, purpose use) *tree.Expr {
 	if d.isEndless(v) && (purpose != asKey || c.domainOf(v).Size() > fewValues) {
 		d.refuseEndless(e.Offset)
 	}
-	d.roundsKey = d.roundsKey || purpose == asKey && v.cut
-	return d.newColumn(v, n, purpose)
+	column := d.newColumn(v, n, purpose)
+	if purpose == asKey && v.cut {
+		d.roundedKeys = append(d.roundedKeys, column)
+	}
+	return column
 }
 
 func (d *deriver) isEndless(v value) bool {

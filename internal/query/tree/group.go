@@ -125,7 +125,7 @@ func (b *binder) newGroup(input *Relation, keys, calls []*Expr) *Result {
 		b.define(group, value.Text, value)
 	}
 	if len(calls) > 0 && b.crossesPatients(group) {
-		group.Aggregate = &Aggregate{Input: input, Select: &syntax.Select{Limit: syntax.NoLimit}, keys: len(keys)}
+		group.Aggregate = &Aggregate{Input: input, Select: &syntax.Select{Limit: syntax.NoLimit}, keys: len(keys), query: b.query}
 		for _, column := range group.Columns {
 			group.Aggregate.Select.Items = append(group.Aggregate.Select.Items, syntax.Item{Expr: column.Value, Name: column.Name})
 			column.Value = nil

@@ -41,7 +41,8 @@ type Aggregate struct {
 	// Its expressions read the columns of Input, and no term names an item by its alias or position.
 	Select *syntax.Select
 
-	keys int // how many of the Items are keys, until the query is complete
+	keys  int    // how many of the Items are keys, until the query is complete
+	query *Query // that it is a part of
 }
 
 // Result is a relation with the list of columns that a SELECT shows of it.
