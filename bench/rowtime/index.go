@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/segment"
 )
 
@@ -20,13 +20,13 @@ func reportIndex() (leaks bool) {
 		visits.Columns[diagnosis].Values = append(visits.Columns[diagnosis].Values, fmt.Sprintf("A%04d", code))
 	}
 	sql := fmt.Sprintf("SELECT COUNT(DISTINCT patient_id) FROM visits WHERE diagnosis < 'A%04d'", spanCodes)
-	scan := scanOf(sql, day.Range{First: today - 1, Last: today})
-	checked := must(column.Check(visits, scan))
+	spec := scanOf(sql, day.Range{First: today - 1, Last: today})
+	checked := must(scan.Check(visits, spec))
 	open, scanner := newOpener(checked), segment.NewScanner(checked)
 	start := func() *segment.Pass {
 		return scanner.Start(checked.NewPartial(), patients, func() bool { return true })
 	}
-	leaks = reportLone("a lone row of its day in a warm index", start, loneRecords, scan.Shift(visits))
+	leaks = reportLone("a lone row of its day in a warm index", start, loneRecords, spec.Shift(visits))
 	for _, others := range []int{0, 1, 2, 63, 4096} { // which have the span's first code
 		dayOf := func(added bool) func() [][]byte {
 			return func() [][]byte {
@@ -39,7 +39,7 @@ func reportIndex() (leaks bool) {
 			}
 		}
 		name := fmt.Sprintf("an index, %d other rows in the span", others)
-		leaks = report(name, open, dayOf(false), dayOf(true), 1, float64(scan.Shift(visits))) || leaks
+		leaks = report(name, open, dayOf(false), dayOf(true), 1, float64(spec.Shift(visits))) || leaks
 	}
 	return leaks
 }

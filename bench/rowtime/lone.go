@@ -9,9 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/segment"
+	"ration/internal/totals"
 )
 
 const (
@@ -51,19 +52,19 @@ func reportLoneRows() (leaks bool) {
 		{"queued count", "SELECT diagnosis, wait_minutes, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
 		{"queued sum", "SELECT diagnosis, wait_minutes, SUM(age) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
 	} {
-		scan := scanOf(q[1], days)
-		checked := must(column.Check(visits, scan))
+		spec := scanOf(q[1], days)
+		checked := must(scan.Check(visits, spec))
 		scanner := segment.NewScanner(checked)
 		start := func() *segment.Pass { return scanner.Start(checked.NewPartial(), patients, proceed) }
-		leaks = reportLone("a lone row in a "+q[0], start, loneDay, scan.Shift(visits)) || leaks
+		leaks = reportLone("a lone row in a "+q[0], start, loneDay, spec.Shift(visits)) || leaks
 	}
 
-	scan := scanOf("SELECT COUNT(*) FROM visits WHERE diagnosis > 'M' AND wait_minutes > 90 AND payer = 'other'", days)
-	scan.Jitter = scan.Shift(visits) // so that the jitter of building is its shift
-	totals := must(column.Check(visits, scan)).Totals(1 << 30)
-	words := make([]uint64, totals.Words)
-	start := func() *segment.Pass { return &segment.Pass{Pass: totals.StartBuilding(days, words, proceed)} }
-	return reportLone("a lone row in a running total", start, loneDay, totals.BuildJitter()) || leaks
+	spec := scanOf("SELECT COUNT(*) FROM visits WHERE diagnosis > 'M' AND wait_minutes > 90 AND payer = 'other'", days)
+	spec.Jitter = spec.Shift(visits) // so that the jitter of building is its shift
+	plan := totals.For(must(scan.Check(visits, spec)), 1<<30)
+	words := make([]uint64, plan.Words)
+	start := func() *segment.Pass { return &segment.Pass{Pass: plan.StartBuilding(days, words, proceed)} }
+	return reportLone("a lone row in a running total", start, loneDay, plan.BuildJitter()) || leaks
 }
 
 func reportLone(name string, start func() *segment.Pass, segmentOf func(mixed bool) *segment.Segment, paid time.Duration) (leaks bool) {

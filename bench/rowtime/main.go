@@ -20,6 +20,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -121,7 +122,7 @@ func dayRows(count int, alike, added bool) column.Rows {
 // opener opens a stored day, and returns a function that scans it.
 type opener func(file []byte) (scan func())
 
-func newOpener(checked *column.Checked) opener {
+func newOpener(checked *scan.Checked) opener {
 	scanner := segment.NewScanner(checked)
 	return func(file []byte) func() {
 		s := must(segment.Open(file))
@@ -174,8 +175,8 @@ func sample(open opener, without, with [][]byte) (differences []float64) {
 			var took [2]float64
 			first := rand.IntN(2)
 			for _, which := range [...]int{first, 1 - first} {
-				scan, start := scans[which][rand.IntN(copies)], time.Now()
-				scan()
+				spec, start := scans[which][rand.IntN(copies)], time.Now()
+				spec()
 				took[which] = float64(time.Since(start))
 			}
 			differences = append(differences, took[1]-took[0])
@@ -223,7 +224,7 @@ func report(name string, open opener, without, with func() [][]byte, rows, paid 
 	return leaks
 }
 
-func scanOf(sql string, days day.Range) *column.Scan {
+func scanOf(sql string, days day.Range) *scan.Scan {
 	return must(query.Prepare(must(query.Parse(sql)), schema.Of(visits), days, privacy.Ask{Rho: "1"})).Scan
 }
 
@@ -231,8 +232,8 @@ func main() {
 	flag.Parse()
 	leaks := false
 	for _, q := range queries() {
-		scan := scanOf(q[1], day.Range{First: today, Last: today})
-		checked, paid := must(column.Check(visits, scan)), float64(scan.Shift(visits))
+		spec := scanOf(q[1], day.Range{First: today, Last: today})
+		checked, paid := must(scan.Check(visits, spec)), float64(spec.Shift(visits))
 		open := newOpener(checked)
 		for _, alike := range []bool{true, false} {
 			kind := map[bool]string{true: "alike", false: "at random"}[alike]

@@ -3,7 +3,7 @@ package cohort
 import (
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/planes"
 )
 
 // The engine works on a batch at a time: all the rows of a few patients, as vectors that fit the core's cache.
@@ -25,7 +25,7 @@ func (r relation) with(columns ...vector) relation {
 }
 
 // arena hands out slices, and takes them back all at once. What it hands out is not zeroed.
-type arena[Item column.Plain] struct {
+type arena[Item planes.Plain] struct {
 	pacer *pacer
 	slabs [][]Item
 	place
@@ -45,10 +45,10 @@ func (a *arena[Item]) take(count int) []Item {
 		a.slabs = append(a.slabs, nil)
 	}
 	if len(a.slabs[a.slab]) < max(count, slabItems) {
-		a.slabs[a.slab] = column.Uncleared[Item](max(count, slabItems))
+		a.slabs[a.slab] = planes.Uncleared[Item](max(count, slabItems))
 	}
 	a.used += count
-	return column.Stale(a.slabs[a.slab][a.used-count : a.used : a.used])
+	return planes.Stale(a.slabs[a.slab][a.used-count : a.used : a.used])
 }
 
 // emptied returns the arena for another run. It keeps the slabs that are in use, or a few, unless they are huge.
@@ -69,7 +69,7 @@ func (a *arena[Item]) filled(count int, item Item) []Item {
 	return items
 }
 
-func (a *arena[Item]) zeros(count int) []Item { return column.Cleared(a.pacer, a.take(count)) }
+func (a *arena[Item]) zeros(count int) []Item { return planes.Cleared(a.pacer, a.take(count)) }
 
 // memory has an arena for values, one for positions of rows, and one for flags of patients.
 type memory struct {
@@ -88,7 +88,7 @@ func (m *memory) mark() [2]place { return [2]place{m.values.place, m.positions.p
 // release takes back all that was handed out since a mark.
 func (m *memory) release(mark [2]place) { m.values.place, m.positions.place = mark[0], mark[1] }
 
-func pick[Item column.Plain](a *arena[Item], items []Item, rows []uint32) []Item {
+func pick[Item planes.Plain](a *arena[Item], items []Item, rows []uint32) []Item {
 	picked := a.take(len(rows))
 	for i, row := range paced(a.pacer, rows, loopTime) {
 		picked[i] = items[row]

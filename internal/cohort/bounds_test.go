@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 )
 
 // fullPatient returns a patient with up to three rows of each table, as the limits allow, on each of so many days.
@@ -67,7 +67,7 @@ func TestNoPatientExceedsABound(t *testing.T) {
 
 func TestJoinsOnDays(t *testing.T) {
 	t.Parallel()
-	rows := &Node{Days: testDays, Columns: []int{column.DayColumn, 0}}
+	rows := &Node{Days: testDays, Columns: []int{scan.DayColumn, 0}}
 	for seed := range uint64(200) {
 		m := newMaker(seed)
 		// Limits from the left row's day are walked, and those from its other column are searched.
@@ -79,8 +79,8 @@ func TestJoinsOnDays(t *testing.T) {
 			return Apply(oneOf(m, Less, AtMost), sides...)
 		})
 		join, bucket := &Node{Op: Join, Inputs: []*Node{rows, rows}, Where: allOf(limits)}, m.fullPatient(12)
-		p := &Program{Root: join, Day: At(2), Scan: &column.Scan{
-			Days: testDays, Keys: []column.Key{{Groups: testDays.Len(), Column: column.DayColumn}}, Measures: []column.Measure{{}},
+		p := &Program{Root: join, Day: At(2), Scan: &scan.Scan{
+			Days: testDays, Keys: []scan.Key{{Groups: testDays.Len(), Column: scan.DayColumn}}, Measures: []scan.Measure{{}},
 		}}
 		agreesWithNaive(t, m.tables, p, mustCheck(t, m.tables, p), bucket)
 		for _, n := range []*Node{join, {Op: Group, Inputs: []*Node{join}, Values: []*Expr{At(0), At(2)}}} {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -149,7 +149,7 @@ func (c *Checked) onlyShelves() bool {
 
 // Result returns the scan whose partials hold the program's results. It counts rows where the program's scan counts
 // patients, because no patient is in two buckets. So its partials are plain integers that add up.
-func (c *Checked) Result() *column.Checked { return c.output.result }
+func (c *Checked) Result() *scan.Checked { return c.output.result }
 
 // Readings lists the program's passes over stored tables.
 func (c *Checked) Readings() []*Reading { return c.readings }

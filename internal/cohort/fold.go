@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // fold aggregates each patient's rows while they are being read, in arrays with a place for each patient. The rows are never
@@ -94,7 +94,7 @@ func (c *compiler) chunkStep(f *fold, n *Node) *step {
 		for i, place := range places {
 			w.Worked(r.len() * loopTime)
 			v, size := w.values.take(r.len()), out.columns[i].most
-			if r.columns[i] = v; place == column.DayColumn {
+			if r.columns[i] = v; place == scan.DayColumn {
 				for row, d := range w.chunk.Days {
 					v[row] = int64(d)
 				}

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
 
-// Row is a stored row. Its codes are as in a column.Scan, where a column's Size is NULL. In a table of patients its Day is ignored.
+// Row is a stored row. Its codes are as in a scan.Scan, where a column's Size is NULL. In a table of patients its Day is ignored.
 type Row struct {
 	Patient uint32
 	Day     day.Day
@@ -21,7 +21,7 @@ type Row struct {
 type Memory [][]Row
 
 // Run checks a program, and returns its result for one bucket.
-func Run(tables []*schema.Schema, p *Program, bucket Bucket) (*column.Partial, error) {
+func Run(tables []*schema.Schema, p *Program, bucket Bucket) (*scan.Partial, error) {
 	checked, err := Check(tables, p)
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (tables Memory) read(r *Reading, choice int, use func(*Chunk) bool) error {
 				return each(passed, func(row Row) uint32 { return uint32((int64(row.Codes[i]) + 1) % (sizes[1+i] + 1)) })
 			}),
 		}) {
-			return column.ErrStopped
+			return scan.ErrStopped
 		}
 	}
 	return c.err

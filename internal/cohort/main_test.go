@@ -4,11 +4,11 @@ import (
 	"flag"
 	"testing"
 
-	"ration/internal/column"
+	"ration/internal/planes"
 )
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	column.SpoilsStale = flag.Lookup("test.bench").Value.String() == ""
+	planes.SpoilsStale = flag.Lookup("test.bench").Value.String() == ""
 	m.Run()
 }

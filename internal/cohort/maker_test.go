@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -126,23 +126,23 @@ func (m *maker) aggregates(first, end int, choices ...Function) []Aggregate {
 	})
 }
 
-func (m *maker) filter(columns, depth int) *column.Filter {
+func (m *maker) filter(columns, depth int) *scan.Filter {
 	switch choice := m.IntN(8); {
 	case choice == 0:
-		return column.AtMost(m.Int64N(9), several(m.IntN(3), func() column.Term { return column.Term{Column: m.IntN(columns+1) - 1, Factor: m.Int64N(5) - 2} })...)
+		return scan.AtMost(m.Int64N(9), several(m.IntN(3), func() scan.Term { return scan.Term{Column: m.IntN(columns+1) - 1, Factor: m.Int64N(5) - 2} })...)
 	case choice < 5 || depth == 0:
-		return column.In(m.IntN(columns+1)-1, column.Span{First: m.Uint32N(2), Last: 1 + m.Uint32N(4)}, column.Span{First: 7, Last: 70_001})
+		return scan.In(m.IntN(columns+1)-1, scan.Span{First: m.Uint32N(2), Last: 1 + m.Uint32N(4)}, scan.Span{First: 7, Last: 70_001})
 	case choice == 5:
-		return &column.Filter{Op: column.OpNot, Children: []*column.Filter{m.filter(columns, depth-1)}}
+		return &scan.Filter{Op: scan.OpNot, Children: []*scan.Filter{m.filter(columns, depth-1)}}
 	default:
-		return &column.Filter{Op: oneOf(m, column.OpAnd, column.OpOr), Children: several(m.IntN(3), func() *column.Filter { return m.filter(columns, depth-1) })}
+		return &scan.Filter{Op: oneOf(m, scan.OpAnd, scan.OpOr), Children: several(m.IntN(3), func() *scan.Filter { return m.filter(columns, depth-1) })}
 	}
 }
 
 func (m *maker) read(table int) made {
 	n := &Node{Table: table, Days: oneOf(m, testDays, testDays, day.Range{First: 2, Last: 12}), Stored: oneOf(m, nil, nil, m.filter(3, 1))}
 	if n.Columns = several(m.IntN(3), func() int { return m.IntN(3) }); hasDays(m.tables[table]) && m.IntN(4) > 0 {
-		n.Columns = slices.Insert(n.Columns, 0, column.DayColumn)
+		n.Columns = slices.Insert(n.Columns, 0, scan.DayColumn)
 	}
 	if !hasDays(m.tables[table]) {
 		n.Stored = nil
@@ -195,20 +195,20 @@ func (m *maker) joinTo(n *Node, width int, right made) int {
 	}
 }
 
-func (m *maker) key(columns int) column.Key {
-	k := column.Key{Groups: 6, Column: m.IntN(columns+1) - 1}
+func (m *maker) key(columns int) scan.Key {
+	k := scan.Key{Groups: 6, Column: m.IntN(columns+1) - 1}
 	switch m.IntN(4) {
 	case 0:
-		k.Cases = several(1+m.IntN(3), func() column.Case { return column.Case{When: m.filter(columns, 1), Group: m.Uint32N(6)} })
+		k.Cases = several(1+m.IntN(3), func() scan.Case { return scan.Case{When: m.filter(columns, 1), Group: m.Uint32N(6)} })
 	case 1:
-		k.Bands = []column.Band{{Last: 1, Group: 3}, {First: 3, Last: 7, Group: 1, Width: m.Uint32N(3)}, {First: 9, Last: 1 << 30}}
+		k.Bands = []scan.Band{{Last: 1, Group: 3}, {First: 3, Last: 7, Group: 1, Width: m.Uint32N(3)}, {First: 9, Last: 1 << 30}}
 	}
 	return k
 }
 
 func (m *maker) program() *Program {
 	root := m.node(oneOf(m, 0, 1, 1, 1, 2, 2, 2, 3))
-	p := &Program{Root: root.Node, Scan: &column.Scan{Days: testDays}, Anchors: several(oneOf(m, 0, 1, 2), func() *Node { return m.read(0).Node })}
+	p := &Program{Root: root.Node, Scan: &scan.Scan{Days: testDays}, Anchors: several(oneOf(m, 0, 1, 2), func() *Node { return m.read(0).Node })}
 	// The first column mixes all of the root's, so that a fault in any of them shows in its sum.
 	mixed := Number(0)
 	for _, field := range fields(0, root.width) {
@@ -218,17 +218,17 @@ func (m *maker) program() *Program {
 		return Column{m.expr(0, root.width, 1), oneOf[uint32](m, 1, 5, 9, schema.MaxSize-1), m.IntN(3) == 0}
 	})...)
 	columns := len(p.Columns)
-	p.Scan.Measures = append(several(m.IntN(3), func() column.Measure {
-		measure := column.Measure{Kind: column.Kind(m.IntN(int(column.Distinct) + 1)), Column: m.IntN(columns), Where: oneOf(m, nil, m.filter(columns, 2))}
-		if key := m.key(columns); measure.Kind == column.Histogram || measure.Kind == column.Sum && m.IntN(2) == 0 {
+	p.Scan.Measures = append(several(m.IntN(3), func() scan.Measure {
+		measure := scan.Measure{Kind: scan.Kind(m.IntN(int(scan.Distinct) + 1)), Column: m.IntN(columns), Where: oneOf(m, nil, m.filter(columns, 2))}
+		if key := m.key(columns); measure.Kind == scan.Histogram || measure.Kind == scan.Sum && m.IntN(2) == 0 {
 			measure.Bins = &key
 		}
 		return measure
-	}), column.Measure{Kind: column.SumOfSquares})
+	}), scan.Measure{Kind: scan.SumOfSquares})
 	if m.IntN(3) == 0 {
 		limit := func() int { return oneOf(m, 0, 0, 0, 1, 2, 3) }
 		p.Limits, p.Day = Limits{limit(), limit(), limit(), limit(), limit()}, oneOf(m, nil, m.expr(0, root.width, 0), m.expr(0, root.width, 1))
-		p.Scan.Where, p.Scan.Keys = oneOf(m, nil, m.filter(columns, 2)), several(m.IntN(3), func() column.Key { return m.key(columns) })
+		p.Scan.Where, p.Scan.Keys = oneOf(m, nil, m.filter(columns, 2)), several(m.IntN(3), func() scan.Key { return m.key(columns) })
 	}
 	return p
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -159,7 +159,7 @@ func (p naive) read(n *Node) (out []tuple) {
 			continue
 		}
 		out = append(out, each(n.Columns, func(c int) int64 {
-			if c == column.DayColumn {
+			if c == scan.DayColumn {
 				return int64(row.Day)
 			} else if row.Codes[c] == table.Columns[c].Null() {
 				return Null
@@ -261,7 +261,7 @@ func naivePartition(n *Node, key tuple, rows []tuple) (out []tuple) {
 	return out
 }
 
-// scanned is a row as a column.Scan sees it.
+// scanned is a row as a scan.Scan sees it.
 type scanned struct {
 	table   *schema.Schema
 	codes   []uint32
@@ -272,26 +272,26 @@ type scanned struct {
 const unlisted = ^uint32(0)
 
 func (r scanned) code(c int) (code uint32, declared bool) {
-	if c == column.DayColumn {
+	if c == scan.DayColumn {
 		return r.dayCode, true
 	}
 	return r.codes[c], r.codes[c] < r.table.Columns[c].Size()
 }
 
-func (r scanned) passes(f *column.Filter) bool {
+func (r scanned) passes(f *scan.Filter) bool {
 	switch {
 	case f == nil:
 		return true
-	case f.Op == column.OpAnd:
+	case f.Op == scan.OpAnd:
 		return !slices.Contains(each(f.Children, r.passes), false)
-	case f.Op == column.OpOr:
+	case f.Op == scan.OpOr:
 		return slices.ContainsFunc(f.Children, r.passes)
-	case f.Op == column.OpNot:
+	case f.Op == scan.OpNot:
 		return !r.passes(f.Children[0])
-	case f.Op == column.OpIn:
+	case f.Op == scan.OpIn:
 		code, _ := r.code(f.Column)
-		return slices.ContainsFunc(f.Spans, func(s column.Span) bool { return s.First <= code && code <= s.Last })
-	case f.Op == column.OpAtMost:
+		return slices.ContainsFunc(f.Spans, func(s scan.Span) bool { return s.First <= code && code <= s.Last })
+	case f.Op == scan.OpAtMost:
 		sum, all := int64(0), true
 		for _, t := range f.Terms {
 			code, declared := r.code(t.Column)
@@ -299,15 +299,15 @@ func (r scanned) passes(f *column.Filter) bool {
 		}
 		return all && sum <= f.Bound
 	}
-	return f.Op == column.OpTrue
+	return f.Op == scan.OpTrue
 }
 
 // cell returns -1 if a key gives the row no group.
-func (r scanned) cell(keys ...column.Key) (cell int) {
+func (r scanned) cell(keys ...scan.Key) (cell int) {
 	for _, k := range keys {
 		code, _ := r.code(k.Column)
-		kase := slices.IndexFunc(k.Cases, func(c column.Case) bool { return r.passes(c.When) })
-		band := slices.IndexFunc(k.Bands, func(b column.Band) bool { return b.First <= code && code <= b.Last })
+		kase := slices.IndexFunc(k.Cases, func(c scan.Case) bool { return r.passes(c.When) })
+		band := slices.IndexFunc(k.Bands, func(b scan.Band) bool { return b.First <= code && code <= b.Last })
 		switch {
 		case kase >= 0:
 			code = k.Cases[kase].Group
@@ -323,7 +323,7 @@ func (r scanned) cell(keys ...column.Key) (cell int) {
 
 // derived returns the patient's rows of the derived table that pass the scan's filter and have a group, in order.
 func (p naive) derived(program *Program) (rows []scanned) {
-	anchors, scan, table := program.Anchors, program.Scan, derivedTable(program)
+	anchors, spec, table := program.Anchors, program.Scan, derivedTable(program)
 	for n := range p.widths {
 		if len(program.Anchors) == 0 && n.Op == Read && hasDays(p.tables[n.Table]) {
 			anchors = append(anchors, n)
@@ -333,7 +333,7 @@ func (p naive) derived(program *Program) (rows []scanned) {
 		return nil
 	}
 	for _, row := range p.run(program.Root) {
-		d := naiveValue(cmp.Or(program.Day, Number(int64(scan.Days.First))), row)
+		d := naiveValue(cmp.Or(program.Day, Number(int64(spec.Days.First))), row)
 		r := scanned{table, each(program.Columns, func(c Column) uint32 {
 			x := naiveValue(c.Value, row)
 			clamped := min(max(x, 0), int64(c.Size)-1)
@@ -343,8 +343,8 @@ func (p naive) derived(program *Program) (rows []scanned) {
 				return unlisted
 			}
 			return uint32(clamped)
-		}), uint32(d - int64(scan.Days.First))}
-		if int64(scan.Days.First) <= d && d <= int64(scan.Days.Last) && r.passes(scan.Where) && r.cell(scan.Keys...) >= 0 {
+		}), uint32(d - int64(spec.Days.First))}
+		if int64(spec.Days.First) <= d && d <= int64(spec.Days.Last) && r.passes(spec.Where) && r.cell(spec.Keys...) >= 0 {
 			rows = append(rows, r)
 		}
 	}
@@ -379,35 +379,35 @@ func naiveRun(tables []*schema.Schema, program *Program, bucket Memory) [][]big.
 			patients[row.Patient][table] = append(patients[row.Patient][table], row)
 		}
 	}
-	scan, l := program.Scan, program.Limits
-	cells := each(scan.Measures, func(m column.Measure) []big.Int { return make([]big.Int, scan.Groups()*m.BinCount()) })
+	spec, l := program.Scan, program.Limits
+	cells := each(spec.Measures, func(m scan.Measure) []big.Int { return make([]big.Int, spec.Groups()*m.BinCount()) })
 	for _, own := range patients {
 		rows := naive{tables, own, v.widths}.derived(program)
 		rows = naiveLimit(rows, l.RowsPerDay, l.Days, func(r scanned) int { return int(r.dayCode) })
-		rows = naiveLimit(rows, l.RowsPerGroup, l.Groups, func(r scanned) int { return r.cell(scan.Keys...) })
+		rows = naiveLimit(rows, l.RowsPerGroup, l.Groups, func(r scanned) int { return r.cell(spec.Keys...) })
 		rows = naiveLimit(rows, l.Rows, 0, func(scanned) int { return 0 })
-		for i, m := range scan.Measures {
-			naiveMeasure(cells[i], m, scan.Keys, rows)
+		for i, m := range spec.Measures {
+			naiveMeasure(cells[i], m, spec.Keys, rows)
 		}
 	}
 	return cells
 }
 
-func naiveMeasure(cells []big.Int, m column.Measure, keys []column.Key, rows []scanned) {
+func naiveMeasure(cells []big.Int, m scan.Measure, keys []scan.Key, rows []scanned) {
 	if m.Bins != nil {
 		keys = append(slices.Clone(keys), *m.Bins)
 	}
 	seen := map[int]bool{}
 	for _, r := range rows {
 		cell, term := r.cell(keys...), big.NewInt(1)
-		if cell < 0 || !r.passes(m.Where) || m.Kind == column.Distinct && seen[cell] {
+		if cell < 0 || !r.passes(m.Where) || m.Kind == scan.Distinct && seen[cell] {
 			continue
 		}
-		if seen[cell] = true; m.Kind == column.Sum || m.Kind == column.SumOfSquares {
+		if seen[cell] = true; m.Kind == scan.Sum || m.Kind == scan.SumOfSquares {
 			code, declared := r.code(m.Column)
 			term.SetInt64(int64(code) * truth(declared))
 		}
-		if m.Kind == column.SumOfSquares {
+		if m.Kind == scan.SumOfSquares {
 			term.Mul(term, term)
 		}
 		cells[cell].Add(&cells[cell], term)

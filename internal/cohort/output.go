@@ -3,7 +3,7 @@ package cohort
 import (
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -14,12 +14,12 @@ type output struct {
 	limits   Limits // less those that no patient can reach
 	groups   int
 	measures []measure
-	result   *column.Checked
+	result   *scan.Checked
 	bytes    int64
 }
 
 type measure struct {
-	kind column.Kind
+	kind scan.Kind
 	// A row adds to its cell, unless that is Null. A sum adds the code.
 	cell, code value
 }
@@ -69,26 +69,26 @@ func (c *compiler) output(p *Program) (*output, error) {
 		group = Number(0)
 	}
 	rows, group = c.project(rows, append(fields(0, len(sizes)), group)), At(len(sizes))
-	rows = c.filter(rows, Apply(And, sizes.declared(column.DayColumn), sizes.filter(p.Scan.Where), Apply(Not, Apply(IsNull, group))))
+	rows = c.filter(rows, Apply(And, sizes.declared(scan.DayColumn), sizes.filter(p.Scan.Where), Apply(Not, Apply(IsNull, group))))
 	o := &output{rows: rows, groups: p.Scan.Groups()}
 	c.limit(o, p.Limits)
 
 	counted := *p.Scan
 	counted.Measures = slices.Clone(counted.Measures)
 	for i, m := range p.Scan.Measures {
-		if m.Kind == column.Distinct {
-			counted.Measures[i].Kind = column.Count
+		if m.Kind == scan.Distinct {
+			counted.Measures[i].Kind = scan.Count
 		}
 		o.measures = append(o.measures, c.measure(m, sizes, rows.shape))
 		o.bytes += int64(o.groups) * int64(16*m.BinCount()+4)
 	}
 	c.time(rows.rows, int64(len(o.measures))*2*loopTime+c.accesses(int64(len(o.measures)), o.bytes))
 	var err error
-	o.result, err = column.Check(derivedTable(p), &counted)
+	o.result, err = scan.Check(derivedTable(p), &counted)
 	return o, err
 }
 
-func (c *compiler) measure(m column.Measure, sizes codes, rows shape) measure {
+func (c *compiler) measure(m scan.Measure, sizes codes, rows shape) measure {
 	compiled, cell, tests := measure{kind: m.Kind}, At(len(sizes)), []*Expr(nil)
 	if m.Bins != nil {
 		cell = sizes.cell(cell, m.Bins)
@@ -96,24 +96,24 @@ func (c *compiler) measure(m column.Measure, sizes codes, rows shape) measure {
 	if m.Where != nil {
 		tests = append(tests, sizes.filter(m.Where))
 	}
-	if m.Kind == column.Sum || m.Kind == column.SumOfSquares {
+	if m.Kind == scan.Sum || m.Kind == scan.SumOfSquares {
 		compiled.code, tests = c.value(codeAt(m.Column), rows), append(tests, sizes.declared(m.Column))
 	}
 	if tests != nil {
 		cell = onlyIf(allOf(tests), cell)
 	}
-	if compiled.cell = c.value(cell, rows); m.Kind == column.Distinct && rows.rows.total <= 1 {
-		compiled.kind = column.Count
+	if compiled.cell = c.value(cell, rows); m.Kind == scan.Distinct && rows.rows.total <= 1 {
+		compiled.kind = scan.Count
 	}
 	return compiled
 }
 
 // start returns a function that adds a batch of the output's rows to a partial.
-func (o *output) start(state *memory, partial *column.Partial) func(w *worker, r relation) {
+func (o *output) start(state *memory, partial *scan.Partial) func(w *worker, r relation) {
 	limiter := o.newLimiter(state)
-	cells, lastPatients := make([][]column.Cell, len(o.measures)), make([][]uint32, len(o.measures))
+	cells, lastPatients := make([][]scan.Cell, len(o.measures)), make([][]uint32, len(o.measures))
 	for i, m := range o.measures {
-		if cells[i] = partial.Cells(i); m.kind == column.Distinct {
+		if cells[i] = partial.Cells(i); m.kind == scan.Distinct {
 			lastPatients[i] = state.positions.zeros(o.groups)
 		}
 	}
@@ -129,10 +129,10 @@ func (o *output) start(state *memory, partial *column.Partial) func(w *worker, r
 			}
 			for from, to := range w.Parts(len(at), sharedCacheTime) {
 				switch m.kind {
-				case column.Distinct:
+				case scan.Distinct:
 					addPatients(cells[i], at[from:to], r.patients[from:to], lastPatients[i], stamp)
-				case column.Sum, column.SumOfSquares:
-					addCodes(cells[i], at[from:to], codes[from:to], m.kind == column.SumOfSquares)
+				case scan.Sum, scan.SumOfSquares:
+					addCodes(cells[i], at[from:to], codes[from:to], m.kind == scan.SumOfSquares)
 				default:
 					addRows(cells[i], at[from:to])
 				}
@@ -143,13 +143,13 @@ func (o *output) start(state *memory, partial *column.Partial) func(w *worker, r
 
 // In the next three, a row whose cell is Null adds 0 to the first cell. That needs no branch.
 
-func addRows(cells []column.Cell, at vector) {
+func addRows(cells []scan.Cell, at vector) {
 	for _, cell := range at {
 		cells[cell&^Null].Low += uint64(truth(cell != Null))
 	}
 }
 
-func addCodes(cells []column.Cell, at, codes vector, squared bool) {
+func addCodes(cells []scan.Cell, at, codes vector, squared bool) {
 	for row, cell := range at {
 		term, total := uint64(choose(cell == Null, 0, codes[row]*choose(squared, codes[row], 1))), &cells[cell&^Null]
 		total.Low += term
@@ -158,7 +158,7 @@ func addCodes(cells []column.Cell, at, codes vector, squared bool) {
 }
 
 // addPatients counts a row only if the last patient counted in its cell was another.
-func addPatients(cells []column.Cell, at vector, patients, last []uint32, firstStamp uint32) {
+func addPatients(cells []scan.Cell, at vector, patients, last []uint32, firstStamp uint32) {
 	for row, cell := range at {
 		before := last[cell&^Null]
 		after := uint32(choose(cell == Null, int64(before), int64(firstStamp+patients[row])))

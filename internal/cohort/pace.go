@@ -3,14 +3,14 @@ package cohort
 import (
 	"iter"
 
-	"ration/internal/column"
+	"ration/internal/planes"
 )
 
 // One patient can have tens of thousands of rows in a batch, or far more pairs. So every loop over
 // them counts its work on a pacer, in the nanoseconds of price.go.
-type pacer = column.Pacer
+type pacer = planes.Pacer
 
-const pauseTime = column.PauseTime
+const pauseTime = planes.PauseTime
 
 // paced yields some items and their positions, with pauses. Each takes rowTime.
 func paced[Item any](p *pacer, items []Item, rowTime int) iter.Seq2[int, Item] {

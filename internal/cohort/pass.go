@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/planes"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -45,12 +46,12 @@ func (c *compiler) passesFor(readings []*Reading) (passes []*Pass, err error) {
 // read together, so only the first of them has to fetch each piece of the patient's state.
 func (c *compiler) finish(p *Pass) (err error) {
 	first := p.readings[0]
-	filters := &column.Scan{Days: first.Days, Measures: each(p.readings, func(r *Reading) column.Measure { return column.Measure{Where: r.filter()} })}
-	if filters.Weigh(first.Table, column.MaxProgramBytes-c.tableBytes) != nil {
+	filters := &scan.Scan{Days: first.Days, Measures: each(p.readings, func(r *Reading) scan.Measure { return scan.Measure{Where: r.filter()} })}
+	if planes.Weigh(first.Table, filters, scan.MaxProgramBytes-c.tableBytes) != nil {
 		return fmt.Errorf("%w: its conditions list too many values", ErrTooLarge)
 	}
 	// The measures only kept the filters apart while they were weighed. Nothing is counted here.
-	filters.Measures, filters.Where = nil, &column.Filter{Op: column.OpOr, Children: each(p.readings, (*Reading).filter)}
+	filters.Measures, filters.Where = nil, &scan.Filter{Op: scan.OpOr, Children: each(p.readings, (*Reading).filter)}
 	c.tableBytes += filters.ProgramBytes
 	c.time(first.days(), int64(filters.Shift(first.Table)))
 	c.priceColdDays(p)
@@ -66,8 +67,8 @@ func (c *compiler) finish(p *Pass) (err error) {
 			c.time(r.rows(), int64(8+4*len(r.Columns))*loopTime)
 		}
 	}
-	p.reader, err = segment.NewReader(first.Table, first.Days, each(p.readings, func(r *Reading) column.Choice {
-		return column.Choice{Where: r.filter(), Columns: r.Columns, Days: r.usesDays}
+	p.reader, err = segment.NewReader(first.Table, first.Days, each(p.readings, func(r *Reading) planes.Choice {
+		return planes.Choice{Where: r.filter(), Columns: r.Columns, Days: r.usesDays}
 	})...)
 	return err
 }
@@ -92,15 +93,15 @@ func (c *compiler) priceColdDays(p *Pass) {
 
 // filter also leaves out a row if one of the reading's columns has a code that a later revision of the schema declares.
 // The program has no number for such a code, and so would take it for another, or for NULL.
-func (r *Reading) filter() *column.Filter {
-	tests := []*column.Filter{r.Where}
+func (r *Reading) filter() *scan.Filter {
+	tests := []*scan.Filter{r.Where}
 	for _, position := range r.Columns {
 		if c := &r.Table.Columns[position]; c.Type == schema.Category {
-			tests = append(tests, column.In(position, column.Span{Last: c.Size()}))
+			tests = append(tests, scan.In(position, scan.Span{Last: c.Size()}))
 		}
 	}
 	if len(tests) == 1 {
 		return r.Where
 	}
-	return &column.Filter{Op: column.OpAnd, Children: slices.DeleteFunc(tests, func(test *column.Filter) bool { return test == nil })}
+	return &scan.Filter{Op: scan.OpAnd, Children: slices.DeleteFunc(tests, func(test *scan.Filter) bool { return test == nil })}
 }

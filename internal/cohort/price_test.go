@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -30,7 +30,7 @@ func eventTables(rowsPerDay int) []*schema.Schema {
 
 // methodPrograms has a program for each of the engine's methods. All but the last two take a time in proportion to the rows.
 func methodPrograms() map[string]*Program {
-	rows := &Node{Days: tenYears, Columns: []int{column.DayColumn, 0, 1}}
+	rows := &Node{Days: tenYears, Columns: []int{scan.DayColumn, 0, 1}}
 	both, one := []*Node{rows, rows}, []*Node{rows}
 	gap := Apply(Subtract, At(3), At(0))
 	soon, latest := within(gap, Span{First: 1, Last: 30}), []Sort{{Value: At(0), Descending: true}}
@@ -52,12 +52,12 @@ func methodPrograms() map[string]*Program {
 	}
 	programs := map[string]*Program{}
 	for name, root := range roots {
-		programs[name] = &Program{Root: root, Columns: []Column{{Value: At(1), Size: 74_000}}, Scan: &column.Scan{
-			Days: tenYears, Measures: []column.Measure{{Kind: column.Sum}},
+		programs[name] = &Program{Root: root, Columns: []Column{{Value: At(1), Size: 74_000}}, Scan: &scan.Scan{
+			Days: tenYears, Measures: []scan.Measure{{Kind: scan.Sum}},
 		}}
 	}
 	limited := programs["limits"]
-	limited.Day, limited.Limits, limited.Scan.Keys = At(0), Limits{Groups: 1999}, []column.Key{{Groups: 74_000}}
+	limited.Day, limited.Limits, limited.Scan.Keys = At(0), Limits{Groups: 1999}, []scan.Key{{Groups: 74_000}}
 	return programs
 }
 
@@ -95,7 +95,7 @@ func mustCheck(t testing.TB, tables []*schema.Schema, p *Program) *Checked {
 	return checked
 }
 
-func mustAdd(t testing.TB, checked *Checked, bucket Bucket) *column.Partial {
+func mustAdd(t testing.TB, checked *Checked, bucket Bucket) *scan.Partial {
 	t.Helper()
 	partial := checked.Result().NewPartial()
 	if err := checked.Add(partial, bucket, always); err != nil {
@@ -142,7 +142,7 @@ func TestSegmentsGiveTheSameResultWithinTheMemoryBound(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		got := mustAdd(t, checked, segments).Cells(0)
 		runtime.ReadMemStats(&after)
-		if !slices.Equal(got, mustAdd(t, checked, plain).Cells(0)) || slices.Equal(got, make([]column.Cell, len(got))) {
+		if !slices.Equal(got, mustAdd(t, checked, plain).Cells(0)) || slices.Equal(got, make([]scan.Cell, len(got))) {
 			t.Errorf("%s counts nothing, or differs between segments and plain rows", name)
 		}
 		if most := checked.Bytes(1024, 1, func(*Reading) int64 { return int64(len(plain[0])) }); int64(after.TotalAlloc-before.TotalAlloc) > most {
@@ -165,7 +165,7 @@ func TestWhatCouldOverflowIsRefused(t *testing.T) {
 		"terms":     {Op: Filter, Inputs: []*Node{rows}, Where: long},
 		"unions":    doubled,
 	} {
-		if _, err := Check(eventTables(16), &Program{Root: root, Scan: &column.Scan{Days: tenYears}}); !errors.Is(err, ErrTooLarge) {
+		if _, err := Check(eventTables(16), &Program{Root: root, Scan: &scan.Scan{Days: tenYears}}); !errors.Is(err, ErrTooLarge) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -188,7 +188,7 @@ func BenchmarkWorstPatient(b *testing.B) {
 		rowsPerDay, tables, programs := c.rowsPerDay, eventTables(c.rowsPerDay), methodPrograms()
 		if c.indexed {
 			tables[0].Columns[0] = schema.Column{Type: schema.Category, Values: make([]string, 600_000)}
-			programs["read"].Root.Stored = column.In(0, column.Span{Last: 73_999}) // all programs share that node
+			programs["read"].Root.Stored = scan.In(0, scan.Span{Last: 73_999}) // all programs share that node
 		}
 		without, _ := busyPatients(b, tables[0], 0)
 		with, _ := busyPatients(b, tables[0], 8) // one would let the processor learn all their branches

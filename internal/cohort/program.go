@@ -3,7 +3,7 @@
 //
 // A Program is a tree of relational operators. Every row belongs to one patient, and no operator
 // can name a patient or see the rows of two. So every join is also a join on the patient, and every
-// group is also a group by patient. The tree yields a derived table, and a column.Scan of that
+// group is also a group by patient. The tree yields a derived table, and a scan.Scan of that
 // table is the one aggregate that crosses patients.
 //
 // A result depends only on which rows each patient has. It does not depend on the order in which
@@ -13,8 +13,8 @@ package cohort
 import (
 	"math"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 )
 
 // Null is the value that stands for SQL's NULL. Every other value is an ordinary integer.
@@ -29,11 +29,11 @@ type Program struct {
 	Anchors []*Node
 	// Columns are the derived table's, computed from each of Root's rows.
 	Columns []Column
-	// Day is each row's day, which the scan knows as column.DayColumn. A row is left out if its day is
+	// Day is each row's day, which the scan knows as scan.DayColumn. A row is left out if its day is
 	// Null or outside Scan.Days. If Day is nil, all rows have the first of those days.
 	Day *Expr
 	// Scan aggregates the derived table. Its Jitter is the whole program's.
-	Scan   *column.Scan
+	Scan   *scan.Scan
 	Limits Limits
 }
 
@@ -108,9 +108,9 @@ type Node struct {
 	// Table is a position among the dataset's tables. A table of patients ignores Days, and takes no Stored.
 	Table  int
 	Days   day.Range
-	Stored *column.Filter // as in a column.Scan of the table over Days; nil passes every row
+	Stored *scan.Filter // as in a scan.Scan of the table over Days; nil passes every row
 	// Columns are positions in the table. Each yields its code, from 0 to Size-1, or Null. A code that was declared
-	// after the program's revision of the schema reads as Size. column.DayColumn yields the day.Day itself.
+	// after the program's revision of the schema reads as Size. scan.DayColumn yields the day.Day itself.
 	Columns []int
 
 	Where      *Expr // nil is true

@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -21,7 +22,7 @@ const (
 type Reading struct {
 	Table   *schema.Schema
 	Days    day.Range
-	Where   *column.Filter
+	Where   *scan.Filter
 	Columns []int // never column.DayColumn
 
 	index, position int // among the program's readings, and of the table
@@ -66,7 +67,7 @@ func (c *compiler) reading(n *Node) (*Reading, []int) {
 		c.readings = append(c.readings, r)
 	}
 	return r, each(n.Columns, func(stored int) (place int) {
-		if stored == column.DayColumn {
+		if stored == scan.DayColumn {
 			r.usesDays = true
 			return stored
 		}
@@ -83,7 +84,7 @@ func (c *compiler) readingOfRows(n *Node) *Reading {
 
 func (r *Reading) shape(places []int) shape {
 	return shape{r.rows(), each(places, func(place int) facts {
-		if place == column.DayColumn {
+		if place == scan.DayColumn {
 			return facts{least: int64(r.Days.First), most: int64(r.Days.Last), alike: r.rows().perDay, distinct: r.days().total, ascending: true}
 		}
 		return between(0, int64(r.Table.Columns[r.Columns[place]].Size()), true)
@@ -172,9 +173,9 @@ func (w *worker) makeRoomToUnshelve() {
 			rows = max(rows, (len(s.full)+1)*pageRows)
 		}
 		rows += 1 + rand.IntN(shelfPatients+rows/4)
-		room := relation{column.Fresh[uint32](w.pacer, rows), make([]vector, width)}
+		room := relation{planes.Fresh[uint32](w.pacer, rows), make([]vector, width)}
 		for c := range room.columns {
-			room.columns[c] = column.Fresh[int64](w.pacer, rows)
+			room.columns[c] = planes.Fresh[int64](w.pacer, rows)
 		}
 		return room
 	})
@@ -250,6 +251,6 @@ func (c *compiler) read(n *Node) *step {
 		all := w.unshelved[r.index]
 		from, _ := slices.BinarySearch(all.patients, uint32(w.from))
 		to, _ := slices.BinarySearch(all.patients, uint32(w.to))
-		return relation{all.patients[from:to], each(places, func(place int) vector { return all.columns[place-column.DayColumn][from:to] })}
+		return relation{all.patients[from:to], each(places, func(place int) vector { return all.columns[place-scan.DayColumn][from:to] })}
 	}}
 }

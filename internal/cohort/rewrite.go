@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -44,10 +44,10 @@ func (all *criteria) add(read *Node, excluded bool) {
 	}
 	at := slices.IndexFunc(all.excluded, func(other *Node) bool { return other.Table == read.Table && other.Days == read.Days })
 	if at < 0 {
-		at, all.excluded = len(all.excluded), append(all.excluded, &Node{Table: read.Table, Days: read.Days, Stored: &column.Filter{Op: column.OpOr}})
+		at, all.excluded = len(all.excluded), append(all.excluded, &Node{Table: read.Table, Days: read.Days, Stored: &scan.Filter{Op: scan.OpOr}})
 	}
 	either := all.excluded[at].Stored
-	either.Children = append(either.Children, cmp.Or(read.Stored, &column.Filter{Op: column.OpTrue}))
+	either.Children = append(either.Children, cmp.Or(read.Stored, &scan.Filter{Op: scan.OpTrue}))
 }
 
 func withFirstInput(n, input *Node) *Node {
@@ -61,7 +61,7 @@ func withFirstInput(n, input *Node) *Node {
 
 // countsOnlyPatients reports whether a program's result stays the same if a row of its root is repeated.
 func countsOnlyPatients(p *Program) bool {
-	return p.Limits == Limits{} && !slices.ContainsFunc(p.Scan.Measures, func(m column.Measure) bool { return m.Kind != column.Distinct })
+	return p.Limits == Limits{} && !slices.ContainsFunc(p.Scan.Measures, func(m scan.Measure) bool { return m.Kind != scan.Distinct })
 }
 
 // withoutRepeats returns a node with the same different rows, in which a Read of no columns is a fold. It then shelves nothing.

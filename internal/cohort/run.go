@@ -8,8 +8,9 @@ import (
 	"sync"
 	"unsafe"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -25,9 +26,9 @@ type Bucket interface {
 }
 
 // Chunk is some of a reading's rows. Its values are 0 for NULL, and otherwise the code plus 1.
-type Chunk = column.Batch
+type Chunk = planes.Batch
 
-const mostChunkRows = column.BatchRows
+const mostChunkRows = planes.BatchRows
 
 // worker is the state of one run of a program on one bucket.
 type worker struct {
@@ -56,19 +57,19 @@ type worker struct {
 }
 
 // Add runs the program on a bucket, on the caller's core, and adds the result to a partial that came from Result.
-// It calls proceed between short steps. If that returns false, Add returns column.ErrStopped.
+// It calls proceed between short steps. If that returns false, Add returns scan.ErrStopped.
 // After any error the partial is useless. No row can cause an error.
-func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() bool) error {
+func (c *Checked) Add(partial *scan.Partial, bucket Bucket, proceed func() bool) error {
 	return c.AddRound(partial, bucket, 0, 1, proceed)
 }
 
 // AddRound is Add for the patients whose numbers leave round when they are divided by rounds.
 // Each round reads the whole bucket, and holds only its own patients' rows.
-func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds int, proceed func() bool) error {
+func (c *Checked) AddRound(partial *scan.Partial, bucket Bucket, round, rounds int, proceed func() bool) error {
 	w := newWorker(c.roomBits(), proceed)
 	defer w.retire()
 	if !c.buildTables(w.Pause) {
-		return column.ErrStopped
+		return scan.ErrStopped
 	}
 	w.Checked, w.narrowed = c, rounds > 1
 	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), uint8(truth(rounds == 1)))
@@ -89,7 +90,7 @@ func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds
 		w.runShelf(tally)
 	}
 	if w.Stopped() {
-		return column.ErrStopped
+		return scan.ErrStopped
 	}
 	return nil
 }
@@ -158,7 +159,7 @@ func (w *worker) readAll(bucket Bucket) error {
 			}
 		}
 		if w.Stopped() {
-			return column.ErrStopped
+			return scan.ErrStopped
 		} else if err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@ import (
 	"flag"
 	"testing"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -66,7 +66,7 @@ func TestAddStopsWheneverItIsTold(t *testing.T) {
 	rows := &Node{Days: testDays, Columns: []int{0}}
 	pairs := &Node{Op: Semi, Inputs: []*Node{rows, rows}, Where: Apply(Multiply, At(0), At(1))}
 	m.tables[0].Columns[0].Max = 9
-	checked, err := Check(m.tables, &Program{Root: pairs, Scan: &column.Scan{Days: testDays}})
+	checked, err := Check(m.tables, &Program{Root: pairs, Scan: &scan.Scan{Days: testDays}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,7 +78,7 @@ func TestAddStopsWheneverItIsTold(t *testing.T) {
 		})
 		if err == nil && calls <= allowed && allowed >= 3 {
 			return
-		} else if !errors.Is(err, column.ErrStopped) || calls != allowed+1 {
+		} else if !errors.Is(err, scan.ErrStopped) || calls != allowed+1 {
 			t.Fatalf("told to stop after %d steps, it asked %d times and returned %v", allowed, calls, err)
 		}
 	}
@@ -88,7 +88,7 @@ func TestAStoppedRunLeavesNothingForTheNext(t *testing.T) {
 	tables := eventTables(2)
 	segments, plain := busyPatients(t, tables[0], 1)
 	checked := mustCheck(t, tables, methodPrograms()["walk"])
-	if err := checked.Add(checked.Result().NewPartial(), segments, func() bool { return false }); !errors.Is(err, column.ErrStopped) {
+	if err := checked.Add(checked.Result().NewPartial(), segments, func() bool { return false }); !errors.Is(err, scan.ErrStopped) {
 		t.Fatal(err)
 	}
 	if got, want := mustAdd(t, checked, segments).Cells(0)[0], mustAdd(t, checked, plain).Cells(0)[0]; got != want {

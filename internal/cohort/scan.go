@@ -1,6 +1,8 @@
 package cohort
 
-import "ration/internal/column"
+import (
+	"ration/internal/scan"
+)
 
 // The limits on a patient need each row's group, so the engine computes a scan's filters and keys itself. This file
 // restates them as expressions of a row that has the day's code, and then each column's.
@@ -8,7 +10,7 @@ import "ration/internal/column"
 // codes lists the sizes of such a row's columns, which are also their codes for NULL.
 type codes []int64
 
-func codeAt(position int) *Expr { return At(position - column.DayColumn) }
+func codeAt(position int) *Expr { return At(position - scan.DayColumn) }
 
 func within(e *Expr, spans ...Span) *Expr { return &Expr{Kind: In, Args: []*Expr{e}, Spans: spans} }
 
@@ -16,34 +18,34 @@ func within(e *Expr, spans ...Span) *Expr { return &Expr{Kind: In, Args: []*Expr
 func onlyIf(test, e *Expr) *Expr { return Apply(Case, test, e, Number(Null)) }
 
 func (sizes codes) declared(position int) *Expr {
-	return within(codeAt(position), Span{Last: sizes[position-column.DayColumn] - 1})
+	return within(codeAt(position), Span{Last: sizes[position-scan.DayColumn] - 1})
 }
 
-func (sizes codes) filter(f *column.Filter) *Expr {
+func (sizes codes) filter(f *scan.Filter) *Expr {
 	switch {
 	case f == nil:
 		return Number(1)
-	case f.Op == column.OpNot:
+	case f.Op == scan.OpNot:
 		return Apply(Not, sizes.filter(f.Children[0]))
-	case f.Op == column.OpAnd && len(f.Children) > 0:
+	case f.Op == scan.OpAnd && len(f.Children) > 0:
 		return Apply(And, each(f.Children, sizes.filter)...)
-	case f.Op == column.OpOr && len(f.Children) > 0:
+	case f.Op == scan.OpOr && len(f.Children) > 0:
 		return Apply(Or, each(f.Children, sizes.filter)...)
-	case f.Op == column.OpIn:
-		return within(codeAt(f.Column), each(f.Spans, func(s column.Span) Span { return Span{First: int64(s.First), Last: int64(s.Last)} })...)
-	case f.Op == column.OpAtMost:
+	case f.Op == scan.OpIn:
+		return within(codeAt(f.Column), each(f.Spans, func(s scan.Span) Span { return Span{First: int64(s.First), Last: int64(s.Last)} })...)
+	case f.Op == scan.OpAtMost:
 		sum, tests := Number(0), []*Expr(nil)
 		for _, t := range f.Terms {
 			sum, tests = Apply(Add, sum, Apply(Multiply, codeAt(t.Column), Number(t.Factor))), append(tests, sizes.declared(t.Column))
 		}
 		return allOf(append(tests, Apply(AtMost, sum, Number(min(max(f.Bound, -MaxValue), MaxValue)))))
 	default:
-		return Number(truth(f.Op == column.OpTrue || f.Op == column.OpAnd))
+		return Number(truth(f.Op == scan.OpTrue || f.Op == scan.OpAnd))
 	}
 }
 
 // key returns a row's group, or Null.
-func (sizes codes) key(k *column.Key) *Expr {
+func (sizes codes) key(k *scan.Key) *Expr {
 	if len(k.Cases) > 0 {
 		var arms []*Expr
 		for _, c := range k.Cases {
@@ -57,27 +59,27 @@ func (sizes codes) key(k *column.Key) *Expr {
 	}
 	// A band gives Group + (code-First)/Width. One with no Width takes no steps.
 	var stepped, wide bool
-	ofBand := func(part func(column.Band) uint32) *Expr {
-		return &Expr{Kind: Map, Args: []*Expr{code}, Spans: each(k.Bands, func(b column.Band) Span {
+	ofBand := func(part func(scan.Band) uint32) *Expr {
+		return &Expr{Kind: Map, Args: []*Expr{code}, Spans: each(k.Bands, func(b scan.Band) Span {
 			stepped, wide = stepped || b.Width > 0, wide || b.Width > 1
 			return Span{int64(b.First), int64(b.Last), int64(part(b))}
 		})}
 	}
-	group := ofBand(func(b column.Band) uint32 { return b.Group })
+	group := ofBand(func(b scan.Band) uint32 { return b.Group })
 	if !stepped {
 		return group
 	}
-	steps := Apply(Subtract, code, ofBand(func(b column.Band) uint32 { return b.First }))
+	steps := Apply(Subtract, code, ofBand(func(b scan.Band) uint32 { return b.First }))
 	if wide {
-		steps = Apply(Coalesce, Apply(Divide, steps, ofBand(func(b column.Band) uint32 { return b.Width })), Number(0))
+		steps = Apply(Coalesce, Apply(Divide, steps, ofBand(func(b scan.Band) uint32 { return b.Width })), Number(0))
 	} else {
-		steps = Apply(Multiply, steps, ofBand(func(b column.Band) uint32 { return b.Width }))
+		steps = Apply(Multiply, steps, ofBand(func(b scan.Band) uint32 { return b.Width }))
 	}
 	return Apply(Add, group, steps)
 }
 
 // cell returns the number whose digits are those of an earlier number, which may be nil, and then a key's group.
-func (sizes codes) cell(earlier *Expr, k *column.Key) *Expr {
+func (sizes codes) cell(earlier *Expr, k *scan.Key) *Expr {
 	if earlier == nil {
 		return sizes.key(k)
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -24,10 +24,10 @@ func (tables Segments) Patients() (count int) {
 	return count
 }
 
-// Prepare does the steps of a run on a bucket that cannot pause: see [column.Scanner.Prepare]. It is for every bucket before any is added.
+// Prepare does the steps of a run on a bucket that cannot pause: see [planes.Scanner.Prepare]. It is for every bucket before any is added.
 func (c *Checked) Prepare(tables Segments, proceed func() bool) error {
 	if !c.buildTables(proceed) {
-		return column.ErrStopped
+		return scan.ErrStopped
 	}
 	for _, p := range c.passes {
 		if position := p.readings[0].position; position < len(tables) {

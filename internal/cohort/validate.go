@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -52,8 +52,8 @@ func validate(tables []*schema.Schema, p *Program) error {
 	return v.err
 }
 
-func (v *validator) scan(table *schema.Schema, s *column.Scan) {
-	if _, v.err = column.Check(table, s); v.err != nil {
+func (v *validator) scan(table *schema.Schema, s *scan.Scan) {
+	if _, v.err = scan.Check(table, s); v.err != nil {
 		return
 	}
 	v.filter(s.Where)
@@ -163,21 +163,21 @@ func (v *validator) read(n *Node) int {
 	}
 	table := v.tables[n.Table]
 	v.require(hasDays(table) || n.Stored == nil, "a read of a table of patients has a filter")
-	v.scan(table, &column.Scan{Days: daysOf(table, n), Where: n.Stored})
+	v.scan(table, &scan.Scan{Days: daysOf(table, n), Where: n.Stored})
 	v.fit(daysOf(table, n).Len() <= maxReadDays, "days")
 	for _, c := range n.Columns {
-		v.require(0 <= c && c < len(table.Columns) || c == column.DayColumn && hasDays(table), "the table has no such column")
+		v.require(0 <= c && c < len(table.Columns) || c == scan.DayColumn && hasDays(table), "the table has no such column")
 	}
 	return len(n.Columns)
 }
 
-// filter counts the terms of a filter that column.Check has accepted. That checks only the parts that are used.
-func (v *validator) filter(f *column.Filter) {
+// filter counts the terms of a filter that scan.Check has accepted. That checks only the parts that are used.
+func (v *validator) filter(f *scan.Filter) {
 	if f == nil {
 		return
 	}
-	combines := f.Op == column.OpAnd || f.Op == column.OpOr || f.Op == column.OpNot
-	v.require((combines || len(f.Children) == 0) && (f.Op == column.OpAtMost || len(f.Terms) == 0), "a filter has parts that it does not use")
+	combines := f.Op == scan.OpAnd || f.Op == scan.OpOr || f.Op == scan.OpNot
+	v.require((combines || len(f.Children) == 0) && (f.Op == scan.OpAtMost || len(f.Terms) == 0), "a filter has parts that it does not use")
 	if v.count(1+len(f.Terms), len(f.Spans)) {
 		for _, child := range f.Children {
 			v.filter(child)

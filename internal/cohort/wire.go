@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // programFormatRecords is the first format of a Program: this number, and then records. A record is a tag and the
@@ -43,14 +44,14 @@ func (r record) put(values ...int64) record {
 
 func (r record) list(values []int64) record { return r.put(int64(len(values))).put(values...) }
 
-func (r record) scan(s *column.Scan) record {
+func (r record) scan(s *scan.Scan) record {
 	data, _ := s.MarshalBinary() // it cannot fail
 	return append(r.put(int64(len(data))), data...)
 }
 
 // rows appends what decides which stored rows a Read yields.
 func (r record) rows(n *Node) record {
-	return r.put(int64(n.Table)).scan(&column.Scan{Days: n.Days, Where: n.Stored})
+	return r.put(int64(n.Table)).scan(&scan.Scan{Days: n.Days, Where: n.Stored})
 }
 
 type writer struct {
@@ -159,21 +160,21 @@ func (r *decoder) span() Span {
 	return Span{first, first + r.number(), r.number()}
 }
 
-func (r *decoder) scan() *column.Scan {
-	scan, size := &column.Scan{}, r.number()
-	if size < 0 || size > int64(len(r.rest)) || scan.UnmarshalBinary(r.rest[:size]) != nil {
+func (r *decoder) scan() *scan.Scan {
+	spec, size := &scan.Scan{}, r.number()
+	if size < 0 || size > int64(len(r.rest)) || spec.UnmarshalBinary(r.rest[:size]) != nil {
 		r.failed, size = true, 0
 	}
 	r.rest = r.rest[size:]
-	return scan
+	return spec
 }
 
 func (r *decoder) newNode() *Node {
 	n := &Node{Op: Operator(r.number()), Inputs: list(r, r.node)}
 	if n.Op == Read {
 		n.Table = r.small()
-		scan := r.scan()
-		n.Days, n.Stored, n.Columns = scan.Days, scan.Where, list(r, r.small)
+		spec := r.scan()
+		n.Days, n.Stored, n.Columns = spec.Days, spec.Where, list(r, r.small)
 		return n
 	}
 	n.Where, n.Values = r.expr(), list(r, r.expr)

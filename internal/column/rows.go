@@ -1,3 +1,6 @@
+// Package column holds rows column by column, as loads carry them. It has no clock, disk or network.
+//
+// Every value is a code from 0 to its column's Size, and the code Size is NULL.
 package column
 
 import (

@@ -2,14 +2,33 @@ package column
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
 
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// randomRows has a column of each of some widths in bits.
+func randomRows(seed uint64, count int, widths ...int) Rows {
+	random, rows := rand.New(rand.NewPCG(seed, 1)), Rows{Codes: make([][]uint32, len(widths))}
+	for range count {
+		rows.Patients = append(rows.Patients, random.Uint64())
+		for c, width := range widths {
+			rows.Codes[c] = append(rows.Codes[c], random.Uint32()>>(32-width))
+		}
+	}
+	return rows
+}
+
 func TestRowsSurviveUpload(t *testing.T) {
 	for seed := range uint64(30) {
-		m := newMaker(seed)
-		sent := m.rows(pick(m, 0, 1, 300))
+		sent := randomRows(seed, []int{0, 1, 300}[seed%3], 8, 1, 16, 17, 24, 32)
 		var got Rows
 		if err := got.UnmarshalBinary(must(sent.MarshalBinary())); err != nil {
 			t.Fatal(err)
@@ -21,7 +40,7 @@ func TestRowsSurviveUpload(t *testing.T) {
 }
 
 func TestDamagedUploadsAreRefused(t *testing.T) {
-	data := must(randomRows(tableOf(3, 70_000), 5).MarshalBinary())
+	data := must(randomRows(1, 5, 2, 17).MarshalBinary())
 	body := data[:len(data)-checksumBytes]
 	damaged := [][]byte{body, seal(append(slices.Clone(body), 0))}
 	for size := range body {

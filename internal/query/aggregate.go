@@ -3,10 +3,10 @@ package query
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
+	"ration/internal/scan"
 )
 
 type aggregateKind uint8
@@ -210,7 +210,7 @@ func (p *planner) planAggregates() {
 }
 
 // rowsWithValue returns the rows that pass when, and on which an aggregate's argument is not NULL.
-func (p *planner) rowsWithValue(a *aggregate, when *column.Filter) *column.Filter {
+func (p *planner) rowsWithValue(a *aggregate, when *scan.Filter) *scan.Filter {
 	if a.argument == nil {
 		return when
 	}
@@ -220,7 +220,7 @@ func (p *planner) rowsWithValue(a *aggregate, when *column.Filter) *column.Filte
 	return p.all(when, p.filter(expr.NullTest(a.argument), expr.False))
 }
 
-func (p *planner) planCount(a *aggregate, when *column.Filter) {
+func (p *planner) planCount(a *aggregate, when *scan.Filter) {
 	when = p.rowsWithValue(a, when)
 	if a.scale = 1; a.patients {
 		a.sum = p.distinctOf(when)

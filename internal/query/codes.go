@@ -6,9 +6,9 @@ import (
 	"sort"
 	"strings"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/memo"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -29,17 +29,17 @@ var memoryOf = memo.Of(func(c *schema.Column) *categoryMemory {
 
 // codeSet is a set of texts as a category's codes.
 type codeSet struct {
-	codes      []column.Span
+	codes      []scan.Span
 	undeclared []string // as many, and as much of each, as notes can show
 }
 
 // codesIn returns the codes of a category that pass an In.
 func codesIn(c *schema.Column, in *expr.Node) codeSet {
 	find := func() (set codeSet, size int) {
-		set.codes = make([]column.Span, 0, len(in.Set))
+		set.codes = make([]scan.Span, 0, len(in.Set))
 		for _, value := range in.Set {
 			if code, found := codeOf(c, value.Text()); found {
-				set.codes = append(set.codes, column.Span{First: uint32(code), Last: uint32(code)})
+				set.codes = append(set.codes, scan.Span{First: uint32(code), Last: uint32(code)})
 			} else if len(set.undeclared) <= maxNotes {
 				set.undeclared = slices.Compact(append(set.undeclared, fmt.Sprintf("%.40s", value.Text())))
 			}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/bounding"
@@ -18,6 +17,7 @@ import (
 	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -140,9 +140,9 @@ func (d *derivedRows) complete() {
 const mostBoundingSteps = 5_000_000
 
 // measuredRows returns a filter that passes the rows which any of a scan's measures takes.
-func measuredRows(scan *column.Scan) *column.Filter {
-	measured := &column.Filter{Op: column.OpOr}
-	for _, measure := range scan.Measures {
+func measuredRows(spec *scan.Scan) *scan.Filter {
+	measured := &scan.Filter{Op: scan.OpOr}
+	for _, measure := range spec.Measures {
 		measured.Children = append(measured.Children, cmp.Or(measure.Where, everyRow))
 	}
 	return measured
@@ -251,7 +251,7 @@ func (p *Plan) Reads() (reads []TableDays) {
 		return []TableDays{{p.table.Position, p.Days}}
 	}
 	for _, read := range bounding.Reads(p.Program.Root) {
-		if read.Stored == nil || read.Stored.Op != column.OpFalse {
+		if read.Stored == nil || read.Stored.Op != scan.OpFalse {
 			reads = append(reads, TableDays{read.Table, read.Days})
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/query/bounding"
+	"ration/internal/scan"
 	"ration/internal/slicing"
 )
 
@@ -50,9 +50,9 @@ type anchoredSlice struct {
 // anchoredSlices returns the narrowest slice of each anchor that bounds every statistic.
 func (d *derivedRows) anchoredSlices() (found []anchoredSlice) {
 	for _, anchor := range d.reach.Rows.Anchors {
-		table, passing := d.dataset.Tables[anchor.Reads[0].Table], &column.Scan{}
+		table, passing := d.dataset.Tables[anchor.Reads[0].Table], &scan.Scan{}
 		for _, read := range anchor.Reads {
-			passing.Measures = append(passing.Measures, column.Measure{Where: read.Stored})
+			passing.Measures = append(passing.Measures, scan.Measure{Where: read.Stored})
 		}
 		candidate := anchoredSlice{sliceOf(table, passing), anchor.Reads, 1}
 		for _, s := range d.plan.statistics {
@@ -102,7 +102,7 @@ func (d *derivedRows) restrictTo(slice slicing.Slice) error {
 		}
 	}
 	for _, read := range chosen.reads {
-		read.Stored = &column.Filter{Op: column.OpAnd, Children: []*column.Filter{read.Stored, filterOf(d.dataset.Tables[read.Table], slice)}}
+		read.Stored = &scan.Filter{Op: scan.OpAnd, Children: []*scan.Filter{read.Stored, filterOf(d.dataset.Tables[read.Table], slice)}}
 	}
 	d.plan.Slice, d.plan.Program.Anchors = slice, chosen.reads
 	d.scaleSensitivities(chosen.dearer)

@@ -8,16 +8,16 @@ import (
 	"testing"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/bounding"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
 )
 
 // run returns a plan's exact result.
-func run(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) *column.Partial {
+func run(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) *scan.Partial {
 	return must(cohort.Run(dataset.Tables, programOf(plan), rows))
 }
 
@@ -25,7 +25,7 @@ func run(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) *column.Partia
 func programOf(plan *Plan) *cohort.Program {
 	program := plan.Program
 	if program == nil {
-		read := &cohort.Node{Op: cohort.Read, Table: plan.table.Position, Days: plan.Scan.Days, Columns: []int{column.DayColumn}}
+		read := &cohort.Node{Op: cohort.Read, Table: plan.table.Position, Days: plan.Scan.Days, Columns: []int{scan.DayColumn}}
 		program = &cohort.Program{Root: read, Day: cohort.At(0), Scan: plan.Scan}
 		for i, c := range plan.table.Columns {
 			read.Columns, program.Columns = append(read.Columns, i), append(program.Columns, cohort.Column{Value: cohort.At(i + 1), Size: c.Size()})
@@ -34,7 +34,7 @@ func programOf(plan *Plan) *cohort.Program {
 	return program
 }
 
-func runParts(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) (results []*column.Partial) {
+func runParts(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) (results []*scan.Partial) {
 	for _, part := range plan.Parts() {
 		results = append(results, run(part, dataset, rows))
 	}
@@ -66,7 +66,7 @@ func lossOverCharge(plan *Plan, dataset *schema.Dataset, patient cohort.Memory) 
 			}
 			if days[row.Day] = true; plan.Slice != "" && positionOf(table, plan.Slice) >= 0 {
 				f := filterOf(table, plan.Slice)
-				rowsInSlice += float64(len(intersection(f.Spans, []column.Span{{First: row.Codes[f.Column], Last: row.Codes[f.Column]}}))) / float64(table.Unit.RowsPerDay)
+				rowsInSlice += float64(len(intersection(f.Spans, []scan.Span{{First: row.Codes[f.Column], Last: row.Codes[f.Column]}}))) / float64(table.Unit.RowsPerDay)
 			}
 		}
 	}

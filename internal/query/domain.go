@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -62,7 +62,7 @@ func (p *Plan) decode(variable int, code uint32) expr.Value {
 
 // piece is a run of codes over which an expression has one value.
 type piece struct {
-	column.Span
+	scan.Span
 	value expr.Value
 	truth *expr.Range // see recheck
 }
@@ -105,7 +105,7 @@ func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value { return p.pieceA
 
 func (p *planner) pieceAt(n *expr.Node, code uint32) piece {
 	p.values[n.Reads] = p.decode(n.Reads, code)
-	return p.recheck(n, column.Span{First: code, Last: code}, n.Eval(p.values))
+	return p.recheck(n, scan.Span{First: code, Last: code}, n.Eval(p.values))
 }
 
 type tabulation struct {
@@ -147,7 +147,7 @@ func (t *tabulation) addIfConstant(first, last uint32) bool {
 	t.ranges[n.Reads] = expr.Between(t.decode(n.Reads, first), t.decode(n.Reads, last))
 	value, constant := n.Bound(t.ranges).Single()
 	if constant {
-		t.add(t.recheck(n, column.Span{First: first, Last: last}, value))
+		t.add(t.recheck(n, scan.Span{First: first, Last: last}, value))
 	}
 	return constant
 }

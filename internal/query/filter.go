@@ -6,12 +6,12 @@ import (
 	"sort"
 	"strings"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 )
 
 // condition returns the rows that pass a WHERE, which may be nil.
-func (p *planner) condition(n *expr.Node) *column.Filter {
+func (p *planner) condition(n *expr.Node) *scan.Filter {
 	if n == nil {
 		return everyRow
 	}
@@ -20,7 +20,7 @@ func (p *planner) condition(n *expr.Node) *column.Filter {
 
 // filter returns the rows for which a boolean has one of the wanted truth
 // values. Asking for a set is what turns three-valued logic into two-valued.
-func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
+func (p *planner) filter(n *expr.Node, wanted expr.Truths) *scan.Filter {
 	p.spend(n, 8)
 	switch {
 	case n.Op == expr.Constant && n.Value.Truth()&wanted != 0:
@@ -39,7 +39,7 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 	case (n.Function == expr.Less || n.Function == expr.AtMost) && isPlain(n.Args[0]) && isPlain(n.Args[1]) && n.Reads > dayVariable && !p.isCategory(n.Reads):
 		return p.among(n.Reads, p.beyondThreshold(n), wanted)
 	case n.Op != expr.And && n.Op != expr.Or && n.Reads != expr.ManyVariables:
-		var set []column.Span
+		var set []scan.Span
 		for _, piece := range p.tabulate(n, math.MaxInt) {
 			if piece.value.Truth()&wanted != 0 {
 				set = extend(set, piece.Span)
@@ -53,7 +53,7 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 	case n.Op == expr.And || n.Op == expr.Or:
 		// AND is the least of its terms and OR the greatest, with NULL between
 		// false and true, and what is wanted is now one end of that order.
-		children := make([]*column.Filter, len(n.Args))
+		children := make([]*scan.Filter, len(n.Args))
 		for i, arg := range n.Args {
 			children[i] = p.filter(arg, wanted)
 		}
@@ -65,7 +65,7 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 	if f := p.inequality(n, wanted); f != nil {
 		return f
 	}
-	var options []*column.Filter
+	var options []*scan.Filter
 	for _, b := range p.split(n) {
 		options = append(options, p.all(b.when, p.filter(b.value, wanted)))
 	}
@@ -74,7 +74,7 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *column.Filter {
 
 // listed returns the codes of a category that are in a list. It looks up the
 // list rather than evaluate the domain, which may be far longer.
-func (p *planner) listed(n *expr.Node) []column.Span {
+func (p *planner) listed(n *expr.Node) []scan.Span {
 	if set, known := p.lists[n]; known {
 		return slices.Clone(set)
 	}
@@ -85,14 +85,14 @@ func (p *planner) listed(n *expr.Node) []column.Span {
 		p.noteOf(c, "%.40q is not a declared value of %s, so no row has it.", value, c.Name)
 	}
 	if p.lists == nil {
-		p.lists = map[*expr.Node][]column.Span{}
+		p.lists = map[*expr.Node][]scan.Span{}
 	}
 	p.lists[n] = set.codes
 	return slices.Clone(p.lists[n])
 }
 
 // listedNumbers is listed for a column whose values ascend with its codes.
-func (p *planner) listedNumbers(n *expr.Node) (set []column.Span) {
+func (p *planner) listedNumbers(n *expr.Node) (set []scan.Span) {
 	const stepsPerSearch = 12
 	p.spend(n, stepsPerSearch*len(n.Set))
 	for _, value := range n.Set {
@@ -102,7 +102,7 @@ func (p *planner) listedNumbers(n *expr.Node) (set []column.Span) {
 			p.evalAt(n, uint32(max(code-1, 0)))
 		}
 		if found {
-			set = append(set, column.Span{First: uint32(code), Last: uint32(code)})
+			set = append(set, scan.Span{First: uint32(code), Last: uint32(code)})
 		}
 	}
 	return asSet(set)
@@ -112,7 +112,7 @@ func isPlain(n *expr.Node) bool { return n.Op == expr.Variable || n.Op == expr.C
 
 // beyondThreshold returns the codes that pass a comparison of a column with a
 // constant. They lie at one end, so a binary search finds them.
-func (p *planner) beyondThreshold(n *expr.Node) []column.Span {
+func (p *planner) beyondThreshold(n *expr.Node) []scan.Span {
 	p.spend(n, 100)
 	size, atStart := p.size(n.Reads), p.evalAt(n, 0).IsTrue()
 	flip := uint32(sort.Search(int(size), func(code int) bool { return p.evalAt(n, uint32(code)).IsTrue() != atStart }))
@@ -129,10 +129,10 @@ func isPrefixPattern(pattern string) bool {
 func (p *planner) prefixSteps(n *expr.Node) int { return len(p.table.Columns[n.Reads-1].Values) / 8 }
 
 // prefixed returns the codes of a category that are LIKE a prefix and a %.
-func (p *planner) prefixed(n *expr.Node) (set []column.Span) {
+func (p *planner) prefixed(n *expr.Node) (set []scan.Span) {
 	c, prefix := &p.table.Columns[n.Reads-1], strings.TrimSuffix(n.Args[1].Value.Text(), "%")
 	for _, code := range codesStartingWith(c, prefix) {
-		set = extend(set, column.Span{First: code, Last: code})
+		set = extend(set, scan.Span{First: code, Last: code})
 	}
 	if set == nil {
 		p.noteOf(c, "No declared value of %s starts with %.40q.", c.Name, prefix)
@@ -142,9 +142,9 @@ func (p *planner) prefixed(n *expr.Node) (set []column.Span) {
 
 // among is filter for a test that is true for the named codes of a column, NULL
 // for NULL, and otherwise false.
-func (p *planner) among(variable int, named []column.Span, wanted expr.Truths) *column.Filter {
+func (p *planner) among(variable int, named []scan.Span, wanted expr.Truths) *scan.Filter {
 	c := &p.table.Columns[variable-1]
-	var set []column.Span
+	var set []scan.Span
 	switch wanted &^ expr.Unknown {
 	case expr.True:
 		set = named
@@ -154,23 +154,23 @@ func (p *planner) among(variable int, named []column.Span, wanted expr.Truths) *
 		set = complement(nil, c.Size())
 	}
 	if wanted&expr.Unknown != 0 {
-		set = extend(set, column.Span{First: c.Null(), Last: c.Null()})
+		set = extend(set, scan.Span{First: c.Null(), Last: c.Null()})
 	}
 	return p.in(variable, set)
 }
 
 // beyondWhere drops the tests that every row of the scan passes anyway, so that
 // aggregates over the same rows are seen to be so.
-func (p *planner) beyondWhere(f *column.Filter) *column.Filter {
+func (p *planner) beyondWhere(f *scan.Filter) *scan.Filter {
 	switch {
 	case p.where == everyRow:
-	case f.Op == column.OpAnd:
-		children := make([]*column.Filter, len(f.Children))
+	case f.Op == scan.OpAnd:
+		children := make([]*scan.Filter, len(f.Children))
 		for i, child := range f.Children {
 			children[i] = p.beyondWhere(child)
 		}
 		return p.all(children...)
-	case f.Op == column.OpIn:
+	case f.Op == scan.OpIn:
 		if passing := p.allowed(p.where, f.Column+1); slices.Equal(intersection(passing, f.Spans), passing) {
 			return everyRow
 		}

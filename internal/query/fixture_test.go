@@ -18,6 +18,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -98,14 +99,14 @@ func newDataset(table *schema.Schema, days day.Range, rowsOf func(day.Day) colum
 }
 
 // scanDays scans some rows, each of which count on the day at the same position. A day may come several times.
-func scanDays(table *schema.Schema, scan *column.Scan, days []day.Day, rows ...column.Rows) *column.Partial {
+func scanDays(table *schema.Schema, spec *scan.Scan, days []day.Day, rows ...column.Rows) *scan.Partial {
 	stored := segment.NewTable(table)
 	if len(rows) > 0 {
 		if err := stored.Put(0, rows...); err != nil {
 			panic(err)
 		}
 	}
-	return must(stored.ScanAs(scan, func(yield func(stored, counted day.Day) bool) {
+	return must(stored.ScanAs(spec, func(yield func(stored, counted day.Day) bool) {
 		for i := 0; i < len(days) && yield(day.Day(i), days[i]); i++ {
 		}
 	}))
@@ -182,7 +183,7 @@ func (d *dataset) plan(t testing.TB, sql string, ask privacy.Ask) *Plan {
 	return plan
 }
 
-func (d *dataset) scan(plan *Plan) *column.Partial {
+func (d *dataset) scan(plan *Plan) *scan.Partial {
 	if plan.Program != nil {
 		return run(plan, withLookups(d.table), d.byPatient())
 	}
@@ -204,7 +205,7 @@ func (d *dataset) byPatient() cohort.Memory {
 	return cohort.Memory{all}
 }
 
-func (d *dataset) scanParts(plan *Plan) (results []*column.Partial) {
+func (d *dataset) scanParts(plan *Plan) (results []*scan.Partial) {
 	for _, part := range plan.Parts() {
 		results = append(results, d.scan(part))
 	}

@@ -3,10 +3,10 @@ package query
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
+	"ration/internal/scan"
 )
 
 // A flat SELECT lists every declared value of its keys, as it always has. Where that would be too many rows, and in every other
@@ -16,7 +16,7 @@ import (
 // Every group still gets its noise, also an empty one, so which groups are shown tells no more than their noisy values do.
 func (p *Plan) mostGroups() int {
 	if p.limit != syntax.NoLimit && p.rules.Has(expr.Sampler040) {
-		return column.MaxCells
+		return scan.MaxCells
 	}
 	return MaxGroups
 }
@@ -58,12 +58,12 @@ func (p *planner) bindKeyTests(keys []*expr.Node) {
 }
 
 // codesWithRows returns a set that holds a variable's code in every row that is counted.
-func (p *planner) codesWithRows(variable int) []column.Span {
+func (p *planner) codesWithRows(variable int) []scan.Span {
 	codes := p.allowed(p.where, variable)
 	if source, isDerived := p.source.(*derivedRows); isDerived && variable == dayVariable && source.derived.DaysWithRows != nil {
-		var days []column.Span
+		var days []scan.Span
 		for _, span := range source.derived.DaysWithRows {
-			days = append(days, column.Span{First: uint32(span.First - int64(p.Days.First)), Last: uint32(span.Last - int64(p.Days.First))})
+			days = append(days, scan.Span{First: uint32(span.First - int64(p.Days.First)), Last: uint32(span.Last - int64(p.Days.First))})
 		}
 		return intersection(codes, days)
 	}
@@ -71,10 +71,10 @@ func (p *planner) codesWithRows(variable int) []column.Span {
 }
 
 // someCodes returns the dimension of a plain column, with a group for each of some codes, or false if those are too many.
-func (p *Plan) someCodes(variable int, codes []column.Span) (d dimension, ok bool) {
+func (p *Plan) someCodes(variable int, codes []scan.Span) (d dimension, ok bool) {
 	d.key.Column = variable - 1
 	for _, span := range codes {
-		d.key.Bands = append(d.key.Bands, column.Band{First: span.First, Last: span.Last, Group: uint32(d.key.Groups), Width: 1})
+		d.key.Bands = append(d.key.Bands, scan.Band{First: span.First, Last: span.Last, Group: uint32(d.key.Groups), Width: 1})
 		if d.key.Groups += int(span.Last-span.First) + 1; d.key.Groups > MaxGroups {
 			return d, false
 		}
@@ -86,7 +86,7 @@ func (p *Plan) someCodes(variable int, codes []column.Span) (d dimension, ok boo
 }
 
 // overlaps reports whether a set has any code of a span.
-func overlaps(set []column.Span, span column.Span) bool {
-	i, _ := slices.BinarySearchFunc(set, span.First, func(s column.Span, first uint32) int { return int(s.Last) - int(first) })
+func overlaps(set []scan.Span, span scan.Span) bool {
+	i, _ := slices.BinarySearchFunc(set, span.First, func(s scan.Span, first uint32) int { return int(s.Last) - int(first) })
 	return i < len(set) && set[i].First <= span.Last
 }

@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/memo"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -60,7 +60,7 @@ func appendTexts(text []byte, values ...string) []byte {
 // noiseKey binds a charge's seed to all that its noise is added to. If a mistake
 // ever gives one seed two inputs, the draws are independent, and the answers do
 // not differ by the exact difference. It hashes as many bytes whatever the rows are.
-func (p *Plan) noiseKey(seed privacy.Seed, scanned []byte, totals [][]privacy.Int128, exact *column.Partial) privacy.Seed {
+func (p *Plan) noiseKey(seed privacy.Seed, scanned []byte, totals [][]privacy.Int128, exact *scan.Partial) privacy.Seed {
 	const chunkBytes = 4 << 10
 	hash, planHash := sha256.New(), p.Hash()
 	text := append(append(make([]byte, 0, 256), seed[:]...), planHash[:]...)

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -41,7 +41,7 @@ func TestOneSeedOnTwoInputsGivesIndependentNoise(t *testing.T) {
 	plan := data.plan(t, "SELECT age, COUNT(*) FROM visits GROUP BY age", privacy.Ask{Rho: "2e-5"})
 	all := data.scan(plan)
 	first := decodeAnswer(plan.Release(all, seed, []byte("a"))).Rows
-	none := must(column.Check(clinic, plan.Scan)).NewPartial()
+	none := must(scan.Check(clinic, plan.Scan)).NewPartial()
 	for name, other := range map[string][]byte{
 		"loads": plan.Release(all, seed, []byte("b")),
 		"rows":  plan.Release(none, seed, []byte("a")),

@@ -5,16 +5,16 @@ import (
 	"strings"
 	"sync"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // dimension is one key of the scan. The GROUP BY terms that read the same
 // column share a dimension, so that a year and a month, say, are listed only in
 // the pairs that exist.
 type dimension struct {
-	key   column.Key
+	key   scan.Key
 	slots []int
 	// values holds each group's value for each of the slots. It is nil for a
 	// plain column, whose groups are its codes.
@@ -35,7 +35,7 @@ func (d *dimension) load(p *Plan, variables []expr.Value, group int) {
 }
 
 func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
-	cutPeriods := sync.OnceValue(func() [2]column.Span { return p.cutPeriods(keys, where) })
+	cutPeriods := sync.OnceValue(func() [2]scan.Span { return p.cutPeriods(keys, where) })
 	mayRetry := !p.omitsGroups && p.where != everyRow && p.rules.Has(expr.Sampler040)
 	groups := 1
 	for i, key := range keys {
@@ -62,7 +62,7 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 		}
 		if !ok {
 			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes too many. The limit is %d, or %d for several keys with a LIMIT: "+
-				"add a LIMIT, keep fewer of a key's values with WHERE, group by fewer columns, or use bands such as FLOOR(cost / 1000)", MaxGroups, column.MaxCells)
+				"add a LIMIT, keep fewer of a key's values with WHERE, group by fewer columns, or use bands such as FLOOR(cost / 1000)", MaxGroups, scan.MaxCells)
 		}
 		if d.slots = slots; key.Reads == dayVariable {
 			cutPeriods() // its notes have their place among those of the keys
@@ -92,7 +92,7 @@ func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d dimension, ok bo
 
 // omitRuledOut unlists the classes of which WHERE passes no row.
 func omitRuledOut(p *planner, classes []class, variable int) {
-	var allowed []column.Span
+	var allowed []scan.Span
 	if variable >= 0 {
 		allowed = p.codesWithRows(variable)
 	}
@@ -126,8 +126,8 @@ func (p *planner) omitUnreachable(classes []class) {
 
 // class is a set of rows that agree on some expressions.
 type class struct {
-	span  column.Span    // if the expressions read one variable
-	when  *column.Filter // if not
+	span  scan.Span    // if the expressions read one variable
+	when  *scan.Filter // if not
 	tuple []expr.Value
 	// truths has the bounds of each value with every digit, or is nil if no expression rounds.
 	truths []expr.Range
@@ -193,7 +193,7 @@ func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d dimen
 		case variable >= 0:
 			d.key.Column, d.key.Bands = variable-1, appendBand(d.key.Bands, c.span, uint32(c.group))
 		default:
-			d.key.Cases = append(d.key.Cases, column.Case{When: c.when, Group: uint32(c.group)})
+			d.key.Cases = append(d.key.Cases, scan.Case{When: c.when, Group: uint32(c.group)})
 		}
 	}
 	return d, d.key.Groups <= most
@@ -215,7 +215,7 @@ func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class)
 		p.spend(nodes[0], len(nodes))
 		c := class{span: tables[0][0].Span}
 		for _, table := range tables {
-			c.span = column.Span{First: max(c.span.First, table[0].First), Last: min(c.span.Last, table[0].Last)}
+			c.span = scan.Span{First: max(c.span.First, table[0].First), Last: min(c.span.Last, table[0].Last)}
 		}
 		for i, table := range tables {
 			tuples, c.listed = append(tuples, table[0].value), c.listed || !table[0].value.IsNull()
@@ -234,7 +234,7 @@ func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class)
 }
 
 // classesOfRows splits n until it is constant.
-func (p *planner) classesOfRows(classes []class, when *column.Filter, n *expr.Node) []class {
+func (p *planner) classesOfRows(classes []class, when *scan.Filter, n *expr.Node) []class {
 	var branches []branch
 	switch {
 	case when == noRow:
@@ -256,7 +256,7 @@ func (p *planner) classesOfRows(classes []class, when *column.Filter, n *expr.No
 }
 
 // appendBand adds the next span, as one more stride of the last band if it can.
-func appendBand(bands []column.Band, span column.Span, group uint32) []column.Band {
+func appendBand(bands []scan.Band, span scan.Span, group uint32) []scan.Band {
 	width := span.Last - span.First + 1
 	if len(bands) > 0 {
 		last := &bands[len(bands)-1]
@@ -269,5 +269,5 @@ func appendBand(bands []column.Band, span column.Span, group uint32) []column.Ba
 			return bands
 		}
 	}
-	return append(bands, column.Band{First: span.First, Last: span.Last, Group: group})
+	return append(bands, scan.Band{First: span.First, Last: span.Last, Group: group})
 }

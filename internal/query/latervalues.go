@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/bounding"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -43,8 +43,8 @@ func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset,
 			last, unknown = at.in(later).Null(), at.in(planned).Null()
 		}
 		return !slices.EqualFunc(knowing.Parts(), p.Parts(), func(knowing, running *Plan) bool {
-			handlings := knowing.handlings(at, column.Span{First: size, Last: last})
-			return !slices.Contains(handlings, usesCodes) && slices.Equal(handlings, running.handlings(at, column.Span{First: unknown, Last: size + 1}))
+			handlings := knowing.handlings(at, scan.Span{First: size, Last: last})
+			return !slices.Contains(handlings, usesCodes) && slices.Equal(handlings, running.handlings(at, scan.Span{First: unknown, Last: size + 1}))
 		})
 	})
 }
@@ -78,7 +78,7 @@ const (
 )
 
 // handlings returns that of a plain scan, or those of all of a program's Reads.
-func (p *Plan) handlings(at place, codes column.Span) (handlings []handling) {
+func (p *Plan) handlings(at place, codes scan.Span) (handlings []handling) {
 	if p.Program == nil {
 		if p.table.Position == at.table && rulesOut(p.conditions(), at.column, codes) {
 			return []handling{dropsRows}
@@ -92,7 +92,7 @@ func (p *Plan) handlings(at place, codes column.Span) (handlings []handling) {
 			}
 			field, isUndated := slices.Index(read.Columns, at.column), read.Days == day.UndatedRange
 			switch {
-			case read.Stored != nil && rulesOut([]*column.Filter{read.Stored}, at.column, codes), isUndated && parent.Op == cohort.Filter && failsFor(parent.Where, field, codes):
+			case read.Stored != nil && rulesOut([]*scan.Filter{read.Stored}, at.column, codes), isUndated && parent.Op == cohort.Filter && failsFor(parent.Where, field, codes):
 				handlings = append(handlings, dropsRows)
 			case isUndated: // a patient's row is left out of every Read, if any meets a code that it lacks
 				handlings = append(handlings, usesCodes)
@@ -107,15 +107,15 @@ func (p *Plan) handlings(at place, codes column.Span) (handlings []handling) {
 }
 
 // rulesOut reports whether one of some conditions fails for each of a column's codes in a span.
-func rulesOut(conditions []*column.Filter, position int, codes column.Span) bool {
-	return slices.ContainsFunc(conditions, func(f *column.Filter) bool {
-		return f.Op == column.OpAnd && rulesOut(f.Children, position, codes) ||
-			f.Op == column.OpIn && f.Column == position && len(intersection(f.Spans, []column.Span{codes})) == 0
+func rulesOut(conditions []*scan.Filter, position int, codes scan.Span) bool {
+	return slices.ContainsFunc(conditions, func(f *scan.Filter) bool {
+		return f.Op == scan.OpAnd && rulesOut(f.Children, position, codes) ||
+			f.Op == scan.OpIn && f.Column == position && len(intersection(f.Spans, []scan.Span{codes})) == 0
 	})
 }
 
 // failsFor is rulesOut for a program's test, which is all that a table of patients has.
-func failsFor(test *cohort.Expr, field int, codes column.Span) bool {
+func failsFor(test *cohort.Expr, field int, codes scan.Span) bool {
 	if test.Kind == cohort.And {
 		return slices.ContainsFunc(test.Args, func(term *cohort.Expr) bool { return failsFor(term, field, codes) })
 	}
@@ -123,6 +123,6 @@ func failsFor(test *cohort.Expr, field int, codes column.Span) bool {
 		!bounding.Between(int64(codes.First), int64(codes.Last)).Within(bounding.Domain{Spans: test.Spans}).HasValues()
 }
 
-func testsColumn(f *column.Filter, position int) bool {
-	return f.Op == column.OpIn && f.Column == position || slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return testsColumn(child, position) })
+func testsColumn(f *scan.Filter, position int) bool {
+	return f.Op == scan.OpIn && f.Column == position || slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return testsColumn(child, position) })
 }

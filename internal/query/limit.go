@@ -1,9 +1,9 @@
 package query
 
 import (
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -100,7 +100,7 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > max(column.MaxCells030, p.mostGroups()) || p.resultSteps > maxResultSteps*(p.mostGroups()/MaxGroups) && !p.accepted {
+	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > max(scan.MaxCells030, p.mostGroups()) || p.resultSteps > maxResultSteps*(p.mostGroups()/MaxGroups) && !p.accepted {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
 }
@@ -142,11 +142,11 @@ func (p *planner) stepsPerGroup(keys []*expr.Node) int {
 // filterTerms counts down the terms that a scan may still have.
 type filterTerms int
 
-func (left *filterTerms) add(f *column.Filter, depth int) {
+func (left *filterTerms) add(f *scan.Filter, depth int) {
 	if f == nil {
 		return
 	}
-	if *left--; *left < 0 || depth >= column.MaxFilterDepth {
+	if *left--; *left < 0 || depth >= scan.MaxFilterDepth {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions come to more than %d tests of each row: use IN for lists, and keep expressions to one column where you can", MaxFilterTerms)
 	}
 	for _, child := range f.Children {

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 )
 
 // linear is a constant plus multiples of columns' codes, all exact. It is NULL
@@ -135,8 +135,8 @@ func (p *planner) reach(l linear) float64 {
 }
 
 // defined returns the rows on which a form is not NULL.
-func (p *planner) defined(l linear) *column.Filter {
-	filters := make([]*column.Filter, len(l.terms))
+func (p *planner) defined(l linear) *scan.Filter {
+	filters := make([]*scan.Filter, len(l.terms))
 	for i, t := range l.terms {
 		filters[i] = p.in(t.variable, complement(nil, p.size(t.variable)))
 	}
@@ -145,7 +145,7 @@ func (p *planner) defined(l linear) *column.Filter {
 
 // inequality is filter for a comparison of linear forms, and nil for anything
 // else. Exactly one of true and false must be wanted.
-func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
+func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *scan.Filter {
 	if n.Function != expr.Less && n.Function != expr.AtMost {
 		return nil
 	}
@@ -182,18 +182,18 @@ func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *column.Filter {
 
 // atMost returns the rows on which left is at most right, or with strict set below it. It
 // returns nil if the numbers are too large to be compared exactly.
-func (p *planner) atMost(left, right linear, strict bool) *column.Filter {
+func (p *planner) atMost(left, right linear, strict bool) *scan.Filter {
 	difference := left.plus(right.times(expr.Whole(-1)))
 	scale := difference.widenScale(1)
 	if difference = difference.times(expr.Whole(scale)); scale == 0 || !difference.isExact() || p.reach(difference) >= 0x1p59 {
 		return nil
 	}
-	f := column.AtMost(-difference.constant.Int())
+	f := scan.AtMost(-difference.constant.Int())
 	if strict {
 		f.Bound--
 	}
 	for _, t := range difference.terms {
-		f.Terms = append(f.Terms, column.Term{Column: t.variable - 1, Factor: t.factor.Int()})
+		f.Terms = append(f.Terms, scan.Term{Column: t.variable - 1, Factor: t.factor.Int()})
 	}
 	return f
 }

@@ -3,8 +3,8 @@ package query
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -13,8 +13,8 @@ import (
 //
 // Only a key that reads the date alone keeps days apart, and a plan has at most one.
 // Any other key lets a patient's rows choose the same group on every day.
-func mergedDays(unit schema.Unit, days day.Range, keys []column.Key) int {
-	i := slices.IndexFunc(keys, func(key column.Key) bool { return key.Column == column.DayColumn && key.Cases == nil })
+func mergedDays(unit schema.Unit, days day.Range, keys []scan.Key) int {
+	i := slices.IndexFunc(keys, func(key scan.Key) bool { return key.Column == scan.DayColumn && key.Cases == nil })
 	if i < 0 || !unit.ProtectsPatient() {
 		return unit.MergedDays(days.Len())
 	}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -57,7 +57,7 @@ func randomHistory(random *rand.Rand, unit schema.Unit, days day.Range) (kept []
 }
 
 // shiftsOf returns how far a patient moves each cell of each statistic.
-func shiftsOf(plan *Plan, exact *column.Partial) (shifts [][]privacy.Int128) {
+func shiftsOf(plan *Plan, exact *scan.Partial) (shifts [][]privacy.Int128) {
 	statistics := slices.Clone(plan.statistics)
 	for _, tree := range plan.trees { // at worst, all of a group's rows are under one node of a level
 		for level := range tree.levels {
@@ -152,7 +152,7 @@ func TestPlantedErrorsInThePriceAreCaught(t *testing.T) {
 			return privacy.Price(plan.table.Cap, noises)
 		}
 	}
-	whereKey := func(planted func(column.Key) bool, days int) func(*Plan, privacy.Noise) int {
+	whereKey := func(planted func(scan.Key) bool, days int) func(*Plan, privacy.Noise) int {
 		return func(plan *Plan, noise privacy.Noise) int {
 			if slices.ContainsFunc(plan.Scan.Keys, planted) {
 				return days
@@ -163,8 +163,8 @@ func TestPlantedErrorsInThePriceAreCaught(t *testing.T) {
 	for name, wrong := range map[string]func(*Plan, privacy.Noise) int{
 		"n is one too low":           func(_ *Plan, noise privacy.Noise) int { return noise.Days - 1 },
 		"n is at most a year's days": func(plan *Plan, _ privacy.Noise) int { return plan.table.Unit.DaysPerYear },
-		"no group has over 31 days":  whereKey(func(key column.Key) bool { return key.Column == column.DayColumn }, 31),
-		"any key keeps days apart":   whereKey(func(key column.Key) bool { return key.Cases != nil }, 1),
+		"no group has over 31 days":  whereKey(func(key scan.Key) bool { return key.Column == scan.DayColumn }, 31),
+		"any key keeps days apart":   whereKey(func(key scan.Key) bool { return key.Cases != nil }, 1),
 		"Laplace noise ignores n": func(_ *Plan, noise privacy.Noise) int {
 			if noise.Mechanism == privacy.Laplace {
 				return 1

@@ -5,8 +5,8 @@ import (
 	"math/big"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 )
 
 // A sum's noise follows from the most that a row can add, so the filters that a part's rows
@@ -32,13 +32,13 @@ func (p *planner) narrow(parts []part) (kept []part) {
 }
 
 // settled simplifies the rest of a conjunction by its tests of single columns.
-func (p *planner) settled(f *column.Filter) *column.Filter {
-	if f.Op != column.OpAnd {
+func (p *planner) settled(f *scan.Filter) *scan.Filter {
+	if f.Op != scan.OpAnd {
 		return f
 	}
 	children := slices.Clone(f.Children)
 	for i, child := range children {
-		if child.Op == column.OpOr {
+		if child.Op == scan.OpOr {
 			children[i] = p.given(child, f.Children)
 		}
 	}
@@ -46,21 +46,21 @@ func (p *planner) settled(f *column.Filter) *column.Filter {
 }
 
 // given returns a filter that is the same as f on the rows that pass some facts.
-func (p *planner) given(f *column.Filter, facts []*column.Filter) *column.Filter {
+func (p *planner) given(f *scan.Filter, facts []*scan.Filter) *scan.Filter {
 	p.spend(nowhere, 1)
 	switch f.Op {
-	case column.OpIn:
+	case scan.OpIn:
 		for _, fact := range facts {
-			if fact.Op == column.OpIn && fact.Column == f.Column {
+			if fact.Op == scan.OpIn && fact.Column == f.Column {
 				return p.in(f.Column+1, intersection(f.Spans, fact.Spans))
 			}
 		}
-	case column.OpAnd, column.OpOr:
-		children := make([]*column.Filter, len(f.Children))
+	case scan.OpAnd, scan.OpOr:
+		children := make([]*scan.Filter, len(f.Children))
 		for i, child := range f.Children {
 			children[i] = p.given(child, facts)
 		}
-		if f.Op == column.OpAnd {
+		if f.Op == scan.OpAnd {
 			return p.all(children...)
 		}
 		return p.any(children...)
@@ -75,7 +75,7 @@ func (p *planner) reachable(part part) []expr.Value {
 		for len(codes) > 0 && codes[0].Last < band.First {
 			codes = codes[1:]
 		}
-		for _, span := range intersection(codes, []column.Span{{First: band.First, Last: band.Last}}) {
+		for _, span := range intersection(codes, []scan.Span{{First: band.First, Last: band.Last}}) {
 			for bin := band.GroupOf(span.First); bin <= band.GroupOf(span.Last); bin++ {
 				table[bin] = part.table[bin]
 			}
@@ -95,8 +95,8 @@ func (p *planner) reachable(part part) []expr.Value {
 func (p *planner) narrowed(part part, b bounds) (low, high int64) {
 	wideLow, wideHigh := p.extremes(part.form, part.when, b)
 	low, high = p.extremes(part.form, part.rows, b)
-	conditions := []*column.Filter{part.rows}
-	if part.rows.Op == column.OpAnd {
+	conditions := []*scan.Filter{part.rows}
+	if part.rows.Op == scan.OpAnd {
 		conditions = part.rows.Children
 	}
 	for _, f := range conditions {
@@ -129,12 +129,12 @@ func (p *planner) narrowed(part part, b bounds) (low, high int64) {
 }
 
 // ratioOf returns what a comparison's terms must be multiplied by to give a form's, in units, or nil.
-func ratioOf(form linear, b bounds, comparison *column.Filter) (ratio *big.Rat) {
+func ratioOf(form linear, b bounds, comparison *scan.Filter) (ratio *big.Rat) {
 	if len(comparison.Terms) != len(form.terms) {
 		return nil
 	}
 	for _, t := range form.terms {
-		i := slices.IndexFunc(comparison.Terms, func(other column.Term) bool { return other.Column == t.variable-1 })
+		i := slices.IndexFunc(comparison.Terms, func(other scan.Term) bool { return other.Column == t.variable-1 })
 		if i < 0 || comparison.Terms[i].Factor == 0 || b.units(t.factor) == 0 {
 			return nil
 		}

@@ -6,15 +6,15 @@ import (
 	"testing"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/bounding"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
 // rowCounter returns a function that counts a node's rows, or nil if the executor finds the node too large.
 func rowCounter(dataset *schema.Dataset, node *cohort.Node) func(cohort.Memory) float64 {
-	checked, err := cohort.Check(dataset.Tables, &cohort.Program{Root: node, Scan: &column.Scan{Days: searchDays, Measures: []column.Measure{{Kind: column.Count}}}})
+	checked, err := cohort.Check(dataset.Tables, &cohort.Program{Root: node, Scan: &scan.Scan{Days: searchDays, Measures: []scan.Measure{{Kind: scan.Count}}}})
 	if err != nil {
 		return nil
 	}

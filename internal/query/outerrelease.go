@@ -4,14 +4,14 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/tree"
+	"ration/internal/scan"
 )
 
 // releaseParts adds noise to each part's result, and runs the outer query on those.
-func (p *Plan) releaseParts(exact []*column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
+func (p *Plan) releaseParts(exact []*scan.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
 	results := map[*tree.Aggregate][]tree.Row{}
 	added := 0
 	if p.outer.AddsNoise && p.rules.Has(expr.Sampler050) {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 )
 
 // This file has the marks of samplers 1 and 2, which partial.go replaces. Do not mend it: jobs that
@@ -45,18 +45,18 @@ func (d *dimension) endsReached(group int) ends {
 
 // cutPeriods returns the scanned days of the week, month or year that reaches past each end of
 // the range, if one does. A row is partial if each of its keys allows some day of one such period.
-func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]column.Span) {
+func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]scan.Span) {
 	p.noteSteps = maxSteps
 	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
 	atFirst, atLast := p.periodsAt(p.Days.First, keys, dated), p.periodsAt(p.Days.Last, keys, dated)
 
 	lastCode := p.lastCode(dayVariable)
 	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.Days.First), 1); days > 0 {
-		p.cutEnds, cut[0] = p.cutEnds|firstEnd, column.Span{Last: days - 1}
+		p.cutEnds, cut[0] = p.cutEnds|firstEnd, scan.Span{Last: days - 1}
 		p.note("%s", p.cutNotes(firstEnd)[0])
 	}
 	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.Days.Last), -1); days > 0 {
-		p.cutEnds, cut[1] = p.cutEnds|lastEnd, column.Span{First: lastCode + 1 - days, Last: lastCode}
+		p.cutEnds, cut[1] = p.cutEnds|lastEnd, scan.Span{First: lastCode + 1 - days, Last: lastCode}
 		p.note("%s", p.cutNotes(lastEnd)[0])
 	}
 	return cut
@@ -232,15 +232,15 @@ func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node,
 }
 
 // markGroups notes which groups of a dimension can have rows on the cut days at each end.
-func (p *planner) markGroups(d *dimension, cut [2]column.Span) {
-	mark := func(group uint32, days ...column.Span) {
+func (p *planner) markGroups(d *dimension, cut [2]scan.Span) {
+	mark := func(group uint32, days ...scan.Span) {
 		for i, end := range []ends{firstEnd, lastEnd} {
 			if intersection(days, cut[i:i+1]) != nil {
 				d.reaches[group] |= end
 			}
 		}
 	}
-	if p.cutEnds == 0 || d.key.Cases == nil && (d.key.Column != column.DayColumn || d.key.Bands == nil) || d.key.Cases != nil && !p.rules.Has(expr.Sampler030) {
+	if p.cutEnds == 0 || d.key.Cases == nil && (d.key.Column != scan.DayColumn || d.key.Bands == nil) || d.key.Cases != nil && !p.rules.Has(expr.Sampler030) {
 		return
 	}
 	d.reaches = make([]ends, d.key.Groups)
@@ -253,7 +253,7 @@ func (p *planner) markGroups(d *dimension, cut [2]column.Span) {
 			width = band.Last - band.First + 1
 		}
 		for first := band.First; first <= band.Last; first += width {
-			mark(band.Group+(first-band.First)/width, column.Span{First: first, Last: min(first+width-1, band.Last)})
+			mark(band.Group+(first-band.First)/width, scan.Span{First: first, Last: min(first+width-1, band.Last)})
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // joinPasses gives the scan fewer measures, for the same statistics.
@@ -28,7 +28,7 @@ func (p *planner) joinPasses() {
 	for _, m := range j.measures {
 		cells += p.Scan.Groups() * m.BinCount()
 	}
-	if len(j.measures) >= len(j.old) || cells > column.MaxCells030 {
+	if len(j.measures) >= len(j.old) || cells > scan.MaxCells030 {
 		return
 	}
 	p.Scan.Measures, p.Cells = j.measures, cells
@@ -42,7 +42,7 @@ func (p *planner) joinPasses() {
 
 // joiner builds the new list of measures.
 type joiner struct {
-	old, measures []column.Measure
+	old, measures []scan.Measure
 	places        map[int]int // of the old measures that are kept
 }
 
@@ -62,19 +62,19 @@ func (j *joiner) join(terms []term) (joined []term) {
 		}
 		alike := slices.DeleteFunc(slices.Clone(rest), func(t term) bool { return !isAlike(t) })
 		rest = slices.DeleteFunc(rest, isAlike)
-		if len(alike) <= fewValues || first.Kind == column.Histogram {
+		if len(alike) <= fewValues || first.Kind == scan.Histogram {
 			for _, t := range alike {
 				joined = append(joined, term{j.keep(t.measure), t.bin, t.weight})
 			}
 			continue
 		}
-		m := column.Measure{Kind: first.Kind, Column: first.Column, Bins: &column.Key{Groups: len(alike)}}
-		if m.Kind == column.Count {
-			m.Kind = column.Histogram
+		m := scan.Measure{Kind: first.Kind, Column: first.Column, Bins: &scan.Key{Groups: len(alike)}}
+		if m.Kind == scan.Count {
+			m.Kind = scan.Histogram
 		}
 		for bin, t := range alike {
 			when := cmp.Or(j.old[t.measure].Where, everyRow)
-			m.Bins.Cases = append(m.Bins.Cases, column.Case{When: when, Group: uint32(bin)})
+			m.Bins.Cases = append(m.Bins.Cases, scan.Case{When: when, Group: uint32(bin)})
 			joined = append(joined, term{len(j.measures), bin, t.weight})
 		}
 		j.measures = append(j.measures, m)

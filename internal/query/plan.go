@@ -19,13 +19,13 @@ import (
 	"unicode/utf8"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
 )
@@ -42,7 +42,7 @@ type Plan struct {
 	// The rest pays for Noises.
 	TimeCost privacy.Rho
 	Noises   []privacy.Noise
-	Scan     *column.Scan
+	Scan     *scan.Scan
 	// Program is set for a cohort plan. It runs in place of Scan, which is then the scan of its derived table.
 	Program *cohort.Program
 	Cells   int // in the result of Scan
@@ -65,8 +65,8 @@ type Plan struct {
 	digest        [sha256.Size]byte // see boundStatement
 	normalForm    [sha256.Size]byte
 	rules         expr.Rules
-	shared        *SharedTable   // set if the plan buys one
-	where         *column.Filter // of the scan, but for its slice
+	shared        *SharedTable // set if the plan buys one
+	where         *scan.Filter // of the scan, but for its slice
 	dimensions    []dimension
 	statistics    []statistic // one for each of Noises
 	aggregates    []aggregate
@@ -129,10 +129,10 @@ type planner struct {
 	bound     int    // steps of binding so far
 	accepted  bool
 
-	expressions []*expr.Node                 // all that were bound, whole
-	lists       map[*expr.Node][]column.Span // the results of listed
-	notesOf     map[*schema.Column]int       // how many, see noteOf
-	casts       []expr.TextCast              // that checkCasts has yet to try
+	expressions []*expr.Node               // all that were bound, whole
+	lists       map[*expr.Node][]scan.Span // the results of listed
+	notesOf     map[*schema.Column]int     // how many, see noteOf
+	casts       []expr.TextCast            // that checkCasts has yet to try
 
 	recheckSteps int                               // taken, see refuseRounded
 	unchecked    bool                              // for rounding
@@ -288,7 +288,7 @@ func (p *planner) plan() {
 	p.checkCasts()
 
 	p.where = p.condition(where)
-	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
+	p.Scan = &scan.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys, where)
 	p.bindKeyTests(keys)
 	p.findRuledOut(keys)

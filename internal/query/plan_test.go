@@ -9,9 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"ration/internal/column"
+	"ration/internal/engine"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
@@ -175,7 +176,7 @@ func FuzzQuery(f *testing.F) {
 			return
 		}
 		for _, part := range plan.Parts() {
-			if err := new(*part.Scan).Weigh(part.table, column.MaxProgramBytes); err != nil {
+			if err := engine.Weigh(part.table, new(*part.Scan), scan.MaxProgramBytes); err != nil {
 				t.Fatal(err)
 			}
 		}

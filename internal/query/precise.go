@@ -3,9 +3,9 @@ package query
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // A new query is refused unless it is proved, for every declared value, that rounding to a float changes no
@@ -39,7 +39,7 @@ func (p *planner) refuseRounded(n *expr.Node, doubt expr.Doubt) {
 
 // recheck checks the value that an expression of one variable was found to have over a run of codes.
 // The piece has a truth only if the expression rounds.
-func (p *planner) recheck(n *expr.Node, run column.Span, value expr.Value) piece {
+func (p *planner) recheck(n *expr.Node, run scan.Span, value expr.Value) piece {
 	if !p.checks(n) {
 		return piece{run, value, nil}
 	}

@@ -4,10 +4,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/portable"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // quantileTree answers quantiles from a histogram. Ranks read off a noisy histogram of
@@ -23,7 +23,7 @@ type quantileTree struct {
 	// A bin holds one of values, or else the codes that bands give it, which
 	// stand for values by a rising form.
 	values []expr.Value
-	bands  []column.Band
+	bands  []scan.Band
 	form   linear
 	// slack is how far a value can be from the one that its code stands for.
 	slack float64
@@ -37,11 +37,11 @@ const (
 	maxFanout        = 12
 )
 
-func (p *planner) planQuantile(index int, when *column.Filter) {
+func (p *planner) planQuantile(index int, when *scan.Filter) {
 	a := &p.aggregates[index]
 	most := p.binsPerTree()
 	var t quantileTree
-	var key column.Key
+	var key scan.Key
 	if form, ok := p.linearize(a.argument, true); ok && len(form.terms) == 1 && form.terms[0].factor.Float() > 0 {
 		variable := form.terms[0].variable
 		codes, possible := p.codeRange(variable, when)
@@ -68,7 +68,7 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 	if t.values == nil {
 		t.bins = key.Groups
 	}
-	t.measure = p.measure(column.Measure{Kind: column.Histogram, Where: when, Bins: &key})
+	t.measure = p.measure(scan.Measure{Kind: scan.Histogram, Where: when, Bins: &key})
 	if i := slices.IndexFunc(p.trees, func(other quantileTree) bool {
 		return other.measure == t.measure && expr.Equal(p.aggregates[other.aggregates[0]].argument, a.argument)
 	}); i >= 0 {
@@ -103,15 +103,15 @@ func (p *planner) binsPerTree() int {
 			trees++
 		}
 	}
-	return min(max(min(maxTreeCells, column.MaxCells030/4*3/trees)/p.Scan.Groups(), minBins), maxBins)
+	return min(max(min(maxTreeCells, scan.MaxCells030/4*3/trees)/p.Scan.Groups(), minBins), maxBins)
 }
 
 // bandedKey divides codes into at most most bins, whose widths are powers of
 // two. With growing set they widen with the code, as floats do, which suits
 // amounts: most are small and a few are huge.
-func bandedKey(codes column.Span, most int, growing bool) (key column.Key) {
+func bandedKey(codes scan.Span, most int, growing bool) (key scan.Key) {
 	for precision := bits.Len(uint(most)); ; precision-- {
-		key = column.Key{}
+		key = scan.Key{}
 		for first := uint64(codes.First); first <= uint64(codes.Last); {
 			length, last := max(bits.Len32(codes.Last-codes.First), precision), uint64(codes.Last)
 			if growing && codes.Last-codes.First >= uint32(most) {
@@ -120,7 +120,7 @@ func bandedKey(codes column.Span, most int, growing bool) (key column.Key) {
 			}
 			width := uint64(1) << (length - precision)
 			first &^= width - 1
-			key.Bands = append(key.Bands, column.Band{First: uint32(first), Last: uint32(last), Group: uint32(key.Groups), Width: uint32(width)})
+			key.Bands = append(key.Bands, scan.Band{First: uint32(first), Last: uint32(last), Group: uint32(key.Groups), Width: uint32(width)})
 			key.Groups += int((last-first)/width) + 1
 			first = last + 1
 		}
@@ -135,7 +135,7 @@ func (t *quantileTree) valueAt(bin int, fraction float64) expr.Value {
 	if t.values != nil {
 		return t.values[bin]
 	}
-	i, _ := slices.BinarySearchFunc(t.bands, bin+1, func(b column.Band, group int) int { return int(b.Group) - group })
+	i, _ := slices.BinarySearchFunc(t.bands, bin+1, func(b scan.Band, group int) int { return int(b.Group) - group })
 	band := t.bands[i-1]
 	first := int64(band.First) + int64(bin-int(band.Group))*int64(band.Width)
 	width := min(int64(band.Width), int64(band.Last)-first+1)

@@ -4,14 +4,14 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 func TestBandsTileTheirCodes(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 9))
 	for range 2000 {
 		a, b := random.Uint32N(4e9)>>random.IntN(32), random.Uint32N(4e9)>>random.IntN(32)
-		codes, most := column.Span{First: min(a, b), Last: max(a, b)}, minBins+random.IntN(maxBins-minBins)
+		codes, most := scan.Span{First: min(a, b), Last: max(a, b)}, minBins+random.IntN(maxBins-minBins)
 		key := bandedKey(codes, most, a%2 == 0)
 		next, groups := min(key.Bands[0].First, codes.First), uint32(0)
 		for _, band := range key.Bands {

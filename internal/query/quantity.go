@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // quantity is the argument of a sum, as a whole number of units for each row.
@@ -28,10 +28,10 @@ type bounds struct {
 // part gives the rows that pass a filter a linear form, or else the value that
 // a table has for their bin.
 type part struct {
-	when  *column.Filter
-	rows  *column.Filter // when and WHERE together, for its bounds
+	when  *scan.Filter
+	rows  *scan.Filter // when and WHERE together, for its bounds
 	form  linear
-	bins  *column.Key
+	bins  *scan.Key
 	table []expr.Value // may hold NULL
 }
 
@@ -50,7 +50,7 @@ const (
 
 // quantify plans n on the rows that pass when. With squares set, no part has
 // more than one column, since a scan does not multiply columns.
-func (p *planner) quantify(n *expr.Node, when *column.Filter, squares bool) (q quantity) {
+func (p *planner) quantify(n *expr.Node, when *scan.Filter, squares bool) (q quantity) {
 	q.parts = p.narrow(p.appendParts(nil, n, when, squares))
 	limit := float64(maxUnits)
 	if squares {
@@ -152,17 +152,17 @@ func (b bounds) places() (places int) {
 
 // codeRange returns the declared codes that a variable can have in the rows
 // that pass WHERE and when, or false if there are none.
-func (p *planner) codeRange(variable int, when *column.Filter) (column.Span, bool) {
+func (p *planner) codeRange(variable int, when *scan.Filter) (scan.Span, bool) {
 	set := intersection(complement(nil, p.size(variable)), intersection(p.allowed(p.where, variable), p.allowed(when, variable)))
 	if len(set) == 0 {
-		return column.Span{}, false
+		return scan.Span{}, false
 	}
-	return column.Span{First: set[0].First, Last: set[len(set)-1].Last}, true
+	return scan.Span{First: set[0].First, Last: set[len(set)-1].Last}, true
 }
 
 // extremes bounds a form on the rows that pass when, in units. A filter on a column narrows its
 // bounds, and so the noise.
-func (p *planner) extremes(form linear, when *column.Filter, b bounds) (low, high int64) {
+func (p *planner) extremes(form linear, when *scan.Filter, b bounds) (low, high int64) {
 	low = b.units(form.constant)
 	high = low
 	for _, t := range form.terms {
@@ -173,7 +173,7 @@ func (p *planner) extremes(form linear, when *column.Filter, b bounds) (low, hig
 	return low, high
 }
 
-func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, squares bool) []part {
+func (p *planner) appendParts(parts []part, n *expr.Node, when *scan.Filter, squares bool) []part {
 	p.spend(n, 4*n.Size)
 	if len(parts) > maxMeasures {
 		refuseMeasures(n.Offset)

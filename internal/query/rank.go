@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 )
 
 // searchesPerQuantile are for the ranks on either side of it and its interval's ends.
@@ -140,7 +140,7 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 }
 
 // release estimates the tree's aggregates for every group.
-func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy.Noise, stream *privacy.Stream, estimators []estimator) {
+func (t *quantileTree) release(cells []scan.Cell, groups int, noises []privacy.Noise, stream *privacy.Stream, estimators []estimator) {
 	noisy := noisyTree{quantileTree: t, below: make([]uint64, t.bins+1), levels: make([]noisyLevel, t.levels)}
 	for i, span := t.levels-1, 1; i >= 0; i, span = i-1, span*t.fanout {
 		families := min((t.bins+span*t.fanout-1)/(span*t.fanout), searchesPerQuantile*len(t.aggregates))

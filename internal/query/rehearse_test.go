@@ -16,7 +16,7 @@ func TestARehearsalHasTheAnswersShapeAndSaysItIsMadeUp(t *testing.T) {
 			t.Errorf("got %v, want returning patients of all ages", row)
 		}
 	}
-	if len(got.Rows) != 3 || int(rows) != dummyRows*clinicDays.Len() || got.Notes[0] != dummyNote {
+	if len(got.Rows) != 3 || int(rows) != 500*clinicDays.Len() || got.Notes[0] != dummyNote {
 		t.Errorf("got %+v", got)
 	}
 }

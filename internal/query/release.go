@@ -3,9 +3,9 @@ package query
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 )
 
 // Sampler numbers the code that turns a plan, a scan's result and a seed into an
@@ -28,16 +28,16 @@ func (p *Plan) Sampler() uint32 { return p.rules.Sampler }
 //
 // scanned names the data that the result came from. The same plan, result, seed and
 // name give the same bytes. dataNotes follow the plan's notes, and must be public facts of that data.
-func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
-	return p.ReleaseParts([]*column.Partial{exact}, seed, scanned, dataNotes...)
+func (p *Plan) Release(exact *scan.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
+	return p.ReleaseParts([]*scan.Partial{exact}, seed, scanned, dataNotes...)
 }
 
 // ReleaseParts is Release for any plan, given the result of each of its Parts.
-func (p *Plan) ReleaseParts(exact []*column.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
+func (p *Plan) ReleaseParts(exact []*scan.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
 	return p.release(exact, seed, scanned, slices.Concat(p.Notes, dataNotes))
 }
 
-func (p *Plan) release(exact []*column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
+func (p *Plan) release(exact []*scan.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
 	if p.outer != nil {
 		return p.releaseParts(exact, seed, scanned, notes)
 	}
@@ -85,7 +85,7 @@ func (r *result) estimate() {
 
 // addNoise is the only reader of exact numbers. What it draws, and how much,
 // follows from the plan alone.
-func (p *Plan) addNoise(exact *column.Partial, seed privacy.Seed, scanned []byte) *result {
+func (p *Plan) addNoise(exact *scan.Partial, seed privacy.Seed, scanned []byte) *result {
 	r := p.newResult()
 	noisy := r.noisy
 	for i := range p.statistics {

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 )
 
 // This file lays out the components of a count. shared_squares.go defines those, and estimates them.
@@ -33,8 +33,8 @@ type box struct {
 // place, after those, is for the subsets without the column.
 type side struct {
 	column     int
-	conditions []*column.Filter
-	key        *column.Key
+	conditions []*scan.Filter
+	key        *scan.Key
 	groups     int
 	groupFrom  []int // for each of the question's starts in the column: the group of the codes from there on, or −1
 	// stride is the distance between two places in the box, and groupStride that in the answer.
@@ -43,11 +43,11 @@ type side struct {
 
 // findBox returns nil unless the question is a single count whose conditions and keys each read one column.
 func (q *Question) findBox() *box {
-	s, scan := q.plan.statistics, q.plan.Scan
+	s, spec := q.plan.statistics, q.plan.Scan
 	if len(s) != 1 || len(s[0].terms) != 1 || s[0].terms[0].weight != privacy.Int128Of(1) || len(q.starts) > mostBoxColumns {
 		return nil
 	}
-	if m := scan.Measures[s[0].terms[0].measure]; m.Kind != column.Count || m.Where != nil {
+	if m := spec.Measures[s[0].terms[0].measure]; m.Kind != scan.Count || m.Where != nil {
 		return nil
 	}
 	b := &box{cells: 1}
@@ -61,7 +61,7 @@ func (q *Question) findBox() *box {
 		}
 		own.conditions = append(own.conditions, condition)
 	}
-	if !b.placeKeys(scan) {
+	if !b.placeKeys(spec) {
 		return nil
 	}
 	for i := range b.sides {
@@ -88,16 +88,16 @@ func (s *side) findGroups(starts, codes []uint32) {
 	}
 }
 
-func (b *box) placeKeys(scan *column.Scan) bool {
-	stride := scan.Groups()
-	for i := range scan.Keys {
-		key := &scan.Keys[i]
+func (b *box) placeKeys(spec *scan.Scan) bool {
+	stride := spec.Groups()
+	for i := range spec.Keys {
+		key := &spec.Keys[i]
 		if stride /= key.Groups; isDayKey(key) {
 			continue
 		}
-		reads := column.In(key.Column)
+		reads := scan.In(key.Column)
 		if key.Cases != nil {
-			reads = &column.Filter{Op: column.OpOr}
+			reads = &scan.Filter{Op: scan.OpOr}
 			for _, c := range key.Cases {
 				reads.Children = append(reads.Children, c.When)
 			}
@@ -112,7 +112,7 @@ func (b *box) placeKeys(scan *column.Scan) bool {
 }
 
 // onlySide returns nil unless a filter reads exactly one column.
-func (b *box) onlySide(f *column.Filter) (found *side) {
+func (b *box) onlySide(f *scan.Filter) (found *side) {
 	for i := range b.sides {
 		if filterReads(f, b.sides[i].column) {
 			if found != nil {
@@ -124,9 +124,9 @@ func (b *box) onlySide(f *column.Filter) (found *side) {
 	return found
 }
 
-func filterReads(f *column.Filter, index int) bool {
-	return f != nil && (f.Op == column.OpIn && f.Column == index ||
-		slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return filterReads(child, index) }))
+func filterReads(f *scan.Filter, index int) bool {
+	return f != nil && (f.Op == scan.OpIn && f.Column == index ||
+		slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return filterReads(child, index) }))
 }
 
 // pairs calls visit for each cell of a box that is at one of the side's groups, with the cell at the side's last place.

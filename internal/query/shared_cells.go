@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // Any question can be answered by adding up cells of a shared table that fits it. Where several fit
@@ -117,7 +117,7 @@ type fitter struct {
 	mostReaders         int // the most statistics that read one noisy number
 }
 
-var everyCode = []column.Span{{Last: math.MaxUint32}}
+var everyCode = []scan.Span{{Last: math.MaxUint32}}
 
 // walk visits the cells, but for the classes that a condition on one column rules out.
 func (f *fitter) walk(depth, cell int) {
@@ -126,7 +126,7 @@ func (f *fitter) walk(depth, cell int) {
 		return
 	}
 	a, spans := &f.table.axes[depth], everyCode
-	own := slices.IndexFunc(f.where, func(c *column.Filter) bool { return c.Op == column.OpIn && c.Column == a.column })
+	own := slices.IndexFunc(f.where, func(c *scan.Filter) bool { return c.Op == scan.OpIn && c.Column == a.column })
 	if own >= 0 {
 		spans = f.where[own].Spans
 	}
@@ -181,13 +181,13 @@ func (f *fitter) weights(s *statistic) (weights [3]float64) {
 			continue
 		}
 		weight := t.weight.Float64()
-		if m.Kind == column.Count || m.Kind == column.Histogram {
+		if m.Kind == scan.Count || m.Kind == scan.Histogram {
 			weights[0] += weight
 			continue
 		}
 		switch w := float64(f.table.width()); {
 		case float64(f.codes[m.Column]) > w: // sums skip NULL
-		case m.Kind == column.Sum:
+		case m.Kind == scan.Sum:
 			weights[0] += float64(weight * w / 2)
 			weights[1] += float64(weight / 2)
 		default:

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"ration/internal/canonical"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // purchaseSampler is the last one that changed what a purchase stores.
@@ -45,14 +45,14 @@ func (t *SharedTable) plan(of day.Day) *planner {
 		table: t.schema, digest: sha256.Sum256([]byte("shared table: " + t.Name)), rules: expr.Rules{Sampler: purchaseSampler}, Days: day.Range{First: of, Last: of},
 	}
 	p.source = storedRows{p}
-	p.shared, p.where, p.Scan = t, everyRow, &column.Scan{Days: p.Days}
+	p.shared, p.where, p.Scan = t, everyRow, &scan.Scan{Days: p.Days}
 	for _, a := range t.axes {
-		key := column.Key{Column: a.column, Groups: len(a.starts)}
+		key := scan.Key{Column: a.column, Groups: len(a.starts)}
 		if null := a.starts[len(a.starts)-1]; int(null) >= len(a.starts) {
 			for class, start := range a.starts[:len(a.starts)-1] {
-				key.Bands = appendBand(key.Bands, column.Span{First: start, Last: a.starts[class+1] - 1}, uint32(class))
+				key.Bands = appendBand(key.Bands, scan.Span{First: start, Last: a.starts[class+1] - 1}, uint32(class))
 			}
-			key.Bands = append(key.Bands, column.Band{First: null, Last: null, Group: uint32(len(a.starts) - 1)})
+			key.Bands = append(key.Bands, scan.Band{First: null, Last: null, Group: uint32(len(a.starts) - 1)})
 		}
 		p.Scan.Keys = append(p.Scan.Keys, key)
 	}
@@ -61,11 +61,11 @@ func (t *SharedTable) plan(of day.Day) *planner {
 	if t.measures > 1 {
 		// The count of rows that are not NULL is a measure of its own, so a cell for NULL sums to 0.
 		width := t.width()
-		rows := p.measure(column.Measure{Kind: column.Count, Where: column.In(t.summed, column.Span{Last: uint32(width)})})
-		sum := p.measure(column.Measure{Kind: column.Sum, Where: everyRow, Column: t.summed})
+		rows := p.measure(scan.Measure{Kind: scan.Count, Where: scan.In(t.summed, scan.Span{Last: uint32(width)})})
+		sum := p.measure(scan.Measure{Kind: scan.Sum, Where: everyRow, Column: t.summed})
 		p.statistic([]term{{rows, 0, product(-1, width)}, {sum, 0, product(1, 2)}}, p.perRow(t.reach(1)))
 		if t.measures > 2 {
-			squares := p.measure(column.Measure{Kind: column.SumOfSquares, Where: everyRow, Column: t.summed})
+			squares := p.measure(scan.Measure{Kind: scan.SumOfSquares, Where: everyRow, Column: t.summed})
 			p.statistic([]term{{rows, 0, product(width, width)}, {sum, 0, product(-8, width)}, {squares, 0, product(1, 8)}}, p.perRow(t.reach(2)))
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -27,7 +27,7 @@ type Question struct {
 	box *box
 
 	// The day may be read only by conditions of the whole scan, and by a key of its own.
-	where []*column.Filter // the other conditions
+	where []*scan.Filter // the other conditions
 	// offsets has, for each day, what its key adds to a group's number, or −1 if the day is left out.
 	offsets []int
 }
@@ -43,17 +43,17 @@ func (p *Plan) Question(dataset *schema.Dataset) *Question {
 		return nil
 	}
 	for _, m := range p.Scan.Measures {
-		if m.Kind == column.Distinct || !q.readFilter(m.Where) || m.Bins != nil && !q.readKey(m.Bins) {
+		if m.Kind == scan.Distinct || !q.readFilter(m.Where) || m.Bins != nil && !q.readKey(m.Bins) {
 			return nil
 		}
-		if m.Kind != column.Sum && m.Kind != column.SumOfSquares {
+		if m.Kind != scan.Sum && m.Kind != scan.SumOfSquares {
 			continue
 		}
 		if q.measures > 1 && q.summed != m.Column || p.table.Columns[m.Column].Size() < 2 {
 			return nil
 		}
 		q.summed, q.measures = m.Column, max(q.measures, 2)
-		if m.Kind == column.SumOfSquares {
+		if m.Kind == scan.SumOfSquares {
 			q.measures = 3
 		}
 		q.cut(m.Column, 0)
@@ -75,14 +75,14 @@ func (q *Question) cut(index int, code uint32) {
 }
 
 func (q *Question) readWhere() bool {
-	var conditions []*column.Filter
-	if where := q.plan.Scan.Where; where != nil && where.Op == column.OpAnd {
+	var conditions []*scan.Filter
+	if where := q.plan.Scan.Where; where != nil && where.Op == scan.OpAnd {
 		conditions = where.Children
 	} else if where != nil {
-		conditions = []*column.Filter{where}
+		conditions = []*scan.Filter{where}
 	}
 	for _, f := range conditions {
-		if f.Op != column.OpIn || f.Column != column.DayColumn {
+		if f.Op != scan.OpIn || f.Column != scan.DayColumn {
 			q.where = append(q.where, f)
 			continue
 		}
@@ -92,10 +92,10 @@ func (q *Question) readWhere() bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(q.where, func(f *column.Filter) bool { return !q.readFilter(f) })
+	return !slices.ContainsFunc(q.where, func(f *scan.Filter) bool { return !q.readFilter(f) })
 }
 
-func isDayKey(key *column.Key) bool { return key.Cases == nil && key.Column == column.DayColumn }
+func isDayKey(key *scan.Key) bool { return key.Cases == nil && key.Column == scan.DayColumn }
 
 func (q *Question) readKeys() bool {
 	stride := q.plan.Scan.Groups()
@@ -119,16 +119,16 @@ func (q *Question) readKeys() bool {
 	return true
 }
 
-func (q *Question) readKey(key *column.Key) bool {
+func (q *Question) readKey(key *scan.Key) bool {
 	if key.Cases != nil {
-		return !slices.ContainsFunc(key.Cases, func(c column.Case) bool { return !q.readFilter(c.When) })
+		return !slices.ContainsFunc(key.Cases, func(c scan.Case) bool { return !q.readFilter(c.When) })
 	}
 	if isDayKey(key) || key.Groups > maxSharedCells {
 		return false
 	}
 	bands := key.Bands
 	if bands == nil {
-		bands = []column.Band{{Last: uint32(key.Groups - 1), Width: 1}}
+		bands = []scan.Band{{Last: uint32(key.Groups - 1), Width: 1}}
 	}
 	for _, band := range bands {
 		q.cut(key.Column, band.First)
@@ -140,19 +140,19 @@ func (q *Question) readKey(key *column.Key) bool {
 	return true
 }
 
-func (q *Question) readFilter(f *column.Filter) bool {
+func (q *Question) readFilter(f *scan.Filter) bool {
 	if f == nil {
 		return true
 	}
 	q.tests++
-	if q.tests > maxQuestionTests || f.Op == column.OpAtMost || f.Op == column.OpIn && f.Column == column.DayColumn {
+	if q.tests > maxQuestionTests || f.Op == scan.OpAtMost || f.Op == scan.OpIn && f.Column == scan.DayColumn {
 		return false
 	}
 	for _, span := range f.Spans {
 		q.cut(f.Column, span.First)
 		q.cut(f.Column, span.Last+1)
 	}
-	return !slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return !q.readFilter(child) })
+	return !slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return !q.readFilter(child) })
 }
 
 // SharedTable returns the shared table that answers the question and those like it: all of a category's values
@@ -217,35 +217,35 @@ func (a *axis) separates(codes []uint32) bool {
 	return !slices.ContainsFunc(codes, func(code uint32) bool { return a.starts[a.classOf(code)] != code })
 }
 
-func isAmong(spans []column.Span, code uint32) bool {
-	at, _ := slices.BinarySearchFunc(spans, code, func(span column.Span, code uint32) int { return int(span.Last) - int(code) })
+func isAmong(spans []scan.Span, code uint32) bool {
+	at, _ := slices.BinarySearchFunc(spans, code, func(span scan.Span, code uint32) int { return int(span.Last) - int(code) })
 	return at < len(spans) && spans[at].First <= code
 }
 
 // passesCodes tests a row's codes, by column, as a scan would.
-func passesCodes(f *column.Filter, codes []uint32) bool {
+func passesCodes(f *scan.Filter, codes []uint32) bool {
 	if f == nil {
 		return true
 	}
 	switch f.Op {
-	case column.OpIn:
+	case scan.OpIn:
 		return isAmong(f.Spans, codes[f.Column])
-	case column.OpAnd:
+	case scan.OpAnd:
 		return passesAll(f.Children, codes)
-	case column.OpOr:
-		return slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return passesCodes(child, codes) })
-	case column.OpNot:
+	case scan.OpOr:
+		return slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return passesCodes(child, codes) })
+	case scan.OpNot:
 		return !passesCodes(f.Children[0], codes)
 	}
-	return f.Op == column.OpTrue
+	return f.Op == scan.OpTrue
 }
 
-func passesAll(filters []*column.Filter, codes []uint32) bool {
-	return !slices.ContainsFunc(filters, func(f *column.Filter) bool { return !passesCodes(f, codes) })
+func passesAll(filters []*scan.Filter, codes []uint32) bool {
+	return !slices.ContainsFunc(filters, func(f *scan.Filter) bool { return !passesCodes(f, codes) })
 }
 
 // groupOfCodes returns the group that a key gives a row's codes, or −1.
-func groupOfCodes(key *column.Key, codes []uint32) int {
+func groupOfCodes(key *scan.Key, codes []uint32) int {
 	if key.Cases == nil {
 		return groupOfCode(key, codes[key.Column])
 	}
@@ -257,11 +257,11 @@ func groupOfCodes(key *column.Key, codes []uint32) int {
 	return -1
 }
 
-func groupOfCode(key *column.Key, code uint32) int {
+func groupOfCode(key *scan.Key, code uint32) int {
 	if key.Bands == nil && int(code) < key.Groups {
 		return int(code)
 	}
-	at, _ := slices.BinarySearchFunc(key.Bands, code, func(band column.Band, code uint32) int { return int(band.Last) - int(code) })
+	at, _ := slices.BinarySearchFunc(key.Bands, code, func(band scan.Band, code uint32) int { return int(band.Last) - int(code) })
 	if at == len(key.Bands) || code < key.Bands[at].First {
 		return -1
 	}

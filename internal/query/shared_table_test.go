@@ -10,6 +10,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -57,7 +58,7 @@ func questionOf(plan *Plan) *Question { return plan.Question(onlyOf(plan.table))
 type bought struct {
 	*SharedTable
 	plans []*Plan
-	exact []*column.Partial
+	exact []*scan.Partial
 }
 
 func (d *dataset) buy(table *SharedTable, cost privacy.Rho) bought {

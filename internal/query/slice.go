@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
 )
@@ -26,15 +26,15 @@ const (
 )
 
 // sliceOf returns the narrowest slice that has every row which can add to a scan, or none if no column gives one that is worth having.
-func sliceOf(table *schema.Schema, scan *column.Scan) (narrowest slicing.Slice) {
-	measured := &column.Filter{Op: column.OpOr}
-	for _, measure := range scan.Measures {
+func sliceOf(table *schema.Schema, spec *scan.Scan) (narrowest slicing.Slice) {
+	measured := &scan.Filter{Op: scan.OpOr}
+	for _, measure := range spec.Measures {
 		measured.Children = append(measured.Children, measure.Where)
 	}
 	steps := mostSliceSteps
-	codes := codesPassing(&column.Filter{Op: column.OpAnd, Children: []*column.Filter{scan.Where, measured}}, &steps)
+	codes := codesPassing(&scan.Filter{Op: scan.OpAnd, Children: []*scan.Filter{spec.Where, measured}}, &steps)
 	for _, index := range slices.Sorted(maps.Keys(codes)) {
-		if index == column.DayColumn || len(codes[index]) == 0 {
+		if index == scan.DayColumn || len(codes[index]) == 0 {
 			continue
 		}
 		if slice := toSlice(table, index, codes[index]); breadthOf(table, slice) < breadthOf(table, narrowest) {
@@ -46,15 +46,15 @@ func sliceOf(table *schema.Schema, scan *column.Scan) (narrowest slicing.Slice) 
 
 // codesPassing returns, by column, codes among which every row that passes a filter has its own.
 // A column that is left out may have any code.
-func codesPassing(f *column.Filter, steps *int) map[int][]column.Span {
-	codes := map[int][]column.Span{}
+func codesPassing(f *scan.Filter, steps *int) map[int][]scan.Span {
+	codes := map[int][]scan.Span{}
 	if *steps--; f == nil || *steps < 0 {
 		return codes
 	}
 	switch f.Op {
-	case column.OpIn:
+	case scan.OpIn:
 		codes[f.Column] = f.Spans
-	case column.OpAnd:
+	case scan.OpAnd:
 		for _, child := range f.Children {
 			for index, own := range codesPassing(child, steps) {
 				if others, restricted := codes[index]; restricted {
@@ -64,7 +64,7 @@ func codesPassing(f *column.Filter, steps *int) map[int][]column.Span {
 				codes[index] = own
 			}
 		}
-	case column.OpOr:
+	case scan.OpOr:
 		for i, child := range f.Children {
 			own := codesPassing(child, steps)
 			if i == 0 {
@@ -85,7 +85,7 @@ func codesPassing(f *column.Filter, steps *int) map[int][]column.Span {
 }
 
 // toSlice renumbers a column's codes, whose NULL comes last, as a slice's values, whose NULL comes first.
-func toSlice(table *schema.Schema, index int, codes []column.Span) slicing.Slice {
+func toSlice(table *schema.Schema, index int, codes []scan.Span) slicing.Slice {
 	c := &table.Columns[index]
 	var step uint32 // less 1
 	if c.Numeric() || c.Type == schema.Date {
@@ -114,18 +114,18 @@ func positionOf(table *schema.Schema, slice slicing.Slice) int {
 }
 
 // filterOf passes the rows of a slice.
-func filterOf(table *schema.Schema, slice slicing.Slice) *column.Filter {
+func filterOf(table *schema.Schema, slice slicing.Slice) *scan.Filter {
 	index, values := positionOf(table, slice), slice.Ranges()
-	var codes []column.Span
+	var codes []scan.Span
 	for _, r := range values {
 		if r.Last > 0 {
-			codes = append(codes, column.Span{First: max(r.First, 1) - 1, Last: r.Last - 1})
+			codes = append(codes, scan.Span{First: max(r.First, 1) - 1, Last: r.Last - 1})
 		}
 	}
 	if null := table.Columns[index].Null(); values[0].First == 0 {
-		codes = extend(codes, column.Span{First: null, Last: null})
+		codes = extend(codes, scan.Span{First: null, Last: null})
 	}
-	return column.In(index, codes...)
+	return scan.In(index, codes...)
 }
 
 var errOtherSlice = errors.New("the job was charged on values that its table does not have")
@@ -160,7 +160,7 @@ func slicedPatients(unit schema.Unit, unsliced privacy.Sensitivity) privacy.Sens
 }
 
 func (p *Plan) countsPatients(s statistic) bool {
-	return slices.ContainsFunc(s.terms, func(t term) bool { return p.Scan.Measures[t.measure].Kind == column.Distinct })
+	return slices.ContainsFunc(s.terms, func(t term) bool { return p.Scan.Measures[t.measure].Kind == scan.Distinct })
 }
 
 // worthwhileSlice returns the slice that a plan which has been priced without one should have, if any.
@@ -191,7 +191,7 @@ func (p storedRows) restrictTo(slice slicing.Slice) error {
 	}
 	filter := filterOf(p.table, slice)
 	if p.Scan.Where != nil {
-		filter = &column.Filter{Op: column.OpAnd, Children: []*column.Filter{p.Scan.Where, filter}}
+		filter = &scan.Filter{Op: scan.OpAnd, Children: []*scan.Filter{p.Scan.Where, filter}}
 	}
 	p.Slice, p.Scan.Where = slice, filter
 	for i, s := range p.statistics {

@@ -3,15 +3,15 @@ package query
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // branch is what an expression comes to on the rows that pass a filter. The
 // branches of a split are disjoint and cover every row.
 type branch struct {
-	when  *column.Filter
+	when  *scan.Filter
 	value *expr.Node
 }
 
@@ -75,7 +75,7 @@ func (p *planner) splitOn(n, pivot *expr.Node) (branches []branch) {
 	}
 	slices.SortStableFunc(pieces, func(a, b piece) int { return expr.Compare(a.value, b.value) })
 	for len(pieces) > 0 {
-		value, set, truth := pieces[0].value, []column.Span(nil), expr.Range{}
+		value, set, truth := pieces[0].value, []scan.Span(nil), expr.Range{}
 		for ; len(pieces) > 0 && expr.Compare(pieces[0].value, value) == 0; pieces = pieces[1:] {
 			set, truth = extend(set, pieces[0].Span), truth.Union(pieces[0].bounds())
 		}
@@ -85,7 +85,7 @@ func (p *planner) splitOn(n, pivot *expr.Node) (branches []branch) {
 }
 
 // appendBranch adds n, with one part replaced, for the rows that pass when.
-func (p *planner) appendBranch(branches []branch, when *column.Filter, n, part, replacement *expr.Node) []branch {
+func (p *planner) appendBranch(branches []branch, when *scan.Filter, n, part, replacement *expr.Node) []branch {
 	if when == noRow {
 		return branches
 	}

@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // statistic is one integer for each group, which gets noise of one scale. It
@@ -40,9 +40,9 @@ func (p *planner) perRow(amount float64) privacy.Sensitivity {
 }
 
 // measure returns the index of a measure, which it adds to the scan if it is new.
-func (p *planner) measure(m column.Measure) int {
+func (p *planner) measure(m scan.Measure) int {
 	m.Where = orNil(p.beyondWhere(m.Where))
-	i := slices.IndexFunc(p.Scan.Measures, func(other column.Measure) bool {
+	i := slices.IndexFunc(p.Scan.Measures, func(other scan.Measure) bool {
 		return m.Kind == other.Kind && m.Column == other.Column && p.sameKey(m.Bins, other.Bins) && p.sameFilter(m.Where, other.Where)
 	})
 	if i < 0 {
@@ -54,16 +54,16 @@ func (p *planner) measure(m column.Measure) int {
 	return i
 }
 
-func (p *planner) sameKey(a, b *column.Key) bool {
+func (p *planner) sameKey(a, b *scan.Key) bool {
 	return a == b || a != nil && b != nil && a.Groups == b.Groups && a.Column == b.Column && slices.Equal(a.Bands, b.Bands) &&
-		slices.EqualFunc(a.Cases, b.Cases, func(x, y column.Case) bool { return x.Group == y.Group && p.sameFilter(x.When, y.When) })
+		slices.EqualFunc(a.Cases, b.Cases, func(x, y scan.Case) bool { return x.Group == y.Group && p.sameFilter(x.When, y.When) })
 }
 
 // statistic returns the index of a statistic, which it adds if it is new.
 // Aggregates that need the same one share its noise and its cost.
 func (p *planner) statistic(terms []term, sensitivity privacy.Sensitivity) int {
 	if len(terms) == 0 { // always 0, but a scan needs a measure and a job has a cost
-		terms = []term{{measure: p.measure(column.Measure{Kind: column.Count, Where: everyRow})}}
+		terms = []term{{measure: p.measure(scan.Measure{Kind: scan.Count, Where: everyRow})}}
 	}
 	i := slices.IndexFunc(p.statistics, func(s statistic) bool { return s.sensitivity == sensitivity && slices.Equal(s.terms, terms) })
 	if i < 0 {
@@ -72,25 +72,25 @@ func (p *planner) statistic(terms []term, sensitivity privacy.Sensitivity) int {
 	return i
 }
 
-func (p *planner) plain(kind column.Kind, when *column.Filter, sensitivity privacy.Sensitivity) int {
-	return p.statistic([]term{{measure: p.measure(column.Measure{Kind: kind, Where: when}), weight: privacy.Int128Of(1)}}, sensitivity)
+func (p *planner) plain(kind scan.Kind, when *scan.Filter, sensitivity privacy.Sensitivity) int {
+	return p.statistic([]term{{measure: p.measure(scan.Measure{Kind: kind, Where: when}), weight: privacy.Int128Of(1)}}, sensitivity)
 }
 
-func (p *planner) countOf(when *column.Filter) int { return p.plain(column.Count, when, p.perRow(1)) }
+func (p *planner) countOf(when *scan.Filter) int { return p.plain(scan.Count, when, p.perRow(1)) }
 
 // distinctOf counts patients. Without one of their days, a patient leaves at
 // most one group for each of that day's rows, and leaves each only once.
 // A cell counts a patient once however many days they have, so days never merge.
-func (p *planner) distinctOf(when *column.Filter) int {
+func (p *planner) distinctOf(when *scan.Filter) int {
 	touched := p.table.Unit.RowsPerDay
 	groups := 1
 	for _, key := range p.Scan.Keys {
-		if key.Column != column.DayColumn { // the rows of a day agree on it
+		if key.Column != scan.DayColumn { // the rows of a day agree on it
 			groups *= key.Groups
 		}
 	}
 	touched = min(touched, groups)
-	return p.plain(column.Distinct, when, privacy.Sensitivity{L1: float64(touched), L2: math.Sqrt(float64(touched)), Days: min(1, p.merged)})
+	return p.plain(scan.Distinct, when, privacy.Sensitivity{L1: float64(touched), L2: math.Sqrt(float64(touched)), Days: min(1, p.merged)})
 }
 
 // polynomial is what a row adds to a statistic, in y = slope·units + shift:
@@ -111,14 +111,14 @@ func (f polynomial) at(units int64) privacy.Int128 {
 // terms expands the total of f over a quantity's rows into counts, sums of
 // codes and sums of their squares.
 func (p *planner) terms(q quantity, f polynomial) (terms []term) {
-	add := func(m column.Measure, weight privacy.Int128) {
+	add := func(m scan.Measure, weight privacy.Int128) {
 		if weight != (privacy.Int128{}) {
 			terms = append(terms, term{measure: p.measure(m), weight: weight})
 		}
 	}
 	for _, part := range q.parts {
 		if part.bins != nil {
-			histogram := p.measure(column.Measure{Kind: column.Histogram, Where: part.when, Bins: part.bins})
+			histogram := p.measure(scan.Measure{Kind: scan.Histogram, Where: part.when, Bins: part.bins})
 			for bin, v := range part.table {
 				if !v.IsNull() {
 					terms = append(terms, term{histogram, bin, f.at(q.units(v))})
@@ -127,20 +127,20 @@ func (p *planner) terms(q quantity, f polynomial) (terms []term) {
 			continue
 		}
 		constant, rows := q.units(part.form.constant), p.all(part.when, p.defined(part.form))
-		add(column.Measure{Kind: column.Count, Where: rows}, f.at(constant))
+		add(scan.Measure{Kind: scan.Count, Where: rows}, f.at(constant))
 		if len(part.form.terms) == 1 {
 			rows = part.when // a sum skips its own column's NULL
 		}
 		for _, t := range part.form.terms {
 			// y = a + b·code, so 2y² = 2a² + 4ab·code + 2b²·code².
 			a, b := f.slope*constant+f.shift, f.slope*q.units(t.factor)
-			sum := column.Measure{Kind: column.Sum, Where: rows, Column: t.variable - 1}
+			sum := scan.Measure{Kind: scan.Sum, Where: rows, Column: t.variable - 1}
 			if !f.squared {
 				add(sum, privacy.Int128Of(b))
 				continue
 			}
 			add(sum, product(4*a, b))
-			sum.Kind = column.SumOfSquares
+			sum.Kind = scan.SumOfSquares
 			add(sum, product(2*b, b))
 		}
 	}
@@ -149,7 +149,7 @@ func (p *planner) terms(q quantity, f polynomial) (terms []term) {
 
 // rowsOf counts the rows on which a quantity is not NULL.
 func (p *planner) rowsOf(q quantity) int {
-	filters := make([]*column.Filter, len(q.parts))
+	filters := make([]*scan.Filter, len(q.parts))
 	for i, part := range q.parts {
 		if part.bins != nil {
 			return p.statistic(p.terms(q, polynomial{shift: 1}), p.perRow(1))
@@ -179,7 +179,7 @@ func (p *planner) centredOf(q quantity, squared bool) int {
 }
 
 // exact returns a statistic's value for each group.
-func (s *statistic) exact(partial *column.Partial, groups int) []privacy.Int128 {
+func (s *statistic) exact(partial *scan.Partial, groups int) []privacy.Int128 {
 	totals := make([]privacy.Int128, groups)
 	clear(totals) // a fresh page that is read first must be mapped twice
 	for _, t := range s.terms {

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 // An error is promised before any row is read. That of a count or a sum is its noise's own.
@@ -97,7 +97,7 @@ func (p *planner) asQuotient(o output) (q quotientOfTotals, ok bool) {
 // isAmong reports whether every row that adds to a total is one that a count counts.
 func (p *planner) isAmong(total, count *aggregate) bool {
 	counted := p.rowsWithValue(count, p.condition(count.filter))
-	strays := func(rows *column.Filter) bool { return !p.implies(p.all(p.where, cmp.Or(rows, everyRow)), counted) }
+	strays := func(rows *scan.Filter) bool { return !p.implies(p.all(p.where, cmp.Or(rows, everyRow)), counted) }
 	// The terms leave out the rows that add 0, but not always those that are NULL.
 	return !slices.ContainsFunc(p.statistics[total.sum].terms, func(t term) bool { return strays(p.Scan.Measures[t.measure].Where) }) ||
 		!strays(p.rowsWithValue(total, p.condition(total.filter)))

@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -137,25 +137,25 @@ func (p *Plan) wholes(firstOf func(table int) *schema.Schema, mostSlack float64)
 	return search, filed
 }
 
-func (p *Plan) conditions() []*column.Filter {
+func (p *Plan) conditions() []*scan.Filter {
 	switch {
 	case p.where == everyRow:
 		return nil
-	case p.where.Op == column.OpAnd:
+	case p.where.Op == scan.OpAnd:
 		return p.where.Children
 	}
-	return []*column.Filter{p.where}
+	return []*scan.Filter{p.where}
 }
 
 // keyOn returns the position of the key that reads one column, or −1.
 func (p *Plan) keyOn(index int) int {
-	return slices.IndexFunc(p.Scan.Keys, func(key column.Key) bool { return key.Cases == nil && key.Column == index })
+	return slices.IndexFunc(p.Scan.Keys, func(key scan.Key) bool { return key.Cases == nil && key.Column == index })
 }
 
 // openable returns the positions of the conditions that only pick rows of an answer which is grouped by their column.
 func (p *Plan) openable() (positions []int) {
 	for i, f := range p.conditions() {
-		if f.Op == column.OpIn && f.Column != column.DayColumn && len(positions) < mostOpened && p.codesOfGroups(f) != nil {
+		if f.Op == scan.OpIn && f.Column != scan.DayColumn && len(positions) < mostOpened && p.codesOfGroups(f) != nil {
 			positions = append(positions, i)
 		}
 	}
@@ -164,9 +164,9 @@ func (p *Plan) openable() (positions []int) {
 
 // codesOfGroups returns, for each group of the key on a condition's column, the one code that passes, or −1 if none does.
 // With no such key there is one group. It returns nil if a group has several codes, or one that GROUP BY would not list.
-func (p *Plan) codesOfGroups(f *column.Filter) []int {
+func (p *Plan) codesOfGroups(f *scan.Filter) []int {
 	listed := p.plainKey(f.Column).Groups
-	key := column.Key{Groups: 1, Bands: []column.Band{{Last: p.table.Columns[f.Column].Null()}}}
+	key := scan.Key{Groups: 1, Bands: []scan.Band{{Last: p.table.Columns[f.Column].Null()}}}
 	if at := p.keyOn(f.Column); at >= 0 {
 		key = p.Scan.Keys[at]
 	}
@@ -187,8 +187,8 @@ func (p *Plan) codesOfGroups(f *column.Filter) []int {
 }
 
 // plainKey returns the key of GROUP BY on a column as it is.
-func (p *Plan) plainKey(index int) column.Key {
-	key := column.Key{Column: index, Groups: int(p.size(index + 1))}
+func (p *Plan) plainKey(index int) scan.Key {
+	key := scan.Key{Column: index, Groups: int(p.size(index + 1))}
 	if p.isNullable(index + 1) {
 		key.Groups++
 	}
@@ -246,7 +246,7 @@ func appendNumbers(text []byte, numbers ...int64) []byte {
 	return text
 }
 
-func appendFilter(text []byte, f *column.Filter) []byte {
+func appendFilter(text []byte, f *scan.Filter) []byte {
 	if f == nil {
 		f = everyRow
 	}
@@ -263,7 +263,7 @@ func appendFilter(text []byte, f *column.Filter) []byte {
 	return text
 }
 
-func appendKey(text []byte, key *column.Key) []byte {
+func appendKey(text []byte, key *scan.Key) []byte {
 	if key == nil {
 		return text
 	}

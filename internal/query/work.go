@@ -3,9 +3,10 @@ package query
 import (
 	"time"
 
-	"ration/internal/column"
+	"ration/internal/engine"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 )
 
 const (
@@ -15,9 +16,9 @@ const (
 	// nominalRows. The real number of rows is private, and is not used.
 	MaxScanTime = time.Minute
 	nominalRows = 100_000
-	// maxProgramBytes is for a new job. The rest of column.MaxProgramBytes is for a processor
+	// maxProgramBytes is for a new job. The rest of scan.MaxProgramBytes is for a processor
 	// that compiles the scan otherwise, and for jobs that earlier releases charged.
-	maxProgramBytes = column.MaxProgramBytes / 2
+	maxProgramBytes = scan.MaxProgramBytes / 2
 
 	// The bytes of a number in an answer: a noisy total has up to 39 digits, and
 	// appendNumber keeps any other below 1e60.
@@ -31,7 +32,7 @@ const (
 
 	// The memory of an expr.Value, an expr.Node with its syntax, a span, and a cell while noise is added.
 	valueBytes, nodeBytes, spanBytes, noisyCellBytes = 32, 256, 16, 48
-	// The memory of a column.Filter with its place in a list, and of a term.
+	// The memory of a scan.Filter with its place in a list, and of a term.
 	filterBytes, termBytes = 128, 32
 	// stepBytes is for the spare room in the lists that planning leaves behind.
 	stepBytes = 2
@@ -45,7 +46,7 @@ const (
 
 // Work is what a plan takes to run. It follows from the query and the schema alone.
 type Work struct {
-	Scan column.Cost
+	Scan scan.Cost
 	// ScanTime estimates one core's time for the scan, if each day has nominalRows.
 	ScanTime time.Duration
 	// PlanBytes estimates the memory of the plan itself.
@@ -78,8 +79,8 @@ func (p *planner) weigh() {
 	p.Work = w
 }
 
-func (p *planner) planBytes(scan column.Cost) int64 {
-	bytes := p.bound*nodeBytes + scan.Spans*spanBytes + scan.Filters*filterBytes + p.pauser.total*stepBytes + len(p.tree.SQL)
+func (p *planner) planBytes(spec scan.Cost) int64 {
+	bytes := p.bound*nodeBytes + spec.Spans*spanBytes + spec.Filters*filterBytes + p.pauser.total*stepBytes + len(p.tree.SQL)
 	for i := range p.dimensions {
 		for _, v := range p.dimensions[i].values {
 			bytes += valueBytes + len(v.Text())
@@ -148,10 +149,10 @@ func (p *Plan) cellBytes(o output) int {
 func (p *planner) compile() {
 	most := int64(maxProgramBytes)
 	if p.accepted {
-		most = column.MaxProgramBytes
+		most = scan.MaxProgramBytes
 	}
 	var err error
-	p.pauser.compute(p.Scan.Cost().Compile, func() { err = p.Scan.Weigh(p.table, most) })
+	p.pauser.compute(p.Scan.Cost().Compile, func() { err = engine.Weigh(p.table, p.Scan, most) })
 	if err != nil {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions and groups are too intricate: list fewer values, or ask for fewer groups or aggregates")
 	}

@@ -3,7 +3,7 @@ package segment
 import (
 	"slices"
 
-	"ration/internal/column"
+	"ration/internal/planes"
 )
 
 // Counterpart returns the place of the section that holds, in this segment, what another of the same table holds at
@@ -19,7 +19,7 @@ func (s *Segment) Counterpart(other *Segment, otherOffset int) (offset, length i
 // LengthWith returns about the length that the section at an offset would have with so many rows. It does not depend on the segment's own.
 func (s *Segment) LengthWith(rows, offset int) int {
 	at := slices.IndexFunc(s.sections, func(one *section) bool { return one.offset == offset && one.length > 0 })
-	switch found, stride := s.sections[at], column.ScanStride(rows+3*int(s.spareRange)); {
+	switch found, stride := s.sections[at], planes.ScanStride(rows+3*int(s.spareRange)); {
 	case found.runs > 0:
 		return found.length
 	case found == s.index:

@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
 	"ration/internal/schema"
 )
 
@@ -18,7 +19,7 @@ import (
 // The same header, table and rows always give the same bytes, in whatever order or way the rows
 // came. Build checks the rows against the table's values, but not against its limits on a patient.
 func Build(table *schema.Schema, h Header, days map[day.Day]Rows, earlier ...*Segment) (*Segment, error) {
-	b := builder{table: table, header: h, period: column.Period{Shape: column.ShapeOf(table), Days: h.Days, Patients: h.Patients}}
+	b := builder{table: table, header: h, period: planes.Period{Shape: planes.ShapeOf(table), Days: h.Days, Patients: h.Patients}}
 	s, err := b.build(days, earlier)
 	if err != nil {
 		return nil, fmt.Errorf("build segment: %w", err)
@@ -29,7 +30,7 @@ func Build(table *schema.Schema, h Header, days map[day.Day]Rows, earlier ...*Se
 type builder struct {
 	table  *schema.Schema
 	header Header
-	period column.Period
+	period planes.Period
 	widths [labels]int
 	pieces []piece
 	rows   int
@@ -134,8 +135,8 @@ func (b *builder) widen(p piece) error {
 }
 
 // writable returns the planes of some sections of a segment that is being built. A nil section has none.
-func (s *Segment) writable(sections ...*section) []column.Planes {
-	planes := make([]column.Planes, len(sections))
+func (s *Segment) writable(sections ...*section) []planes.Planes {
+	planes := make([]planes.Planes, len(sections))
 	for i, section := range sections {
 		if section != nil {
 			planes[i] = section.asPlanes(s.data[section.offset:])
@@ -154,7 +155,7 @@ func (s *Segment) putDay(d day.Range, rows *storedRows) {
 	canonical := rows.canonical()
 	for o, order := range s.period.Orders {
 		sorted, runLengths := order.Sort(rows.columns, canonical)
-		column.Put(s.writable(s.sectionsOf(o)...), rows.numbersOf(o), sorted, first)
+		planes.Put(s.writable(s.sectionsOf(o)...), rows.numbersOf(o), sorted, first)
 		ends, end := s.runEnds(s.runStarts[o], s.data[s.runStarts[o].offset:], d), uint32(first)
 		for run, length := range runLengths {
 			end += length

@@ -3,8 +3,8 @@ package segment
 import (
 	"sync/atomic"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
 	"ration/internal/schema"
 )
 
@@ -18,7 +18,7 @@ func (s *Segment) ByPatient(table *schema.Schema, position int, proceed func() b
 	if kept, found := s.spread.Load(key); found {
 		return kept.([]uint32), nil
 	}
-	var choice column.Choice
+	var choice planes.Choice
 	if position != Presence {
 		choice.Columns = []int{position}
 	}

@@ -10,6 +10,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/format"
+	"ration/internal/planes"
 	"ration/internal/schema"
 )
 
@@ -99,13 +100,13 @@ var errHeader = fmt.Errorf("%w: its header makes no sense", column.ErrDamaged)
 // readHeader reads the first page, which says how long the header is. Later formats must keep
 // that length and the checksum where they are, so that damage is never taken for a newer release's file.
 func readHeader(size int, read ReadFunc) (*Segment, error) {
-	if size < column.PageBytes {
+	if size < planes.PageBytes {
 		return nil, errShort
 	}
 	lengthOf := func(data []byte) int { return int(binary.LittleEndian.Uint32(data[4:])) }
 	check := func(data []byte) error {
 		length := lengthOf(data)
-		if length < len(data) || length > size || length%column.PageBytes != 0 || len(data) > column.PageBytes && length != len(data) {
+		if length < len(data) || length > size || length%planes.PageBytes != 0 || len(data) > planes.PageBytes && length != len(data) {
 			return errHeader
 		}
 		if length == len(data) && checksum(data[:length-4]) != binary.LittleEndian.Uint32(data[length-4:]) {
@@ -113,7 +114,7 @@ func readHeader(size int, read ReadFunc) (*Segment, error) {
 		}
 		return nil
 	}
-	data, err := readExactly(read, 0, column.PageBytes, check)
+	data, err := readExactly(read, 0, planes.PageBytes, check)
 	if err == nil && lengthOf(data) > len(data) {
 		data, err = readExactly(read, 0, lengthOf(data), check)
 	}
@@ -143,9 +144,9 @@ func parseHeader(data []byte) (*Segment, error) {
 		fixed.Columns > schema.MaxColumns || 2*int(fixed.Columns)+h.Days.Len()+1 > len(numbers) {
 		return nil, errHeader
 	}
-	period := column.Period{Days: h.Days, Patients: h.Patients}
+	period := planes.Period{Days: h.Days, Patients: h.Patients}
 	for range fixed.Columns {
-		shape := column.ColumnShape{Size: numbers[0], Category: numbers[1] != 0}
+		shape := planes.ColumnShape{Size: numbers[0], Category: numbers[1] != 0}
 		if shape.Size == 0 || shape.Category && shape.Size > mostCategorySize {
 			return nil, errHeader
 		}

@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
 	"ration/internal/schema"
 )
 
@@ -32,7 +33,7 @@ func (s *Segment) Rows(d day.Day) (Rows, error) {
 		if failure != nil || count == 0 {
 			return nil
 		}
-		var planes column.Planes
+		var planes planes.Planes
 		if planes, failure = s.planes(section); failure != nil {
 			return nil
 		}
@@ -105,7 +106,7 @@ func (r Rows) stored(table *schema.Schema, patients uint32) (*storedRows, error)
 		}
 		stored.labels[labelKeyLow], stored.labels[labelKeyHigh] = low, high
 	}
-	for c, shape := range column.ShapeOf(table) {
+	for c, shape := range planes.ShapeOf(table) {
 		numbers := zeros
 		if c < len(r.Values) && len(r.Values[c]) > 0 {
 			if numbers = r.Values[c]; column.Largest(numbers) > shape.Size {

@@ -9,11 +9,12 @@ import (
 	"unsafe"
 
 	"ration/internal/column"
+	"ration/internal/planes"
 )
 
 // contents places the sections of a file. It follows from a few numbers in the header.
 type contents struct {
-	period     column.Period
+	period     planes.Period
 	widths     [labels]int // in planes
 	spareRange uint16
 
@@ -48,21 +49,21 @@ type section struct {
 }
 
 // described has some periods that were laid out lately, by the hashes of what decides their orders and index.
-var described [64]atomic.Pointer[column.Period]
+var described [64]atomic.Pointer[planes.Period]
 
 // describe gives a period its orders and index. Like periods share those and their shape, so that a scan finds them in the cache.
-func describe(p *column.Period) {
-	planes, days := column.PatientPlanes(p.Patients), p.Days.Len()
-	slot := &described[checksum(fmt.Append(nil, p.Shape, planes, days))%uint32(len(described))]
+func describe(p *planes.Period) {
+	stored, days := planes.PatientPlanes(p.Patients), p.Days.Len()
+	slot := &described[checksum(fmt.Append(nil, p.Shape, stored, days))%uint32(len(described))]
 	like := slot.Load()
-	if like == nil || !slices.Equal(like.Shape, p.Shape) || column.PatientPlanes(like.Patients) != planes || like.Days.Len() != days {
-		like = &column.Period{Shape: p.Shape, Orders: p.Shape.Orders(), Index: column.IndexOf(p), Days: p.Days, Patients: p.Patients}
+	if like == nil || !slices.Equal(like.Shape, p.Shape) || planes.PatientPlanes(like.Patients) != stored || like.Days.Len() != days {
+		like = &planes.Period{Shape: p.Shape, Orders: p.Shape.Orders(), Index: planes.IndexOf(p), Days: p.Days, Patients: p.Patients}
 		slot.Store(like)
 	}
 	p.Shape, p.Orders, p.Index = like.Shape, like.Orders, like.Index
 }
 
-func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint16) *contents {
+func layOut(h *Header, period planes.Period, widths [labels]int, spareRange uint16) *contents {
 	describe(&period)
 	c := &contents{period: period, widths: widths, spareRange: spareRange}
 	add := func(s section) *section {
@@ -74,7 +75,7 @@ func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint
 		return &s
 	}
 	_, rows := c.rowsOf(period.Days)
-	stride := column.ScanStride(rows + h.spareRows(spareRange))
+	stride := planes.ScanStride(rows + h.spareRows(spareRange))
 	for _, order := range period.Orders {
 		c.runStarts = append(c.runStarts, add(section{runs: order.Runs()}))
 		columns := make([]*section, len(period.Shape))
@@ -85,9 +86,9 @@ func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint
 		}
 		c.columns = append(c.columns, columns)
 	}
-	c.patients = add(section{planes: column.PatientPlanes(period.Patients), stride: stride})
+	c.patients = add(section{planes: planes.PatientPlanes(period.Patients), stride: stride})
 	for label, width := range widths {
-		c.labels[label] = add(section{planes: width, stride: column.TightStride(rows)})
+		c.labels[label] = add(section{planes: width, stride: planes.TightStride(rows)})
 	}
 	if period.Index != nil {
 		c.index = add(section{length: period.Index.Bytes(stride)})
@@ -99,10 +100,10 @@ func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint
 	return c
 }
 
-func wholePages(bytes int) int { return (bytes + column.PageBytes - 1) &^ (column.PageBytes - 1) }
+func wholePages(bytes int) int { return (bytes + planes.PageBytes - 1) &^ (planes.PageBytes - 1) }
 
-func (s *section) asPlanes(data []byte) column.Planes {
-	return column.Planes{Data: data, Count: s.planes, Stride: s.stride}
+func (s *section) asPlanes(data []byte) planes.Planes {
+	return planes.Planes{Data: data, Count: s.planes, Stride: s.stride}
 }
 
 func (c *contents) asRunStarts(s *section, data []byte) []uint32 {

@@ -12,6 +12,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
 )
 
 // Bucket is the patients whose keyed hashes lie from First to Last, both included.
@@ -38,7 +39,7 @@ type Segment struct {
 	*contents
 	data []byte   // the whole file, if it is in memory and has been checked
 	read ReadFunc // otherwise
-	// BeforeLongStep, if set, is called by scans: see [column.Sections].
+	// BeforeLongStep, if set, is called by scans: see [planes.Sections].
 	BeforeLongStep func()
 	// NeedArray, if set, is called by PrepareByPatient.
 	NeedArray func(Array)
@@ -146,7 +147,7 @@ func aligned(data []byte) []byte {
 	return data
 }
 
-func (s *Segment) planes(section *section) (column.Planes, error) {
+func (s *Segment) planes(section *section) (planes.Planes, error) {
 	data, err := s.fetch(section)
 	return section.asPlanes(data), err
 }

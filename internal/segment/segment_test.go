@@ -13,6 +13,8 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/format"
+	"ration/internal/planes"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -129,7 +131,7 @@ func TestNoKnownRowMakesAFileGrow(t *testing.T) {
 		grown := 0
 		for seed := range seeds {
 			spare := (&Header{Seed: [16]byte{byte(seed), byte(seed >> 8)}}).spareRows(0)
-			if column.ScanStride(rows+1+spare) != column.ScanStride(rows+spare) {
+			if planes.ScanStride(rows+1+spare) != planes.ScanStride(rows+spare) {
 				grown++
 			}
 		}
@@ -163,15 +165,15 @@ func TestBuildRefusesRowsThatDoNotFit(t *testing.T) {
 }
 
 // scans read, between them, every section of visits that any scan does.
-var scans = []*column.Scan{
-	{Days: week.Days, Measures: []column.Measure{{Kind: column.Sum, Column: 2}}},
-	{Days: week.Days, Where: column.In(0, column.Span{}), Keys: []column.Key{{Column: 1, Groups: 40}}, Measures: []column.Measure{{}}},
-	{Days: week.Days, Keys: []column.Key{{Groups: 3}}, Measures: []column.Measure{{Kind: column.SumOfSquares, Column: 2}, {Kind: column.Distinct}}},
-	{Days: week.Days, Keys: []column.Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}}, Measures: []column.Measure{{}, {Kind: column.Distinct}}},
+var scans = []*scan.Scan{
+	{Days: week.Days, Measures: []scan.Measure{{Kind: scan.Sum, Column: 2}}},
+	{Days: week.Days, Where: scan.In(0, scan.Span{}), Keys: []scan.Key{{Column: 1, Groups: 40}}, Measures: []scan.Measure{{}}},
+	{Days: week.Days, Keys: []scan.Key{{Groups: 3}}, Measures: []scan.Measure{{Kind: scan.SumOfSquares, Column: 2}, {Kind: scan.Distinct}}},
+	{Days: week.Days, Keys: []scan.Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}}, Measures: []scan.Measure{{}, {Kind: scan.Distinct}}},
 }
 
-func run(scan *column.Scan, s *Segment) ([]byte, error) {
-	checked := must(column.Check(visits(40), scan))
+func run(spec *scan.Scan, s *Segment) ([]byte, error) {
+	checked := must(scan.Check(visits(40), spec))
 	partial := checked.NewPartial()
 	pass := NewScanner(checked).Start(partial, week.Patients, func() bool { return true })
 	if err := errors.Join(pass.Add(s), pass.Finish()); err != nil {
@@ -184,7 +186,7 @@ func TestAScanReadsOnlyItsColumns(t *testing.T) {
 	built := must(Build(visits(40), week, someDays(visits(40), 1)))
 	d := &disk{file: built.Bytes()}
 	got := must(run(scans[0], must(OpenFrom(len(d.file), d.read))))
-	if want := column.PageBytes + built.columns[0][2].length; d.bytes != want || !bytes.Equal(got, must(run(scans[0], built))) {
+	if want := planes.PageBytes + built.columns[0][2].length; d.bytes != want || !bytes.Equal(got, must(run(scans[0], built))) {
 		t.Errorf("a sum of ages read %d bytes, and not %d, or its result differs", d.bytes, want)
 	}
 }
@@ -193,7 +195,7 @@ func TestDamageIsAnErrorAndNeverAnotherResult(t *testing.T) {
 	built := must(Build(visits(40), week, someDays(visits(40), 1)))
 	size := len(built.Bytes())
 	var damaged [][]byte
-	for at := 0; at < size; at += 1 + min(at/4, column.PageBytes) {
+	for at := 0; at < size; at += 1 + min(at/4, planes.PageBytes) {
 		file := slices.Clone(built.Bytes())
 		file[at] ^= 1 << (at % 8)
 		damaged = append(damaged, file, file[:at])
@@ -202,13 +204,13 @@ func TestDamageIsAnErrorAndNeverAnotherResult(t *testing.T) {
 		if _, err := Open(file); !errors.Is(err, column.ErrDamaged) {
 			t.Fatalf("file %d opened with %v", i, err)
 		}
-		for _, scan := range scans {
+		for _, spec := range scans {
 			var got []byte
 			s, err := OpenFrom(size, (&disk{file: file}).read)
 			if err == nil {
-				got, err = run(scan, s)
+				got, err = run(spec, s)
 			}
-			if !errors.Is(err, column.ErrDamaged) && !bytes.Equal(got, must(run(scan, built))) {
+			if !errors.Is(err, column.ErrDamaged) && !bytes.Equal(got, must(run(spec, built))) {
 				t.Fatalf("file %d gave another result, or %v", i, err)
 			}
 		}
@@ -221,7 +223,7 @@ func TestAFailedReadIsReturned(t *testing.T) {
 	_, scanErr := run(scans[0], s)
 	_, rowsErr := s.Rows(100)
 	_, buildErr := Build(table, week, nil, s)
-	readErr := must(NewReader(table, week.Days, column.Choice{})).Read(s, func(*Batch) bool { return true })
+	readErr := must(NewReader(table, week.Days, planes.Choice{})).Read(s, func(*Batch) bool { return true })
 	for i, err := range []error{scanErr, rowsErr, buildErr, readErr} {
 		if !errors.Is(err, errHung) {
 			t.Errorf("call %d returned %v", i, err)
@@ -231,7 +233,7 @@ func TestAFailedReadIsReturned(t *testing.T) {
 
 // resealed returns a file whose first page has its checksum put right.
 func resealed(file []byte) []byte {
-	binary.LittleEndian.PutUint32(file[column.PageBytes-4:], checksum(file[:column.PageBytes-4]))
+	binary.LittleEndian.PutUint32(file[planes.PageBytes-4:], checksum(file[:planes.PageBytes-4]))
 	return file
 }
 
@@ -265,10 +267,10 @@ func FuzzOpen(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, scan := range scans {
-			_, _ = run(scan, s)
+		for _, spec := range scans {
+			_, _ = run(spec, s)
 		}
-		_ = must(NewReader(table, week.Days, column.Choice{Columns: []int{1, 2}, Days: true})).Read(s, func(*Batch) bool { return true })
+		_ = must(NewReader(table, week.Days, planes.Choice{Columns: []int{1, 2}, Days: true})).Read(s, func(*Batch) bool { return true })
 		_, _ = Build(table, week, nil, s)
 		if rows := must(s.Rows(s.Days.Last)); len(rows.Patients) != s.Len(day.Range{First: s.Days.Last, Last: s.Days.Last}) {
 			t.Error("a day's rows disagree with its length")

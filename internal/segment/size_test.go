@@ -3,8 +3,8 @@ package segment
 import (
 	"testing"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
 	"ration/internal/schema"
 )
 
@@ -20,7 +20,7 @@ func bytesReadOf(t *testing.T, h Header, rows int) (bytes int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	reader, err := NewReader(table, day.Range{}, column.Choice{})
+	reader, err := NewReader(table, day.Range{}, planes.Choice{})
 	if err == nil {
 		err = reader.Read(built.From(func(offset, length int, _ func([]byte) error) ([]byte, error) {
 			bytes += length
@@ -97,7 +97,7 @@ func TestBothFormatsKeepTheirSpareRoom(t *testing.T) {
 
 func TestKnownAScanReadsMoreIfOtherDaysHaveMoreRows(t *testing.T) {
 	t.Parallel()
-	if bytesRead(t, 0, 0) == bytesRead(t, 0, 8*column.PageBytes) {
+	if bytesRead(t, 0, 0) == bytesRead(t, 0, 8*planes.PageBytes) {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: a day that the job does not pay for changes how much it reads")

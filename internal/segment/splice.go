@@ -3,8 +3,8 @@ package segment
 import (
 	"slices"
 
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
 	"ration/internal/schema"
 )
 
@@ -17,7 +17,7 @@ const splicedShare = 64
 // CanSplice reports whether Build may be given a day's further rows alone, with this as the earlier segment: see Rows.AreFurther.
 func (s *Segment) CanSplice(table *schema.Schema, h Header, of day.Day, further Rows) bool {
 	first, count := s.rowsOf(day.Range{First: of, Last: of})
-	if count == 0 || count < splicedShare*len(further.Patients) || s.Patients > h.Patients || !slices.Equal(s.period.Shape, column.ShapeOf(table)) {
+	if count == 0 || count < splicedShare*len(further.Patients) || s.Patients > h.Patients || !slices.Equal(s.period.Shape, planes.ShapeOf(table)) {
 		return false
 	}
 	planes, err := s.planes(s.patients)
@@ -43,12 +43,12 @@ func (s *Segment) spliceDay(d day.Range, from *Segment, rows *storedRows) error 
 		if err != nil {
 			return err
 		}
-		to, further, stored := s.writable(s.sectionsOf(o)...), make([]column.Planes, len(s.sectionsOf(o))), from.sectionsOf(o)
-		for i, planes := range to {
-			stride := column.TightStride(len(sorted))
-			further[i] = column.Planes{Data: aligned(make([]byte, planes.Count*stride)), Count: planes.Count, Stride: stride}
+		to, further, stored := s.writable(s.sectionsOf(o)...), make([]planes.Planes, len(s.sectionsOf(o))), from.sectionsOf(o)
+		for i, bitPlanes := range to {
+			stride := planes.TightStride(len(sorted))
+			further[i] = planes.Planes{Data: aligned(make([]byte, bitPlanes.Count*stride)), Count: bitPlanes.Count, Stride: stride}
 		}
-		column.Put(further, rows.numbersOf(o), sorted, 0)
+		planes.Put(further, rows.numbersOf(o), sorted, 0)
 		for i, section := range stored {
 			if section == nil {
 				continue
@@ -79,7 +79,7 @@ func (s *Segment) spliceDay(d day.Range, from *Segment, rows *storedRows) error 
 }
 
 // rowsBefore returns how many of a day's stored rows come before each further row, in an order. sorted lists those in that order.
-func (s *Segment) rowsBefore(d day.Range, order *column.Order, further *storedRows, sorted []uint32) ([]int, error) {
+func (s *Segment) rowsBefore(d day.Range, order *planes.Order, further *storedRows, sorted []uint32) ([]int, error) {
 	first, count := s.rowsOf(d)
 	stored := make([][]uint32, len(s.period.Shape))
 	for _, c := range order.SortedBy() {

@@ -8,6 +8,8 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/planes"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -72,20 +74,20 @@ func (t *Table) values(codes [][]uint32) [][]uint32 {
 	values := make([][]uint32, len(codes))
 	for c := range codes {
 		values[c] = slices.Clone(codes[c])
-		column.ColumnShape{Size: t.schema.Columns[c].Null()}.ToValues(values[c])
+		planes.ColumnShape{Size: t.schema.Columns[c].Null()}.ToValues(values[c])
 	}
 	return values
 }
 
 // Scan returns a scan's exact result.
-func (t *Table) Scan(scan *column.Scan) (*column.Partial, error) {
-	return t.scan(scan, func(pass *Pass) error { return Each(t.segments, pass.Add, always) })
+func (t *Table) Scan(spec *scan.Scan) (*scan.Partial, error) {
+	return t.scan(spec, func(pass *Pass) error { return Each(t.segments, pass.Add, always) })
 }
 
 // ScanAs is Scan over another calendar. Each pair is a day of the table, and the day on which its rows count.
 // So a few stored days can stand for many.
-func (t *Table) ScanAs(scan *column.Scan, days iter.Seq2[day.Day, day.Day]) (*column.Partial, error) {
-	return t.scan(scan, func(pass *Pass) error {
+func (t *Table) ScanAs(spec *scan.Scan, days iter.Seq2[day.Day, day.Day]) (*scan.Partial, error) {
+	return t.scan(spec, func(pass *Pass) error {
 		for stored, counted := range days {
 			at := slices.IndexFunc(t.segments, func(s *Segment) bool { return s.Days.Contains(stored) })
 			if at < 0 {
@@ -100,8 +102,8 @@ func (t *Table) ScanAs(scan *column.Scan, days iter.Seq2[day.Day, day.Day]) (*co
 	})
 }
 
-func (t *Table) scan(scan *column.Scan, add func(*Pass) error) (*column.Partial, error) {
-	checked, err := column.Check(t.schema, scan)
+func (t *Table) scan(spec *scan.Scan, add func(*Pass) error) (*scan.Partial, error) {
+	checked, err := scan.Check(t.schema, spec)
 	if err != nil {
 		return nil, err
 	}

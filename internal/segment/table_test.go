@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -26,11 +27,11 @@ func TestATableCountsAStoredDayOnAnyOthers(t *testing.T) {
 	if err := table.Put(100, rows...); err != nil {
 		t.Fatal(err)
 	}
-	scan := &column.Scan{
-		Days: day.Range{Last: 2*days - 1}, Keys: []column.Key{{Column: column.DayColumn, Groups: 2 * days}},
-		Measures: []column.Measure{{Kind: column.SumOfSquares}, {Kind: column.Distinct}},
+	spec := &scan.Scan{
+		Days: day.Range{Last: 2*days - 1}, Keys: []scan.Key{{Column: scan.DayColumn, Groups: 2 * days}},
+		Measures: []scan.Measure{{Kind: scan.SumOfSquares}, {Kind: scan.Distinct}},
 	}
-	result, err := table.ScanAs(scan, func(yield func(stored, counted day.Day) bool) {
+	result, err := table.ScanAs(spec, func(yield func(stored, counted day.Day) bool) {
 		for d := day.Day(0); d < 2*days && yield(100+d%days, d); d++ {
 		}
 	})

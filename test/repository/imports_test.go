@@ -70,3 +70,12 @@ func TestImportsPointOneWay(t *testing.T) {
 		}
 	}
 }
+
+func TestThePlannerImportsNoEngine(t *testing.T) {
+	engine := regexp.MustCompile(`"ration/internal/(planes|totals|lanes|segment)"`)
+	for _, name := range filesIn(t, ".go", "internal/query") {
+		if found := engine.FindString(read(t, name)); found != "" && !strings.HasSuffix(name, "_test.go") {
+			t.Errorf("%s imports %s, and should ask internal/engine", name, found)
+		}
+	}
+}

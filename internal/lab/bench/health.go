@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/query"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -64,7 +64,7 @@ func HealthBucket(spec synth.HealthSpec) (cohort.Segments, error) {
 
 // A HealthScan does the work of one part of a plan, without its delay. It is safe for concurrent use.
 type HealthScan struct {
-	result  *column.Checked
+	result  *scan.Checked
 	program *cohort.Checked  // or else
 	scanner *segment.Scanner // of one
 	table   int
@@ -80,7 +80,7 @@ func NewHealthScan(health *schema.Dataset, plan *query.Plan) (*HealthScan, error
 		return &HealthScan{result: program.Result(), program: program}, nil
 	}
 	table := plan.Reads()[0].Table
-	result, err := column.Check(health.Tables[table], plan.Scan)
+	result, err := scan.Check(health.Tables[table], plan.Scan)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func NewHealthScan(health *schema.Dataset, plan *query.Plan) (*HealthScan, error
 }
 
 // Of returns the exact result for one bucket.
-func (s *HealthScan) Of(bucket cohort.Segments) (*column.Partial, error) {
+func (s *HealthScan) Of(bucket cohort.Segments) (*scan.Partial, error) {
 	partial, always := s.result.NewPartial(), func() bool { return true }
 	if s.program != nil {
 		return partial, s.program.Add(partial, bucket, always)

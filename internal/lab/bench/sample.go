@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/scan"
 )
 
 const (
@@ -52,7 +52,7 @@ type exactJob struct {
 	scans []*HealthScan // one for each of the plan's parts
 
 	mutex  sync.Mutex
-	totals []*column.Partial
+	totals []*scan.Partial
 }
 
 // CheckSample compares the answers that Options.Sample received with the exact ones for a health dataset. It
@@ -103,13 +103,13 @@ func readSample(sample io.Reader) (jobs []*exactJob, err error) {
 			return nil, err
 		}
 		for _, part := range job.plan.Parts() {
-			scan, err := NewHealthScan(health, part)
+			spec, err := NewHealthScan(health, part)
 			if err != nil {
 				return nil, err
 			}
-			job.scans = append(job.scans, scan)
+			job.scans = append(job.scans, spec)
 		}
-		jobs, job.totals = append(jobs, job), make([]*column.Partial, len(job.scans))
+		jobs, job.totals = append(jobs, job), make([]*scan.Partial, len(job.scans))
 	}
 	if len(jobs) == 0 {
 		return nil, errors.New("the sample has no answers")
@@ -123,8 +123,8 @@ func addPart(jobs []*exactJob, part synth.HealthSpec) error {
 		return err
 	}
 	for _, job := range jobs {
-		for i, scan := range job.scans {
-			partial, err := scan.Of(bucket)
+		for i, spec := range job.scans {
+			partial, err := spec.Of(bucket)
 			if err != nil {
 				return err
 			}

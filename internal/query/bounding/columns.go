@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -87,7 +87,7 @@ func padded(row []Domain) []Domain {
 func (a *Analysis) storedColumns(read *cohort.Node) []Domain {
 	row := make([]Domain, len(read.Columns))
 	for i, position := range read.Columns {
-		if position == column.DayColumn {
+		if position == scan.DayColumn {
 			row[i] = Between(int64(read.Days.First), int64(read.Days.Last))
 			row[i].KeptDay = true
 		} else {
@@ -98,7 +98,7 @@ func (a *Analysis) storedColumns(read *cohort.Node) []Domain {
 }
 
 // passing returns the codes that a stored column can have in the rows that pass a filter.
-func (a *Analysis) passing(f *column.Filter, position int, declared *schema.Column) Domain {
+func (a *Analysis) passing(f *scan.Filter, position int, declared *schema.Column) Domain {
 	size := int64(declared.Size())
 	codes := Between(0, size-1).orNull(UndeclaredNull)
 	if declared.Type == schema.Category {
@@ -112,7 +112,7 @@ func (a *Analysis) passing(f *column.Filter, position int, declared *schema.Colu
 	}
 	a.spend(1 + len(f.Spans)/spansPerStep)
 	switch {
-	case f.Op == column.OpIn && f.Column == position:
+	case f.Op == scan.OpIn && f.Column == position:
 		listed := make([]cohort.Span, len(f.Spans))
 		for i, span := range f.Spans {
 			listed[i] = cohort.Span{First: int64(span.First), Last: int64(span.Last)}
@@ -122,11 +122,11 @@ func (a *Analysis) passing(f *column.Filter, position int, declared *schema.Colu
 			allowed = allowed.Within(Between(0, size-1)).orNull(DeclaredNull)
 		}
 		return codes.Within(allowed)
-	case f.Op == column.OpAnd:
+	case f.Op == scan.OpAnd:
 		for _, child := range f.Children {
 			codes = codes.Within(a.passing(child, position, declared))
 		}
-	case f.Op == column.OpOr:
+	case f.Op == scan.OpOr:
 		codes = Domain{}
 		for _, child := range f.Children {
 			codes = codes.union(a.passing(child, position, declared))

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // This file is for an analysis with FindsEmpty, by which a query that could only count noise is refused.
@@ -75,8 +75,8 @@ func (a *Analysis) matchesNothing(node *cohort.Node) bool {
 	return a.FindsEmpty && (slices.ContainsFunc(node.Inputs, a.IsEmpty) || node.Where != nil && !a.Of(node.Where, a.inputColumns(node)).HasNonZero())
 }
 
-func passesNothing(f *column.Filter) bool {
-	return f != nil && (f.Op == column.OpFalse || f.Op == column.OpIn && len(f.Spans) == 0 || f.Op == column.OpAnd && slices.ContainsFunc(f.Children, passesNothing))
+func passesNothing(f *scan.Filter) bool {
+	return f != nil && (f.Op == scan.OpFalse || f.Op == scan.OpIn && len(f.Spans) == 0 || f.Op == scan.OpAnd && slices.ContainsFunc(f.Children, passesNothing))
 }
 
 // ofNoValues returns the domain of an aggregate that meets no value.

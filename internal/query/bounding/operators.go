@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // question is all that an operator is ever asked. Take any of one patient's rows that agree on the fixed columns, with NULL equal to NULL.
@@ -106,7 +106,7 @@ func (a *Analysis) byRule(node *cohort.Node, q question) Count {
 // read: loading keeps at most RowsPerDay rows of each of a patient's days, and at most MostDays days of a range.
 // A table of patients yields its one row only for a patient who has a day in another read. That row is on no day, so it is no anchor.
 func (a *Analysis) read(node *cohort.Node, q question) Count {
-	if node.Stored != nil && node.Stored.Op == column.OpFalse {
+	if node.Stored != nil && node.Stored.Op == scan.OpFalse {
 		return Count{}
 	}
 	table := a.dataset.Tables[node.Table]
@@ -115,9 +115,9 @@ func (a *Analysis) read(node *cohort.Node, q question) Count {
 	}
 	days, values := float64(table.MostDays(node.Days)), 1.0
 	for i, position := range node.Columns {
-		if position == column.DayColumn && q.fixed.has(i) {
+		if position == scan.DayColumn && q.fixed.has(i) {
 			days = min(days, 1)
-		} else if position != column.DayColumn && q.wanted.has(i) {
+		} else if position != scan.DayColumn && q.wanted.has(i) {
 			values = min(values*a.Columns(node)[i].Size(), beyond)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 // Reach bounds what one patient can put into the groups of a program's scan.
@@ -24,7 +24,7 @@ func (a *Analysis) Reach(program *cohort.Program, daysInGroup int) Reach {
 	read, fixed := none, none
 	for _, key := range program.Scan.Keys {
 		position := key.Column
-		if position == column.DayColumn {
+		if position == scan.DayColumn {
 			position = dayPosition
 		}
 		if key.Cases != nil {
@@ -68,8 +68,8 @@ func (a *Analysis) derivedValues(program *cohort.Program) (values []*cohort.Expr
 }
 
 // keepsCodesApart reports whether a key gives each code of its column a group of its own.
-func keepsCodesApart(key column.Key) bool {
-	if slices.ContainsFunc(key.Bands, func(band column.Band) bool { return band.First != band.Last && band.Width != 1 }) {
+func keepsCodesApart(key scan.Key) bool {
+	if slices.ContainsFunc(key.Bands, func(band scan.Band) bool { return band.First != band.Last && band.Width != 1 }) {
 		return false
 	}
 	groups, codes := make([]cohort.Span, len(key.Bands)), 0.0

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/bounding"
+	"ration/internal/scan"
 )
 
 // narrowest narrows a program until that takes away no more days, since what one Read loses can narrow another.
@@ -33,7 +33,7 @@ func (l *lowering) narrowed(node *cohort.Node, wanted []bounding.Domain) *cohort
 	l.spend(20)
 	l.series.noteWanted(node, wanted)
 	narrower := *node
-	if i := slices.Index(node.Columns, column.DayColumn); i >= 0 && hasOwnDays(l.dataset, node) {
+	if i := slices.Index(node.Columns, scan.DayColumn); i >= 0 && hasOwnDays(l.dataset, node) {
 		if first, last := wanted[i].Ends(); wanted[i].HasValues() {
 			narrower.Days = day.Range{First: day.Day(first), Last: day.Day(last)}
 		} else {

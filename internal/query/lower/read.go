@@ -5,16 +5,16 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
-var noStoredRow = &column.Filter{Op: column.OpFalse}
+var noStoredRow = &scan.Filter{Op: scan.OpFalse}
 
 // read lowers the rows of a stored table that pass some conditions. The Read itself applies the tests of single columns, which is
 // much faster than a Filter, and shows which slices the rows lie in.
@@ -24,7 +24,7 @@ func (l *lowering) read(table *tree.Relation, conditions []*tree.Expr, above nee
 		return filtered(r, l.on(r).test(conditions...))
 	}
 	var rest []*tree.Expr
-	stored, days := &column.Filter{Op: column.OpAnd}, l.days
+	stored, days := &scan.Filter{Op: scan.OpAnd}, l.days
 	for _, condition := range conditions {
 		columns := columnsOf(condition)
 		if slices.ContainsFunc(columns, func(c *tree.Column) bool { return c.Of != table }) {
@@ -62,7 +62,7 @@ func (l *lowering) storedRows(table *tree.Relation, columns []*tree.Column) rows
 		switch c.Position {
 		case tree.PatientPosition:
 		case tree.DayPosition:
-			r.values[c], r.node.Columns = value{field, whole}, append(r.node.Columns, column.DayColumn)
+			r.values[c], r.node.Columns = value{field, whole}, append(r.node.Columns, scan.DayColumn)
 		default:
 			position := c.Position - tree.FirstDeclared
 			v := l.decoded(field, &table.Table.Columns[position])
@@ -101,17 +101,17 @@ func (l *lowering) dictionaryOf(c *schema.Column) *dictionary {
 }
 
 // storedFilter returns a filter that passes the rows on which a test is true, or nil if the test is not made of lists of stored codes.
-func storedFilter(test *cohort.Expr, read *cohort.Node, table *schema.Schema) *column.Filter {
+func storedFilter(test *cohort.Expr, read *cohort.Node, table *schema.Schema) *scan.Filter {
 	switch test.Kind {
 	case cohort.Constant:
 		if test.Value == 1 {
-			return &column.Filter{Op: column.OpTrue}
+			return &scan.Filter{Op: scan.OpTrue}
 		}
 		return noStoredRow
 	case cohort.And, cohort.Or:
-		f := &column.Filter{Op: column.OpAnd}
+		f := &scan.Filter{Op: scan.OpAnd}
 		if test.Kind == cohort.Or {
-			f.Op = column.OpOr
+			f.Op = scan.OpOr
 		}
 		for _, term := range test.Args {
 			f.Children = append(f.Children, storedFilter(term, read, table))
@@ -130,17 +130,17 @@ func storedFilter(test *cohort.Expr, read *cohort.Node, table *schema.Schema) *c
 	switch {
 	case test.Kind == cohort.In && len(test.Spans) == 0:
 		return noStoredRow
-	case test.Kind != cohort.In && test.Kind != cohort.IsNull || test.Args[0].Kind != cohort.Field || read.Columns[test.Args[0].Value] == column.DayColumn:
+	case test.Kind != cohort.In && test.Kind != cohort.IsNull || test.Args[0].Kind != cohort.Field || read.Columns[test.Args[0].Value] == scan.DayColumn:
 		return nil
 	}
-	f := column.In(read.Columns[test.Args[0].Value])
+	f := scan.In(read.Columns[test.Args[0].Value])
 	if null := table.Columns[f.Column].Null(); isNotNull {
-		f.Spans = []column.Span{{First: 0, Last: null - 1}}
+		f.Spans = []scan.Span{{First: 0, Last: null - 1}}
 	} else if test.Kind == cohort.IsNull {
-		f.Spans = []column.Span{{First: null, Last: null}}
+		f.Spans = []scan.Span{{First: null, Last: null}}
 	}
 	for _, span := range test.Spans {
-		f.Spans = append(f.Spans, column.Span{First: uint32(span.First), Last: uint32(span.Last)})
+		f.Spans = append(f.Spans, scan.Span{First: uint32(span.First), Last: uint32(span.Last)})
 	}
 	return f
 }

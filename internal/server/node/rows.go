@@ -10,8 +10,8 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
 )
@@ -55,14 +55,14 @@ func (r rows) Lost(dataset *catalog.Dataset, days day.Range) bool {
 	return !dataset.KeepsBlocks() && r.Store.Lost(dataset, days)
 }
 
-func (r rows) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
+func (r rows) Scan(ctx context.Context, dataset *catalog.Dataset, table int, spec *scan.Scan) (*scan.Partial, error) {
 	if dataset.KeepsBlocks() {
 		return nil, errMigrating
 	}
-	return r.Store.Scan(ctx, dataset, table, scan)
+	return r.Store.Scan(ctx, dataset, table, spec)
 }
 
-func (r rows) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+func (r rows) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error) {
 	if dataset.KeepsBlocks() {
 		return nil, errMigrating
 	}

@@ -16,13 +16,13 @@ import (
 	"ration/internal/bug"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 	"ration/internal/store/scanning"
 )
 
@@ -165,7 +165,7 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 
 // giantCells returns a job's client.Request.Cells.
 func giantCells(plan *query.Plan) int {
-	if plan.Cells <= column.MaxCells030 {
+	if plan.Cells <= scan.MaxCells030 {
 		return 0
 	}
 	return plan.Cells

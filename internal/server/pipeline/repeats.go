@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/scan"
 )
 
 // scanParts returns the exact result of each part of a plan. Each computation of a charge has a number
 // of its own, which gives it its share of the price of time: see journal/repeated-scans.md.
-func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, t *turn) (exact []*column.Partial, err error) {
+func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, t *turn) (exact []*scan.Partial, err error) {
 	var number uint64
 	if !t.madeCharge {
 		var tables []int
@@ -29,7 +29,7 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 			return nil, err
 		}
 	}
-	exact = make([]*column.Partial, len(plan.Parts()))
+	exact = make([]*scan.Partial, len(plan.Parts()))
 	for i, part := range plan.Parts() {
 		if part.Program != nil {
 			program := *part.Program
@@ -47,19 +47,19 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 }
 
 // numbered returns a plan's scan as the computation with some number runs it.
-func numbered(planned *column.Scan, number uint64) *column.Scan {
-	scan := *planned
-	scan.Jitter = privacy.RepeatJitter(privacy.FirstJitter(planned.Jitter), number)
-	return &scan
+func numbered(planned *scan.Scan, number uint64) *scan.Scan {
+	spec := *planned
+	spec.Jitter = privacy.RepeatJitter(privacy.FirstJitter(planned.Jitter), number)
+	return &spec
 }
 
 // firstScans gives the jobs that share a plan the same first scan, since the store finds its compiled form by its address.
 type firstScans [256]atomic.Pointer[firstScan]
 
-type firstScan struct{ planned, first *column.Scan }
+type firstScan struct{ planned, first *scan.Scan }
 
 // of is numbered for a plain plan.
-func (f *firstScans) of(plan *query.Plan, number uint64) *column.Scan {
+func (f *firstScans) of(plan *query.Plan, number uint64) *scan.Scan {
 	if number > 0 || plan.Work.PlanBytes > mostKeptPlanBytes {
 		return numbered(plan.Scan, number)
 	}

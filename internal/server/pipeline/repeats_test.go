@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/scan"
 	"ration/internal/store/answerstore"
 )
 
@@ -36,13 +36,13 @@ func newFailingAtFirst(t *testing.T, badScans, badWrites int) *failingAtFirst {
 	return f
 }
 
-func (f *failingAtFirst) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
+func (f *failingAtFirst) Scan(ctx context.Context, dataset *catalog.Dataset, table int, spec *scan.Scan) (*scan.Partial, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.jitters = append(f.jitters, scan.Jitter); len(f.jitters) <= f.badScans {
+	if f.jitters = append(f.jitters, spec.Jitter); len(f.jitters) <= f.badScans {
 		return nil, errors.New("a reply was lost")
 	}
-	return f.fixture.Scan(ctx, dataset, table, scan)
+	return f.fixture.Scan(ctx, dataset, table, spec)
 }
 
 func (f *failingAtFirst) PutThen(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte, then func(answerstore.Stored, error)) {
@@ -155,7 +155,7 @@ func TestALongOutageOfRowsUsesUpFewNumbers(t *testing.T) {
 }
 
 func TestKnownManyFaultsGiveAPaidJobADelayOfOverFiveMinutes(t *testing.T) {
-	if numbered(&column.Scan{Jitter: 4 * time.Second}, 30).Jitter < 5*time.Minute {
+	if numbered(&scan.Scan{Jitter: 4 * time.Second}, 30).Jitter < 5*time.Minute {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: each scan of a charge gets a smaller share of its price of time")

@@ -17,9 +17,9 @@ import (
 	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/scan"
 	"ration/internal/server/account"
 	"ration/internal/sharedtable/stock"
 	"ration/internal/store/answerstore"
@@ -27,9 +27,9 @@ import (
 
 // Rows computes exact results, which must never leave the cluster.
 type Rows interface {
-	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error)
-	Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error)
-	ScanBytes(cost column.Cost) int64
+	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *scan.Scan) (*scan.Partial, error)
+	Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error)
+	ScanBytes(cost scan.Cost) int64
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 	// ReachableByAny is also true if only other nodes can use the copies.

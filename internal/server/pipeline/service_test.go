@@ -17,9 +17,9 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client/clienttest"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/server/account"
 	"ration/internal/store/answerstore"
@@ -97,20 +97,20 @@ func (f *fixture) load(id uint64) {
 	f.must(err)
 }
 
-func (f *fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+func (f *fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error) {
 	f.mayPanic("Run")
 	return cohort.Run(dataset.Schema.Tables, program, make(cohort.Memory, len(dataset.Schema.Tables)))
 }
 
-func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, scan *column.Scan) (*column.Partial, error) {
+func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, spec *scan.Scan) (*scan.Partial, error) {
 	f.mayPanic("Scan")
 	f.scans.Add(1)
 	f.scanning.RLock()
 	defer f.scanning.RUnlock()
 	if f.faulty.Load() {
-		scan = &column.Scan{Days: scan.Days}
+		spec = &scan.Scan{Days: spec.Days}
 	}
-	checked, err := column.Check(dataset.Schema.Tables[0], scan)
+	checked, err := scan.Check(dataset.Schema.Tables[0], spec)
 	if err != nil || f.lost.Load() > 0 {
 		return nil, errors.New("the scan failed")
 	}
@@ -123,7 +123,7 @@ func (f *fixture) mayPanic(method string) {
 	}
 }
 
-func (f *fixture) ScanBytes(column.Cost) int64 {
+func (f *fixture) ScanBytes(scan.Cost) int64 {
 	f.mayPanic("ScanBytes")
 	if meanwhile := f.afterPlanning.Swap(nil); meanwhile != nil {
 		(*meanwhile)()

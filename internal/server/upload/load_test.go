@@ -28,6 +28,8 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
+	"ration/internal/planes"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/upload"
@@ -147,11 +149,11 @@ func (c *cluster) write(rows []string) (path string) {
 // values returns the codes of n on a day, in order.
 func (c *cluster) values(dataset *catalog.Dataset, of day.Day) (codes []uint32) {
 	table := dataset.Schema.Tables[0]
-	scan := &column.Scan{
-		Days: day.Range{First: of, Last: of}, Keys: []column.Key{{Groups: int(table.Columns[0].Null()) + 1}}, Measures: []column.Measure{{Kind: column.Count}},
+	spec := &scan.Scan{
+		Days: day.Range{First: of, Last: of}, Keys: []scan.Key{{Groups: int(table.Columns[0].Null()) + 1}}, Measures: []scan.Measure{{Kind: scan.Count}},
 	}
-	c.check(scan.Weigh(table, 1<<30))
-	partial, err := c.stores[0].Scan(c.Context(), dataset, 0, scan)
+	c.check(planes.Weigh(table, spec, 1<<30))
+	partial, err := c.stores[0].Scan(c.Context(), dataset, 0, spec)
 	c.check(err)
 	for code, cell := range partial.Cells(0) {
 		codes = append(codes, slices.Repeat([]uint32{uint32(code)}, int(cell.Low))...)

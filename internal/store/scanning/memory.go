@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ration/internal/admission"
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
 const (
@@ -93,4 +93,4 @@ func unmap(pages []byte) {
 }
 
 // MostCells returns the size of the largest result that a node may work on, for a job of its own or for another node's.
-func MostCells(node *admission.Controller) int { return max(column.MaxCells030, node.MostCells()) }
+func MostCells(node *admission.Controller) int { return max(scan.MaxCells030, node.MostCells()) }

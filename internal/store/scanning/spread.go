@@ -30,7 +30,7 @@ type Spread[Total any] struct {
 	Convoys    *Convoys // if set, the work may share its delay with other work
 	Pieces     int
 	Typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
-	Jitter     time.Duration // see column.Scan
+	Jitter     time.Duration // see scan.Scan
 	MostTotals int
 	// KeepsCore has the work go first, and never give way, neither in its rows nor in its delay.
 	KeepsCore bool

@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/column"
+	"ration/internal/planes"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -128,7 +129,7 @@ func (r *reading) section(wanted lateSection) (*section, error) {
 	case !slices.ContainsFunc(r.late, wanted.isSame):
 		r.late = append(r.late, wanted)
 	}
-	return nil, column.ErrNoRoom
+	return nil, planes.ErrNoRoom
 }
 
 // fetch returns a section from the cache, or else from the disk.

@@ -15,8 +15,8 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
-	"ration/internal/column"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
@@ -50,8 +50,8 @@ type gather struct {
 	pass  uint64
 
 	mutex  sync.Mutex
-	total  *column.Partial // nil until some bucket is answered
-	worked time.Duration   // by the node that worked longest
+	total  *scan.Partial // nil until some bucket is answered
+	worked time.Duration // by the node that worked longest
 }
 
 // A batch is the buckets that one node is asked for.
@@ -137,14 +137,14 @@ func (g *gather) beginPassAfter(ctx context.Context, skipped []batch) (err error
 		return nil
 	}
 	g.pass++
-	scan := *g.first.scan
-	scan.Jitter = privacy.RepeatJitter(scan.Jitter, g.pass)
+	spec := *g.first.scan
+	spec.Jitter = privacy.RepeatJitter(spec.Jitter, g.pass)
 	if g.first.program == nil {
-		g.question, err = plainQuestion(g.first.schema, g.first.table, &scan)
+		g.question, err = plainQuestion(g.first.schema, g.first.table, &spec)
 		return err
 	}
 	program := *g.first.program
-	program.Scan = &scan
+	program.Scan = &spec
 	g.question, err = g.store.programQuestion(ctx, g.first.schema, &program)
 	return err
 }

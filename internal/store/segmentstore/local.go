@@ -9,15 +9,15 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
 
 const (
 	// Estimates of time may not tell of the rows, so they take a day of the first size class to have typicalDayRows.
-	// column.Cost is several times too high, so such a day really has about realRowsFactor times as many.
+	// scan.Cost is several times too high, so such a day really has about realRowsFactor times as many.
 	typicalDayRows, realRowsFactor = 10_000, 5
 	leastRowTime                   = time.Nanosecond
 	// helpersBytes bounds the results that a scan's borrowed cores work on.
@@ -29,7 +29,7 @@ const (
 )
 
 // ScanBytes estimates the memory of a scan's results. The store itself reserves what a scan needs for each patient or row.
-func (s *Store) ScanBytes(cost column.Cost) int64 {
+func (s *Store) ScanBytes(cost scan.Cost) int64 {
 	return cost.WorkerBytes + cost.PartialBytes()*int64(partialCopies+s.mostHelpers(cost.PartialBytes()))
 }
 
@@ -122,7 +122,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	return []batch{left}, err
 }
 
-func (g *gather) merge(ctx context.Context, total, other *column.Partial) error {
+func (g *gather) merge(ctx context.Context, total, other *scan.Partial) error {
 	return g.store.overCells(ctx, g.cost, func() error {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
@@ -238,7 +238,7 @@ func (l *localScan) bucketTime(patientNumbers uint32) time.Duration {
 
 // A worker is what one core has added up.
 type worker struct {
-	partial *column.Partial
+	partial *scan.Partial
 	pass    *segment.Pass // that all of its pieces share, unless the question follows patients
 	leg     leg
 	err     error
@@ -251,7 +251,7 @@ func (w *worker) finish() {
 }
 
 // run returns the result of all pieces, and for how long the first core worked on them.
-func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, error) {
+func (l *localScan) run(ctx context.Context) (*scan.Partial, time.Duration, error) {
 	defer l.endLegs()
 	if l.building != nil {
 		if err := l.buildTotal(ctx); err != nil {

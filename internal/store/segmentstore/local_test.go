@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
+	"ration/internal/scan"
 )
 
-var sumOfAllDays = &column.Scan{Days: allDays, Measures: []column.Measure{{Kind: column.Sum}}}
+var sumOfAllDays = &scan.Scan{Days: allDays, Measures: []scan.Measure{{Kind: scan.Sum}}}
 
 // bytesRead scans a bucket, and returns what that reads from the disk before its first row and after each delay.
 func (c *cluster) bytesRead(q *question, meanwhile func()) (early int64, late []int64) {
@@ -85,9 +85,9 @@ func TestAScanWithNoRoomReadsTheDiskOnlyAfterADelay(t *testing.T) {
 func TestLegsThatSpanBucketsCountEachPatientOnce(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		n, dataset, scan := c.node(1), c.dataset(), scanOf(allDays)
-		scan.Jitter = time.Second
-		q, at, always, delays := must(plainQuestion(dataset.Schema, 0, scan)), headOf(dataset), func() bool { return true }, 0
+		n, dataset, spec := c.node(1), c.dataset(), scanOf(allDays)
+		spec.Jitter = time.Second
+		q, at, always, delays := must(plainQuestion(dataset.Schema, 0, spec)), headOf(dataset), func() bool { return true }, 0
 		l, w := (&gather{store: n.store, question: q}).newLocalScan(at.base), &worker{partial: q.result.NewPartial()}
 		for b, rows := range n.store.scannables(n.ctx, dataset, at, bucketsOf(dataset), q.reads) {
 			c.must(l.addBucket(n.ctx, dataset, at, b, rows))

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -25,13 +25,13 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 		rows.Patients, rows.Values[0] = append(rows.Patients, row%patients), append(rows.Values[0], 1+row/7%groups)
 	}
 	stored := must(segment.Build(table, segment.Header{Patients: patients}, map[day.Day]segment.Rows{0: rows}))
-	scan := &column.Scan{Keys: []column.Key{{Groups: groups}}, Measures: []column.Measure{
-		{Kind: column.Count}, {Kind: column.Distinct}, {Kind: column.Distinct, Where: &column.Filter{Op: column.OpIn, Spans: []column.Span{{Last: 9}}}},
+	spec := &scan.Scan{Keys: []scan.Key{{Groups: groups}}, Measures: []scan.Measure{
+		{Kind: scan.Count}, {Kind: scan.Distinct}, {Kind: scan.Distinct, Where: &scan.Filter{Op: scan.OpIn, Spans: []scan.Span{{Last: 9}}}},
 	}}
 	dataset := &schema.Dataset{Tables: []*schema.Schema{table}}
-	program := &cohort.Program{Root: &cohort.Node{Columns: []int{0}}, Columns: []cohort.Column{{Value: cohort.At(0), Size: groups}}, Scan: scan}
-	for _, q := range []*question{must(plainQuestion(dataset, 0, scan)), must(cohortQuestion(dataset, program))} {
-		within := func(mostBytes int64) (*column.Partial, int64) {
+	program := &cohort.Program{Root: &cohort.Node{Columns: []int{0}}, Columns: []cohort.Column{{Value: cohort.At(0), Size: groups}}, Scan: spec}
+	for _, q := range []*question{must(plainQuestion(dataset, 0, spec)), must(cohortQuestion(dataset, program))} {
+		within := func(mostBytes int64) (*scan.Partial, int64) {
 			l := &localScan{gather: &gather{question: q}, rounds: 1}
 			l.pieces = []piece{{cohort.Segments{{stored}}, new(reading)}}
 			bytes := l.fitMemory(mostBytes)
@@ -43,7 +43,7 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 		}
 		whole, wholeBytes := within(1 << 40)
 		inRounds, bytes := within(1 << 20)
-		for m := range scan.Measures {
+		for m := range spec.Measures {
 			if whole.Cells(m)[0].Low == 0 || !slices.Equal(whole.Cells(m), inRounds.Cells(m)) || bytes > wholeBytes*7/8 {
 				t.Errorf("measure %d is %v in %d bytes, and %v in %d", m, whole.Cells(m)[0], wholeBytes, inRounds.Cells(m)[0], bytes)
 			}
@@ -60,9 +60,9 @@ func TestMemoryFollowsOnlyTheRowsThatWerePaidForAndHidesThem(t *testing.T) {
 		rows.Patients = append(rows.Patients, patient)
 	}
 	stored := must(segment.Build(table, segment.Header{Days: day.Range{Last: 1}, Patients: rowsEachDay}, map[day.Day]segment.Rows{0: rows, 1: rows}))
-	scan := &column.Scan{Keys: []column.Key{{Groups: 1000}}, Measures: []column.Measure{{Kind: column.Distinct}}}
-	scan.Jitter = 100 * scan.Shift(table)
-	l := &localScan{gather: &gather{question: must(plainQuestion(schema.Of(table), 0, scan))}, bucketRows: 1e6}
+	spec := &scan.Scan{Keys: []scan.Key{{Groups: 1000}}, Measures: []scan.Measure{{Kind: scan.Distinct}}}
+	spec.Jitter = 100 * spec.Shift(table)
+	l := &localScan{gather: &gather{question: must(plainQuestion(schema.Of(table), 0, spec))}, bucketRows: 1e6}
 	stream, squares := privacy.NewStream(privacy.Seed{}), 0.0
 	for range draws {
 		squares += math.Pow(float64(l.noisyRows(piece{tables: cohort.Segments{{stored}}}, stream)[0]-rowsEachDay-4*1600), 2)

@@ -14,8 +14,8 @@ import (
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 )
 
 var (
@@ -37,10 +37,10 @@ type row struct {
 	value   uint32
 }
 
-// totals are a count of rows, a sum of their values and a count of their patients.
-type totals [3]uint64
+// figures are a count of rows, a sum of their values and a count of their patients.
+type figures [3]uint64
 
-func (m *model) totals(dataset *catalog.Dataset, days day.Range) (sums totals) {
+func (m *model) totals(dataset *catalog.Dataset, days day.Range) (sums figures) {
 	var rows []row
 	for _, load := range dataset.Loads {
 		if load.Kind == bucket.Erase {
@@ -56,7 +56,7 @@ func (m *model) totals(dataset *catalog.Dataset, days day.Range) (sums totals) {
 	for _, r := range rows {
 		if days.Contains(r.day) && !erased[r.patient] {
 			patients[r.patient] = true
-			sums = totals{sums[0] + 1, sums[1] + uint64(r.value), uint64(len(patients))}
+			sums = figures{sums[0] + 1, sums[1] + uint64(r.value), uint64(len(patients))}
 		}
 	}
 	return sums
@@ -173,36 +173,36 @@ func (c *cluster) fill() {
 	c.settle()
 }
 
-func scanOf(days day.Range) *column.Scan {
-	return &column.Scan{Days: days, Measures: []column.Measure{{Kind: column.Count}, {Kind: column.Sum}, {Kind: column.Distinct}}}
+func scanOf(days day.Range) *scan.Scan {
+	return &scan.Scan{Days: days, Measures: []scan.Measure{{Kind: scan.Count}, {Kind: scan.Sum}, {Kind: scan.Distinct}}}
 }
 
 // scan asks a node for some days' totals, in one of three ways. A wrong answer fails the test, and an error does not.
 func (c *cluster) scan(through transport.NodeID, pinned *catalog.View, days day.Range) (err error) {
-	n, dataset, scan := c.node(through), pinned.DatasetByID(1), scanOf(days)
+	n, dataset, spec := c.node(through), pinned.DatasetByID(1), scanOf(days)
 	ctx, cancel := context.WithTimeout(n.ctx, time.Hour)
 	defer cancel()
 	if err := n.Await(ctx, pinned.Version); err != nil {
 		return err
 	}
-	var partial *column.Partial
+	var partial *scan.Partial
 	switch c.draw(3) {
 	case 0:
 		partial, err = n.store.Run(ctx, dataset, &cohort.Program{
 			Root:    &cohort.Node{Op: cohort.Read, Days: days, Columns: []int{0}},
-			Columns: []cohort.Column{{Value: &cohort.Expr{Kind: cohort.Field}, Size: 7}}, Scan: scan,
+			Columns: []cohort.Column{{Value: &cohort.Expr{Kind: cohort.Field}, Size: 7}}, Scan: spec,
 		})
 	case 1:
-		scan.Measures = scan.Measures[:2]
+		spec.Measures = spec.Measures[:2]
 		fallthrough
 	default:
-		partial, err = n.store.Scan(ctx, dataset, 0, scan)
+		partial, err = n.store.Scan(ctx, dataset, 0, spec)
 	}
 	if err != nil {
 		return fmt.Errorf("scanning %s through node %d: %w", days, through, err)
 	}
 	want := c.model.totals(dataset, days)
-	for measure := range scan.Measures {
+	for measure := range spec.Measures {
 		if got := partial.Cells(measure)[0].Low; got != want[measure] {
 			c.t.Errorf("measure %d of %s at version %d is %d through node %d, want %d", measure, days, pinned.Version, got, through, want[measure])
 		}

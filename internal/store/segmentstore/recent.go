@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -18,13 +18,13 @@ type recentQuestions [keptQuestions]atomic.Pointer[question]
 var questionSeed = maphash.MakeSeed()
 
 // plain is plainQuestion.
-func (r *recentQuestions) plain(revision *schema.Dataset, table int, scan *column.Scan) (*question, error) {
-	slot := &r[maphash.Comparable(questionSeed, scan)%keptQuestions]
-	if kept := slot.Load(); kept != nil && kept.scan == scan && kept.schema == revision && kept.table == table {
+func (r *recentQuestions) plain(revision *schema.Dataset, table int, spec *scan.Scan) (*question, error) {
+	slot := &r[maphash.Comparable(questionSeed, spec)%keptQuestions]
+	if kept := slot.Load(); kept != nil && kept.scan == spec && kept.schema == revision && kept.table == table {
 		return kept, nil
 	}
-	q, err := plainQuestion(revision, table, scan)
-	if err == nil && scan.ProgramBytes <= mostKeptProgramBytes && q.cost.Spans <= mostKeptSpans {
+	q, err := plainQuestion(revision, table, spec)
+	if err == nil && spec.ProgramBytes <= mostKeptProgramBytes && q.cost.Spans <= mostKeptSpans {
 		slot.Store(q)
 	}
 	return q, err

@@ -13,8 +13,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
@@ -23,15 +23,15 @@ import (
 
 // A question is what a scan asks of each bucket: a plain scan of one table, or a program over each patient's rows.
 type question struct {
-	scan    *column.Scan
+	scan    *scan.Scan
 	schema  *schema.Dataset  // that it was checked against
 	table   int              // of a plain scan
 	scanner *segment.Scanner // likewise
 	program *cohort.Program  // nil for a plain scan
 	cohort  *cohort.Checked
 
-	result *column.Checked // whose partial results add up across buckets
-	cost   column.Cost
+	result *scan.Checked // whose partial results add up across buckets
+	cost   scan.Cost
 	// reads has the days that are read of each table, and days is the range that spans them all.
 	reads []day.Range
 	days  day.Range
@@ -39,17 +39,17 @@ type question struct {
 	counters []rowCounter // one for each of reads
 }
 
-func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *question, err error) {
+func plainQuestion(revision *schema.Dataset, table int, spec *scan.Scan) (q *question, err error) {
 	if table >= len(revision.Tables) {
 		return nil, errors.New("the dataset has no such table")
 	}
-	q = &question{scan: scan, schema: revision, table: table, days: scan.Days, reads: append(slices.Repeat([]day.Range{noDays}, table), scan.Days)}
-	if q.result, err = column.Check(revision.Tables[table], scan); err != nil {
+	q = &question{scan: spec, schema: revision, table: table, days: spec.Days, reads: append(slices.Repeat([]day.Range{noDays}, table), spec.Days)}
+	if q.result, err = scan.Check(revision.Tables[table], spec); err != nil {
 		return nil, err
 	}
-	q.cost, q.scanner = scan.Cost(), segment.NewScanner(q.result)
+	q.cost, q.scanner = spec.Cost(), segment.NewScanner(q.result)
 	if q.followsPatients() {
-		q.addCounters(revision, scan.Shift(revision.Tables[table]))
+		q.addCounters(revision, spec.Shift(revision.Tables[table]))
 	}
 	return q, nil
 }
@@ -83,8 +83,8 @@ func spanning(a, b day.Range) day.Range {
 // Scan returns the exact result of a scan of one table, over the loads and under the schema of this Dataset value.
 // It counts each bucket exactly once, or fails: with ErrUnavailable, because the context has ended or may queue
 // no longer, or because the scan is invalid. Its work counts against the context's user, on every node.
-func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
-	q, err := s.questions.plain(dataset.Schema, table, scan)
+func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, spec *scan.Scan) (*scan.Partial, error) {
+	q, err := s.questions.plain(dataset.Schema, table, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, s
 }
 
 // Run is Scan for a program.
-func (s *Store) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+func (s *Store) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error) {
 	q, err := s.programQuestion(ctx, dataset.Schema, program)
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (s *Store) compile(ctx context.Context, revision *schema.Dataset, program *
 	return q, errors.Join(ended, err)
 }
 
-func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question) (*column.Partial, error) {
+func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question) (*scan.Partial, error) {
 	defer s.gathers.begin()()
 	g := &gather{store: s, question: q, first: q, dataset: pinned.ID, revision: pinned.Revision}
 	if last := pinned.LastLoad(q.days); last != nil {
@@ -208,18 +208,18 @@ func (s *Store) gatherFor(ctx context.Context, request *segmentstorepb.ScanReque
 		store: s, dataset: dataset.ID, revision: request.Revision, pinVersion: request.PinVersion, pinHistory: request.PinHistory,
 		isLastResort: request.LastResort, isServed: true,
 	}
-	if scan, program := new(column.Scan), new(cohort.Program); len(request.Program) > 0 {
+	if spec, program := new(scan.Scan), new(cohort.Program); len(request.Program) > 0 {
 		if err = program.UnmarshalBinary(request.Program); err == nil {
 			g.question, err = s.compile(ctx, revision, program, len(request.Program))
 		}
-	} else if err = scan.UnmarshalBinary(request.Scan); err == nil {
-		g.question, err = plainQuestion(revision, int(request.Table), scan)
+	} else if err = spec.UnmarshalBinary(request.Scan); err == nil {
+		g.question, err = plainQuestion(revision, int(request.Table), spec)
 	}
 	return g, err
 }
 
 // overCells runs work that passes once over a result's cells, such as merging or encoding it.
-func (s *Store) overCells(ctx context.Context, cost column.Cost, work func() error) (err error) {
+func (s *Store) overCells(ctx context.Context, cost scan.Cost, work func() error) (err error) {
 	const cellTime = 5 * time.Nanosecond
 	ended := s.config.Admission.Cores.Compute(ctx, time.Duration(cost.Cells)*cellTime, func() { err = work() })
 	return errors.Join(ended, err)

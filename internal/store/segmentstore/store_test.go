@@ -15,8 +15,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 )
 
 // outsider returns a node that doesn't hold a bucket.
@@ -195,7 +195,7 @@ func TestAScanReadsOnlyItsColumnsAndOnlyOnceIfTheyFit(t *testing.T) {
 		n := c.node(1)
 		bytesRead := func() int64 {
 			before := n.readBytes.Load()
-			must(n.store.Scan(n.ctx, c.dataset(), 0, &column.Scan{Days: allDays, Measures: []column.Measure{{Kind: column.Sum}}}))
+			must(n.store.Scan(n.ctx, c.dataset(), 0, &scan.Scan{Days: allDays, Measures: []scan.Measure{{Kind: scan.Sum}}}))
 			return n.readBytes.Load() - before
 		}
 		var stored int64

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema"
+	"ration/internal/totals"
 )
 
 // stretchDays are the lengths of the stretches that can have totals, the longest first. Each
@@ -74,7 +74,7 @@ func (t *total) isOf(last *catalog.Load) bool {
 
 // A division says which days a scan gets from totals. It reads the rows of all others.
 type division struct {
-	plan     *column.Totals
+	plan     *totals.Plan
 	key      kindKey
 	kept     []*total
 	building *total // may be nil
@@ -113,7 +113,7 @@ func (c *totalsCache) divide(g *gather, dataset *catalog.Dataset, buckets []buck
 	if g.followsPatients() || g.isLastResort || g.schema != dataset.Schema || g.days.Len() < day.RunDays {
 		return d
 	}
-	if d.plan = g.result.Totals(dayRows); d.plan == nil {
+	if d.plan = totals.For(g.result, dayRows); d.plan == nil {
 		return d
 	}
 	var names []byte

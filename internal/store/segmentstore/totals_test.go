@@ -8,8 +8,8 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -18,14 +18,14 @@ func eagerTotals(c *cluster) { c.limits.eagerTotals = true }
 // sum checks a plain scan through node 1, and reports whether it read the disk.
 func (c *cluster) sum(pinned *catalog.View, days day.Range) (readsRows bool) {
 	c.t.Helper()
-	n, scan, dataset := c.node(1), scanOf(days), pinned.DatasetByID(1)
-	scan.Measures = scan.Measures[:2]
+	n, spec, dataset := c.node(1), scanOf(days), pinned.DatasetByID(1)
+	spec.Measures = spec.Measures[:2]
 	for _, held := range n.store.shelf.list() {
 		held.sections.list.Store(nil)
 	}
 	c.must(n.Await(n.ctx, pinned.Version))
 	before := n.readBytes.Load()
-	partial, want := must(n.store.Scan(n.ctx, dataset, 0, scan)), c.model.totals(dataset, days)
+	partial, want := must(n.store.Scan(n.ctx, dataset, 0, spec)), c.model.totals(dataset, days)
 	if count, sum := partial.Cells(0)[0].Low, partial.Cells(1)[0].Low; count != want[0] || sum != want[1] {
 		c.t.Errorf("%s at version %d has %d rows and a sum of %d, want %v", days, pinned.Version, count, sum, want[:2])
 	}
@@ -98,13 +98,13 @@ func TestATotalServesNoOtherSchemaWithItsRevisionsNumber(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		c.sumUntilTotalsServe(allDays)
-		store, scan := c.node(1).store, scanOf(allDays)
-		scan.Measures = scan.Measures[:2]
+		store, spec := c.node(1).store, scanOf(allDays)
+		spec.Measures = spec.Measures[:2]
 		own := store.view().DatasetByID(1)
 		other := *own
 		other.Schema = new(*own.Schema)
 		for dataset, want := range map[*catalog.Dataset]bool{own: true, &other: false} {
-			g := &gather{question: must(plainQuestion(dataset.Schema, 0, scan)), dataset: 1, revision: own.Revision, pinVersion: c.view().Version}
+			g := &gather{question: must(plainQuestion(dataset.Schema, 0, spec)), dataset: 1, revision: own.Revision, pinVersion: c.view().Version}
 			d := store.totals.divide(g, dataset, bucketsOf(dataset), typicalDayRows)
 			if store.totals.end(&d, nil); (len(d.kept) > 0) != want {
 				t.Errorf("%d totals serve, want some: %v", len(d.kept), want)
@@ -134,7 +134,7 @@ func TestTheDaysThatNoTotalHasGetAJitterThatCoversAnyPatient(t *testing.T) {
 				history = append(history, on)
 			}
 		}
-		part := d.rowsJitter(&question{scan: &column.Scan{Jitter: jitter}, schema: &schema.Dataset{Unit: unit}, days: days}).Seconds()
+		part := d.rowsJitter(&question{scan: &scan.Scan{Jitter: jitter}, schema: &schema.Dataset{Unit: unit}, days: days}).Seconds()
 		readRuns := days.Len()/day.RunDays + 2 - len(d.kept)
 		if covered := int(part*part*float64(unit.MostDays(days.Len())) + 1e-9); covered < len(history) || covered > readRuns*unit.MostDays(day.RunDays+7) {
 			t.Fatalf("the jitter covers %d days, and a patient has %d", covered, len(history))

@@ -7,7 +7,7 @@ import (
 	"unsafe"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
+	"ration/internal/scan"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -54,7 +54,7 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 }
 
 // addTotals adds the scan's totals to a result.
-func (l *localScan) addTotals(partial *column.Partial, proceed func() bool) {
+func (l *localScan) addTotals(partial *scan.Partial, proceed func() bool) {
 	adder := l.plan.NewAdder(partial)
 	for _, t := range l.kept {
 		if proceed() {

@@ -130,7 +130,7 @@ type ScanRequest struct {
 	PinVersion uint64 `protobuf:"varint,3,opt,name=pin_version,json=pinVersion,proto3" json:"pin_version,omitempty"`
 	PinHistory uint64 `protobuf:"fixed64,4,opt,name=pin_history,json=pinHistory,proto3" json:"pin_history,omitempty"`
 	Revision   uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	// A column.Scan of a table, or else a cohort.Program.
+	// A scan.Scan of a table, or else a cohort.Program.
 	Table   uint32 `protobuf:"varint,6,opt,name=table,proto3" json:"table,omitempty"`
 	Scan    []byte `protobuf:"bytes,7,opt,name=scan,proto3" json:"scan,omitempty"`
 	Program []byte `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`
