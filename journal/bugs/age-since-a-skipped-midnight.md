@@ -6,6 +6,11 @@
 
 **Cause.** Only added intervals were checked for such days.
 
-**Fix.** That cast, and an age since a constant, are now refused on them too. An age since a column's date is **still open**. The same check would refuse it if the column's declared range has any such day, which for dates of birth holds in many zones.
+**Fix.** That cast is refused on such days too. For an age, the same check would refuse every query of birth dates in many zones. A job has no zone, so the door respells it.
+The hour matters only where both dates have one day of the month, and the earlier starts later in its day. There the first date moves a day towards the second.
 
-**Test.** `TestNoIntervalIsAddedToADayThatHasNoMidnight`, and the known case `age-ignores-a-skipped-midnight`.
+**Evidence.** In PostgreSQL, the respelt age in UTC gave the years and months of the plain one in Cairo, Kolkata, São Paulo and Asunción, for 453,268 pairs of dates around skipped midnights. The plain age in UTC differed on 14,652.
+
+**Cost.** In such a zone the query is longer, and is another question than in UTC, so it reuses no earlier answer. With birth dates from 1900, a cohort's quoted scan time was up to twice as long. A `CASE` that spells out the age 14 times ran in Tokyo and Cairo, and one with 18 was refused there and ran in New York. With `EXTRACT(day ...)` in the respelling, 11 were too many.
+
+**Test.** `TestAnAgeSinceADayThatStartsLateIsShortOnItsAnniversary`.

@@ -10,7 +10,7 @@
 
 **What it uncovered.** The check read only dates such as `'2023-10-08'`, and the planner also takes `'20231008'` and `'2023-10-8'`. A series up to one of those passed a skipped midnight unseen, and counted 200 where PostgreSQL counts 0. Release 0.4.0 did so too, and the refusal of `make_date` had hidden some cases. A tester of this fix found that, and the check now reads a date as the planner does.
 
-**Still open.** The check also refuses sound queries that add an interval to `date_trunc` of a column, if any day of its declared range could lack a midnight. Only the rows can tell, and a free refusal must not depend on them. A zone's name in another case is unknown too. That was found too late to fix.
+**Sums that hide the hour.** The check also refused any interval added to `date_trunc` of a column, if a day of its declared range lacked a midnight. It now goes by what is done with the sum. A cast to `date`, `EXTRACT`, `date_trunc`, `>=` and `<` can't see the hour, and another comparison sees it only if its other side can fall on the day of the sum. What remains, such as a series, does differ on some rows, and a free refusal must not depend on them. A zone's name may be in any case.
 
 **Cost.** None.
 

@@ -219,15 +219,21 @@ func TestNoIntervalIsAddedToADayThatHasNoMidnight(t *testing.T) {
 	for sql, state := range map[string]string{
 		late + next: "0A000",
 		late + "AND date_trunc('day', visit_date)::timestamp = visit_date":                                                                                      "0A000",
-		late + "AND EXTRACT(year FROM AGE(visit_date + 365, DATE '2024-09-08')) = 1":                                                                            "0A000",
 		late + "AND visit_date + 1 >= '2024-09-08'::timestamptz + interval '1 day'":                                                                             "0A000",
 		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', DATE '2024-09-30', '1 day'))":                                           "0A000",
 		"SELECT COUNT(*) FROM (SELECT visit_date::timestamptz AS at FROM visits WHERE visit_date = '2024-09-08') t WHERE at - interval '1 week' = '2024-09-01'": "0A000",
 
-		late + "AND EXTRACT(year FROM AGE(visit_date + 365, make_date(2024, 9, 8))) = 1":                            "0A000",
-		late + "AND EXTRACT(year FROM AGE(visit_date + 365, to_date('09/08/2024', 'MM/DD/YYYY'))) = 1":              "0A000",
 		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(make_date(2024, 9, 1), '2024-9-30', '1 day'))": "0A000",
 		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', '20240930', '1 day'))":      "0A000",
+
+		late + "AND date_trunc('day', visit_date) + interval '1 month' - interval '1 day' = visit_date + 29":                                                         "0A000",
+		late + "AND visit_date + 1 BETWEEN date_trunc('day', visit_date) + interval '1 day' AND '2024-12-31'":                                                        "0A000",
+		"SELECT COUNT(*) FROM (SELECT date_trunc('day', visit_date) + interval '1 day' AS at FROM visits WHERE visit_date = '2024-09-08') t WHERE at = '2024-09-09'": "0A000",
+
+		late + "AND date_trunc('day', visit_date) + interval '65 years' > visit_date":        "",
+		late + "AND date_trunc('day', visit_date) + interval '1 day' >= '2024-09-09'":        "",
+		late + "AND (date_trunc('day', visit_date) + interval '1 day')::date = '2024-09-09'": "",
+		late + "AND EXTRACT(day FROM date_trunc('day', visit_date) + interval '1 day') = 9":  "",
 
 		count + next: "",
 		late + "AND EXTRACT(year FROM AGE(visit_date, make_date(2020, 1, 1))) = 4":                                                                       "",
@@ -239,6 +245,30 @@ func TestNoIntervalIsAddedToADayThatHasNoMidnight(t *testing.T) {
 	} {
 		if _, err := f.exec(c, sql); stateOf(err) != state || err != nil && !strings.Contains(err.Error(), "2024-09-08 has no midnight") {
 			t.Errorf("%s: got %v", sql, err)
+		}
+	}
+}
+
+// The ages are PostgreSQL's. In Santiago, 2024-09-08 starts at 01:00, and so does 2019-09-08.
+func TestAnAgeSinceADayThatStartsLateIsShortOnItsAnniversary(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.LoadMore("visits", synth.Spec{From: day.Date(2024, 9, 8), Days: 1, Rows: 100, Seed: 2})
+	c := f.connect(1, "SET ration.rho = 0.01; SET timezone = 'america/santiago'")
+	for age, want := range map[string]string{
+		"year FROM AGE(DATE '2025-09-08', visit_date)":                         "0",
+		"year FROM AGE('2025-09-09', visit_date)":                              "1",
+		"year FROM AGE(DATE '2025-09-08', visit_date::timestamp)":              "1",
+		"year FROM AGE(visit_date + 365, make_date(2024, 9, 8))":               "0",
+		"year FROM AGE(visit_date + 365, to_date('09/08/2024', 'MM/DD/YYYY'))": "0",
+		"year FROM AGE(visit_date, DATE '2019-09-08')":                         "5",
+		"year FROM AGE(visit_date, DATE '2025-09-08')":                         "0",
+		"month FROM AGE(DATE '2024-12-08', COALESCE(visit_date, visit_date))":  "2",
+	} {
+		sql := "SELECT EXTRACT(" + age + ")::text, COUNT(*) FROM visits WHERE visit_date = '2024-09-08' GROUP BY 1"
+		var got string
+		if err := c.QueryRow(t.Context(), sql).Scan(&got, nil); err != nil || got != want {
+			t.Errorf("%s: got %q, want %s: %v", age, got, want, err)
 		}
 	}
 }

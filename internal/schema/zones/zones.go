@@ -36,3 +36,15 @@ func Load(name string) (*time.Location, error) {
 	}
 	return time.LoadLocationFromTZData(name, rules)
 }
+
+// Spelling returns the database's spelling of a name that is in another case. It returns any other name as it is.
+func Spelling(name string) string {
+	if files, err := database(); err == nil {
+		for _, file := range files.File {
+			if strings.EqualFold(file.Name, name) {
+				return file.Name
+			}
+		}
+	}
+	return name
+}

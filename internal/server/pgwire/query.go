@@ -58,7 +58,9 @@ func (s *session) questionIn(sql tokens) (question, error) {
 	if err != nil {
 		return question{}, err
 	}
-	sql = withNamespaces(sql, parsed.namespaces)
+	if sql, err = moved.ages.respell(withNamespaces(sql, parsed.namespaces)); err != nil {
+		return question{}, err
+	}
 	q := questionOf(sql)
 	if earlier := withEarlierTypes(sql); earlier != nil {
 		q.earlier = new(questionOf(earlier))

@@ -15,24 +15,27 @@ import (
 )
 
 // Where clocks go forward at midnight, that day starts at 01:00, and PostgreSQL keeps the hour when it adds an interval. The planner
-// knows only starts of days. So a query is refused if it can add an interval to the start of such a day.
+// knows only starts of days. So a query is refused if it can add an interval to the start of such a day, and then see that hour.
 
-// moves are the instants to which a query adds an interval.
+// moves is what a query does with days that may start late.
 type moves struct {
-	from []typing.Dates
+	from []typing.Move // the instants to which it adds an interval
+	ages lateStarts
 	zone *time.Location
 }
 
 // movesIn lets through a zone that is given as an offset. Any other must be known.
-func movesIn(name string, from []typing.Dates) (moves, error) {
-	if len(from) == 0 {
+func movesIn(name string, sql tokens, found typing.Types) (moves, error) {
+	if len(found.Moved) == 0 && len(found.Ages) == 0 {
 		return moves{}, nil
 	}
 	zone, err := zoneOf(name)
 	if err != nil && !strings.Contains(name, "/") {
 		return moves{}, nil
+	} else if err != nil {
+		return moves{}, err
 	}
-	return moves{from, zone}, err
+	return moves{found.Moved, lateStartsOf(sql, found.Ages, zone), zone}, nil
 }
 
 func (s *session) checkMoves(m moves, request apitypes.JobRequest) error {
@@ -42,8 +45,9 @@ func (s *session) checkMoves(m moves, request apitypes.JobRequest) error {
 	} else if !door.IsForBrowsing(err) {
 		return err
 	}
-	for _, skipped := range skippedMidnights(m.zone) {
-		if slices.ContainsFunc(m.from, func(dates typing.Dates) bool { return dates.Has(skipped, days) }) {
+	for _, start := range skippedMidnights(m.zone) {
+		skipped := day.Of(start)
+		if slices.ContainsFunc(m.from, func(move typing.Move) bool { return move.Shows(skipped, days) }) {
 			return refuse(stateUnsupported, "in the time zone %q, %v has no midnight, and adding an interval to its start gives a time of day: "+
 				"cast to date before you add, give generate_series a timestamp at each end, or SET timezone = 'UTC'", m.zone, skipped)
 		}
@@ -51,19 +55,19 @@ func (s *session) checkMoves(m moves, request apitypes.JobRequest) error {
 	return nil
 }
 
-// skippedMidnights lists the days that start late in a zone, from 1900 to 2200.
-func skippedMidnights(zone *time.Location) (days []day.Day) {
+// skippedMidnights lists the starts of the days that start late in a zone, from 1900 to 2200.
+func skippedMidnights(zone *time.Location) (starts []time.Time) {
 	for moment := time.Date(1900, 1, 1, 0, 0, 0, 0, zone); moment.Year() <= 2200; {
 		_, change := moment.ZoneBounds()
 		if change.IsZero() {
 			break
 		}
 		if day.Of(change.Add(-time.Second)) < day.Of(change) && change.Format(time.TimeOnly) != "00:00:00" {
-			days = append(days, day.Of(change))
+			starts = append(starts, change)
 		}
 		moment = change.Add(24 * time.Hour) // Go ends a rule's span a day early in a leap year
 	}
-	return days
+	return starts
 }
 
 // datesOf returns the dates that a column of a table or a lookup can have.

@@ -53,7 +53,7 @@ func zoneOf(name string) (*time.Location, error) {
 	if zone := fixedZone(name); zone != nil {
 		return zone, nil
 	}
-	zone, err := zones.Load(name)
+	zone, err := zones.Load(zones.Spelling(name))
 	if err != nil {
 		return nil, refuse(stateBadValue, "this query depends on the time zone, and Ration does not know %.80q: "+
 			"compare days with dates, or name a zone as in SET timezone = 'Europe/Paris'", name)
@@ -107,6 +107,6 @@ func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 		}
 		sql[i].Text = strings.TrimSuffix(moment.Format(time.DateTime+".999999999"), " 00:00:00")
 	}
-	m, err = movesIn(name, found.Moved)
+	m, err = movesIn(name, q.tokens, found)
 	return sql, m, err
 }

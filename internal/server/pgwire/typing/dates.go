@@ -161,20 +161,3 @@ func (t *typer) datesOf(e *syntax.Expr) (dates Dates) {
 	t.dates[e] = dates
 	return dates
 }
-
-// noteMove records the dates of an instant to which an expression adds an interval, or whose time of day it shows in another way.
-// An age since a column's date is let through: see journal/bugs/age-since-a-skipped-midnight.md.
-func (t *typer) noteMove(e *syntax.Expr) {
-	isColumn := func(part *syntax.Expr) bool { return part.Kind == syntax.Column }
-	switch {
-	case e.Kind == syntax.Cast && t.typed[e] == timestamp && t.typed[e.Args[0]] == timestamptz:
-		t.Moved = append(t.Moved, t.datesOf(e.Args[0]))
-	case e.Kind == syntax.Call && e.Text == "age" && len(e.Args) == 2 && t.typed[e.Args[0]] != timestamp && t.typed[e.Args[1]] != timestamp && e.Args[1].Find(isColumn) == nil:
-		t.Moved = append(t.Moved, t.datesOf(e.Args[1]))
-	case t.typed[e] != timestamptz:
-	case e.Kind == syntax.Call && e.Text == "generate_series":
-		t.Moved = append(t.Moved, t.datesOf(e))
-	case e.Kind == syntax.Operator && len(e.Args) == 2:
-		t.Moved = append(t.Moved, t.datesOf(e.Args[0]).Or(t.datesOf(e.Args[1])))
-	}
-}

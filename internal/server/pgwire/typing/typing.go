@@ -66,8 +66,10 @@ type Types struct {
 	Places map[int]Place
 	// SubtractsInstants says that the statement takes a difference of timestamps with a time zone.
 	SubtractsInstants bool
-	// Moved has the dates of each such timestamp to which it adds an interval, as each step of a series does.
-	Moved []Dates
+	// Moved has each such timestamp whose time of day can matter.
+	Moved []Move
+	// Ages has the dates of both arguments of each AGE that takes them as such timestamps, by the offset of its name.
+	Ages map[int][2]Dates
 }
 
 type typer struct {
@@ -79,6 +81,8 @@ type typer struct {
 	overlaps   map[*syntax.Expr][]*syntax.Expr
 	reading    map[*syntax.Expr]bool // see readsColumn
 	dates      map[*syntax.Expr]Dates
+	moves      map[*syntax.Expr][]Move       // that give each sum of a timestamp and an interval its time of day
+	isUsed     map[*syntax.Expr]bool         // by another expression, if it is such a sum
 	shifted    map[*syntax.Expr]*syntax.Expr // see noteShift
 }
 
@@ -89,11 +93,16 @@ const StandIn = "[]"
 // parameters points to the parameter's type, which Of sets if it is 0.
 func Of(statement *syntax.Select, columnsOf func(table string) []Column, parameters map[int]*uint32) Types {
 	t := typer{
-		Types: Types{Places: map[int]Place{}}, columnsOf: columnsOf, parameters: parameters, overlaps: statement.Overlaps,
+		Types: Types{Places: map[int]Place{}, Ages: map[int][2]Dates{}}, columnsOf: columnsOf, parameters: parameters, overlaps: statement.Overlaps,
 		typed: map[*syntax.Expr]uint32{}, commons: map[*syntax.Common][]Column{}, reading: map[*syntax.Expr]bool{}, dates: map[*syntax.Expr]Dates{},
-		shifted: map[*syntax.Expr]*syntax.Expr{},
+		shifted: map[*syntax.Expr]*syntax.Expr{}, moves: map[*syntax.Expr][]Move{}, isUsed: map[*syntax.Expr]bool{},
 	}
 	t.query(statement, nil)
+	for sum, moves := range t.moves {
+		if !t.isUsed[sum] { // as an item of a subquery is
+			t.Moved = append(t.Moved, moves...)
+		}
+	}
 	return t.Types
 }
 
