@@ -51,7 +51,7 @@ In each case the node sees just what it would see had nothing been rolled back, 
 If every shard has lost the vault, the hold costs little, since no job can spend that budget anyway. If only the home has, it [ships through another node](bugs/one-shards-outage-keeps-holds.md).
 
 The same rule bounds how slow a vault may be. A hold lasts through its own shard's write and then its home's, and each may first wait for one that is under way. With writes of over 15 seconds, no job across shards
-can both run and have its hold end within 30 seconds if it aborts, however long it may queue. Ration gives up at 10, and the range between was not tried.
+can both run and have its hold end within 30 seconds if it aborts, however long it may queue. Ration [lets the hold last longer](slow-vaults.md).
 
 ## The cost
 

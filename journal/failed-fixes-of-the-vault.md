@@ -15,6 +15,10 @@ So the catalog's leader would have to hear from every shard's before each write,
 
 Overwriting an old record with no order is no way out. That vault may itself be a copy, while the true one has been used to restore the cluster elsewhere.
 
+**Since 0.6.0, an idle leader writes its record anew each minute.** A copy was current for a group only because the group had been idle, which the catalog often is for days.
+Now every record in a copy is old once the cluster has run for a minute, so no group writes there, and the true vault is taken back. It costs each group one write a minute.
+A younger copy still shows the bug. Catching the true vault up would need proof that its older record is the group's own, and a new copy of the rows and answers that went to the copy alone.
+
 ## Regaining loads whose older files are whole
 
 **Tried.** [A regaining](regaining-loads.md#the-rule) begins whenever all files of the lost history are found, whether or not the older ones are.

@@ -89,12 +89,14 @@ const (
 	OnAllowance
 	// Barred is an outage in which no claim fits.
 	Barred
+	// Slow puts no limit on claims either. The vault is silent, but for no longer than its writes take.
+	Slow
 )
 
 // SetReach limits advice, here and in the book's snapshots. Like a proposal, an outage is no part of the replicated state.
 func (b *Book) SetReach(reach Reach) {
 	for _, r := range b.runs {
-		r.outage, r.barred, r.countsWhole = reach != InReach, reach == Barred, b.countsWhole()
+		r.outage, r.barred, r.countsWhole = reach == OnAllowance || reach == Barred, reach == Barred, b.countsWhole()
 	}
 }
 

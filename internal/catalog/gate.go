@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"ration/internal/catalog/catalogpb"
 )
@@ -79,6 +80,13 @@ func (m *machine) Shipped(index uint64, ceilings []byte) {
 }
 
 func (m *machine) Outage(bool) { m.outage = true }
+
+// Slow is an outage here: no change is confirmed before it is shipped, and its caller asks again.
+func (m *machine) Slow() { m.outage = true }
+
+func (*machine) CallTook(time.Duration) {}
+
+func (*machine) Noted(uint64) {}
 
 // turnAwayInOutage tells the proposers why they get no outcome. Only revocations and barriers are still decided.
 func (m *machine) turnAwayInOutage() {

@@ -12,6 +12,8 @@
 // journal/shipping.md argues why a restore never gives budget back.
 package shipping
 
+import "time"
+
 // Gated is a state machine whose leader holds its replies until the vault has the entries that
 // they rest on. Its methods are called serially with those of the replica's machine.
 type Gated interface {
@@ -28,15 +30,15 @@ type Gated interface {
 	// Outage tells a leader to wait for the vault no longer. Unless it may use its allowance, nothing
 	// that binds may leave it unshipped. It may be told again, once it may.
 	Outage(mayUseAllowance bool)
+	// Slow takes the place of Outage(false) while no call has failed, and the present one has not taken twice as long as the last.
+	Slow()
+	// CallTook follows each of a leader's readings and swaps of the record that succeeds.
+	CallTook(time.Duration)
+	// Noted gives any replica the index of a head that some record had. The vault's present one may be later.
+	Noted(index uint64)
 	// Restore turns a machine that has replayed a record's log into the first state of a new
 	// epoch. The same input always gives the same state. With no ceilings, the cap is the ceiling.
 	Restore(epoch Epoch, ceilings []byte)
-}
-
-// A NoteReader is a machine that wants to know how far its log says that the vault has got, even while it follows.
-type NoteReader interface {
-	// Noted gives the index of a head that some record had. The vault's present one may be later.
-	Noted(index uint64)
 }
 
 // Machine is a Gated with the methods by which any replica's machine follows its log.

@@ -15,6 +15,8 @@ const (
 	SilentAfter = 3 * time.Second
 	// longestTurnGap is the most that the time between two turns counts for, so that a node's own stall is no outage.
 	longestTurnGap = 250 * time.Millisecond
+	// longestCall is the most that a call counts as having taken, since the node may have paused or its clock jumped.
+	longestCall = time.Minute
 )
 
 // A wait is the time since the vault last owed a leader nothing.
@@ -24,7 +26,7 @@ type wait struct {
 	failures int
 	failed   bool // a call has failed that was not the first, or that was long overdue
 
-	outage, mayUseAllowance bool // as the machine was told
+	outage, mayUseAllowance, slow bool // as the machine was told
 }
 
 func (w *wait) noteFailure() {
@@ -46,10 +48,21 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 	}
 	l.unchecked = false
 	mayUseAllowance := l.failed && l.isVerified()
-	if l.history.Applied != nil && (!l.outage || mayUseAllowance && !l.mayUseAllowance) {
-		l.outage, l.mayUseAllowance = true, mayUseAllowance
+	slow := l.calling && l.failures == 0 && !l.mayUseAllowance && !l.passed(2*l.lastCall, l.calledAt)
+	if l.history.Applied == nil || l.outage && slow == l.slow && (l.mayUseAllowance || !mayUseAllowance) {
+		return
+	}
+	if l.outage, l.mayUseAllowance, l.slow = true, mayUseAllowance, slow; slow {
+		l.Machine.Slow()
+	} else {
 		l.Machine.Outage(mayUseAllowance)
 	}
+}
+
+// noteSuccess follows a reading or swap of the record. See journal/slow-vaults.md.
+func (l *leader) noteSuccess() {
+	l.lastCall = min(l.now.Sub(l.calledAt).Abs(), longestCall)
+	l.Machine.CallTook(l.lastCall)
 }
 
 func (l *leader) awaitsFirstReading() bool {

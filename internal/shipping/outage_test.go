@@ -1,6 +1,8 @@
 package shipping
 
 import (
+	"bytes"
+	"maps"
 	"testing"
 	"time"
 )
@@ -121,5 +123,51 @@ func TestALeaderThatCannotOpenItsRecordUsesNoAllowance(t *testing.T) {
 	m.files.failRate = 0
 	if m.settle().outage {
 		t.Error("the outage outlasts the key's arrival")
+	}
+}
+
+func TestAVaultIsOnlySlowWhileItKeepsItsPace(t *testing.T) {
+	const pace = 12 * time.Second
+	m := startShipping(t)
+	m.log()
+	if m.idle(pace); !m.outage || m.slow {
+		t.Errorf("in the first long call, outage: %t, slow: %t", m.outage, m.slow)
+	}
+	for len(m.pending) > 0 {
+		m.runOne()
+	}
+	m.log()
+	if m.idle(pace); !m.slow || m.spends {
+		t.Errorf("in the second, slow: %t, allowance: %t", m.slow, m.spends)
+	}
+	if m.idle(2 * pace); !m.outage || m.slow {
+		t.Errorf("once that is overdue, outage: %t, slow: %t", m.outage, m.slow)
+	}
+}
+
+func TestAMachineHearsOfTheHeadThatItsLogHasNoted(t *testing.T) {
+	m := startShipping(t)
+	m.log()
+	m.settle()
+	if reopened := m.copy(); m.noted != m.shipped || reopened.noted != m.shipped {
+		t.Errorf("the head is %d. The machine has heard of %d, and after a restart of %d", m.shipped, m.noted, reopened.noted)
+	}
+}
+
+func TestAnIdleGroupWritesNothingToAnOldCopyOfItsVault(t *testing.T) {
+	m := startShipping(t)
+	old := maps.Clone(m.files.content)
+	for until := m.now.Add(2 * refreshInterval); m.now.Before(until); {
+		m.settle()
+	}
+	own := m.files.content
+	m.files.content = maps.Clone(old)
+	m.log()
+	if m.settle(); m.shipped == m.index || !maps.EqualFunc(m.files.content, old, bytes.Equal) {
+		t.Errorf("the copy was written to, with the status %+v", m.status)
+	}
+	m.files.content = own
+	if m.settle(); m.shipped == 0 || m.status.LagEntries > 0 || m.status.Fault != "" {
+		t.Errorf("with the true vault back, the status is %+v", m.status)
 	}
 }

@@ -15,6 +15,9 @@ const (
 	retryPause = 250 * time.Millisecond
 	// An idle leader reads its record every idleInterval, to learn of an outage or a restore.
 	idleInterval = 2 * time.Second
+	// It also writes the record anew every refreshInterval. Otherwise a copy of the vault would be current for an idle
+	// group however old it was, and the group would go on in that copy if it were mounted.
+	refreshInterval = time.Minute
 	// noteInterval is the least time between two notes.
 	noteInterval = 500 * time.Millisecond
 )
@@ -96,22 +99,16 @@ func New(config Config) *Shipper {
 	if s.history.Applied != nil {
 		s.Machine.Resume(s.history.Applied.Index)
 	}
-	s.tellNoted()
+	s.Machine.Noted(s.history.Noted.GetHead().GetIndex())
 	s.Follow()
 	return s
-}
-
-func (s *Shipper) tellNoted() {
-	if reader, reads := s.Machine.(NoteReader); reads {
-		reader.Noted(s.history.Noted.GetHead().GetIndex())
-	}
 }
 
 // Apply takes a committed entry, and passes it to the machine unless it is a note.
 func (s *Shipper) Apply(term, index uint64, data []byte) {
 	if IsNote(data) {
 		s.history.note(decode(data[1:], new(Note)))
-		if s.tellNoted(); s.leader == nil {
+		if s.Machine.Noted(s.history.Noted.GetHead().GetIndex()); s.leader == nil {
 			s.reportAsFollower()
 		}
 		return
@@ -181,8 +178,10 @@ type leader struct {
 	justRead  bool // the machine has not been asked for its ceilings since
 	calling   bool // the record is being read or swapped
 	calledAt  time.Time
-	unchecked bool   // the first reading has neither ended nor taken too long
-	fence     string // why the group is fenced; only a record that the leader may replace ends that
+	swappedAt time.Time     // when the last swap began
+	lastCall  time.Duration // how long the last call on the record took that succeeded
+	unchecked bool          // the first reading has neither ended nor taken too long
+	fence     string        // why the group is fenced; only a record that the leader may replace ends that
 	fault     string
 
 	shipped *Note // the last record that the machine was told of
@@ -270,6 +269,7 @@ func (l *leader) read() {
 			return
 		}
 		l.unchecked = false
+		l.noteSuccess()
 		var fenced bool
 		if fenced, l.fault = l.judge(found.Record); fenced {
 			l.fence = l.fault
@@ -310,7 +310,7 @@ func (l *leader) judge(record *Record) (fenced bool, fault string) {
 	return false, ""
 }
 
-// swapIfChanged starts a swap, unless the new record would say nothing new.
+// swapIfChanged starts a swap, unless the new record would say nothing new and the old one is recent.
 func (l *leader) swapIfChanged() bool {
 	old := *l.known
 	changed := !l.history.Applied.is(old.GetHead()) || l.draft.snapshot.Id != old.GetSnapshot().GetId()
@@ -319,9 +319,10 @@ func (l *leader) swapIfChanged() bool {
 	}
 	l.justRead = false
 	ceilings := l.Machine.Ceilings(old.GetCeilings())
-	if !changed && old.Stage == Stage_STAGE_RUNNING && bytes.Equal(ceilings, old.Ceilings) {
+	if !changed && old.Stage == Stage_STAGE_RUNNING && bytes.Equal(ceilings, old.Ceilings) && !l.needsRefresh() {
 		return false
 	}
+	l.swappedAt = l.now
 	next := &Record{
 		Epoch: l.history.Epoch, Serial: max(old.GetSerial(), l.history.Noted.GetSerial(), l.shipped.GetSerial()) + 1,
 		Head: l.history.Applied, Ceilings: ceilings, UnixMillis: l.now.UnixMilli(),
@@ -340,9 +341,15 @@ func (l *leader) swapIfChanged() bool {
 			return
 		}
 		l.known, l.fault = &landed, ""
+		l.noteSuccess()
 		l.tellShipped(landed.Record)
 	})
 	return true
+}
+
+// needsRefresh goes by this leader's last try too, so that it does not keep writing to a vault that refuses.
+func (l *leader) needsRefresh() bool {
+	return l.passed(refreshInterval, time.UnixMilli(l.known.UnixMillis)) && l.passed(refreshInterval, l.swappedAt)
 }
 
 func (l *leader) tellShipped(record *Record) {

@@ -95,7 +95,9 @@ type diary struct {
 	detached bool
 	shipped  uint64
 	resumed  uint64
+	noted    uint64
 	outage   bool
+	slow     bool // the outage may be only that
 	spends   bool // its allowance, in that outage
 }
 
@@ -107,7 +109,10 @@ func (d *diary) Attached() bool                     { return !d.detached }
 func (d *diary) Ceilings([]byte) []byte             { return []byte("ceilings") }
 func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage, d.spends = index, false, false }
 func (d *diary) Resume(index uint64)                { d.resumed = index }
-func (d *diary) Outage(spends bool)                 { d.outage, d.spends = true, spends }
+func (d *diary) Slow()                              { d.outage, d.slow = true, true }
+func (*diary) CallTook(time.Duration)               {}
+func (d *diary) Noted(index uint64)                 { d.noted = index }
+func (d *diary) Outage(spends bool)                 { d.outage, d.slow, d.spends = true, false, spends }
 func (d *diary) Restore(epoch Epoch, ceilings []byte) {
 	d.store.Set(fmt.Append([]byte{'r'}, epoch), ceilings)
 }

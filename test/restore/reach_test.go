@@ -186,3 +186,25 @@ func (w *witness) checkRetriesNeedARestore(cluster *clustertest.Cluster) {
 		}
 	}
 }
+
+func TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds(t *testing.T) {
+	t.Parallel()
+	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
+	cluster, w := start(t, clustertest.Options{Nodes: 1, Shards: 2, Vault: vaulttest.URL(proxy.Address, "")})
+	proxy.Set(vaulttest.Conditions{WriteDelay: 12 * time.Second})
+	request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: loaded.First, To: loaded.Last, Rho: smallCost}
+	id := client.NewID()
+	for deadline := time.Now().Add(5 * time.Minute); ; {
+		reply, err := cluster.Admin.SubmitRaw(t.Context(), id, request, 30*time.Second)
+		if reply.Status == http.StatusOK {
+			w.answers[id] = answer{request: request, body: reply.Body}
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the job got %d %s, %v", reply.Status, reply.Body, err)
+		}
+	}
+	proxy.Set(vaulttest.Conditions{})
+	cluster.AwaitHealthy()
+	w.checkAudit(cluster)
+}

@@ -22,13 +22,14 @@ import (
 // ceilingsInterval is the least time between two entries that log ceilings.
 const ceilingsInterval = 100 * time.Millisecond
 
-// longestVote is how long a yes to a hold waits for each of two writes to a slow vault: the one that is under way, and its own.
+// longestVote is how long a yes to a hold waits for each of two writes to a vault that was not known to be slow: the one that is under way, and its own.
 const longestVote = 10 * time.Second
 
 type gate struct {
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
 	headMovedAt   time.Time
 	reach         budget.Reach
+	vaultCall     time.Duration // how long the last call to the vault took
 	// endedAt has an index by which each job had ended uncharged, until that is shipped. Earlier leaders' jobs had by ledFrom.
 	endedAt  map[pb.Key]uint64
 	ledFrom  uint64
@@ -121,7 +122,9 @@ func (l *leader) awaitsCeiling(read *pb.Read) bool {
 }
 
 // hasAllowance reports whether anything that binds may leave before it is shipped.
-func (l *leader) hasAllowance() bool { return l.reach != budget.Barred && !l.IsStrict() }
+func (l *leader) hasAllowance() bool {
+	return l.reach != budget.Barred && l.reach != budget.Slow && !l.IsStrict()
+}
 
 // leaseCharged makes the lease of a job that the entry being applied has charged. It notes at once
 // whether the ceilings cover the charge, since later charges that pass them do not change that.

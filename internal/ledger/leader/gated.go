@@ -2,6 +2,7 @@ package leader
 
 import (
 	"maps"
+	"time"
 
 	"ration/internal/budget"
 	"ration/internal/ledger"
@@ -9,10 +10,7 @@ import (
 	"ration/internal/shipping"
 )
 
-var _ interface {
-	shipping.Machine
-	shipping.NoteReader
-} = (*Machine)(nil)
+var _ shipping.Machine = (*Machine)(nil)
 
 // Attached reports whether the shard has logged that a vault is attached.
 func (m *Machine) Attached() bool { return m.shard.Attached() }
@@ -51,6 +49,20 @@ func (m *Machine) Outage(mayUseAllowance bool) {
 		m.leader.setReach(budget.OnAllowance)
 	default:
 		m.leader.setReach(budget.Barred)
+	}
+}
+
+// CallTook tells a leader how long the vault's last call took.
+func (m *Machine) CallTook(duration time.Duration) {
+	if m.leader != nil {
+		m.leader.vaultCall = duration
+	}
+}
+
+// Slow tells a leader that the vault is silent, but will probably take what is logged.
+func (m *Machine) Slow() {
+	if m.leader != nil {
+		m.leader.setReach(budget.Slow)
 	}
 }
 

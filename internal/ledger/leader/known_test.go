@@ -7,7 +7,6 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
-	"ration/internal/shipping"
 	"ration/internal/slicing"
 )
 
@@ -41,20 +40,4 @@ func TestKnownAHoldLastsWhileNoNodeCanWriteToTheVault(t *testing.T) {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: an abort binds only once the vault has it, so a hold outlasts its 30 seconds")
-}
-
-func TestKnownAWideJobIsPutOffIfAWriteToTheVaultTakesOverTenSeconds(t *testing.T) {
-	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
-	job := newJob("wide", 0, day.RunDays, 10)
-	m := c.members[1-c.homeOf(job)]
-	m.vault.slow = true
-	call := c.begin(job)
-	c.run(shipping.SilentAfter)
-	m.vault.slow, m.vault.down, m.vault.barred = false, true, true
-	c.run(longestVote)
-	m.vault.down = false
-	if pb.Decode[pb.Record](c.await(call).Record).State != pb.State_STATE_WAITING {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: a yes that waits so long becomes a no, in every attempt")
 }

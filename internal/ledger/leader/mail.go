@@ -6,6 +6,7 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
+	"ration/internal/shipping"
 )
 
 const (
@@ -230,7 +231,8 @@ func (l *leader) hasFailed(c *call) bool {
 	if c.shard == toNode {
 		return !l.env.Up(c.node) || !l.recently(c.madeAt, c.limit)
 	}
-	stuck := c.behind || !l.recently(l.links[c.shard].heardAt, silence)
+	// A shard says nothing while its replies wait for a slow vault.
+	stuck := c.behind || !l.recently(l.links[c.shard].heardAt, silence+min(l.vaultCall, shipping.SilentAfter))
 	return l.isDown(c.shard) || stuck && !l.recently(c.madeAt, silence) || !l.recently(c.madeAt, c.limit)
 }
 

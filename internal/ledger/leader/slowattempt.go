@@ -12,6 +12,7 @@ const mostHolding = 14 * time.Second
 func (l *leader) hasHeldLong(a *attempt) bool { return !l.recently(a.heldAt, mostHolding) }
 
 // timeFor returns how long a round's call may last. With a vault a vote can take two slow writes, so it gets all the time that its holds have left.
+// If that is too little for this vault, the holds last longer: no job across shards could run otherwise.
 func (l *leader) timeFor(r *round) time.Duration {
 	var held time.Duration
 	var holds bool
@@ -23,7 +24,7 @@ func (l *leader) timeFor(r *round) time.Duration {
 	if !holds || !l.Attached() {
 		return longestCall
 	}
-	return longestCall + max(0, mostHolding-held)
+	return max(longestCall+max(0, mostHolding-held), longestCall+3*l.vaultCall)
 }
 
 // releaseSlowAttempts ends the holds of those that wait only for the claim of their ID.

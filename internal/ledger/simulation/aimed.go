@@ -1,13 +1,15 @@
 package simulation
 
 import (
+	"fmt"
 	"io"
 	"time"
 
+	"ration/internal/ledger/client"
 	"ration/internal/shipping"
 )
 
-// RunAimed plays a seed with no storm. It sets up two moments that a storm meets only once in thousands of seeds.
+// RunAimed plays a seed with no storm. It sets up what a storm meets only once in thousands of seeds, or never.
 func RunAimed(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
 		w.vault = w.drawVault()
@@ -15,6 +17,9 @@ func RunAimed(seed uint64, trace io.Writer) Report {
 		w.commit(w.drawAttachment())
 		w.run(3 * time.Second)
 		w.cutCancellationsShort()
+		if w.vault.sizes == (shipping.Sizes{}) { // small files could not keep up
+			w.slowVaultDown()
+		}
 		w.disaster(w.loseHomeBeforeItTells)
 	})
 }
@@ -38,6 +43,32 @@ func (w *world) cutCancellationsShort() {
 	}
 	w.demandProgress()
 	w.audit()
+}
+
+// slowVaultDown has every call to the vault take many seconds. Jobs across all shards must run all the same, among other jobs.
+func (w *world) slowVaultDown() {
+	w.count("fault: every call to the vault takes many seconds")
+	w.vault.latency = pick(w, 4*time.Second, 8*time.Second, 13*time.Second, 28*time.Second)
+	send := func(j *job) {
+		j.makeCheap()
+		j.patience = time.Hour
+		w.askAs(j.id, &errand{name: "submission of " + j.String(), shard: j.home}, func(r *request) (*client.Job, error) { return r.submit(j) })
+	}
+	othersPerCheck := pick(w, 0, 0.03)
+	for range 2 {
+		wide := w.newJob(w.newID(), 0, w.newestDay())
+		send(wide)
+		w.await(fmt.Sprintf("the wait of %v for a vault that takes %v", wide, w.vault.latency), jobPromise, func() bool {
+			if w.chance(othersPerCheck) {
+				send(w.drawJob(w.newID()))
+			}
+			return wide.stored
+		})
+	}
+	lastCall := w.vault.latency
+	w.vault.latency = 0
+	w.run(lastCall)
+	w.demandProgress()
 }
 
 // loseHomeBeforeItTells restores a home that has answered a wide job in an outage, before the other shards have logged that.

@@ -20,6 +20,7 @@ type vault struct {
 
 	// The faults in force, which may overlap.
 	outages, flaky, slow int
+	latency              time.Duration // added to every call
 }
 
 type vaultFile struct {
@@ -126,7 +127,7 @@ func (e shippingEnv) Do(work func(shipping.Files), done func()) {
 	if e.vault.slow > 0 || link.isDown() {
 		slowest = 900 * time.Millisecond
 	}
-	e.after(e.between(0, slowest), func() {
+	e.after(e.between(0, slowest)+e.between(e.vault.latency*9/10, e.vault.latency), func() {
 		work(link)
 		e.later(e.between(0, slowest), done)
 	})

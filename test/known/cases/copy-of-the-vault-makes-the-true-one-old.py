@@ -2,8 +2,8 @@
 
 Promise: the cluster catches up by itself once its vault is back.
 
-Trigger: a copy is mounted in which a shard's record is old, and the catalog's is current. A user is added,
-and the true vault is put back. In the control both records are old.
+Trigger: a copy is mounted in which a shard's record is old, and the catalog's is current, as in one that
+is under a minute old. A user is added, and the true vault is put back. In the control both records are old.
 
 Cause: each group judges only its own record (judge in internal/shipping/shipper.go), so the catalog goes on
 in the copy. Any entry will do, such as the barrier that follows a pause or a refused restore.
