@@ -29,7 +29,7 @@ No fixed program is exact for every sum of quotients, whose denominator grows wi
 
 `TestRandomCloseThresholdsAgreeWithPostgreSQL` has functions, and constants within a billionth of common values. PostgreSQL computes to 80 places there. It found one more wrong answer of 0.5.0: a `numeric` root or logarithm of several columns passed for exact after its nine places were taken. Under samplers 3 and 4, 2,731 queries had the same programs, hashes and refusals as in 0.5.0.
 
-**Wrong guesses.** `MIN` and `MAX` were thought to keep a fraction, but `ordered` lost it. They keep it now wherever a test needs it. And the first eGFR multiplied three tables. Two functions of one column now make one table, which halved its time.
+**Wrong guesses.** `MIN` and `MAX` were thought to keep a fraction, but `ordered` lost it. They keep it now wherever a test needs it. And the first eGFR multiplied three tables. Two functions of one column now make one table, which halved its time. A second lowering also worked out `LN` of 100,000 values again, and passed the limit on steps, so large tables are now kept from one try to the next.
 
 ## Cost
 
@@ -42,9 +42,13 @@ By the planner's estimate for the tests' ward over 120 days:
 | A mean adherence | 0.36 s | 0.70 s |
 | CKD-EPI | Refused | 0.82 s |
 
+On the health schema over three years, a mean adherence went from 0.7 s to 1.1 s, and one that is capped with `LEAST` from 0.9 s to 3.9 s. The delay that hides a scan's time grew by 1.2 to 4.7 times.
+
 ## Limits
 
 - A program has no way to name a part of an expression, so each `LEAST`, `ABS` or `%` of such values repeats its test for every limb. A few of them within each other are refused as having too many terms, although 0.5.0 ran them with its tolerance.
 - A `SUM` of quotients whose divisor is itself a sum has no precise number, so a test of it is refused.
-- Keys and sorts still go by nine places.
+- Keys and sorts still go by nine places. So a test of such a key after `GROUP BY` is refused.
+- A subtraction leaves a margin of at most 10⁻¹³ for each side. So a tie of large floats can be missed, as in `x * x % 1 = 0` for a sum of `SQRT(a) * SQRT(a)`. Only PostgreSQL's 80 places tie there.
+- A value still needs its cut integer. So a quotient of two means of large amounts can be refused, as in 0.5.0.
 - `slop.go` stays for the jobs that older samplers charged.

@@ -52,6 +52,7 @@ func TestADateMayLeaveTheYears1To9999(t *testing.T) {
 		"SELECT COUNT(*) FROM drugs WHERE day + amount * 200000 > '2026-01-01'",
 		"SELECT COUNT(*) FROM drugs WHERE day - INTERVAL '3000 years' < '2026-01-01' OR amount > 3",
 		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE a.day + INTERVAL '9000 years' > b.day OR b.urgent",
+		"SELECT COUNT(*) FROM (SELECT SUM(amount)::int n FROM drugs GROUP BY patient_id) t WHERE DATE '2026-01-01' + n * 100000 > '2026-01-01'",
 		"SELECT day + 3000000" + firstDays, "SELECT day - 1000000" + firstDays, "SELECT (day - 1000000)::text" + firstDays, "SELECT EXTRACT(year FROM day - 1000000)" + firstDays,
 		"SELECT day + 3000000, n FROM (SELECT day, COUNT(*) n FROM visits WHERE day < '2026-11-14' GROUP BY 1 LIMIT 9) t",
 	}

@@ -10,6 +10,8 @@ import (
 
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/privacy"
 )
 
 func TestAValueNextToAThresholdIsOnItsOwnSide(t *testing.T) {
@@ -129,5 +131,13 @@ func TestAKeyThatLostDigitsIsNotTestedAfterGroupBy(t *testing.T) {
 	}
 	for _, sql := range refused {
 		wantMendedIn060(t, sql)
+	}
+}
+
+func TestAFunctionOf100000ValuesCanBeTested(t *testing.T) {
+	t.Parallel()
+	const sql = "SELECT COUNT(*) FROM (SELECT 1 FROM labs WHERE test = 'T0001' AND value > 0 GROUP BY patient_id HAVING AVG(LN(value)) >= 2) t"
+	if _, err := Prepare(must(Parse(sql)), synth.WholeHealthSchema(), threeYearsFromJanuary, privacy.Ask{Rho: "0.001"}); err != nil {
+		t.Error(err)
 	}
 }

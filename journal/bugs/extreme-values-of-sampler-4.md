@@ -10,6 +10,6 @@
 
 **A wrong guess.** At first only sampler 4 noticed that a folded `ROUND` needed its twin. A new job then had the old fingerprint, and would have got the wrong answer. What is recorded must not depend on the sampler.
 
-**Left.** A total has no reach. So an answer of 0.5.0 is still reused if only a `SUM` of over 700,000 days took a constant date out of the calendar. `to_char` writes a year before 1 with a sign.
+**Left.** A total has no reach. So an answer of 0.5.0 is still reused if its outer query added a noisy total of over 700,000 days to a key. `to_char` writes a year before 1 with a sign.
 
 **Tests.** `internal/query/extremes_test.go`.

@@ -60,7 +60,8 @@ func (n *Node) needsTwin() bool {
 		return n.Args[0].mayBeLongFraction()
 	case addDays, addMonths:
 		const nearDays = 600_000 // which lead from no day of our time out of the years 1 to 9999
-		return n.reach > nearDays
+		isTotal := func(part *Node) bool { return part.Op == Variable && part.Type.IsNumber() && part.reach == 0 }
+		return n.reach > nearDays || n.Args[0].Op == Constant && n.Args[1].Find(isTotal) != nil // a program's own sum of two columns never overflowed
 	case roundAt, truncateAt: // whose float was checked against every digit, unless it was folded
 		v, places := n.Args[0].Value, n.Args[1].Value
 		return !v.IsNull() && !places.IsNull() && n.Function.apply(v, places) != n.Function.twin.apply(v, places)

@@ -38,7 +38,9 @@ type Request struct {
 	// Spend is told of each step of work.
 	Spend func(steps int)
 
-	places int // see refine.go
+	// These pass from one try to the next. See refine.go.
+	places int
+	tables *[]finishedTable
 }
 
 // Derived is a lowered aggregate.
@@ -100,7 +102,8 @@ type lowering struct {
 	fractions    map[value]fraction     // see exact.go
 	precise      map[cutNumber]*precise // see refine.go
 	places       int                    // that those keep, or 0 if none is needed
-	casts        []expr.TextCast        // to or from text, which are checked on each value that they meet
+	tables       *[]finishedTable
+	casts        []expr.TextCast // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
 	dictionaries []*dictionary // of stored columns
 }
@@ -110,7 +113,7 @@ func newLowering(request Request) *lowering {
 	l := &lowering{
 		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules, omitsGroups: request.OmitsGroups, report: request.Spend,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
-		fractions: map[value]fraction{}, precise: map[cutNumber]*precise{}, places: request.places,
+		fractions: map[value]fraction{}, precise: map[cutNumber]*precise{}, places: request.places, tables: request.tables,
 	}
 	l.spend = func(more int) {
 		if steps += more; steps > mostSteps {

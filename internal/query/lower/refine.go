@@ -27,6 +27,7 @@ type needsMorePlaces struct{}
 
 // withEnoughPlaces repeats a translation until its request has enough places.
 func withEnoughPlaces[T any](request Request, translate func(Request) T) (result T) {
+	request.tables = new([]finishedTable)
 	for isDone := false; !isDone; request.places = max(fewestPlaces, request.places+limbDigits) {
 		func() {
 			defer func() {

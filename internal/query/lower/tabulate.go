@@ -12,6 +12,9 @@ import (
 // mostEvaluations bounds the work on one table. It fits the longest list of codes, and each day of three centuries.
 const mostEvaluations = 160_000
 
+// manyEvaluations make a table worth keeping.
+const manyEvaluations = 5000
+
 // tabulated compiles an expression of one variable by working out its result for each of the variable's values.
 // It returns false if there are too many.
 func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bool) {
@@ -25,10 +28,8 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 			t.ownCasts = append(t.ownCasts, cast)
 		}
 	}
-	for _, span := range domain.Spans {
-		if !t.cover(span.First, span.Last) {
-			return result, false
-		}
+	if !t.coverAll(domain.Spans) {
+		return result, false
 	}
 	t.point[n.Reads] = expr.Null
 	forNull := expr.Null
@@ -112,6 +113,38 @@ type tabulation struct {
 
 	steps   []cohort.Span
 	results []expr.Value // one for each step
+}
+
+// finishedTable is a tabulation of some spans. A lowering that starts again for more places need not repeat it.
+type finishedTable struct {
+	node    *expr.Node
+	scale   int64
+	spans   []cohort.Span
+	steps   []cohort.Span
+	results []expr.Value
+}
+
+// coverAll returns false if the spans have too many values.
+func (t *tabulation) coverAll(spans []cohort.Span) bool {
+	if t.variable.texts != nil || t.ownCasts != nil {
+		return t.coverEach(spans)
+	}
+	for _, known := range *t.tables {
+		if t.places > 0 && known.scale == t.variable.scale && known.node.Type == t.node.Type &&
+			expr.Equal(known.node, t.node) && expr.SameDigits(known.node, t.node) && slices.Equal(known.spans, spans) {
+			t.steps, t.results = slices.Clone(known.steps), slices.Clip(known.results)
+			return true
+		}
+	}
+	fits := t.coverEach(spans)
+	if fits && t.evaluations > manyEvaluations {
+		*t.tables = append(*t.tables, finishedTable{t.node, t.variable.scale, spans, slices.Clone(t.steps), t.results})
+	}
+	return fits
+}
+
+func (t *tabulation) coverEach(spans []cohort.Span) bool {
+	return !slices.ContainsFunc(spans, func(span cohort.Span) bool { return !t.cover(span.First, span.Last) })
 }
 
 // cover halves a run of numbers until the expression's bounds show that it is constant there.
