@@ -17,7 +17,7 @@
 | `ORDER BY COALESCE(end_date, '9999-12-31')` picks other spans. `OVERLAPS` with 2099-12-31 is refused. | The first was real, and is [refused](bugs/open-end-slips-past-its-checks.md). The second now runs. | Their test |
 | A job paid three seconds after a shared table was declared. | True, and no fault: days buy it after the command returns, which lists how many have. The manual now says so. | On a busy machine, jobs on 7 days were free after 0.6 s, and on 365 days after 3.4 s. |
 | A job went on waiting after a lookup had left it no rows. | Meant: a waiting job [keeps its old schema](../docs/schemas.md#changing-a-schema), and so its old lookups and their rows. | Read in `replanWaiting` |
-| A computed value of 18 digits is rounded by a cast to `numeric`. A date plus 3,000,000 days is NULL. | **Not tried** | |
+| A computed value of 18 digits is rounded by a cast to `numeric`. A date plus 3,000,000 days is NULL. | Real, and [fixed](bugs/extreme-values-of-sampler-4.md) in 0.6.0 | Their tests, with and without the fix |
 | Tests click the console's forms until the change shows, and run clients' scripts again on 58000. | [Fixed](bugs/stall-fails-a-consoles-change.md) for the console. A stall of four seconds still fails a statement at PostgreSQL's door. | Its test |
 | The console has no tests of sign-on, several shards, `finishing` or `abandoned`. | It has the first two. The states come only from a stand-in gateway. | Read |
 | A parameter whose type changed pays again after the upgrade. | [Fixed](bugs/parameter-pays-again-after-the-upgrade.md) | Its script across a real upgrade, and its test |
