@@ -14,4 +14,6 @@ A tester of that fix sent the query again at once, and the new session joined th
 
 **A node that dies** cancels nothing, so its job still paid. Such jobs now have a mark. Before their home tries one that nobody watches, it asks the nodes whether a connection waits for it, and otherwise leaves it out of passes (`leader/unawaited.go`). At first it cancelled the job, which [hit live connections too](live-connections-job-is-cancelled.md). A job from before the upgrade has no mark, and a node that dies within 15 seconds of its turn still leaves it paid. Trusting only the watches of nodes that are up was tried, and cancelled live queries behind one broken link. A mere look at a job also cancelled it, and now does not (`TestALookCancelsNoJobOfAConnectionBeforeItsTurn`). The rest has a test on real processes (`TestTheJobOfADeadNodesConnectionIsNotCharged`).
 
+Release 0.6.0 replaces that question with [an invitation](../doubt-never-charges.md).
+
 **Test.** `TestClosingAConnectionCancelsItsWaitingJob`.

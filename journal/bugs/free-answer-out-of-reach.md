@@ -10,6 +10,6 @@
 
 **Cost.** A question whose answer is really lost is two minutes late, and with less patience it expires. Its reason says how to pay at once. A lost purchase delays jobs only for a node's first two minutes without it. A job with `reuse_only` is refused, as before.
 
-**Still open.** After two minutes the job pays, since promise 5 allows no longer. It also pays for a shared table's answer if its node dies, or could not list the purchases.
+**Open in 0.5.0,** and [closed since](../doubt-never-charges.md). After two minutes the job pays, since promise 5 allows no longer. It also pays for a shared table's answer if its node dies, or could not list the purchases.
 
 **Test.** `TestAJobWaitsForAFreeAnswerThatIsOutOfReach`, `TestAJobWaitsForASharedTableThatIsOutOfReach`, `TestAJobThatAwaitsAPurchasePaysInTheEnd`.

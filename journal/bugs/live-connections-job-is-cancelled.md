@@ -16,7 +16,7 @@ The home used to skip the probe of such a job, so one that could never fit went 
 
 That tester also closed 100 waiting connections while their node was paused. On waking it cancelled only 48, and in 6 runs of 17 many others paid. Each session cancelled under its old request, whose time to queue had passed. The home's own cancellation had hidden that. The first repair always opened a new request. Another tester showed that this waits at the back of a busy user's line, while the job pays, in three runs of three. So a session now opens one only if its open request is turned away (`TestAClientThatHasGoneQueuesAgainOnlyIfItIsTurnedAway`).
 
-**Still open.** With the first repair, 1,397 of 1,400 such jobs were cancelled. One was charged just before its cancellation, most likely since the waking node repeated its watch. Two stayed queued, uncharged, and were not traced. A home can't tell that watch from a live connection's, and [distrusting watches](closed-connection-leaves-its-job.md) has failed before. The fix stays, since the old rule paid after a confirmed cancellation.
+**Open in 0.5.0,** and [closed since](../doubt-never-charges.md). With the first repair, 1,397 of 1,400 such jobs were cancelled. One was charged just before its cancellation, most likely since the waking node repeated its watch. Two stayed queued, uncharged, and were not traced. A home can't tell that watch from a live connection's, and [distrusting watches](closed-connection-leaves-its-job.md) has failed before. The fix stays, since the old rule paid after a confirmed cancellation.
 
 The second repair most likely widens that race. It passed three runs of three, but a tester ran a twin of it eleven times, and 3 to 39 of the 100 jobs paid in three. That tester preferred the first repair. The second is kept because the first one's bug needs no fault. Opening a new request whenever the old one was ten seconds old was tried too: on a busy machine, jobs paid in six runs of eleven. Release 0.4.0 charges all 100.
 

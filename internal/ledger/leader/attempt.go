@@ -254,6 +254,9 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{})
 		return
 	}
+	if a.submitter == nil && a.obstacle == nil && l.hasNewWhole(a) {
+		a.block().Unchecked = true
+	}
 	if a.submitter == nil && l.hasWaitedLongForFree(a) {
 		a.refuse(budget.NotFree())
 	}

@@ -259,6 +259,15 @@ func untriedWhole(s *state.Shard, job *pb.Job, tried []pb.Key) (*pb.Record, *pb.
 	return nil, nil
 }
 
+// hasNewWhole reports whether a whole answer that may hold a waiting job's has been paid for since its check.
+func (l *leader) hasNewWhole(a *attempt) bool {
+	if !a.reuses || l.Dataset(a.claim.Dataset).Charges() == a.charges || l.Waiter(a.key) == nil {
+		return false
+	}
+	whole, _ := untriedWhole(l.Shard, pb.Decode[pb.Job](a.encoded), l.noteOn(a.key).checked.useless)
+	return whole != nil
+}
+
 // wouldCancelInDoubt reports whether the shard would cancel a waiting job, if its entry were proposed now, for a reason that may yet
 // prove to be none: a withdrawal that no node has checked it against, or a deletion that may fail.
 // A change of the catalog that is proposed is ahead of that entry in the log, so it counts too.

@@ -84,38 +84,53 @@ func TestAWithdrawalCancelsNoJobThatSharedTablesAreAnswering(t *testing.T) {
 	}
 }
 
-// queueBeforeWholes returns a job that waits, and whose search finds the answers that are then paid for under some IDs. Those of the same length have one fingerprint.
-func queueBeforeWholes(t *testing.T, ids ...string) (*cluster, *pb.Job) {
+// queueBeforeWholes returns a job that waits, and whose search finds the answers that are then paid for under some IDs.
+func queueBeforeWholes(t *testing.T, mark uint32, ids ...string) (*cluster, *pb.Job) {
 	c, job := newCluster(t, 1, locked()), newJob("job", 0, 6, 600)
 	c.finishUpgrade()
-	job.Reuse, job.Wholes = true, &pb.Search{Fingerprints: [][]byte{{1}, {5}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{100}})}
+	job.Reuse, job.Mark, job.Wholes = true, mark, &pb.Search{Fingerprints: [][]byte{{1}, {5}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{100}})}
 	c.wantState(c.submit(job), pb.State_STATE_WAITING)
 	c.unlockEarly(100_000)
 	c.run(time.Second)
-	for i, id := range ids {
-		paid := newJob(id, 0, 6, 10)
-		paid.Whole = &pb.Search{Fingerprints: [][]byte{{byte(len(id))}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{float64(1 + i)}})}
-		c.notifyStored(paid, c.submit(paid).Draw.Nonce)
+	for _, id := range ids {
+		c.buyWhole(id)
 	}
 	return c, job
 }
 
+// buyWhole files an answer under the length of its ID.
+func (c *cluster) buyWhole(id string) {
+	paid := newJob(id, 0, 6, 10)
+	paid.Whole = &pb.Search{Fingerprints: [][]byte{{byte(len(id))}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{1}})}
+	c.notifyStored(paid, c.submit(paid).Draw.Nonce)
+}
+
+func TestAWholeAnswerThatIsPaidForDuringAnAttemptMakesItsJobFree(t *testing.T) {
+	c, job := queueBeforeWholes(t, ledger.ConnectionMark)
+	c.unlockEarly(1_000_000)
+	number := c.awaitInvitation(job)
+	c.buyWhole("whole")
+	if record := pb.Decode[pb.Record](c.await(c.watch(job, &number)).Record); record.State != pb.State_STATE_REUSED {
+		t.Errorf("the record is %v", record)
+	}
+}
+
 func TestAWaitingJobTriesEveryWholeAnswerBeforeItPays(t *testing.T) {
-	c, job := queueBeforeWholes(t, "a", "whole")
+	c, job := queueBeforeWholes(t, 0, "a", "whole")
 	c.unlockEarly(1_000_000)
 	c.run(10 * time.Second)
 	if record := c.record(job); record.State != pb.State_STATE_REUSED || record.Original.GetId() != "whole" {
 		t.Errorf("the record is %v", record)
 	}
 
-	c, job = queueBeforeWholes(t, "a", "other")
+	c, job = queueBeforeWholes(t, 0, "a", "other")
 	c.unlockEarly(1_000_000)
 	c.run(10 * time.Second)
 	c.wantState(c.record(job), pb.State_STATE_ANSWERED)
 }
 
 func TestAJobWhoseWholeAnswerIsOutOfReachEndsFreeAndKeepsNoOtherOut(t *testing.T) {
-	c, job := queueBeforeWholes(t, "whole")
+	c, job := queueBeforeWholes(t, 0, "whole")
 	c.unreadable = true
 	later := newJob("later", 0, 6, 700)
 	c.wantState(c.submit(later), pb.State_STATE_WAITING)

@@ -43,7 +43,7 @@ func (t *task) serve(sent *token, id *jobID, wait time.Duration, handle func(*re
 		r.count("job: answer awaited from another node")
 		stored, err = r.watch(stored, answerWait)
 	}
-	if err != nil || stored.Draw == nil || stored.Draw.Purchases != nil {
+	if err != nil || stored.Draw == nil || stored.Draw.Purchases != nil || stored.Draw.Whole != nil {
 		return err
 	}
 	return r.releaseAnswer(stored)
@@ -60,14 +60,14 @@ func (r *request) submit(j *job) (*client.Job, error) {
 	}
 	planned := &client.Request{
 		ID: j.id.text, Dataset: datasetID, Claim: j.claim.Budget(), Text: j.text,
-		Sampler: uint32(r.model.noteSubmission(r.token, j)), Plan: j.text, Mark: j.mark(),
+		Sampler: uint32(r.model.noteSubmission(r.token, j)), Plan: j.text,
 		Data: client.Pin{Version: version, History: dataset.History(version)}, Patience: j.patience,
 		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost),
 	}
 	if r.sharing != nil && j.reuse && r.chance(0.5) {
 		planned.Derived = derive(planned, dataset)
 	}
-	stored, err := r.checked(func(ctx context.Context) (*client.Job, error) { return r.client.Submit(ctx, r.user, planned) })
+	stored, err := r.checked(func(ctx context.Context) (*client.Job, error) { return r.submitWithHazards(ctx, j, planned) })
 	j.conflicted = j.conflicted || errors.Is(err, client.ErrConflict)
 	return stored, err
 }

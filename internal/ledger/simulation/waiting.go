@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -10,11 +11,12 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
 )
 
 // This file stands in for a node's side of the check of a waiting job, and for database connections.
 
-// RunWithChecks plays a seed in which waiting jobs must be planned again or outlast withdrawals, and many come from connections that may close without a word.
+// RunWithChecks plays a seed in which waiting jobs must be planned again, outlast withdrawals or get excerpts, and many come from connections that may close without a word.
 func RunWithChecks(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
 		w.checksWaiting = true
@@ -26,6 +28,7 @@ func RunWithChecks(seed uint64, trace io.Writer) Report {
 type hazards struct {
 	isStale    bool // it must be planned again
 	isOutdated bool // which ends it
+	isPart     bool // its answer is an excerpt of any other on its days that is as accurate, and hasExcerpts
 	isDenied   bool // it reads whatever its analyst loses
 	// connection is nil unless it came from one.
 	connection *connection
@@ -40,7 +43,8 @@ func (w *world) drawHazards(j *job) {
 	if !w.checksWaiting {
 		return
 	}
-	j.isStale = w.chance(0.3)
+	j.isStale, j.isPart = w.chance(0.3), w.chance(0.4)
+	j.reuse = j.reuse || j.isPart
 	j.isOutdated = j.isStale && w.chance(0.2)
 	if j.isDenied = w.chance(0.2); w.chance(0.1) {
 		w.after(w.between(0, 5*time.Second), w.withdraw)
@@ -82,13 +86,35 @@ func (w *world) holdConnection(j *job) {
 	}
 }
 
-// mark returns that of a job's requests.
-func (j *job) mark() uint32 {
-	if j.connection == nil {
-		return 0
+// submitWithHazards is Submit. It leaves every excerpt to the job's home, as a node does that cannot read the whole answer.
+func (r *request) submitWithHazards(ctx context.Context, j *job, planned *client.Request) (*client.Job, error) {
+	if r.checksWaiting {
+		whole := client.Search{Fingerprints: [][]byte{fmt.Append(nil, "whole", planned.Fingerprint)}, Limits: privacy.Scales{Gaussian: []float64{planned.NoiseSize}}}
+		if planned.Fingerprint = j.fingerprint(); j.isPart {
+			planned.Wholes = whole
+		} else {
+			planned.Whole = whole
+		}
 	}
-	return ledger.ConnectionMark
+	if j.connection != nil {
+		planned.Mark = ledger.ConnectionMark
+	}
+	stored, err := r.client.Submit(ctx, r.user, planned)
+	if _, planned.AwaitsFree = errors.AsType[client.HasWhole](err); planned.AwaitsFree {
+		return r.client.Submit(ctx, r.user, planned)
+	}
+	return stored, err
 }
+
+func (j *job) fingerprint() []byte {
+	if j.isPart {
+		return j.text
+	}
+	return fmt.Append(nil, j.claim.First, j.claim.Last)
+}
+
+// hasExcerpts is false of every third job.
+func (j *job) hasExcerpts() bool { return !j.isPart && numberIn(j.text)%3 != 0 }
 
 func (j *job) hasClosed() bool { return j.connection != nil && j.connection.isClosed }
 
@@ -110,7 +136,7 @@ func (w worker) Check(q client.Question) ledger.Finding {
 	j := w.jobOf(q.Job.Text)
 	w.running.sleep(w.between(0, pick(w.world, time.Millisecond, 100*time.Millisecond)))
 	switch {
-	case w.chance(0.2):
+	case w.chance(0.2) || w.view.DatasetByID(datasetID) == nil:
 		return ledger.Unknown
 	case q.Withdrawal != 0 && j.isDenied:
 		w.count("check: job denied")
@@ -121,7 +147,13 @@ func (w worker) Check(q client.Question) ledger.Finding {
 		return ledger.Outdated
 	case q.Replan:
 		w.count("check: job planned again")
-		j.wasReplanned, q.Job.Fingerprint = true, fmt.Append(nil, j.claim.First, j.claim.Last)
+		j.wasReplanned, q.Job.Fingerprint = true, j.fingerprint()
+	case q.Whole != nil && isUnreadable(q.Whole.Stored.SHA256[:]):
+		return ledger.Unknown
+	case q.Whole != nil && w.jobOf(q.Whole.Request.Text).hasExcerpts():
+		w.count("check: excerpt worked out")
+		q.Job.Derived = &client.Derived{Answer: j.text, SettingsVersion: w.view.DatasetByID(datasetID).SettingsVersion}
+		q.Whole.NameAsOriginal(q.Job.Derived)
 	case q.Withdrawal != 0:
 		w.count("check: job still allowed")
 	}
@@ -152,7 +184,7 @@ func (m *model) failsCheck(j *job) bool {
 // lacksFreeAnswer reports whether a job is refused for want of an earlier answer, and some job has paid for one.
 func (m *model) lacksFreeAnswer(j *job, record *pb.Record) bool {
 	for _, paid := range m.jobs {
-		if paid.stored && paid.claim.First == j.claim.First && paid.claim.Last == j.claim.Last && paid.claim.Cost >= j.claim.Cost {
+		if paid.final.GetDraw() != nil && paid.claim.First == j.claim.First && paid.claim.Last == j.claim.Last && paid.claim.Cost >= j.claim.Cost {
 			return j.reuse && record.Obstacle.GetUnchecked()
 		}
 	}
@@ -162,7 +194,7 @@ func (m *model) lacksFreeAnswer(j *job, record *pb.Record) bool {
 // checkPaysForNoFreeAnswer demands that a job which may reuse pays only if no earlier charge, at the same version of the data, would do.
 func (m *model) checkPaysForNoFreeAnswer(j *job, draw *pb.Draw) {
 	for _, paid := range m.jobs {
-		if first := paid.final.GetDraw(); j.reuse && first != nil && !paid.abandoned && paid.claim.Cost >= j.claim.Cost &&
+		if first := paid.final.GetDraw(); j.reuse && !j.isPart && !paid.isPart && first != nil && !paid.abandoned && paid.claim.Cost >= j.claim.Cost &&
 			paid.claim.First == j.claim.First && paid.claim.Last == j.claim.Last && first.DataVersion == draw.DataVersion && first.DataHistory == draw.DataHistory {
 			failf("%v pays, though %v would answer it", j, paid)
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"reflect"
 	"slices"
@@ -133,17 +132,11 @@ func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *
 	if _, err := w.pinnedData(ctx, whole); err != nil { // so that the notes are those of its data
 		return nil, err
 	}
-	var request apitypes.JobRequest
-	if err := json.Unmarshal(job.Text, &request); err != nil {
+	request, p, err := w.prepareAgain(ctx, &client.Job{Request: *job})
+	if p.Plan == nil {
 		return nil, err
 	}
-	p, err := w.prepareOn(ctx, job.Dataset, request)
-	if _, isBusy := errors.AsType[*admission.Error](err); isBusy || ctx.Err() != nil {
-		return nil, cmp.Or(err, ctx.Err())
-	}
-	if err != nil || p.Days != job.Claim.Days {
-		return nil, nil //nolint:nilerr // An update has changed the question.
-	} else if p.dataset.Revision == job.Revision() || slices.ContainsFunc(p.filedUnder(), func(own []byte) bool { return bytes.Equal(own, job.Fingerprint) }) {
+	if p.dataset.Revision == job.Revision() || slices.ContainsFunc(p.filedUnder(), func(own []byte) bool { return bytes.Equal(own, job.Fingerprint) }) {
 		return w.excerpt(ctx, p, whole)
 	}
 	first := p

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -211,11 +212,15 @@ func (s *Service) answerWaiting(ctx context.Context, dataset *catalog.Dataset) (
 }
 
 // deriveWaiting returns an error only if another try may answer the job.
-func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err error) {
+func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) error {
 	user := s.Catalog.View().User(uint32(waiting.Claim.Analyst))
-	request, p := s.prepareAgain(ctx, waiting)
+	request, p, err := s.prepareAgain(ctx, waiting)
 	if user == nil || p.Plan == nil {
-		return ctx.Err()
+		return err
+	}
+	question := p.sharedQuestion(user, request)
+	if question == nil {
+		return nil
 	}
 	t := &turn{ctx: ctx}
 	defer t.end()
@@ -224,7 +229,6 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	}
 	planned := p.request(user, waiting.ID)
 	planned.Text = waiting.Text
-	question := p.sharedQuestion(user, request)
 	if planned.Derived, err = s.derive(ctx, p, question); planned.Derived == nil {
 		if err == nil && s.mayMissPurchases(p, question) {
 			return errNoAnswer
@@ -234,9 +238,7 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	// The home takes the answer only if no update has changed the question.
 	meant := s.asFirstMeant(ctx, waiting, p.resolved)
 	for _, planned.Fingerprint = range meant.filedUnder() {
-		if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
-			return nil
-		} else if err != nil {
+		if _, err = s.Ledger.Submit(ctx, user, planned); err != nil {
 			return err
 		}
 	}
@@ -257,13 +259,17 @@ func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later r
 }
 
 // prepareAgain plans a stored job as if it were new. The plan is nil if that fails, or if it would be about other data.
-func (s *Service) prepareAgain(ctx context.Context, job *client.Job) (request apitypes.JobRequest, p prepared) {
+// It returns an error only if the node is too busy to tell.
+func (s *Service) prepareAgain(ctx context.Context, job *client.Job) (request apitypes.JobRequest, _ prepared, _ error) {
 	if json.Unmarshal(job.Text, &request) != nil {
-		return request, prepared{}
+		return request, prepared{}, nil //nolint:nilerr // No other try could read it.
 	}
 	p, err := s.prepareOn(ctx, job.Dataset, request)
-	if err != nil || p.Days != job.Claim.Days {
-		return request, prepared{}
+	if _, isBusy := errors.AsType[*admission.Error](err); isBusy || ctx.Err() != nil {
+		return request, prepared{}, cmp.Or(err, ctx.Err())
 	}
-	return request, p
+	if err != nil || p.Days != job.Claim.Days {
+		return request, prepared{}, nil //nolint:nilerr // An update has changed the question.
+	}
+	return request, p, nil
 }

@@ -119,7 +119,7 @@ func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, analys
 	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dataset.DayLength() || len(job.Text) > mostDemandBytes {
 		return sharedtable.Request{}
 	}
-	_, p := s.prepareAgain(ctx, job)
+	_, p, _ := s.prepareAgain(ctx, job)
 	if p.Plan == nil || p.Work.PlanBytes > mostDemandPlanBytes || p.isForfeited || !s.maySend(ctx, analyst, p) {
 		return sharedtable.Request{}
 	}
