@@ -52,3 +52,11 @@ A shard cancels a waiting job whose entry comes after an unchecked withdrawal. C
 - **The session sends the whole job again when invited.** It would be judged as a new arrival, after the room had been open to others for a round trip.
 - **The home calls the session's node.** Its calls fail at once across a broken link, where a watch and its reply still get through.
 - **The home counts a job's sessions, and cancels at zero.** A new leader knows none of them, and can't tell that from zero.
+
+## What the simulation found
+
+`RunWithChecks` demands that no job pays for a question that has been answered. One seed in 2,000 broke that, by a race that 0.5.0 has too. An analyst's limit of 0 bars reuse, and a steward raised it while a job was claiming its ID. The attempt searched again only after a new charge, so the job paid. It now also does after new settings.
+
+With 600 connections waiting on three nodes, all had their answers 0.3 s after an unlock, and 0.4 s under release 0.5.0 (one run of each). So invitations cost nothing that shows.
+
+**What is left.** A whole answer that is charged in the same entry as a job's, or just before it, is missed, as it is by two new jobs that race. A leader that is replaced starts the two minutes again for a job that was first queued for budget.

@@ -67,9 +67,9 @@ type attempt struct {
 
 	obstacle *pb.Obstacle
 	rival    *pb.Listing // another request that its ID names
-	// The draw that it could reuse, when the dataset had so many charges here, and what became of that.
+	// The draw that it could reuse, as of the last search, and what became of that.
 	original   pb.Key
-	charges    uint64
+	searchedAt searchState
 	readable   *pb.JobKey
 	unreadable bool
 
@@ -126,7 +126,7 @@ func (l *leader) proceed(a *attempt, original *pb.Original) {
 	if a.given != nil {
 		a.obstacle = proto.CloneOf(a.given)
 	}
-	a.charges = l.Dataset(a.claim.Dataset).Charges()
+	a.searchedAt = searchStateOf(l.Dataset(a.claim.Dataset))
 	if original != nil {
 		a.original = original.Key()
 		l.checkOriginal(a, a.original)

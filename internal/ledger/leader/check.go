@@ -261,7 +261,7 @@ func untriedWhole(s *state.Shard, job *pb.Job, tried []pb.Key) (*pb.Record, *pb.
 
 // hasNewWhole reports whether a whole answer that may hold a waiting job's has been paid for since its check.
 func (l *leader) hasNewWhole(a *attempt) bool {
-	if !a.reuses || l.Dataset(a.claim.Dataset).Charges() == a.charges || l.Waiter(a.key) == nil {
+	if !a.reuses || searchStateOf(l.Dataset(a.claim.Dataset)) == a.searchedAt || l.Waiter(a.key) == nil {
 		return false
 	}
 	whole, _ := untriedWhole(l.Shard, pb.Decode[pb.Job](a.encoded), l.noteOn(a.key).checked.useless)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,7 +81,7 @@ func TestAnInvitedJobKeepsItsRoom(t *testing.T) {
 		number := c.awaitInvitation(job)
 		c.run(time.Second)
 		for _, day := range []int32{0, 40} {
-			c.wantState(c.submit(newJob("new on "+string(rune('a'+day)), day, day, 500)), pb.State_STATE_WAITING)
+			c.wantState(c.submit(newJob(fmt.Sprint("new on ", day), day, day, 500)), pb.State_STATE_WAITING)
 		}
 		c.run(invitationLife / 2)
 		c.wantState(pb.Decode[pb.Record](c.await(c.watch(job, &number)).Record), pb.State_STATE_ANSWERED)
@@ -103,7 +104,7 @@ func TestACancellationEndsAnInvitationAtOnce(t *testing.T) {
 func TestJobsThatNoConnectionAwaitsKeepNoOtherOut(t *testing.T) {
 	c := newCluster(t, 1, locked())
 	for i := range 100 {
-		job := newJob(string(rune('0'+i)), 0, 40, 600)
+		job := newJob(fmt.Sprint(i), 0, 40, 600)
 		job.Mark = ledger.ConnectionMark
 		c.submit(job)
 		c.watch(job, new(uint64(0)))

@@ -6,12 +6,20 @@ import (
 
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
 )
 
 // originalCheck names a node's read of a stored answer. Jobs share one, or they would time each other out.
 type originalCheck struct {
 	original pb.Key
 	node     uint32
+}
+
+// searchState changes whenever a search for a free answer might find one that it did not before.
+type searchState struct{ charges, settingsVersion uint64 }
+
+func searchStateOf(d *state.Dataset) searchState {
+	return searchState{d.Charges(), d.SettingsVersion()}
 }
 
 // checkOriginal finds out whether a job can reuse another's draw, and then goes on with its attempt.
@@ -53,10 +61,10 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	})
 }
 
-// newerOriginal returns a draw for a job that was paid for while its attempt waited, or nil. One that is
+// newerOriginal returns a draw for a job that was paid for, or that new settings allowed, while its attempt waited, or nil. One that is
 // paid for later still needs no check: it cannot be stored before the entry that decides this job.
 func (l *leader) newerOriginal(a *attempt) *pb.Original {
-	if !a.reuses || a.isDerived || l.Dataset(a.claim.Dataset).Charges() == a.charges || a.submitter == nil && l.Waiter(a.key) == nil {
+	if !a.reuses || a.isDerived || searchStateOf(l.Dataset(a.claim.Dataset)) == a.searchedAt || a.submitter == nil && l.Waiter(a.key) == nil {
 		return nil
 	}
 	var job pb.Job

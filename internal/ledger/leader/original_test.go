@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/ledger/state"
 	"ration/internal/privacy"
 )
 
@@ -130,4 +132,25 @@ func TestAJobThatHasLongBeenQueuedStillWaitsForALostAnswer(t *testing.T) {
 	c.unreadable = false
 	c.run(time.Minute)
 	c.wantState(c.lookup(again), pb.State_STATE_REUSED)
+}
+
+func TestAJobThatNewSettingsLetReuseDuringItsAttemptDoesNotPay(t *testing.T) {
+	c := newCluster(t, 3, immediate())
+	setLimits := func(limits map[uint32]int64) {
+		c.change(func(version uint64, dataset *pb.DatasetChange) {
+			dataset.Settings, dataset.SettingsVersion = pb.EncodeOrdered(&budget.Settings{Immediate: true, Limits: limits}), version
+		})
+		c.run(50 * time.Millisecond)
+	}
+	c.catalog.ReadableFormat = state.FormatV4
+	first, again := newJob("first", 28, 28, 10), newJob("again", 28, 28, 10)
+	again.Claim.Analyst, again.Fingerprint, again.Reuse = 2, first.Fingerprint, true
+	c.notifyStored(first, c.submit(first).Draw.Nonce)
+	setLimits(map[uint32]int64{2: 0})
+	c.lose = func(to int, request *pb.Request) bool { return to == 2 && request.GetRound() != nil } // its analyst's index
+	call := c.begin(again)
+	c.run(50 * time.Millisecond)
+	setLimits(nil)
+	c.lose = nil
+	c.wantState(pb.Decode[pb.Record](c.await(call).Record), pb.State_STATE_REUSED)
 }

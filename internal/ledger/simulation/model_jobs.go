@@ -280,8 +280,10 @@ func (m *model) shown(j *job, stored *client.Job) {
 		given.Request, given.SubmittedMillis, given.Created = first.Request, first.SubmittedMillis, false
 		given.Unlisted = first.Unlisted
 	}
-	if given.Draw != nil && given.Draw.Whole != nil && bytes.Equal(given.Draw.Inline, first.Draw.Inline) {
-		m.sameAnswer(m.jobOf(first.Draw.Request.Text), given.Draw.Whole.SHA256[:])
+	if given.Draw != nil && j.final.Job.Derived != nil && j.final.Original != nil && bytes.Equal(given.Draw.Inline, first.Draw.Inline) { // an excerpt
+		if whole := given.Draw.Whole; whole != nil {
+			m.sameAnswer(m.jobOf(first.Draw.Request.Text), whole.SHA256[:])
+		}
 		given.Draw = first.Draw
 	} else if given.Draw != nil && first.Draw != nil && first.Draw.Purchases == nil && bytes.Equal(given.Draw.Nonce, first.Draw.Nonce) {
 		m.shownDraw(given.Draw)

@@ -49,7 +49,9 @@ func TestAPanicBeforeTheChargeKeepsNoPlace(t *testing.T) {
 }
 
 func TestAPanicOverAWaitingJobEndsNoNode(t *testing.T) {
-	f, request := newFixture(t, 1, budget.DefaultSettings()), count()
+	settings := budget.DefaultSettings()
+	settings.Sharing = &budget.Sharing{HasOrdered: true}
+	f, request := newFixture(t, 1, settings), count()
 	request.Rho = "500"
 	if outcome, err := f.submit(0, "waits", request); outcome.State != apitypes.Waiting {
 		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
