@@ -29,11 +29,14 @@ The schema records which (`Schema.Moves`). The reload is one load for each sourc
 | Refuse the update until the steward has answered | It breaks scripts that update an empty table, and asks the same question. |
 | **A flag on the update, which may be repeated later** | Chosen. One person answers once, and no feed changes. |
 
-That deleted the loader's second reading of each file, the days that it sent with a commit, and the buckets' two counts of keys that might be old.
+The word is about the update that it comes with. At first it stood for all before it, so a vouched rename hid an earlier change that had moved rows, and 30 visits
+counted 60. Only an update that changes no reading vouches for all, since two unanswered renames need a way out. A table of patients is known by its patient, and has the same rule.
 
-Updates by earlier releases recorded no answer. To treat them as unanswered would stop, at the upgrade, every feed whose header was ever renamed. So for those
-only a load's own days are checked. This gives up one stop of 0.5.0: a row that such an update moves from outside the load's range, while the file still has the old column.
-The changelog has a step for it. Days of releases before 0.4.0 count as read in another way if the zone's law changed in the year before, and the load comes within a day of them.
+That deleted the buckets' two counts of keys that might be old.
+
+Updates by earlier releases recorded no answer. To treat them as unanswered would stop, at the upgrade, every feed whose header was ever renamed. To check only a load's
+own days let a row count twice where 0.5.0 had stopped it. So for those updates alone, the loader still reads each row in the old way too, and the nodes also check the days that this gives.
+Days of releases before 0.4.0 count as read in another way if the zone's law changed in the year before, and the load comes within a day of them.
 
 **A replacement stops if a stored row is like none of the file's, and the limit drops a row that may be its correction.** My first plan was to stop at any
 correction of a crowded day. A feed that sends its last week again would then stop on most nights, since some patient is always over the limit. So rows that differ in one
@@ -42,12 +45,14 @@ or two values still pair off. Beyond 64 rows, those that differ in one are paire
 ## Keys of several columns
 
 Claims are known by a number and a line, and a member's month by the member and the month. The hash is of what the file says, and not of the stored codes.
-Otherwise two lines above `max`, or two codes that become `other`, would be one key, and declaring a code would change its rows' keys. A key with neither
+Otherwise two lines above `max`, or two codes that become `other`, would be one key, and declaring a code would change its rows' keys.
+It is of one spelling, so that `9201.0` is the same key before and after `9201` is declared. A key with neither
 an `id` nor the patient is refused, since two patients would share it.
 
 A key can't be changed, and a wrong one stops sound files. So a draft declares one only if the header names it and no sampled row goes against it. It leaves the patient and the day as a
 comment: a second visit on one day would stop that night's load, which shows analysts something about one patient. It leaves a span's patient and start as a comment too, since
-a corrected start would be a new row, where the rule on overlaps would have asked. One repeated ID changes a draft, so like its limits the key is for the steward to check.
+a corrected start would be a new row, where the rule on overlaps would have asked. An ID that several patients have is no part of a declared key, unless it is a number and some patient has
+rows on several days: in one day's file, `lab_id` differed between each patient's rows, and the draft's key would have refused anybody's second test. One repeated ID changes a draft, so like its limits the key is for the steward to check.
 
 ## Undeclared codes
 

@@ -105,7 +105,9 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
 		request.AllowNulls, request.AllowShortDays = o.AllowBadValues, o.AllowShortDays
-		if o.Repeats == KeepRepeats && o.OnlyUnnamed {
+		if o.Repeats != KeepRepeats {
+			request.FormerDays = l.rows.FormerDays()
+		} else if o.OnlyUnnamed {
 			request.BesideUnnamed = true
 		}
 	}

@@ -259,7 +259,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat, PatientsDateFormat: o.PatientsDateFormat,
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
 		INT96: o.INT96, Quoting: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
-		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs, HasStoredDays: len(ticket.Loaded) > 0,
+		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs, HasStoredDays: len(ticket.Loaded) > 0, EarlierReadings: ticket.EarlierReadings,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, NeedsKeys: o.Correct || o.Delete, OnlyKeys: o.Delete, Final: o.Final,
 		HeaderLine: o.HeaderLine, StatedRows: o.Rows,
 	}

@@ -81,6 +81,14 @@ type LoadTicket struct {
 	Revision   uint64 `json:"revision"`
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Every node has release 0.5.0. Until then, a commit may have none of the fields that this release added, such as lacked_columns."`
+
+	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows with no key may have got their days, before an update by release 0.5.0 or earlier."`
+}
+
+// FormerDays says where a load's rows may be stored already.
+type FormerDays struct {
+	Reading schema.DayReading `json:"reading" doc:"One of the ticket's earlier_readings."`
+	Days    []Span            `json:"days" doc:"The days that it gives to the load's rows, in place of their own. They are in order, and don't overlap."`
 }
 
 // UploadReply answers an upload.
@@ -103,7 +111,7 @@ type CommitRequest struct {
 	AllowNulls     bool            `json:"allow_nulls,omitempty" doc:"Let a column with no value at all remove the stored ones."`
 	SkipRepeats    bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
 	LackedColumns  []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
-	FormerDays     json.RawMessage `json:"former_days,omitempty" doc:"Ignored. A loader sends it if a node of release 0.5.0 gave it the ticket."`
+	FormerDays     []FormerDays    `json:"former_days,omitempty" doc:"The load stops if one of these days keeps rows that were read in that way."`
 	BesideUnnamed  bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token, or with only_unnamed: the rows that have no source are of a sender of their own."`
 	Final          bool            `json:"final,omitempty" doc:"The source has left, and all of its spans end within the load's years. It need not load later ones."`
 	Restore        string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`

@@ -80,7 +80,7 @@ func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 		revisions := d.RevisionsUpTo(math.MaxUint64)
 		for _, earlier := range revisions[:slices.Index(revisions, d.SchemaAsOf(max(loaded.first.Version, d.lastReplaced(table, of))))+1] {
 			for i := 0; table < len(earlier.Tables) && i < len(earlier.Tables[table].Columns); i++ {
-				if !earlier.Tables[table].Columns[i].IsReadAs(&d.Schema.Tables[table].Columns[i]) {
+				if !d.Schema.Tables[table].Columns[i].CodesStoredRowsAs(&earlier.Tables[table].Columns[i]) {
 					positions = append(positions, i)
 				}
 			}

@@ -18,8 +18,10 @@ import (
 // one only if the header names it and no row goes against it. Any other proposal is a comment.
 
 var (
-	namesRow  = regexp.MustCompile(`^(?:(.+?)_?)??(?:id|key|no|nbr|num|number)$`)
-	namesLine = patterns(`(^|_)(line|seq|sequence)(_?(id|no|nbr|num|number))?$`)
+	namesRow = regexp.MustCompile(`^(?:(.+?)_?)??(?:id|key|no|nbr|num|number)$`)
+	// A number may count each patient's rows, or each file's. An ID that several patients have is rather a code, such as a test's.
+	namesCount = regexp.MustCompile(`(no|nbr|num|number)$`)
+	namesLine  = patterns(`(^|_)(line|seq|sequence)(_?(id|no|nbr|num|number))?$`)
 )
 
 // findKeyColumns returns the column that names the table's own rows, as visit_id does in a file of visits, and then that of their lines, if any.
@@ -99,6 +101,15 @@ func (s sample) keysCountLines() bool {
 	return true
 }
 
+func (s sample) hasPatientWhoReturns() bool {
+	for _, patient := range s {
+		if slices.Min(patient.days) != slices.Max(patient.days) {
+			return true
+		}
+	}
+	return false
+}
+
 func hasTwins[T cmp.Ordered](values []T) bool {
 	sorted := slices.Sorted(slices.Values(values))
 	return len(slices.Compact(sorted)) < len(values)
@@ -114,8 +125,13 @@ func (d *draft) settleKey(unit string) {
 		names = append(names, c.name)
 	}
 	differ, differForEach := d.rows.weighKeys()
-	if len(names) > 0 && (names[0] == "id" || strings.HasPrefix(names[0], "row")) && d.rows.keysCountLines() {
+	counts := len(names) > 0 && namesCount.MatchString(names[0])
+	if len(names) > 0 && (counts || names[0] == "id" || strings.HasPrefix(names[0], "row")) && d.rows.keysCountLines() {
 		differ, differForEach = false, false
+	}
+	// Any code differs between a patient's rows until they get it again, so that alone shows nothing.
+	if !differ && differForEach && (!counts || !d.rows.hasPatientWhoReturns()) {
+		names, differForEach = nil, false
 	}
 	switch {
 	case differ:

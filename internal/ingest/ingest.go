@@ -61,6 +61,8 @@ type Options struct {
 	HasStoredDays bool
 	// Final refuses a span of a year after Days.
 	Final bool
+	// EarlierReadings are those of which FormerDays is to tell.
+	EarlierReadings []schema.DayReading
 }
 
 // Midnight says what a timestamp such as 2026-12-01T00:00:00Z means. Besides the constants,
@@ -82,6 +84,7 @@ type Days struct {
 	crowded     []atomic.Int64 // by day: see countCrowded
 	merged      atomic.Value   // an ID with an exponent that is hardly one person's
 	ifReplacing error          // see CheckReplacing
+	formerDays  []daySet       // for each of plan.formers
 	report      Report
 
 	progress sync.Mutex // held while Options.Progress runs
@@ -155,7 +158,7 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err := cmp.Or(plan.guess.check(), d.checkJoined(workers)); err != nil {
 		return err
 	}
-	d.clamps = gatherClamps(workers)
+	d.clamps, d.formerDays = gatherClamps(workers), gatherFormerDays(workers)
 	for _, rows := range d.spill.rows {
 		if rows == 0 && plan.schema.HasEvents() {
 			d.report.EmptyDays++

@@ -1,10 +1,11 @@
 package ingest
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 
+	"ration/internal/ingest/table"
 	"ration/internal/schema"
 )
 
@@ -67,19 +68,24 @@ func (v *visitCoder) appendKeyValue(key []byte, i int, column *schema.Column, po
 		id, _ := v.readID(f, text, v.batch.Kinds[position])
 		return append(key, id...)
 	case schema.Integer:
-		if _, isNamed := f.mapped(text); !isNamed {
-			if id, _ := v.readID(f, text, v.batch.Kinds[position]); id != nil {
-				return append(key, id...)
-			}
+		if _, isNamed := f.mapped(text); isNamed || isBlank(text) {
+			return column.AppendText(key, code)
 		}
-		return column.AppendText(key, code)
-	case schema.Category: // by its text, which stays the same when an update declares it
-		value := column.AppendText(nil, code)
+		numbers := numberReader{mark: v.numbers[position].mark}
+		if v.batch.Kinds[position] >= table.ExactNumber {
+			numbers.mark = v.typed.mark
+		}
+		if number, ok := numbers.read(plainText(text), f, 1); ok {
+			return strconv.AppendInt(key, number, 10)
+		}
+		return append(key, plainText(text)...)
+	case schema.Category: // by the spelling under which it is looked up, which stays the same when an update declares it
 		if _, problem := f.category(text); problem == Undeclared {
-			value = plainText(text)
+			return append(key, f.spellingOf(text)...)
 		}
-		if f.ignoreCase {
-			value = bytes.ToLower(value)
+		value := column.AppendText(nil, code)
+		if loose := looseKey(value, f.ignoreCase); f.loose[loose] != ambiguous {
+			return append(key, loose...)
 		}
 		return append(key, value...)
 	default:

@@ -40,7 +40,8 @@ type plan struct {
 
 	visits   layout // its first field is the day
 	patients layout
-	inputs   [][]input // for each column one input, or its two dates, or none if it is not read
+	formers  []formerReading // once visits is open
+	inputs   [][]input       // for each column one input, or its two dates, or none if it is not read
 }
 
 // A layout lists what is read from one file.
@@ -228,6 +229,11 @@ func (p *plan) open(l *layout, path string) (err error) {
 		options.Optional = append(options.Optional, field.optional)
 	}
 	options.Wanted = append(options.Wanted, l.key)
+	if !l.ofPatients {
+		if err := p.wantFormers(&options); err != nil {
+			return err
+		}
+	}
 	if p.schema.Day.Zone == "UTC" {
 		options.INT96 = table.UTC // both clocks give the same days
 	}

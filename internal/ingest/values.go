@@ -97,6 +97,12 @@ func (f *field) checkKind(kind table.Kind) error {
 // respelled looks for a text that the schema names in another typography, or that has been
 // through a number, as 8507.0 and 1e+05 have.
 func (f *field) respelled(text []byte) (code uint32, found bool) {
+	code, found = f.loose[f.spellingOf(text)]
+	return code, found && code != ambiguous
+}
+
+// spellingOf returns the key of loose under which a text is looked for.
+func (f *field) spellingOf(text []byte) string {
 	text = plainText(text)
 	if !f.hasPoints && charsetOf(text)&numberMarks != 0 {
 		if _, named := f.loose[looseKey(text, f.ignoreCase)]; !named {
@@ -106,8 +112,7 @@ func (f *field) respelled(text []byte) (code uint32, found bool) {
 			}
 		}
 	}
-	code, found = f.loose[looseKey(text, f.ignoreCase)]
-	return code, found && code != ambiguous
+	return looseKey(text, f.ignoreCase)
 }
 
 func (f *field) category(text []byte) (uint32, Problem) {

@@ -24,6 +24,7 @@ type visitCoder struct {
 	laterCopies    int64 // those of its rows that stand for a span in a further year
 	otherDays      int64
 	clamps         clampsByDay
+	formerDays     []daySet   // for each of plan.formers
 	joinedFindings []findings // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
@@ -39,6 +40,7 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 		patients:       patients,
 		writer:         writer,
 		clamps:         clampsByDay{},
+		formerDays:     newDaySets(len(plan.formers)),
 		joinedFindings: make([]findings, len(plan.patients.fields)),
 		joined:         make([][]uint32, len(plan.patients.fields)),
 		columns:        make([][]uint32, uploadedColumns(plan.schema)),
@@ -56,6 +58,7 @@ func (v *visitCoder) code(batch *table.Batch) error {
 		return err
 	}
 	v.listDays()
+	v.noteFormerDays()
 	if err := v.codeFields(1); err != nil {
 		return err
 	}

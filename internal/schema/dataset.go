@@ -197,6 +197,6 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 // NeedsRelease060 reports whether d has something that a node of release 0.5 would drop or refuse.
 func (d *Dataset) NeedsRelease060() bool {
 	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {
-		return len(table.KeyColumns) > 0 || table.Moves != "" || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare })
+		return len(table.KeyColumns) > 0 || table.Moves != Unasked || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare })
 	})
 }

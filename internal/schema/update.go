@@ -42,7 +42,10 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 		if d.Table(name) == nil {
 			return nil, fmt.Errorf("--moves-no-rows takes the name of a table, and %s has none called %q", d.Name, name)
 		}
-		next.Table(name).Moves = MovesNoRows
+		table := next.Table(name)
+		if table.Moves = MovesNoRows; table.KnowsRowsAs(d.Table(name)) {
+			table.Moves = NeverMovedRows
+		}
 	}
 	for _, newer := range file.Tables {
 		if d.Table(newer.Name) == nil {
@@ -154,6 +157,16 @@ func (c *Column) IsReadAs(other *Column) bool {
 		slices.Equal(c.YearsBetween, other.YearsBetween) && slices.Equal(c.DaysBetween, other.DaysBetween) && slices.Equal(c.Missing, other.Missing) && maps.Equal(c.Map, other.Map)
 }
 
+// CodesStoredRowsAs is IsReadAs for the files that an earlier revision has loaded. A new value for undeclared codes can only take
+// the place of NULL, as any added value can.
+func (c *Column) CodesStoredRowsAs(earlier *Column) bool {
+	later := *c
+	if c.OtherIsRare && earlier.Other == nil && !slices.Contains(earlier.Values, *c.Other) {
+		later.Other = nil
+	}
+	return later.IsReadAs(earlier)
+}
+
 // Share makes d use the memory of each code list and lookup that an earlier revision has too.
 // Nobody else may have d yet.
 func (d *Dataset) Share(earlier *Dataset) {
@@ -190,8 +203,10 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 		case table.Moves == MayMoveRows && !table.KnowsRowsAs(before):
 			changes = append(changes, fmt.Sprintf("Changed how the days, patients or keys of %s are read. Its stored rows must be loaded again before it takes new ones, "+
 				"unless you repeat this update with --moves-no-rows %[1]s.", table.Name))
-		case table.Moves == MovesNoRows && (before.Moves != MovesNoRows || !table.KnowsRowsAs(before)):
-			changes = append(changes, fmt.Sprintf("Noted that the stored rows of %s keep their days, patients and keys.", table.Name))
+		case table.Moves == MovesNoRows && !table.KnowsRowsAs(before):
+			changes = append(changes, fmt.Sprintf("Noted that this update leaves the stored rows of %s their days, patients and keys.", table.Name))
+		case table.Moves == NeverMovedRows && before.Moves != NeverMovedRows:
+			changes = append(changes, fmt.Sprintf("Noted that all updates so far leave the stored rows of %s their days, patients and keys.", table.Name))
 		}
 		for i := range table.Columns {
 			column := &table.Columns[i]

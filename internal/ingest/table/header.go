@@ -320,7 +320,7 @@ func (p *part) locate(names []string) ([]int, error) {
 		switch {
 		case len(exact) == 0 && isInPath:
 			exact = []int{inPath}
-		case len(exact) == 0 && i < len(p.options.Optional) && p.options.Optional[i]:
+		case len(exact) == 0 && i < len(p.options.Optional) && p.options.Optional[i], len(exact) != 1 && p.options.isSpare(i):
 			exact, p.kinds[i] = []int{inPath}, Absent // the path gives it no value
 		case len(exact) > 1:
 			return nil, fmt.Errorf("columns %d and %d are both named %s; rename or remove one", exact[0]+1, exact[1]+1, name)

@@ -36,7 +36,10 @@ func (p *part) openParquet() (err error) {
 		if position == inPath {
 			continue
 		}
-		if sources[i], err = newSource(file, columns[position], p.options.INT96); err != nil {
+		if sources[i], err = newSource(file, columns[position], p.options.INT96); err != nil && p.options.isSpare(i) {
+			sources[i], p.positions[i], p.kinds[i] = wantedColumn{}, inPath, Absent
+			continue
+		} else if err != nil {
 			return err
 		}
 		p.kinds[i] = kindOf(columns[position])

@@ -25,6 +25,8 @@ type Options struct {
 	Optional []bool
 	// HeaderLine says that the rows above this line are titles, if the header is on it.
 	HeaderLine int64
+	// Spare counts the last wanted columns, which are empty if a file lacks them, has them twice, or has them in a type that can't be read.
+	Spare int
 	// StandIns gives, for a wanted column, the one to read if a file lacks it.
 	StandIns map[string]string
 	// Rivals are further names for the only wanted column. Each file must have just one of them all.
@@ -51,6 +53,8 @@ type Options struct {
 	// IsDate, if set, tells a field that every row has, so that rows with other columns than the header's are known too.
 	IsDate func(field []byte) bool
 }
+
+func (o *Options) isSpare(wanted int) bool { return wanted >= len(o.Wanted)-o.Spare }
 
 // A Kind says what a column's values were before they became text.
 type Kind uint8

@@ -25,6 +25,8 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeFewerRows, "--final is for a file that replaces all of a source's spans, in a table whose spans have a start and an end")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
+	case len(r.FormerDays) > len(dataset.RevisionsUpTo(c.Begun)):
+		return stop(apitypes.CodeUnsureRepeats, "give former_days at most once for each of the ticket's earlier_readings")
 	case len(r.Clamps) != c.Days.Len():
 		return stop(apitypes.CodeBadLosses, "give clamps for each of the load's days")
 	}
@@ -242,7 +244,8 @@ func (t *trial) checkRepeats() error {
 	}
 	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.request.SkipRepeats {
 		return stop(apitypes.CodeUnsureRepeats, "beside %s new rows, the file has %s that equal stored ones in patient, day and every declared column of this file; "+
-			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
+			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits. "+
+			"If some of the new rows correct stored ones, load their whole days without --append instead", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"ration/internal/apitypes"
@@ -15,12 +17,12 @@ import (
 
 // checkMoved refuses to add rows beside stored ones that were read in another way, or to delete from among those.
 func (t *trial) checkMoved() error {
-	table := t.table(t.dataset)
-	if table.Moves == schema.MovesNoRows || t.Kind == bucket.AppendRepeats || t.isStepOfRestore() || !t.addsRows && t.Kind != bucket.Delete {
+	if t.Kind == bucket.AppendRepeats || t.isStepOfRestore() || !t.addsRows && t.Kind != bucket.Delete {
 		return nil
 	}
+	doubts := t.doubts(t.dataset)
 	for _, source := range t.possibleSenders() {
-		old := t.daysReadOtherwise(source)
+		old := t.daysReadOtherwise(source, doubts)
 		if len(old) == 0 {
 			continue
 		}
@@ -47,9 +49,37 @@ func (t *trial) stopAtMoved(source uint32, days day.Range) error {
 	if table.HasSpans() {
 		days.Last = days.Last.NewYear(1) - 1
 	}
-	return stop(apitypes.CodeUnsureRepeats, "the rows %s from %s were loaded before %s, so any that come again would count twice. "+
-		"If the change can move a row, load all of those days again from one file or folder, with --allow-fewer and without --append. If it can't, as when a header was only renamed, "+
-		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, days, change, table.Name)
+	if !table.IsUndated() {
+		whose += " from " + days.String()
+	}
+	return stop(apitypes.CodeUnsureRepeats, "the rows %s were loaded before %s, so any that come again would count twice. "+
+		"If a change since then can move a row, load them all again from one file or folder, with --allow-fewer and without --append. If none can, as when a header was only renamed, "+
+		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, change, table.Name)
+}
+
+// doubts is schema.Doubts for the load's table.
+func (t ticket) doubts(dataset *catalog.Dataset) map[*schema.Schema]schema.Moves {
+	var revisions []*schema.Schema
+	for _, then := range dataset.RevisionsUpTo(math.MaxUint64) {
+		if int(t.Table) < len(then.Tables) {
+			revisions = append(revisions, then.Tables[t.Table])
+		}
+	}
+	return schema.Doubts(revisions)
+}
+
+// earlierReadings lists the ways of reading days that an earlier release has changed without asking. The loader tells which days they give its rows.
+func (t ticket) earlierReadings(dataset *catalog.Dataset) (readings []schema.DayReading) {
+	table := t.table(dataset)
+	for then, doubt := range t.doubts(dataset) {
+		if doubt == schema.Unasked && !table.HasKey() && then.DayReading() != table.DayReading() {
+			readings = append(readings, then.DayReading())
+		}
+	}
+	slices.SortFunc(readings, func(a, b schema.DayReading) int {
+		return cmp.Or(cmp.Compare(a.Header, b.Header), cmp.Compare(a.Format, b.Format))
+	})
+	return slices.Compact(readings)
 }
 
 // possibleSenders returns the sources under which the load's rows may have been sent before, its own first.
@@ -66,22 +96,20 @@ func (t *trial) possibleSenders() []uint32 {
 }
 
 // daysReadOtherwise returns, in order, the days on which a source may have rows that the load would not know if it brought them again.
-func (t *trial) daysReadOtherwise(source uint32) (days []day.Day) {
-	table, searched := t.table(t.dataset), t.dataset.UnretiredDays()
-	if table.IsUndated() {
-		return nil
+func (t *trial) daysReadOtherwise(source uint32, doubts map[*schema.Schema]schema.Moves) (days []day.Day) {
+	searched := t.dataset.UnretiredDays()
+	if t.load.IsUndated() {
+		searched = day.UndatedRange
 	}
-	if table.Moves != schema.MayMoveRows { // an earlier release let the feed go on after its update, so an upgrade doesn't stop its new days
-		searched = searched.Intersect(t.Days)
+	if len(doubts) == 0 {
+		searched = day.Range{First: 1}
 	}
-	isOther := func(then *schema.Schema) bool { return !then.KnowsRowsAs(table) }
-	if slices.ContainsFunc(t.dataset.RevisionsUpTo(t.Begun), func(then *schema.Dataset) bool {
-		return table.Position < len(then.Tables) && isOther(then.Tables[table.Position])
-	}) {
-		for of, stored := range t.dataset.FeedDays(t.load.Table, source, searched) {
-			if mayHaveRows(t.dataset, of, stored) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), isOther) {
-				days = append(days, of)
-			}
+	for of, stored := range t.dataset.FeedDays(t.load.Table, source, searched) {
+		if mayHaveRows(t.dataset, of, stored) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), func(then *schema.Schema) bool {
+			doubt, isInDoubt := doubts[then]
+			return doubt == schema.MayMoveRows || isInDoubt && t.mayBringRowsOf(of, then)
+		}) {
+			days = append(days, of)
 		}
 	}
 	if source == 0 {
@@ -91,6 +119,21 @@ func (t *trial) daysReadOtherwise(source uint32) (days []day.Day) {
 	return days
 }
 
+// mayBringRowsOf narrows the doubt that an earlier release's update has left to the load's own days, and those that the earlier revision
+// gives its rows. That release let the feed go on after the update, so an upgrade must not stop its new days.
+func (t *trial) mayBringRowsOf(of day.Day, then *schema.Schema) bool {
+	if t.load.IsUndated() {
+		return false
+	}
+	at := slices.IndexFunc(t.request.FormerDays, func(former apitypes.FormerDays) bool { return former.Reading == then.DayReading() })
+	if t.Days.Contains(of) || at < 0 {
+		return t.Days.Contains(of)
+	}
+	spans := t.request.FormerDays[at].Days
+	next, _ := slices.BinarySearchFunc(spans, of, func(span apitypes.Span, of day.Day) int { return cmp.Compare(span.To, of) })
+	return next < len(spans) && spans[next].From <= of
+}
+
 func mayHaveRows(dataset *catalog.Dataset, of day.Day, stored catalog.FeedDay) bool {
 	return stored.Total.Stored() > 0 || dataset.HasUnmeasuredRows(day.Range{First: of, Last: of})
 }
@@ -98,7 +141,9 @@ func mayHaveRows(dataset *catalog.Dataset, of day.Day, stored catalog.FeedDay) b
 // daysUnderOldZoneRules returns the days that a release before 0.4.0 may have begun at another hour, if one of them is within
 // a day of the load's. Those releases took a zone's rules from the loading machine.
 func (t *trial) daysUnderOldZoneRules() []day.Day {
-	if t.load.Table != 0 || t.table(t.dataset).DeclaresKey() { // they had one table, and no keys
+	isVouchedFor := func(then *schema.Dataset) bool { return then.Tables[0].Moves == schema.NeverMovedRows }
+	if t.load.Table != 0 || t.load.IsUndated() || t.table(t.dataset).DeclaresKey() || // they had one table of events, and no keys
+		slices.ContainsFunc(t.dataset.RevisionsUpTo(math.MaxUint64), isVouchedFor) {
 		return nil
 	}
 	among := func(searched day.Range) (days []day.Day) {

@@ -11,6 +11,7 @@ import (
 	"ration/client/load"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -330,5 +331,99 @@ func TestACorrectedRowOfACrowdedDayKeepsItsPlaceOrTheLoadAsks(t *testing.T) {
 		c.loaded(send(test.places, test.values)) // with no rival, each row is a correction
 		c.options.AllowFewer = true
 		c.loaded(send(2*test.places, "f,f,f"))
+	}
+}
+
+func TestTheStewardsWordOnOneUpdateSaysNothingOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	for _, isReloaded := range []bool{false, true} {
+		c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+		c.header = "id,booked,seen,renamed,n"
+		const row = "1,2020-12-01,2020-12-02,2020-12-02,1"
+		c.loaded(c.loadDay(first, true, []string{row}))
+		c.update(visitsByDay, "source: seen")
+		if c.options.AllowFewer = isReloaded; isReloaded {
+			c.loaded(c.load(t.Context(), 2, false, row))
+		}
+		c.updateMovingNoRows("visits", visitsByDay, "source: renamed")
+		_, err := c.loadDay(first+2, true, []string{"2,2020-12-01,2020-12-03,2020-12-03,2"})
+		if isReloaded {
+			c.check(err)
+			continue
+		}
+		c.stopsAsUnsure("would count twice", err)
+		c.updateMovingNoRows("visits", visitsByDay, "source: renamed")
+		c.loaded(c.loadDay(first+2, true, []string{"2,2020-12-01,2020-12-03,2020-12-03,2"}))
+	}
+}
+
+func TestAnEarlierReleasesUpdateStopsOnlyTheRowsThatItMoves(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+	c.header = "id,booked,seen,renamed,n"
+	c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,2020-12-04,2020-12-04,1"}))
+	c.update(visitsByDay, "source: seen")
+	for node := transport.NodeID(1); node <= 3; node++ {
+		c.check(c.catalogs.Catalog(node).Confirm(t.Context()))
+		c.catalogs.Catalog(node).View().Dataset("visits").Schema.Tables[0].Moves = schema.Unasked // as release 0.5.0 left it
+	}
+	for i, header := range []string{"seen", "renamed"} {
+		of := first + 1 + day.Day(i)
+		c.loaded(c.loadDay(of, true, []string{fmt.Sprintf("2,%s,%[1]s,%[1]s,2", of)}))
+		for _, appends := range []bool{true, false} {
+			_, err := c.loadDay(first+3, appends, []string{"1,2020-12-01,2020-12-04,2020-12-04,1"})
+			c.stopsAsUnsure("from 2020-12-01 were loaded before an update", err)
+		}
+		if header == "seen" {
+			c.updateMovingNoRows("visits", visitsByDay, "source: renamed")
+		}
+	}
+	c.expect("[[1] [2] [2]]")
+}
+
+func TestAnUpdateOfThePatientsHeaderDoublesNoRowOfATableOfPatients(t *testing.T) {
+	t.Parallel()
+	const table = "{one_row_per: patient, unit: {source: %s}, columns: {n: {type: integer, min: 0, max: 9}}}, visits: {day: {column: date}, rows_per_day: 1}"
+	c := newMembers(t, fmt.Sprintf(table, "old"), "old,new,n")
+	send := func(options load.Options, rows ...string) (*load.Report, error) {
+		options.Undated = true
+		return load.File(t.Context(), c.client, "members", c.write(rows), options)
+	}
+	c.loaded(send(load.Options{}, "1,7,1"))
+	c.update(membersWith(table), "new")
+	_, err := send(load.Options{Correct: true}, "1,7,1")
+	c.stopsAsUnsure("the rows with no source were loaded before an update", err)
+	c.loaded(send(load.Options{AllowFewer: true}, "1,7,1"))
+	c.loaded(send(load.Options{Correct: true}, "2,8,2"))
+}
+
+func TestAddingAValueForUndeclaredCodesStopsNoFeed(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 4, protect: day}, day: {column: date}, %s columns: {n: {type: category, values: [a, b]%s}}}"
+	for _, key := range []string{"", "key: [id, date, n],"} {
+		c := newClusterOf(t, fmt.Sprintf(declared, key, ""))
+		c.options.AllowBadValues = true
+		c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,a", "2,2020-12-01,z"}))
+		c.update(declared, key, ", undeclared: unlisted")
+		c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,b"}))
+		_, err := c.loadDay(first, true, []string{"2,2020-12-01,z"}) // which is stored as NULL
+		c.stopsAsUnsure("--append", err)
+	}
+}
+
+func TestAKeyStaysTheSameInAnotherSpellingAndOnceItsCodeIsDeclared(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 4, protect: day}, day: {column: date}, key: [id, code, line], " +
+		"columns: {n: {type: integer, min: 0, max: 9}, code: {type: category, values: [a%s], undeclared: unlisted}, line: {type: integer, min: 0, max: 9}}}"
+	for _, test := range []struct{ first, value, again string }{
+		{"9201.0,1", "9201", "9201.0,1"}, {"1e+05,1", "100000", "100000,1"}, {"a’b,1", "a'b", "a’b,1"}, {"a,+5", "b", "a,5"}, {"a,2e1", "b", "a,20"},
+	} {
+		c := newClusterOf(t, fmt.Sprintf(declared, ""))
+		c.header, c.options.AllowBadValues = "id,date,n,code,line", true
+		c.loaded(c.loadDay(first, false, []string{"1,2020-12-01,1," + test.first}))
+		c.update(declared, fmt.Sprintf(", %q", test.value))
+		c.options.Correct = true
+		c.loaded(c.loadDay(first, false, []string{"1,2020-12-01,2," + test.again}))
+		c.expect("[[2]]")
 	}
 }

@@ -92,6 +92,7 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 		ID: t.String(), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
 		Loaded: dataset.Loaded(), Revision: t.Revision, SeesCounts: seesCounts(user), IsUpgraded: view.Allows(catalog.Release050),
 	}
+	reply.EarlierReadings = t.earlierReadings(dataset)
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
 		reply.LoadedDays += run.Len()
 	}
