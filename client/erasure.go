@@ -16,8 +16,8 @@ type Erasure = apitypes.Erasure
 // EraseRequest names the patients to erase.
 type EraseRequest = apitypes.EraseRequest
 
-// withdrawal makes a request that may wait for the loads that are ahead, and so is watched as a step of a load is.
-func withdrawal(method, dataset, path string, body any) request {
+// queued makes a request that may wait for the loads that are ahead, and so is watched as a step of a load is.
+func queued(method, dataset, path string, body any) request {
 	id := rand.Text()
 	return request{
 		method: method, path: "/v1/datasets/" + dataset + path, query: url.Values{"watch": {id}}, body: body,
@@ -28,7 +28,7 @@ func withdrawal(method, dataset, path string, body any) request {
 // Erase removes patients for good, by the keyed hashes of their IDs. Erase in package ration/client/load makes those from a file.
 // No job that is charged after it returns counts them.
 func (c *Client) Erase(ctx context.Context, dataset string, body EraseRequest) (Erasure, error) {
-	return call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/erasure", body))
+	return call[Erasure](ctx, c, queued(http.MethodPost, dataset, "/erasure", body))
 }
 
 // Erasure says whether all erased and retired rows have left every node and the vault.
@@ -39,20 +39,20 @@ func (c *Client) Erasure(ctx context.Context, dataset string) (Erasure, error) {
 // RetireDays removes for good the rows of all days up to and including one. Their spend stays.
 func (c *Client) RetireDays(ctx context.Context, dataset string, through Day) (Erasure, error) {
 	body := apitypes.RetireRequest{Through: &through}
-	return callAsOfNow[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/retirement", body))
+	return callAsOfNow[Erasure](ctx, c, queued(http.MethodPost, dataset, "/retirement", body))
 }
 
 // ReclaimDays lets some days count, under days_per_year, only against the patients who have rows on them now.
 // It fails if anything was ever charged on one of them, or if the cluster has no vault.
 func (c *Client) ReclaimDays(ctx context.Context, dataset string, days Range) error {
 	body := apitypes.ReclaimRequest{From: &days.First, To: &days.Last}
-	_, err := call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/reclaim", body))
+	_, err := call[Erasure](ctx, c, queued(http.MethodPost, dataset, "/reclaim", body))
 	return err
 }
 
 // DeleteDataset deletes a dataset on which nothing was charged, and frees its name.
 func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
-	_, err := callAsOfNow[struct{}](ctx, c, withdrawal(http.MethodDelete, dataset, "", nil))
+	_, err := callAsOfNow[struct{}](ctx, c, queued(http.MethodDelete, dataset, "", nil))
 	return err
 }
 

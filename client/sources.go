@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"ration/internal/apitypes"
@@ -14,6 +15,10 @@ type (
 	Expectation = apitypes.Expectation
 	// DeclaredIDs says whose patient IDs some senders use.
 	DeclaredIDs = apitypes.DeclaredIDs
+	// HeldLoad is a load by a source's own token that a guard has stopped.
+	HeldLoad = apitypes.HeldLoad
+	// Acceptance has what a steward adds to a held load's commit.
+	Acceptance = apitypes.Acceptance
 	// ExpectedSources replaces what is expected of some sources.
 	ExpectedSources = apitypes.ExpectedSources
 )
@@ -34,4 +39,21 @@ func (c *Client) ExpectSources(ctx context.Context, dataset string, expected Exp
 func (c *Client) DeclareIDs(ctx context.Context, dataset string, declared DeclaredIDs) ([]Source, error) {
 	list, err := order[apitypes.SourceList](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/sources/ids", body: declared})
 	return list.Sources, err
+}
+
+// HeldLoads lists the loads that wait for a steward, the oldest first.
+func (c *Client) HeldLoads(ctx context.Context, dataset string) ([]HeldLoad, error) {
+	list, err := call[apitypes.HeldLoadList](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/held-loads"})
+	return list.Loads, err
+}
+
+// AcceptLoad publishes a held load, unless a guard still stops it. It is safe to repeat.
+func (c *Client) AcceptLoad(ctx context.Context, dataset string, number uint64, flags Acceptance) (LoadCommit, error) {
+	return call[LoadCommit](ctx, c, queued(http.MethodPost, dataset, fmt.Sprint("/held-loads/", number), flags))
+}
+
+// DismissLoad gives up a held load for good. It is safe to repeat.
+func (c *Client) DismissLoad(ctx context.Context, dataset string, number uint64) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/v1/datasets/%s/held-loads/%d", dataset, number)})
+	return err
 }

@@ -100,6 +100,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The source {{ $labels.source }} is late with {{ $labels.table }} of {{ $labels.dataset }}."
+      - alert: RationLoadHeld
+        expr: max by (dataset) (ration_held_loads) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A source's load of {{ $labels.dataset }} was stopped, and waits for a steward."
       - alert: RationVaultOutage
         expr: max(ration_vault_outage_seconds) > 0
         for: 1m

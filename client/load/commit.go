@@ -52,7 +52,7 @@ func isRefusal(err error) bool {
 // earlierTry returns the ID of the ticket that Options.Resume names.
 func (l *loader) earlierTry() (string, error) {
 	id := l.options.Resume[min(2*markBytes, len(l.options.Resume)):]
-	if l.mark(id)+id != l.options.Resume && l.markOf040(id)+id != l.options.Resume {
+	if l.mark(id)+id != l.options.Resume {
 		return "", errors.New("this command did nothing, as the ID after --resume is mistyped, or is of a load with " +
 			"another dataset, files, days or flags; give it to the command that printed it")
 	}
@@ -83,15 +83,6 @@ func (l *loader) mark(id string) string {
 		return l.markWith(id, nil)
 	}
 	return l.markWith(id, l.rows.Counts())
-}
-
-// markOf040 is the mark of release 0.4.0, which an update of the schema can change.
-func (l *loader) markOf040(id string) string {
-	var sizes []int
-	for of := l.days.First; of <= l.days.Last; of++ {
-		sizes = append(sizes, l.rows.Bytes(of))
-	}
-	return l.markWith(id, sizes)
 }
 
 func (l *loader) markWith(id string, sizes []int) string {

@@ -99,21 +99,14 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	request, err := l.checkIDs(ticket)
 	request.Clamps, request.MaxLoss, request.Restore = l.rows.Clamps(), trim.Bound(o.MaxLossPercent), string(o.Restore)
 	request.AllowFewer, request.SkipRepeats, request.Final = o.AllowFewer, o.Repeats == SkipRepeats, o.Final
-	if o.Final && !ticket.IsUpgraded {
-		return request, errors.New("--final works once every node is upgraded")
-	}
-	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
-		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
-		request.AllowNulls, request.AllowShortDays = o.AllowBadValues, o.AllowShortDays
-		if o.Repeats != KeepRepeats {
-			request.FormerDays = l.rows.FormerDays()
-		} else if o.OnlyUnnamed {
-			request.BesideUnnamed = true
-		}
+	request.LackedColumns, request.AllowNulls, request.AllowShortDays = append([]int{}, l.rows.LackedColumns()...), o.AllowBadValues, o.AllowShortDays
+	request.BesideUnnamed = o.BesideUnnamed || o.Repeats == KeepRepeats && o.OnlyUnnamed
+	if o.Repeats != KeepRepeats {
+		request.FormerDays = l.rows.FormerDays()
 	}
 	l.addFurtherFiles(&request)
 	if err == nil {
-		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket), l.checkOtherDays(), l.checkUnreadOrders())
+		err = cmp.Or(l.checkEmptyDays(ticket), l.checkOtherDays(), l.checkUnreadOrders())
 	}
 	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 {
 		err = l.checkFiles((*ingest.Days).CheckReplacing)
@@ -146,15 +139,6 @@ func (l *loader) checkUnreadOrders() error {
 		}
 	}
 	return nil
-}
-
-// checkLackedColumns stands in for the nodes' guard during an upgrade, when some can't tell whether a load removes stored values.
-func (l *loader) checkLackedColumns(ticket apitypes.LoadTicket) error {
-	if o := l.options; ticket.IsUpgraded || ticket.LoadedDays == 0 || o.Append || o.Delete || o.AllowFewer || len(l.rows.LackedColumns()) == 0 {
-		return nil
-	}
-	return apitypes.Errorf(apitypes.LoadRefusals[apitypes.CodeFewerRows], apitypes.CodeFewerRows, "the file lacks a column that an update added, and until every node "+
-		"is upgraded nothing shows whether it would remove stored values; export that column too, load the file after the upgrade, or give --allow-fewer")
 }
 
 // try returns the report that a commit would give, and with it the reason why the commit would stop, if any.
@@ -201,7 +185,7 @@ func (l *loader) finish(ctx context.Context, ticket apitypes.LoadTicket, request
 	}
 	// The rows are loaded, so the load has succeeded even if the report lacks some lines and groups.
 	report, _ := l.describe(ctx, ticket, committed.Outcome)
-	report.Version, report.Ready = committed.Version, committed.Ready
+	report.Version, report.Ready, report.Received = committed.Version, committed.Ready, committed.Received
 	return report, nil
 }
 
@@ -214,7 +198,7 @@ func (l *loader) abandon(ctx context.Context, id string) {
 func (l *loader) resumedReport(ticket apitypes.LoadTicket, committed apitypes.LoadCommit) *Report {
 	report := l.report(ticket)
 	report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
-	report.Version, report.Ready = committed.Version, committed.Ready
+	report.Version, report.Ready, report.Received = committed.Version, committed.Ready, committed.Received
 	return report
 }
 
@@ -232,10 +216,5 @@ func (l *loader) describe(ctx context.Context, ticket apitypes.LoadTicket, outco
 	}
 	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome)
 	report.Report = l.sumOfFiles(report.Report)
-	for i := range report.Findings {
-		if found := &report.Findings[i]; found.Problem == ingest.OthersPatient && !ticket.IsUpgraded {
-			found.Problem = ingest.NoReserve
-		}
-	}
 	return report, err
 }

@@ -54,7 +54,7 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 	}
 	list, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
 	request := client.EraseRequest{Patients: list.Hashes, Load: ticket.ID, Restore: options.Restore, SharedIDs: options.SharedIDs}
-	if err == nil && addsTo(reading.IDForm, list.Form, ticket.IsUpgraded) {
+	if err == nil && addsTo(reading.IDForm, list.Form) {
 		request.IDForm, err = json.Marshal(list.Form)
 	}
 	if err != nil {

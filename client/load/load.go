@@ -58,7 +58,7 @@ type Options struct {
 	// SkipRepeats also lets a load of a Source, or a correction, go on beside stored rows that it can't change.
 	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
-	// BesideUnnamed is for a source's own token. It says that the rows which were loaded without a source are another sender's.
+	// BesideUnnamed is for a load of a Source. It says that the rows which were loaded without a source are another sender's.
 	BesideUnnamed bool
 	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load that doesn't append may only add
 	// rows and correct values: those of its Source, or else those of days that the same steward loaded from one file.
@@ -319,12 +319,12 @@ func (l *loader) checkIDs(ticket apitypes.LoadTicket) (commit apitypes.CommitReq
 	if l.options.Delete || hasSecondSign && !ticket.SeesCounts { // a deletion stores no ID, and a token vouches only for its file
 		form = form.WithSignOf(stored)
 	}
-	if err == nil && addsTo(stored, form, ticket.IsUpgraded) {
+	if err == nil && addsTo(stored, form) {
 		commit.IDForm, err = json.Marshal(form)
 	}
 	return commit, err
 }
 
-func addsTo(stored, form ingest.IDForm, maySettleSign bool) bool {
-	return form.Form != stored.Form || maySettleSign && !form.HasSignOf(stored)
+func addsTo(stored, form ingest.IDForm) bool {
+	return form.Form != stored.Form || !form.HasSignOf(stored)
 }

@@ -59,7 +59,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.Delete, "delete", false, "remove the stored rows that have the patient and key of a row of the file")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
 	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column of this file")
-	flags.BoolVar(&options.BesideUnnamed, "beside-unnamed", false, "for a source's token: the rows that were loaded without --source are another sender's")
+	flags.BoolVar(&options.BesideUnnamed, "beside-unnamed", false, "with a source: the rows that were loaded without --source are another sender's")
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file remove stored rows that it lacks, whoever loaded them")
 	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on; answers quote it (at first 2%)")
 	flags.BoolVar(&options.AllowEmptyDays, "allow-empty-days", false, "let the load create over 1,200 days before the file's first row")
@@ -105,12 +105,11 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		if !slices.Contains([]load.Restore{"", load.RestoreAll, load.RestoreSome, load.RestorePrepare}, options.Restore) {
 			return errors.New("--restore is all, some or prepare")
 		}
-		if maxLoss != "" {
-			options.MaxLossPercent, _ = strconv.Atoi(strings.TrimSuffix(maxLoss, "%"))
-			if !trim.Bound(options.MaxLossPercent).IsValid() {
-				return fmt.Errorf("--max-loss is a whole percentage from 2%% to 100%%, not %q", maxLoss)
-			}
+		bound, err := parseMaxLoss(maxLoss)
+		if err != nil {
+			return err
 		}
+		options.MaxLossPercent = int(bound)
 		if flags.Changed("source") && options.Source == "" {
 			return errors.New("--source is empty; give a name, or leave the flag out to load for every sender")
 		}
@@ -131,6 +130,15 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		}
 		return cmp.Or(printResult(command, report, func(w io.Writer) { describe(w, report, options.DryRun) }), err)
 	})
+}
+
+// parseMaxLoss returns 0 if the flag was not given.
+func parseMaxLoss(text string) (trim.Bound, error) {
+	percent, _ := strconv.Atoi(strings.TrimSuffix(text, "%"))
+	if text != "" && (percent > 100 || !trim.Bound(max(percent, 0)).IsValid()) {
+		return 0, fmt.Errorf("--max-loss is a whole percentage from 2%% to 100%%, not %q", text)
+	}
+	return trim.Bound(percent), nil
 }
 
 func printPreparation(w io.Writer, report *load.Report, isDryRun bool) {
@@ -164,6 +172,10 @@ func (p *stagedProgress) clear() {
 }
 
 func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
+	if report.Resumed && report.Received {
+		fmt.Fprintln(w, "The earlier try was received, and this one added nothing.")
+		return
+	}
 	if report.Resumed {
 		fmt.Fprintln(w, "The earlier try is loaded, and this one added nothing.")
 		return
@@ -174,7 +186,7 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	}
 	switch appended := report.Appended; {
 	case report.Sent != nil:
-		fmt.Fprintln(w, "What becomes of single rows depends on other sources' rows, so only a steward can see that.")
+		fmt.Fprintln(w, "What becomes of the rows depends on other sources' rows, so only a steward sees that, and is told if the load is held.")
 	case appended != nil:
 		if appended.Repeats > 0 {
 			fmt.Fprintf(w, "Skipped as equal to stored rows: %d. If they are further visits, load them with --repeats keep.\n", appended.Repeats)

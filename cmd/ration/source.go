@@ -13,7 +13,8 @@ import (
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
-		return parent("source", "List the senders of a dataset's rows, and say whose IDs they use and which are expected", newSourceList(), newSourceDeclare(), newSourceExpect())
+		return parent("source", "List and declare the senders of a dataset's rows, and settle their held loads",
+			newSourceList(), newSourceDeclare(), newSourceExpect(), newSourceHeld(), newSourceAccept(), newSourceDismiss())
 	})
 }
 
@@ -117,6 +118,11 @@ func printSources(command *cobra.Command, sources []client.Source) error {
 			rows = append(rows, []string{source.Name, cmp.Or(source.Table, "none"), describeIDs(source), newest, expected, late})
 		}
 		printTable(w, []string{"SOURCE", "TABLE", "IDS", "NEWEST DAY", "EXPECTED", "LATE"}, rows)
+		for _, source := range sources {
+			if source.Held > 0 {
+				fmt.Fprintf(w, "Held: %s of %s into %s, whose rows are missing until you settle them. See \"ration source held\".\n", counted(int64(source.Held), "load"), source.Name, source.Table)
+			}
+		}
 	})
 }
 

@@ -21,6 +21,7 @@ type Change struct {
 	// update_dataset, configure, load, append, load_patients, erase, retire, reclaim, prepare_restore, close_dataset, reopen_dataset, delete_dataset, stop_load, expect_sources, unlock_early, arrange, raise_release,
 	// The kind restate is an order that asked for what was so already.
 	// A steward says whose patient IDs some sources use with declare_shared_ids and declare_own_ids.
+	// A stopped load of a source's own user is hold_load. A steward then loads it, or gives it up with dismiss_load.
 	// The kinds about access are set_access, set_roles, set_groups, set_roles_and_groups, admit_user, set_sign_on and sign_on_keys.
 	Kind string `json:"kind"`
 

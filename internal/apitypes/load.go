@@ -32,7 +32,7 @@ const (
 	CodeFewerRows     = "fewer_rows"
 	CodeUnsureRepeats = "unsure_repeats"
 	CodeStewardOnly   = "steward_only"
-	CodeTooManyStops  = "too_many_stops"
+	CodeTooManyStops  = "too_many_stops" // only from a node of release 0.5.0
 	CodeNoRoom        = "no_room"
 	CodeSchemaChanged = "schema_changed"
 	CodeUndeclaredIDs = "undeclared_ids"
@@ -80,7 +80,7 @@ type LoadTicket struct {
 	Source     string `json:"source,omitempty"`
 	Revision   uint64 `json:"revision"`
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
-	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Every node has release 0.5.0. Until then, a commit may have none of the fields that this release added, such as lacked_columns."`
+	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
 
 	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows with no key may have got their days, before an update by release 0.5.0 or earlier."`
 }
@@ -112,7 +112,7 @@ type CommitRequest struct {
 	SkipRepeats    bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
 	LackedColumns  []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
 	FormerDays     []FormerDays    `json:"former_days,omitempty" doc:"The load stops if one of these days keeps rows that were read in that way."`
-	BesideUnnamed  bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token, or with only_unnamed: the rows that have no source are of a sender of their own."`
+	BesideUnnamed  bool            `json:"beside_unnamed,omitempty" doc:"With a source, or with only_unnamed: the rows that have no source are of a sender of their own."`
 	Final          bool            `json:"final,omitempty" doc:"The source has left, and all of its spans end within the load's years. It need not load later ones."`
 	Restore        string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
@@ -160,14 +160,18 @@ type LoadTrial struct {
 
 // LoadCommit describes a published load.
 type LoadCommit struct {
-	Version    uint64       `json:"version" doc:"The new version of each of the load's blocks."`
+	Version    uint64       `json:"version" doc:"The new version of each of the load's blocks. It is 0 for a source's own token."`
 	Ready      bool         `json:"ready" doc:"Always true: a load that is not yet in force on every shard gets 503."`
 	Outcome    *LoadOutcome `json:"outcome,omitempty" doc:"Only for a steward."`
+	Received   bool         `json:"received,omitempty" doc:"For a source's own token: the load is either published or held for a steward."`
 	IsAnothers bool         `json:"is_anothers,omitempty" doc:"The rows were published by another load that resumes the same one."`
 }
 
 // CodeLoadPublished is for a step of a load that is already published.
 const CodeLoadPublished = "load_published"
+
+// CodeLoadHeld is for a steward's commit of a load that a source's token has committed, and that was held.
+const CodeLoadHeld = "load_held"
 
 // CodeUnknownLoad is for an ID that the node can't read as a load's.
 const CodeUnknownLoad = "unknown_load"

@@ -1,6 +1,11 @@
 package apitypes
 
-import "ration/internal/day"
+import (
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/trim"
+)
 
 // Source describes what one sender has loaded into one table.
 type Source struct {
@@ -10,6 +15,7 @@ type Source struct {
 	Newest   *day.Day     `json:"newest,omitempty" doc:"The last day that it has loaded."`
 	Expected *Expectation `json:"expected,omitempty"`
 	LateDays int          `json:"late_days" doc:"How many of the last 31 days that are due it has not loaded."`
+	Held     int          `json:"held,omitempty" doc:"How many of its loads wait for a steward. Only a steward is told."`
 }
 
 // SourceList holds a dataset's named sources.
@@ -42,4 +48,32 @@ type DeclaredIDs struct {
 	All     bool     `json:"all,omitempty" doc:"Every sender that is not declared otherwise, also later ones, uses the shared IDs."`
 	IDs     string   `json:"ids,omitempty" enum:"shared,own" doc:"With shared, an ID means the same person as in the other such sources. With own, each source's IDs are other people's."`
 	IDsOf   string   `json:"ids_of,omitempty" doc:"A known source, whose IDs they use."`
+}
+
+// A HeldLoad is a load by a source's own token that a guard has stopped. Its rows are not loaded, and the token was not told.
+type HeldLoad struct {
+	Number       uint64    `json:"number"`
+	Source       string    `json:"source"`
+	User         string    `json:"user"`
+	Table        string    `json:"table"`
+	Kind         string    `json:"kind" enum:"replace,append,correct,delete"`
+	From         *day.Day  `json:"from,omitempty" doc:"Absent for a table of patients, as to is."`
+	To           *day.Day  `json:"to,omitempty"`
+	Received     time.Time `json:"received"`
+	Stop         Reason    `json:"stop"`
+	Unacceptable string    `json:"unacceptable,omitempty" doc:"Why it can only be dismissed."`
+}
+
+// HeldLoadList holds the loads that wait for a steward, the oldest first.
+type HeldLoadList struct {
+	Loads []HeldLoad `json:"loads"`
+}
+
+// Acceptance has what a steward adds to a held load's commit.
+type Acceptance struct {
+	AllowFewer  bool       `json:"allow_fewer,omitempty" doc:"As in a commit, like the next three."`
+	AllowNulls  bool       `json:"allow_nulls,omitempty"`
+	SkipRepeats bool       `json:"skip_repeats,omitempty"`
+	MaxLoss     trim.Bound `json:"max_loss,omitempty"`
+	DryRun      bool       `json:"dry_run,omitempty" doc:"Only say what the load would do, or why it would stop."`
 }

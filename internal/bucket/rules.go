@@ -22,7 +22,7 @@ const (
 	DrawsRoom
 	// IsFinal says that the load's source has no span beyond the load's last year. A trial finds any: see Tally.Outlasts.
 	IsFinal
-	// ReturnsDays says that the rows with no source no longer include any that were a source's. Only the catalog reads it.
+	// ReturnsDays says that the rows with no source no longer include any that were a source's. Only release 0.5.0 set it, and only the catalog reads it.
 	ReturnsDays
 	// PairsLargeDays gives a corrected row its place however many of the patient's rows of the day are corrected.
 	PairsLargeDays

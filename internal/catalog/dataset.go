@@ -31,6 +31,7 @@ type Dataset struct {
 	// Sources has the names of the sources, in order of number.
 	Sources []string
 	Senders Senders
+	Held    HeldLoads
 	// IDFormVersion is the catalog version that set IDForm.
 	IDFormVersion uint64
 	// Withdrawn is the version of the last erasure or retirement, and erased that of the last erasure.
@@ -60,6 +61,7 @@ type Dataset struct {
 	feedNumbers   map[feedName]int
 	sourceNumbers map[string]uint32 // by name, in lower case
 	resumptions   []resumption
+	received      *received // nil until a load is held
 
 	lastLoad      uint64 // its version, whatever its kind
 	lastBlockLoad uint64 // its version, once the dataset has begun to migrate

@@ -29,13 +29,16 @@ type Trial struct {
 // CommitDelivery changes all of a load's days at once, and returns the load's version. If the load was decided
 // before, through any node, it returns that outcome. Other nodes learn of the load within a second, or by Announce.
 func (c *Catalog) CommitDelivery(ctx context.Context, actor, dataset string, load Load, trial Trial) (version uint64, err error) {
+	return c.submit(ctx, signed(ctx, actor, deliveryEntry(dataset, load, trial)), decideTimeout)
+}
+
+func deliveryEntry(dataset string, load Load, trial Trial) *catalogpb.Entry {
 	delivery := encodeDelivery(load.Delivery)
 	delivery.SourceName = trial.Source
-	entry := loadEntry(dataset, load, &catalogpb.CommitLoad{
+	return loadEntry(dataset, load, &catalogpb.CommitLoad{
 		Delivery: delivery, Appends: !load.Kind.Folds(), Resumes: load.Resumes, Begun: trial.Version, History: trial.History,
 		Counted: trial.Counted, IdForm: trial.IDForm, IdsOf: trial.IDsOf, Tallies: encodeTallies(trial.Tallies), MaxLoss: uint32(trial.MaxLoss),
 	})
-	return c.submit(ctx, signed(ctx, actor, entry), decideTimeout)
 }
 
 // Announce returns once every reachable node has a version that this node has.
@@ -47,7 +50,7 @@ func (c *Catalog) Announce(ctx context.Context, version uint64) {
 func (v *View) checkTrial(d *Dataset, change *catalogpb.CommitLoad) error {
 	if d.OnSegments() && d.KeepsBlocks() || change.Begun >= v.Version || d.LoadedSince(change.Begun) || d.History(change.Begun) != change.History ||
 		d.SourceNumber(change.Delivery.SourceName) != change.Delivery.Source || !v.StillHasCopiesOf(change.Counted) ||
-		max(d.Created, d.Revision, d.Senders.lastAssigned) > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
+		max(d.Created, d.Revision, d.Senders.lastAssigned, d.Held.lastVersion()) > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
 		return refuse(CodeOvertaken, "the catalog has changed since this load was tried")
 	}
 	return nil

@@ -38,30 +38,33 @@ type FeedDay struct {
 	took uint64
 	// Sender is the ID of the user whose file is all that the feed holds on the day, or 0 if it holds several files.
 	Sender uint32
-	Total  trim.Total // it comes from the rows, so it is secret
+	// These come from the rows, so they are secret. Unnamed counts the rows with no source that stand for this
+	// source's: those that a load with no source took from it, or later those that its last replacement repeated.
+	Total   trim.Total
+	Unnamed int64
 }
 
 func (f FeedDay) appendTo(data []byte) []byte {
-	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, f.Version - f.replaced, f.took, uint64(f.Sender)} {
+	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, f.Version - f.replaced, f.took, uint64(f.Sender), uint64(f.Unnamed)} {
 		data = binary.AppendUvarint(data, number)
 	}
 	return f.Total.AppendTo(data)
 }
 
 func decodeFeedDay(data []byte) FeedDay {
-	var numbers [6]uint64
+	var numbers [7]uint64
 	for i := range numbers {
 		number, length := binary.Uvarint(data)
 		numbers[i], data = number, data[length:]
 	}
-	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], numbers[0] - numbers[3], numbers[4], uint32(numbers[5]), trim.DecodeTotal(data)}
+	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], numbers[0] - numbers[3], numbers[4], uint32(numbers[5]), trim.DecodeTotal(data), int64(numbers[6])}
 }
 
 // versionsAfter returns the versions that a feed's day has after a load. encoding is what it had before, if anything.
 func versionsAfter(encoding []byte, load *Load) (f FeedDay) {
 	if len(encoding) > 0 && load.Kind != bucket.ReplaceAll {
 		before := decodeFeedDay(encoding)
-		f.removed, f.cleared, f.replaced, f.took = before.removed, before.cleared, before.replaced, before.took
+		f.removed, f.cleared, f.replaced, f.took, f.Unnamed = before.removed, before.cleared, before.replaced, before.took, before.Unnamed
 	}
 	if f.Version = load.Version; !load.Appends {
 		f.removed = load.Version
@@ -145,11 +148,12 @@ func (d *Dataset) lastReplaced(table int, of day.Day) uint64 {
 	return slices.Min(versions)
 }
 
-// MayHaveTakenRows reports whether the rows with no source may include a source's, since one load replaced both on one of some days. That is public.
+// MayHaveTakenRows reports whether the rows with no source may include a source's, since one load replaced both on one of some days.
+// That ends once the source has replaced the day, and repeated none of them.
 func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) bool {
 	unnamed := maps.Collect(d.FeedDays(table, 0, days))
 	for of, own := range d.FeedDays(table, source, days) {
-		if own.cleared != 0 && own.cleared == unnamed[of].took {
+		if own.cleared != 0 && own.cleared == unnamed[of].took && (own.replaced == own.cleared || own.Unnamed > 0) {
 			return true
 		}
 	}
@@ -196,8 +200,9 @@ func (d *Dataset) UndoesLoadAfter(load Load, version uint64) bool {
 	return false
 }
 
-// recordFeedDays stores the totals that a load leaves its feed, one for each of its days. It empties any other feed that the load replaces.
-func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) {
+// recordFeedDays takes a tally for each of a load's days, or none, and stores what the load leaves its feed. It empties any other feed that the load replaces.
+func (d *Dataset) recordFeedDays(load Load, sender uint32, tallies []trim.Tally) {
+	totals := d.totalsAfter(load, tallies)
 	if !load.replaces() {
 		sender = 0
 	}
@@ -217,9 +222,13 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 				if encoding := &encodings[placeInPage(of)]; index == own {
 					next := versionsAfter(*encoding, &load)
 					next.Sender, next.Total = sender, totals[of-load.Days.First]
+					if load.Kind == bucket.Replace && load.Source != 0 && len(tallies) == len(totals) {
+						next.Unnamed = tallies[of-load.Days.First].Repeated
+					}
 					*encoding = next.appendTo(make([]byte, 0, 64))
 				} else if len(*encoding) > 0 {
-					*encoding = FeedDay{Version: load.Version, removed: load.Version, cleared: load.Version, replaced: load.Version}.appendTo(nil)
+					taken := decodeFeedDay(*encoding)
+					*encoding = FeedDay{Version: load.Version, removed: load.Version, cleared: load.Version, replaced: load.Version, Unnamed: taken.Unnamed + taken.Total.Stored()}.appendTo(nil)
 				}
 			}
 			return joinFeedPage(&encodings)

@@ -87,7 +87,7 @@ var AnyDays = day.Range{First: 1, Last: 0}
 
 // checkNotRefused repeats a refusal with AnyDays to each later proposal about its load.
 func (m *machine) checkNotRefused(entry *catalogpb.Entry) error {
-	change := entry.GetCommitLoad()
+	change := cmp.Or(entry.GetCommitLoad(), entry.GetHoldLoad().GetLoad())
 	if change == nil {
 		return nil
 	}
@@ -122,19 +122,20 @@ func (v *View) commitLoad(entry *catalogpb.Entry) error {
 	change := entry.GetCommitLoad()
 	v.lastLoad = v.Version
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
-		load := Load{
-			Version: v.Version, ID: change.LoadId, Days: day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)},
-			Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests), Steward: entry.Actor,
-			Delivery: decodeDelivery(change.Delivery), unixMillis: entry.UnixMillis,
-		}
-		if load.Appends && change.Delivery == nil {
-			load.Kind = bucket.Append
-		}
+		load := v.loadOf(entry, change)
 		if err := v.checkLoad(d, load.Days, change); err != nil {
 			return err
 		}
 		if _, err := d.addSource(change.Delivery.GetSourceName()); err != nil {
 			return err
+		}
+		if wasHeld, err := d.settleAccepted(load, change); err != nil {
+			return err
+		} else if !wasHeld {
+			d.noteDecided(load, change)
+			if d.received != nil {
+				d.noteReceived(load, change.Delivery.GetSourceName())
+			}
 		}
 		if !load.Kind.Withdraws() {
 			d.Senders.noteSent(change.Delivery.GetSourceName(), load.Kind == bucket.ReplaceAll && v.Allows(Release060))
@@ -143,6 +144,18 @@ func (v *View) commitLoad(entry *catalogpb.Entry) error {
 		d.commitLoad(load, change, cmp.Or(v.UserNamed(entry.Actor), &User{}).ID)
 		return nil
 	})
+}
+
+func (v *View) loadOf(entry *catalogpb.Entry, change *catalogpb.CommitLoad) Load {
+	load := Load{
+		Version: v.Version, ID: change.LoadId, Days: day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)},
+		Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests), Steward: entry.Actor,
+		Delivery: decodeDelivery(change.Delivery), unixMillis: entry.UnixMillis,
+	}
+	if load.Appends && change.Delivery == nil {
+		load.Kind = bucket.Append
+	}
+	return load
 }
 
 func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoad) error {
@@ -169,13 +182,17 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 	return d.CheckBase(days, LoadBase{Begun: change.Begun, History: change.History, Alone: change.Alone})
 }
 
-// commitLoad records a load that has passed every check.
-func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uint32) {
-	d.Closed, d.lastLoad = 0, load.Version
+// noteDecided records what follows from a load whether it is committed or held.
+func (d *Dataset) noteDecided(load Load, change *catalogpb.CommitLoad) {
 	d.setIDForm(change.IdsOf, change.IdForm, load.Version)
 	if load.Resumes != 0 {
 		d.resumptions = append(slices.Clip(d.resumptions), resumption{load.Resumes, load.Version})
 	}
+}
+
+// commitLoad records a load that has passed every check.
+func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uint32) {
+	d.Closed, d.lastLoad = 0, load.Version
 	tallies := decodeTallies(change.Tallies)
 	isMeasured := len(tallies) == load.Days.Len()
 	if load.bound = d.NewestLossBound(); isMeasured {
@@ -184,7 +201,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 	if load.Kind.Withdraws() {
 		d.noteWithdrawal(load)
 	} else {
-		d.recordFeedDays(load, sender, d.totalsAfter(load, tallies))
+		d.recordFeedDays(load, sender, tallies)
 	}
 	d.add(load, isMeasured)
 }

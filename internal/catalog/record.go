@@ -99,6 +99,10 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Ch
 		}
 	case *catalogpb.Entry_DeleteDataset:
 		r.Kind, r.Dataset = deletionNames[change.DeleteDataset.Step], change.DeleteDataset.Dataset
+	case *catalogpb.Entry_HoldLoad:
+		r.Kind, r.Dataset, r.Sources = "hold_load", change.HoldLoad.Load.Dataset, []string{change.HoldLoad.Load.Delivery.GetSourceName()}
+	case *catalogpb.Entry_DismissLoad:
+		r.Kind, r.Dataset = "dismiss_load", change.DismissLoad.Dataset
 	case *catalogpb.Entry_StopLoad:
 		r.Kind = "stop_load"
 	case *catalogpb.Entry_DeclareIds:

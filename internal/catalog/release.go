@@ -92,6 +92,7 @@ func (v *View) raiseRelease(change *catalogpb.RaiseRelease) error {
 	}
 	if !v.Allows(Release060) && Release(change.Release) >= Release060 {
 		v.keepEarlierSenders()
+		v.HoldsLoadsFrom = v.Version
 	}
 	v.Release = max(v.Release, Release(change.Release))
 	for _, dataset := range before {

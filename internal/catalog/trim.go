@@ -36,7 +36,7 @@ func (d *Dataset) totalsAfter(load Load, tallies []trim.Tally) []trim.Total {
 // A stated bound other than 0 replaces the dataset's. If it is lower, every year of every feed must meet it.
 func (d *Dataset) ExcessLoss(load Load, tallies []trim.Tally, stated trim.Bound) *trim.Excess {
 	bound, after := cmp.Or(stated, d.NewestLossBound(), trim.Default), *d
-	after.recordFeedDays(load, 0, d.totalsAfter(load, tallies))
+	after.recordFeedDays(load, 0, tallies)
 	excess := after.checkYears(load.Table, load.Source, load.Days, bound)
 	if bound < d.NewestLossBound() {
 		for _, f := range after.feeds {

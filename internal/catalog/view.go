@@ -43,6 +43,8 @@ type View struct {
 	WindsDown bool
 	// Release is the oldest among the nodes.
 	Release Release
+	// HoldsLoadsFrom is the version that raised it to Release060, or 0 if none had to.
+	HoldsLoadsFrom uint64
 	// RemovedNodeHasKey is true from a node's removal until the receipt key is rotated.
 	RemovedNodeHasKey bool
 	// Losses say what is lost for good, until a steward acknowledges them.
@@ -116,7 +118,13 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_DeleteDataset:
 		err = next.deleteDataset(change.DeleteDataset)
 	case *catalogpb.Entry_StopLoad:
-		err = next.noteStop(entry)
+		if v.UserNamed(entry.Actor) == nil { // it is only for the record
+			err = unknownUser(entry.Actor)
+		}
+	case *catalogpb.Entry_HoldLoad:
+		err = next.holdLoad(entry)
+	case *catalogpb.Entry_DismissLoad:
+		err = next.alterDataset(change.DismissLoad.Dataset, func(d *Dataset) error { return d.dismissLoad(next.Version, change.DismissLoad) })
 	case *catalogpb.Entry_DeclareIds:
 		err = next.alterDataset(change.DeclareIds.Dataset, func(d *Dataset) error { return d.declareIDs(next.Version, change.DeclareIds) })
 	case *catalogpb.Entry_ExpectSources:

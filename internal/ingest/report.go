@@ -68,7 +68,6 @@ const (
 	OverDays
 	OverSpans
 	OthersPatient
-	NoReserve
 	problemCount
 )
 
@@ -93,7 +92,6 @@ var problems = [problemCount]struct{ code, outcome string }{
 	OverDays:       {"over_days", "beyond days_per_year: dropped"},
 	OverSpans:      {"over_spans", "beyond rows_per_year: dropped"},
 	OthersPatient:  {"others_patient", "the patient's row is another source's: this one counts only once that is gone"},
-	NoReserve:      {"no_reserve", "the patient's row is another source's: dropped, so send it again once every node is upgraded"},
 }
 
 // String says what was wrong and what was done about it.

@@ -125,6 +125,8 @@ type Entry struct {
 	//	*Entry_ExpectSources
 	//	*Entry_StopLoad
 	//	*Entry_DeclareIds
+	//	*Entry_HoldLoad
+	//	*Entry_DismissLoad
 	//	*Entry_DeleteDataset
 	//	*Entry_Restate
 	//	*Entry_DeclineVault
@@ -512,6 +514,24 @@ func (x *Entry) GetDeclareIds() *DeclareIDs {
 	return nil
 }
 
+func (x *Entry) GetHoldLoad() *HoldLoad {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_HoldLoad); ok {
+			return x.HoldLoad
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetDismissLoad() *DismissLoad {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_DismissLoad); ok {
+			return x.DismissLoad
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetDeleteDataset() *DeleteDataset {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_DeleteDataset); ok {
@@ -667,6 +687,14 @@ type Entry_DeclareIds struct {
 	DeclareIds *DeclareIDs `protobuf:"bytes,140,opt,name=declare_ids,json=declareIds,proto3,oneof"`
 }
 
+type Entry_HoldLoad struct {
+	HoldLoad *HoldLoad `protobuf:"bytes,141,opt,name=hold_load,json=holdLoad,proto3,oneof"`
+}
+
+type Entry_DismissLoad struct {
+	DismissLoad *DismissLoad `protobuf:"bytes,142,opt,name=dismiss_load,json=dismissLoad,proto3,oneof"`
+}
+
 type Entry_DeleteDataset struct {
 	DeleteDataset *DeleteDataset `protobuf:"bytes,75,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
 }
@@ -740,6 +768,10 @@ func (*Entry_ExpectSources) isEntry_Change() {}
 func (*Entry_StopLoad) isEntry_Change() {}
 
 func (*Entry_DeclareIds) isEntry_Change() {}
+
+func (*Entry_HoldLoad) isEntry_Change() {}
+
+func (*Entry_DismissLoad) isEntry_Change() {}
 
 func (*Entry_DeleteDataset) isEntry_Change() {}
 
@@ -1888,7 +1920,7 @@ func (x *SetProviderKeys) GetBaseVersion() uint64 {
 	return 0
 }
 
-// StopLoad records that a guard has stopped a load by the actor, who is a source's own user.
+// StopLoad records that a guard has stopped a load by the actor, who is a source's own user, before every node knew HoldLoad.
 type StopLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1925,6 +1957,130 @@ func (*StopLoad) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
+// HoldLoad keeps a load for the stewards, in place of its commit. See catalog.HeldLoad.
+type HoldLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no parcels and no tallies.
+	Load *CommitLoad `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	// These come from the rows, so they are secret.
+	Reason        *Outcome `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Request       []byte   `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Begun         uint64   `protobuf:"varint,4,opt,name=begun,proto3" json:"begun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldLoad) Reset() {
+	*x = HoldLoad{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldLoad) ProtoMessage() {}
+
+func (x *HoldLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldLoad.ProtoReflect.Descriptor instead.
+func (*HoldLoad) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HoldLoad) GetLoad() *CommitLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *HoldLoad) GetReason() *Outcome {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *HoldLoad) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *HoldLoad) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+// DismissLoad gives up a held load.
+type DismissLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	LoadId        uint64                 `protobuf:"varint,2,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissLoad) Reset() {
+	*x = DismissLoad{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissLoad) ProtoMessage() {}
+
+func (x *DismissLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissLoad.ProtoReflect.Descriptor instead.
+func (*DismissLoad) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DismissLoad) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *DismissLoad) GetLoadId() uint64 {
+	if x != nil {
+		return x.LoadId
+	}
+	return 0
+}
+
 type AddToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -1937,7 +2093,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2105,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2118,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddToken) GetUser() string {
@@ -1997,7 +2153,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2165,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2178,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -2053,7 +2209,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2221,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2234,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -2127,7 +2283,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2295,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2308,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -2214,7 +2370,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2382,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2395,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -2325,7 +2481,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2493,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2506,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Configure) GetDataset() string {
@@ -2404,14 +2560,16 @@ type CommitLoad struct {
 	// Set if the dataset is on segments.
 	Delivery *Delivery `protobuf:"bytes,72,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// The catalog.IDs.Owner of the IDs that id_form describes.
-	IdsOf         string `protobuf:"bytes,140,opt,name=ids_of,json=idsOf,proto3" json:"ids_of,omitempty"`
+	IdsOf string `protobuf:"bytes,140,opt,name=ids_of,json=idsOf,proto3" json:"ids_of,omitempty"`
+	// The load was held, and a steward has accepted it.
+	Accepts       bool `protobuf:"varint,141,opt,name=accepts,proto3" json:"accepts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2581,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2594,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -2565,6 +2723,13 @@ func (x *CommitLoad) GetIdsOf() string {
 	return ""
 }
 
+func (x *CommitLoad) GetAccepts() bool {
+	if x != nil {
+		return x.Accepts
+	}
+	return false
+}
+
 // See catalog.Delivery.
 type Delivery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2588,7 +2753,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2765,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2778,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -2708,7 +2873,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2885,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2898,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -2792,7 +2957,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2969,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2982,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -2870,7 +3035,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3047,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3060,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -2958,7 +3123,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3135,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3148,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -3061,7 +3226,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3238,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3251,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -3138,7 +3303,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3315,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3328,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -3225,7 +3390,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3402,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3415,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -3294,7 +3459,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3471,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3484,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -3349,7 +3514,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3526,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3539,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -3408,7 +3573,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3585,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3598,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -3462,7 +3627,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3639,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3652,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -3520,7 +3685,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3697,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3710,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -3589,7 +3754,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3766,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3779,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -3649,7 +3814,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3826,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3839,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -3697,7 +3862,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3874,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3887,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -3752,7 +3917,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3929,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3942,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -3814,7 +3979,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3991,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +4004,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Node) GetId() uint32 {
@@ -3887,7 +4052,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4064,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4077,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -3932,7 +4097,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4109,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4122,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -3981,7 +4146,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4158,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4171,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -4062,7 +4227,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4239,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4252,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -4150,7 +4315,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x82\x13\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xff\x13\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -4200,7 +4365,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x0eexpect_sources\x18I \x01(\v2\x1d.ration.catalog.ExpectSourcesH\x00R\rexpectSources\x127\n" +
 	"\tstop_load\x18J \x01(\v2\x18.ration.catalog.StopLoadH\x00R\bstopLoad\x12>\n" +
 	"\vdeclare_ids\x18\x8c\x01 \x01(\v2\x1a.ration.catalog.DeclareIDsH\x00R\n" +
-	"declareIds\x12F\n" +
+	"declareIds\x128\n" +
+	"\thold_load\x18\x8d\x01 \x01(\v2\x18.ration.catalog.HoldLoadH\x00R\bholdLoad\x12A\n" +
+	"\fdismiss_load\x18\x8e\x01 \x01(\v2\x1b.ration.catalog.DismissLoadH\x00R\vdismissLoad\x12F\n" +
 	"\x0edelete_dataset\x18K \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDataset\x124\n" +
 	"\arestate\x18\xa0\x01 \x01(\v2\x17.ration.catalog.RestateH\x00R\arestate\x12D\n" +
 	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVaultB\b\n" +
@@ -4302,7 +4469,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\n" +
 	"\n" +
-	"\bStopLoad\"e\n" +
+	"\bStopLoad\"\x9b\x01\n" +
+	"\bHoldLoad\x12.\n" +
+	"\x04load\x18\x01 \x01(\v2\x1a.ration.catalog.CommitLoadR\x04load\x12/\n" +
+	"\x06reason\x18\x02 \x01(\v2\x17.ration.catalog.OutcomeR\x06reason\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\x12\x14\n" +
+	"\x05begun\x18\x04 \x01(\x04R\x05begun\"@\n" +
+	"\vDismissLoad\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
+	"\aload_id\x18\x02 \x01(\x04R\x06loadId\"e\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\x05token\x18\x02 \x01(\v2\x15.ration.catalog.TokenR\x05token\x12\x18\n" +
@@ -4340,7 +4515,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xc4\x04\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xdf\x04\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -4361,7 +4536,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\atallies\x18F \x03(\v2\x15.ration.catalog.TallyR\atallies\x12\x19\n" +
 	"\bmax_loss\x18G \x01(\rR\amaxLoss\x124\n" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdelivery\x12\x16\n" +
-	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOfB\x0f\n" +
+	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOf\x12\x19\n" +
+	"\aaccepts\x18\x8d\x01 \x01(\bR\aacceptsB\x0f\n" +
 	"\r_base_version\"\xb0\x02\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
@@ -4506,7 +4682,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(*Entry)(nil),             // 1: ration.catalog.Entry
@@ -4528,55 +4704,57 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*GroupRoles)(nil),        // 17: ration.catalog.GroupRoles
 	(*SetProviderKeys)(nil),   // 18: ration.catalog.SetProviderKeys
 	(*StopLoad)(nil),          // 19: ration.catalog.StopLoad
-	(*AddToken)(nil),          // 20: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 21: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 22: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 23: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 24: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 25: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 26: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 27: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 28: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 29: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 30: ration.catalog.Parcel
-	(*Tally)(nil),             // 31: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 32: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 33: ration.catalog.Arrange
-	(*Settle)(nil),            // 34: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 35: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 36: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 37: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 38: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 39: ration.catalog.Barrier
-	(*Restore)(nil),           // 40: ration.catalog.Restore
-	(*RotateKey)(nil),         // 41: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 42: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 43: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 44: ration.catalog.Node
-	(*Members)(nil),           // 45: ration.catalog.Members
-	(*Batch)(nil),             // 46: ration.catalog.Batch
-	(*Outcome)(nil),           // 47: ration.catalog.Outcome
-	(*Exchange)(nil),          // 48: ration.catalog.Exchange
-	nil,                       // 49: ration.catalog.Settle.DisksEntry
+	(*HoldLoad)(nil),          // 20: ration.catalog.HoldLoad
+	(*DismissLoad)(nil),       // 21: ration.catalog.DismissLoad
+	(*AddToken)(nil),          // 22: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 23: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 24: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 25: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 26: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 27: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 28: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 29: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 30: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 31: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 32: ration.catalog.Parcel
+	(*Tally)(nil),             // 33: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 34: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 35: ration.catalog.Arrange
+	(*Settle)(nil),            // 36: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 37: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 38: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 39: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 40: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 41: ration.catalog.Barrier
+	(*Restore)(nil),           // 42: ration.catalog.Restore
+	(*RotateKey)(nil),         // 43: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 44: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 45: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 46: ration.catalog.Node
+	(*Members)(nil),           // 47: ration.catalog.Members
+	(*Batch)(nil),             // 48: ration.catalog.Batch
+	(*Outcome)(nil),           // 49: ration.catalog.Outcome
+	(*Exchange)(nil),          // 50: ration.catalog.Exchange
+	nil,                       // 51: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	6,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
 	11, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	20, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	21, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	22, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	25, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	26, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	32, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	33, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	38, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	39, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	41, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	43, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	34, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	35, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	37, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	40, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	22, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	23, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	24, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	27, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	28, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	34, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	35, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	40, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	41, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	43, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	45, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	36, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	37, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	39, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	42, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	15, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
 	14, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
 	16, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
@@ -4584,42 +4762,46 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	7,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	9,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	8,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	42, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	44, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
 	4,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	23, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	24, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	28, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	25, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	26, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	30, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
 	19, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	29, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
-	5,  // 31: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	2,  // 32: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
-	3,  // 33: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	0,  // 34: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	33, // 35: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	11, // 36: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	7,  // 37: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	9,  // 38: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	10, // 39: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	12, // 40: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	13, // 41: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	13, // 42: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	17, // 43: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	10, // 44: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	27, // 45: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	47, // 46: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	31, // 47: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	27, // 48: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	30, // 49: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	44, // 50: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	45, // 51: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	49, // 52: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	36, // 53: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	1,  // 54: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	31, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	20, // 31: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
+	21, // 32: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
+	5,  // 33: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	2,  // 34: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
+	3,  // 35: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
+	0,  // 36: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	35, // 37: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	11, // 38: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	7,  // 39: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	9,  // 40: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	10, // 41: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	12, // 42: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	13, // 43: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	13, // 44: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	17, // 45: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	28, // 46: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	49, // 47: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	10, // 48: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	29, // 49: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	49, // 50: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	33, // 51: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	29, // 52: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	32, // 53: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	46, // 54: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	47, // 55: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	51, // 56: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	38, // 57: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	1,  // 58: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -4659,19 +4841,21 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ExpectSources)(nil),
 		(*Entry_StopLoad)(nil),
 		(*Entry_DeclareIds)(nil),
+		(*Entry_HoldLoad)(nil),
+		(*Entry_DismissLoad)(nil),
 		(*Entry_DeleteDataset)(nil),
 		(*Entry_Restate)(nil),
 		(*Entry_DeclineVault)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,7 @@ func (l *loadSteps) begin(c *call) (end func()) {
 func (s *Server) addLoadRoutes() {
 	const loaders = catalog.Steward | catalog.Source
 	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
+	s.addHeldLoadRoutes(loads)
 
 	s.handle(route{
 		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,

@@ -58,10 +58,29 @@ func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
 			list.Sources = append(list.Sources, apitypes.Source{Name: name, IDsOf: dataset.IDsOf(name).Owner})
 		}
 	}
+	if c.user.Roles.Has(catalog.Steward) { // a hold depends on the rows
+		list.Sources = withHeldLoads(list.Sources, dataset)
+	}
 	slices.SortFunc(list.Sources, func(a, b apitypes.Source) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Table, b.Table))
 	})
 	return list, nil
+}
+
+// withHeldLoads counts each held load in its source's line for its table, which it adds if there is none.
+func withHeldLoads(sources []apitypes.Source, dataset *catalog.Dataset) []apitypes.Source {
+	for _, held := range dataset.Held.Open() {
+		table := dataset.Schema.Tables[held.Table].Name
+		index := slices.IndexFunc(sources, func(s apitypes.Source) bool {
+			return strings.EqualFold(s.Name, held.SourceName) && (s.Table == table || s.Table == "")
+		})
+		if index < 0 {
+			index, sources = len(sources), append(sources, apitypes.Source{Name: held.SourceName, IDsOf: dataset.IDsOf(held.SourceName).Owner})
+		}
+		sources[index].Table = table
+		sources[index].Held++
+	}
+	return sources
 }
 
 func (s *Server) expectSources(c *call, in apitypes.ExpectedSources) (list apitypes.SourceList, _ error) {

@@ -98,6 +98,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("blocks_lost", "Whether every copy of some day is lost.", oneIf(len(blocks.Lost) > 0), nil)
 	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.missingAnswers.Load() > 0), nil)
 	for _, dataset := range view.Datasets() {
+		gauge("held_loads", "Loads by sources' tokens that were stopped, and wait for a steward.", float64(len(dataset.Held.Open())), prometheus.Labels{"dataset": dataset.Schema.Name})
 		for _, expected := range dataset.Expectations() {
 			gauge("source_late_days", "Recent days that an expected source has not loaded in time.", float64(dataset.Late(expected, time.Now()).Days),
 				prometheus.Labels{"dataset": dataset.Schema.Name, "table": dataset.Schema.Tables[expected.Table].Name, "source": expected.Source})

@@ -208,6 +208,10 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		found.add(nothing, `%s: see docs/recovery.md, then run "ration cluster acknowledge"`, loss)
 	}
 	for _, dataset := range view.Datasets() {
+		if held := dataset.Held.Open(); len(held) > 0 {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(`%s has held loads (%d, the oldest from %s), whose rows are missing until a steward settles them: see "ration source held %[1]s"`,
+				dataset.Schema.Name, len(held), held[0].SourceName))
+		}
 		for _, expected := range dataset.Expectations() {
 			if late := dataset.Late(expected, time.Now()); late.Days > 0 {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("a source of %s is late: %s", dataset.Schema.Name, late))

@@ -49,7 +49,7 @@ func (t *trial) checkColumns() error {
 				return stop(apitypes.CodeFewerRows, "the file lacks a column, or values in it, and would remove the stored ones on %s; "+
 					"export that column too, or give --allow-fewer", t.quoteDay(of))
 			case wiped == 0 && t.table(t.dataset).HasSpans() && t.Kind == bucket.Correct: // the span has left that year
-			case t.load.Rules == 0 || t.request.AllowNulls: // older nodes gather no evidence
+			case t.request.AllowNulls:
 			case !valued.Has(position) && sent >= fewRows, !found.valued.Has(position) && wiped >= fewRows && 2*wiped > t.days[i].replaced:
 				return stop(apitypes.CodeFewerRows, "%s has no value in any of the file's rows of %s, where it would remove the stored ones; "+
 					"check the export, or give --allow-bad-values", column.Name, t.quoteDay(of))

@@ -7,7 +7,6 @@ import (
 
 	"ration/client/load"
 	"ration/internal/budget"
-	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/schema"
 )
@@ -36,19 +35,6 @@ func TestAColumnThatWasAddedBeforeTheFirstLoadDoublesNoRow(t *testing.T) {
 	c.header += ",later"
 	_, err := c.load(t.Context(), 1, true, "1,2020-12-01,true,true")
 	c.stopsAsUnsure("may be the same visits", err)
-}
-
-func TestALoadDuringAnUpgradeWipesNoAddedColumn(t *testing.T) {
-	t.Parallel()
-	c := &cluster{T: t, header: "id,date,n,later", catalogs: catalogtest.FoundedBy(t, catalog.Release040, 3, 1, 3)}
-	c.declareLater()
-	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,true,true"))
-	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,true,"))
-
-	c.header = "id,date,n"
-	c.editCommits(func(fields map[string]any) { fields["allow_fewer"] = true }) // a node of release 0.4.0 has no such guard
-	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,true"))
-	c.loaded(c.loadDay(first+1, false, []string{"1,2020-12-02,true"}))
 }
 
 func TestTheOldCommandLoadsNoDatesThatItMisreads(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
@@ -16,37 +17,64 @@ import (
 )
 
 // Commit publishes a load, all of whose days must have been uploaded. Only a refusal among apitypes.LoadRefusals is final.
+// If a guard stops a token's load, the catalog holds it, and the reply is the same.
 func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (reply apitypes.LoadCommit, err error) {
 	dataset, t, err := s.open(ctx, user, dataset, id)
 	if err != nil {
 		return reply, err
 	}
 	defer s.store.BeginStep(t.Dataset, t.loadID())()
+	c := newCandidate(t, user, request)
 	if reply.Version = published(dataset, t); reply.Version == 0 {
-		reply, err = s.decide(ctx, &candidate{ticket: t, user: user, request: request})
+		reply, err = s.decide(ctx, c)
 	}
-	if refusal, ok := errors.AsType[*apitypes.Error](s.explainCommit(t, err)); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
+	if refusal := asStop(s.explainCommit(t, err)); refusal != nil {
 		reply.Version, err = s.refuse(ctx, user, t, &catalog.Error{Code: refusal.Code, Message: refusal.Message})
 	}
 	if err != nil {
 		return reply, s.explainCommit(t, err)
 	}
-	s.catalog.Announce(ctx, reply.Version)
-	dataset = s.catalog.View().DatasetByID(t.Dataset)
-	if loads := dataset.AsOf(reply.Version).Loads; reply.Outcome == nil && loads[len(loads)-1].ID == t.loadID() {
-		reply.Outcome = &apitypes.LoadOutcome{Counts: loads[len(loads)-1].Counts} // an earlier copy of the request has committed it
-	}
-	reply.IsAnothers = reply.Outcome == nil
-	if !seesCounts(user) {
+	err = s.awaitInForce(ctx, t.Dataset, t.Days, reply.Version)
+	view := s.catalog.View()
+	dataset = view.DatasetByID(t.Dataset)
+	reply.Ready, reply.IsAnothers = err == nil, !dataset.HasReceived(t.loadID())
+	switch held := dataset.Held.At(reply.Version); {
+	case hidesVersions(view, user):
+		awaitStep(ctx, c.triedAt)
+		reply.Version, reply.Outcome, reply.Received = 0, nil, true
+	case isToken(user):
 		reply.Outcome = nil
+	case held != nil && !held.IsAccepted:
+		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadHeld, `this load was stopped, and held as number %d: see "ration source held %s"`, held.Version, dataset.Schema.Name)
+	case reply.Outcome == nil && !reply.IsAnothers: // an earlier copy of the request has committed it
+		reply.Outcome = new(apitypes.LoadOutcome)
+		if load := dataset.LoadOf(t.loadID(), t.Days.First); load != nil {
+			reply.Outcome.Counts = load.Counts
+		}
 	}
-	changed := t.Days
-	if changed == day.UndatedRange {
-		changed = dataset.LoadedDays()
-	}
-	err = s.ledger.AwaitLoad(ctx, dataset, changed, reply.Version)
-	reply.Ready = err == nil
 	return reply, err
+}
+
+func newCandidate(t ticket, user *catalog.User, request apitypes.CommitRequest) *candidate {
+	return &candidate{ticket: t, user: user, request: request, waivesUnnamed: request.SkipRepeats && !isToken(user), triedAt: time.Now()}
+}
+
+// awaitInForce returns once no job on some days can be charged without what a version did to them.
+func (s *Service) awaitInForce(ctx context.Context, id uint32, days day.Range, version uint64) error {
+	s.catalog.Announce(ctx, version)
+	dataset := s.catalog.View().DatasetByID(id)
+	if days == day.UndatedRange {
+		days = dataset.LoadedDays()
+	}
+	return s.ledger.AwaitLoad(ctx, dataset, days, version)
+}
+
+// asStop returns the final refusal that an error is, or nil.
+func asStop(err error) *apitypes.Error {
+	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
+		return refusal
+	}
+	return nil
 }
 
 // explainCommit is explain, and also makes it final that a retirement has overtaken the load.
@@ -58,9 +86,12 @@ func (s *Service) explainCommit(t ticket, err error) error {
 	return explain(err)
 }
 
-// published returns the version of a load, or of another that resumes the same. It is 0 if this node knows of none.
+// published returns the version at which a load was committed or held, or that of another that resumes the same. It is 0 if this node knows of none.
 func published(dataset *catalog.Dataset, t ticket) uint64 {
 	own, first := t.loadID(), t.firstID()
+	if held := cmp.Or(dataset.Held.WithID(own), dataset.Held.WithID(first)); held != nil {
+		return held.Version
+	}
 	for i := len(dataset.Loads) - 1; i >= 0; i-- {
 		if load := &dataset.Loads[i]; load.ID == own || load.ID == first {
 			return load.Version
@@ -96,45 +127,7 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 	defer place.leave()
 	_ = s.catchUp(ctx, place.catalogVersion) // or else the trial is overtaken
 	for {
-		view := s.catalog.View()
-		dataset := view.DatasetByID(c.Dataset)
-		if dataset.IsDeleted() { // the catalog would take the load for one of the next dataset of that name
-			return reply, errDeleted
-		}
-		if reply.Version = published(dataset, c.ticket); reply.Version != 0 {
-			return reply, nil
-		}
-		if err := checkStops(view.User(c.user.ID)); err != nil {
-			return reply, err
-		}
-		if err := view.CheckNewDays(dataset, c.Days); err != nil { // before any lost file is given up
-			return reply, stop(apitypes.CodeLoadConflict, "%v", err)
-		}
-		c.follow(view)
-		if err := cmp.Or(c.checkIDs(view, dataset), c.checkOrder(dataset)); err != nil {
-			return reply, err
-		}
-		var tried *trial
-		if place.holdDuring(func() { tried, err = s.try(ctx, dataset, c) }); err != nil {
-			return reply, err
-		}
-		if err := tried.check(); err != nil {
-			return reply, cmp.Or(s.noteStop(ctx, c.user), err)
-		}
-		if givesUpFiles(tried.byBucket) {
-			if place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) }); err != nil {
-				return reply, err
-			}
-			continue
-		}
-		reply.Version, err = s.catalog.CommitDelivery(ctx, c.user.Name, dataset.Schema.Name, c.load, tried.forCatalog(view.Version))
-		if !isOvertaken(err) {
-			if err == nil && s.isCommittedAs(c, reply.Version) {
-				reply.Outcome = tried.outcome()
-			}
-			if isRefusal(err) { // as of a load that was abandoned, whose trial must leave the same record whatever it found
-				err = cmp.Or(s.noteStop(ctx, c.user), err)
-			}
+		if reply, err = s.decideOn(ctx, s.catalog.View(), place, c); !isOvertaken(err) {
 			return reply, err
 		}
 		if err := cmp.Or(s.catalog.Confirm(ctx), s.countCopies(ctx, c)); err != nil {
@@ -143,13 +136,84 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 	}
 }
 
-func givesUpFiles(trials []segmentstore.Trial) bool {
-	return slices.ContainsFunc(trials, func(found segmentstore.Trial) bool { return found.GivesUpFiles })
+// decideOn is one try of decide, which a later load than a view's may overtake.
+func (s *Service) decideOn(ctx context.Context, view *catalog.View, place place, c *candidate) (reply apitypes.LoadCommit, err error) {
+	dataset := view.DatasetByID(c.Dataset)
+	if dataset.IsDeleted() { // the catalog would take the load for one of the next dataset of that name
+		return reply, errDeleted
+	}
+	if reply.Version = c.decidedAt(dataset); reply.Version != 0 {
+		return reply, nil
+	}
+	c.follow(view)
+	if err := c.checkPlace(view, knownTo(c.user, dataset)); err != nil { // before any lost file is given up
+		return reply, err
+	}
+	var tried *trial
+	place.holdDuring(func() { tried, err = s.try(ctx, dataset, c) })
+	if c.triedAt = time.Now(); err == nil && tried.hasKeyTwice {
+		return reply, errKeyTwice
+	}
+	if err == nil && isToken(c.user) { // whose load may rest on one that was held
+		err = c.checkPlace(view, dataset)
+	}
+	if err == nil {
+		err = tried.check()
+	}
+	switch why := asStop(err); {
+	case why != nil && why.Code != apitypes.CodeLoadIncomplete && isToken(c.user):
+		reply.Version, err = s.hold(ctx, view, c, why)
+	case err != nil:
+	case givesUpFiles(tried.byBucket):
+		place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) })
+		err = cmp.Or[error](err, &catalog.Error{Code: catalog.CodeOvertaken})
+	default:
+		return s.publish(ctx, view, tried)
+	}
+	return reply, err
 }
 
-func isRefusal(err error) bool {
-	refusal, ok := errors.AsType[*catalog.Error](err)
-	return ok && apitypes.LoadRefusals[refusal.Code] != 0
+var errKeyTwice = stop(apitypes.CodeUnsureRepeats, "two rows of the file have the same key, and a key names one row; keep only the newer row, or export a key that differs between all rows")
+
+// decidedAt returns the version at which another request has done what this one is to do, or 0.
+func (c *candidate) decidedAt(dataset *catalog.Dataset) uint64 {
+	if c.accepts == 0 {
+		return published(dataset, c.ticket)
+	}
+	if held := dataset.Held.At(c.accepts); held.IsAccepted {
+		return held.Settled
+	}
+	return 0
+}
+
+// checkPlace refuses a load that can't be the next of a dataset. It goes by which loads there were, and by no row.
+func (c *candidate) checkPlace(view *catalog.View, dataset *catalog.Dataset) error {
+	if c.accepts != 0 {
+		if err := dataset.Held.At(c.accepts).CheckAcceptable(dataset); err != nil {
+			return explain(err)
+		}
+	}
+	if err := cmp.Or(view.CheckNewDays(dataset, c.Days), c.check(dataset), c.checkYears(dataset)); err != nil {
+		return stop(apitypes.CodeLoadConflict, "%v", err)
+	}
+	return cmp.Or(c.checkIDs(view, dataset), c.checkOrder(dataset), c.checkUnnamedInUpgrade(view, dataset))
+}
+
+// publish commits a load that has passed its trial on a view's loads.
+func (s *Service) publish(ctx context.Context, view *catalog.View, tried *trial) (reply apitypes.LoadCommit, err error) {
+	commit, found := s.catalog.CommitDelivery, tried.forCatalog(tried.dataset, view.Version)
+	if found.Tallies = tried.tallies; tried.accepts != 0 {
+		commit = s.catalog.AcceptDelivery
+	}
+	reply.Version, err = commit(ctx, tried.user.Name, tried.dataset.Schema.Name, tried.load, found)
+	if err == nil && s.isCommittedAs(tried.candidate, reply.Version) {
+		reply.Outcome = tried.outcome()
+	}
+	return reply, err
+}
+
+func givesUpFiles(trials []segmentstore.Trial) bool {
+	return slices.ContainsFunc(trials, func(found segmentstore.Trial) bool { return found.GivesUpFiles })
 }
 
 func isOvertaken(err error) bool {
@@ -160,7 +224,7 @@ func isOvertaken(err error) bool {
 // isCommittedAs is false if another copy of the request has committed the load, after a trial of its own.
 func (s *Service) isCommittedAs(c *candidate, version uint64) bool {
 	loads := s.catalog.View().DatasetByID(c.Dataset).AsOf(version).Loads
-	return loads[len(loads)-1].Seed == c.load.Seed
+	return len(loads) > 0 && loads[len(loads)-1].Seed == c.load.Seed
 }
 
 // assemble checks a candidate's request, and fills in its load.
@@ -177,7 +241,7 @@ func (s *Service) assemble(c *candidate) (err error) {
 	if c.load.Parcels, err = s.unseal(c.ticket, c.request.Parts); err != nil {
 		return err
 	}
-	dataset := s.catalog.View().DatasetByID(c.Dataset)
+	dataset := knownTo(c.user, s.catalog.View().DatasetByID(c.Dataset))
 	return cmp.Or(c.checkAhead(dataset), c.checkRequest(dataset))
 }
 
@@ -201,13 +265,17 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if err != nil {
 		return reply, err
 	}
-	c := &candidate{ticket: t, user: steward, request: request}
+	return s.tryAlone(ctx, newCandidate(t, steward, request))
+}
+
+// tryAlone tries a load outside the queue.
+func (s *Service) tryAlone(ctx context.Context, c *candidate) (reply apitypes.LoadTrial, _ error) {
 	if err := s.assemble(c); err != nil {
 		return reply, err
 	}
 	view := s.catalog.View()
 	c.follow(view)
-	dataset = view.DatasetByID(t.Dataset)
+	dataset := view.DatasetByID(c.Dataset)
 	tried, err := s.try(ctx, dataset, c)
 	if err != nil {
 		return reply, explain(err)
@@ -216,7 +284,10 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if tried.unreached != nil {
 		reply.StoredKey = tried.unreached.Key
 	}
-	if refusal, ok := errors.AsType[*apitypes.Error](cmp.Or(c.checkIDs(view, dataset), c.checkOrder(dataset), tried.check())); ok {
+	if err = c.checkPlace(view, dataset); err == nil && tried.hasKeyTwice {
+		err = errKeyTwice
+	}
+	if refusal := asStop(cmp.Or(err, tried.check())); refusal != nil {
 		reply.Stop = &apitypes.Reason{Code: refusal.Code, Message: refusal.Message}
 	}
 	return reply, nil
@@ -232,7 +303,7 @@ func (s *Service) Abandon(ctx context.Context, user *catalog.User, dataset *cata
 	if err == nil {
 		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published")
 	}
-	if refusal, ok := errors.AsType[*catalog.Error](err); !ok || apitypes.LoadRefusals[refusal.Code] == 0 {
+	if asStop(err) == nil {
 		return err
 	}
 	s.store.Discard(dataset, t.named())

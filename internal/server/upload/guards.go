@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
@@ -15,14 +14,16 @@ import (
 // checkRequest refuses what is wrong with a commit's request, whatever the stored rows are.
 func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 	switch r := c.request; {
-	case !seesCounts(c.user) && (r.MaxLoss != 0 || r.Restore != ""):
+	case isToken(c.user) && (r.MaxLoss != 0 || r.Restore != ""):
 		return stop(apitypes.CodeStewardOnly, "--max-loss and --restore concern the whole dataset, so only a steward may give them")
-	case !seesCounts(c.user) && c.Days.Last > max(dataset.Newest, c.table(dataset).Day.Today()+mostDaysAhead):
+	case isToken(c.user) && c.Days.Last > max(dataset.Newest, c.table(dataset).Day.Today()+mostDaysAhead):
 		return stop(apitypes.CodeStewardOnly, "a new day unlocks the budget of earlier ones, so only a steward may create one over %d days after today; check --to", mostDaysAhead)
 	case c.prepares() && (c.Kind != bucket.ReplaceAll || c.Days.Intersect(dataset.UnretiredDays()) != c.Days):
 		return stop(apitypes.CodeDayLost, "--restore prepare is for a file that will replace loaded days, and that names no source; check --from and --to")
 	case r.Final && (!hasLastingSpans(c.table(dataset)) || c.Kind != bucket.Replace && c.Kind != bucket.ReplaceAll || c.prepares()):
 		return stop(apitypes.CodeFewerRows, "--final is for a file that replaces all of a source's spans, in a table whose spans have a start and an end")
+	case c.replacesOnlyUnnamed() && r.Restore != "":
+		return stop(apitypes.CodeFewerRows, "--only-unnamed restores no lost day")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case len(r.FormerDays) > len(dataset.RevisionsUpTo(c.Begun)):
@@ -41,11 +42,13 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 
 // checkOrder refuses a load that can't follow the dataset's others. It goes by which loads there were, and by no row.
 func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
-	// A commit that was long on its way must not undo a load that was confirmed meanwhile, or miss a year that was added.
-	if dataset.UndoesLoadAfter(c.load, c.Begun) || c.checkYears(dataset) != nil {
+	// A commit that was long on its way must not undo a load that was confirmed meanwhile. A held load has a rule of its own.
+	load := c.load
+	load.Source = dataset.SourceNumber(c.Source)
+	if c.accepts == 0 && dataset.UndoesLoadAfter(load, c.Begun) {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
-	return cmp.Or(c.checkLoader(dataset), c.checkReading(dataset), c.checkUnnamed(dataset))
+	return cmp.Or(c.checkLoader(dataset), c.checkReading(dataset))
 }
 
 // checkReading refuses rows that were coded before an update which has files read in another way.
@@ -71,33 +74,9 @@ func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
 	return nil
 }
 
-// mayOwnUnnamed reports whether the load is by a source's own token, which has not said that the rows without a source are another sender's.
-func (c *candidate) mayOwnUnnamed() bool {
-	return !seesCounts(c.user) && (!c.request.BesideUnnamed || c.load.Rules&bucket.KeepsApart == 0)
-}
-
-// checkUnnamed stands for the checks of values against the rows without a source, in a load by a source's own token. Those would tell it the rows' values.
-func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
-	switch {
-	case c.replacesOnlyUnnamed() && (c.load.Rules == 0 || c.request.Restore != ""):
-		return stop(apitypes.CodeFewerRows, "--only-unnamed works once every node is upgraded, and restores no lost day")
-	case !seesCounts(c.user) && c.Kind != bucket.AppendRepeats && !c.load.IsUndated() && dataset.MayHaveTakenRows(c.load.Table, c.load.Source, c.Days):
-		return stop(apitypes.CodeUnsureRepeats, "a load without --source has since replaced this source's rows of some of these days, so they may be stored with no source, "+
-			"and would count twice; load only other days, or have a steward load the file. If they are spans, a steward can also take them out with --only-unnamed --allow-fewer")
-	case !c.mayOwnUnnamed() || c.Kind == bucket.AppendRepeats:
-	case dataset.HasFed(c.load.Table, 0, c.Days):
-		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
-			"such loads; load only days that they don't cover, or have a steward load the file. If their rows are another sender's, give --beside-unnamed, which works once every node is upgraded")
-	case c.Kind.GoesByKey() && !c.request.SkipRepeats && dataset.MayHaveRows(c.load.Table, 0):
-		return stop(apitypes.CodeUnsureRepeats, "other days of %s were loaded without --source, and a source's token can neither search nor change their rows; "+
-			"give --repeats skip if the file is about none of those, or else have a steward load it", c.table(dataset).Name)
-	}
-	return nil
-}
-
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkUnnamed(), t.checkLosses(), t.checkOwnLosses())
 }
 
 // checkReplaced refuses a load that would take away stored rows by mistake.
@@ -115,11 +94,11 @@ func (t *trial) checkReplaced() error {
 		}
 		switch {
 		case tally.unplaced > 0:
-			return stop(apitypes.CodeFewerRows, "the file moves %s of the rows on %s to days on which the limits on their patients leave no room, "+
-				"so they would be lost; check their dates, or give --allow-fewer", t.quote(int64(tally.unplaced)), t.quoteDay(of))
+			return stop(apitypes.CodeFewerRows, "the file moves %d of the rows on %s to days on which the limits on their patients leave no room, "+
+				"so they would be lost; check their dates, or give --allow-fewer", tally.unplaced, t.quoteDay(of))
 		case t.Kind == bucket.Replace && tally.removed > 0:
-			return stop(apitypes.CodeFewerRows, "the file lacks %s of the rows that %s has on %s, and would remove them; give --append to keep them, "+
-				"or --allow-fewer if the file has all that this source should have on these days", t.quote(int64(tally.removed)), cmp.Or(t.Source, "the unnamed source"), t.quoteDay(of))
+			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that %s has on %s, and would remove them; give --append to keep them, "+
+				"or --allow-fewer if the file has all that this source should have on these days", tally.removed, cmp.Or(t.Source, "the unnamed source"), t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
 		case t.Kind == bucket.ReplaceAll && t.load.IsUndated() && tally.goneOfNamed > 0:
@@ -132,8 +111,8 @@ func (t *trial) checkReplaced() error {
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
 		case tally.unmatched > 0:
-			return stop(apitypes.CodeFewerRows, "the file changes %s of the stored rows on %s, whose patients have more rows than their limit. With no key, nothing shows which rows are the corrections, "+
-				"so new ones could take their places. Give --allow-fewer to let the limit choose among all of them, or --append if the stored rows are to stay as they are", t.quote(int64(tally.unmatched)), t.quoteDay(of))
+			return stop(apitypes.CodeFewerRows, "the file changes %d of the stored rows on %s, whose patients have more rows than their limit. With no key, nothing shows which rows are the corrections, "+
+				"so new ones could take their places. Give --allow-fewer to let the limit choose among all of them, or --append if the stored rows are to stay as they are", tally.unmatched, t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.replacedOfNamed > 0 && !restores:
 			return stop(apitypes.CodeFewerRows, "a load with no source would take %d of the rows on %s from their sources, which could then no longer correct them; "+
 				"give --append or --source to leave them theirs, or --allow-fewer if they are to have no source", tally.replacedOfNamed, t.quoteDay(of))
@@ -181,9 +160,7 @@ func (t *trial) checkLostDays() error {
 
 // checkReach refuses a load that may be meant to change stored rows which it can't remove. They would count beside their corrections.
 func (t *trial) checkReach() error {
-	switch lacked := t.unnamed - t.load.Counts.Repeated; {
-	case t.hasKeyTwice:
-		return stop(apitypes.CodeUnsureRepeats, "two rows of the file have the same key, and a key names one row; keep only the newer row, or export a key that differs between all rows")
+	switch {
 	case t.unreached != nil && t.unreached.IsAnothers:
 		return stop(apitypes.CodeUnsureRepeats, "the key of a row of %s is on another patient's stored row of %s, and a key names one row of a source; "+
 			"to give that row to this patient, first remove it with --delete. If they are two rows, export a key that differs between patients, "+
@@ -191,32 +168,8 @@ func (t *trial) checkReach() error {
 	case t.unreached != nil && t.unreached.IsOwn:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
 			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
-	case t.request.SkipRepeats || !seesCounts(t.user): // see checkUnnamed
-	case t.meetsUnnamed && lacked > 0 && t.Source != "":
-		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
-			"It can't replace them, so a corrected row would count twice. If they came from %s, load their days without --source, and give --source only for later days. "+
-			"If they are all to stay, give --repeats skip", t.quote(lacked), t.Source)
-	case t.unreached != nil:
-		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay, as only one of the two loads "+
-			"names a source; give --source only if the earlier load did, or --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))
 	}
 	return nil
-}
-
-// checkUnnamedKeys refuses a token's row that would count beside the row without a source that has its patient and key.
-// That tells the token of such a row. So it is the last guard, and a wrong guess is always stored, under the source's name.
-func (t *trial) checkUnnamedKeys() error {
-	switch {
-	case t.unreached == nil || seesCounts(t.user) || t.Kind == bucket.Delete:
-		return nil
-	case !t.load.IsUndated() && t.dataset.MayHaveTakenRows(t.load.Table, t.load.Source, t.dataset.UnretiredDays()):
-		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of one that a load without --source may have taken from this source, "+
-			"so it would count twice; have a steward correct that row")
-	case !t.mayOwnUnnamed():
-		return nil
-	}
-	return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of one that was loaded without --source, so it would count twice; "+
-		"have a steward correct that row, or give --beside-unnamed if the rows without a source are another sender's")
 }
 
 // checkRepeats refuses a load if nothing can tell whether some of its rows are stored already.
@@ -230,12 +183,12 @@ func (t *trial) checkRepeats() error {
 	for i, tally := range t.days {
 		switch of := t.quoteDay(t.Days.First + day.Day(i)); {
 		case tally.unsure > 0 && t.table(t.dataset).HasKey():
-			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have other values than the stored rows with their keys; "+
-				"give --correct in place of --append", t.quote(int64(tally.unsure)), of)
+			return stop(apitypes.CodeUnsureRepeats, "%d rows of %s have other values than the stored rows with their keys; "+
+				"give --correct in place of --append", tally.unsure, of)
 		case tally.unsure > 0:
-			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
+			return stop(apitypes.CodeUnsureRepeats, "%d rows of %s differ from stored ones only in a column that counts from a date "+
 				"in the patient file, or in one that is read otherwise since an update or an upgrade, so they may be the same visits; "+
-				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
+				"load the whole day without --append, or append only further visits, with --repeats keep", tally.unsure, of)
 		}
 	}
 	if len(t.overlapping) > 0 {
@@ -243,27 +196,17 @@ func (t *trial) checkRepeats() error {
 			"If the file corrects rows, load their whole years without --append. If all of its rows are further ones, give --repeats keep", t.quoteDay(t.overlapping[0].First))
 	}
 	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.request.SkipRepeats {
-		return stop(apitypes.CodeUnsureRepeats, "beside %s new rows, the file has %s that equal stored ones in patient, day and every declared column of this file; "+
+		return stop(apitypes.CodeUnsureRepeats, "beside %d new rows, the file has %d that equal stored ones in patient, day and every declared column of this file; "+
 			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits. "+
-			"If some of the new rows correct stored ones, load their whole days without --append instead", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
+			"If some of the new rows correct stored ones, load their whole days without --append instead", counts.Stored, counts.MaybeFurther)
 	}
 	return nil
 }
 
-// quote spells a count of rows, for a user who may see it.
-func (t *trial) quote(count int64) string {
-	if !seesCounts(t.user) {
-		return "some"
-	}
-	return strconv.FormatInt(count, 10)
-}
-
-// quoteDay spells the day that stopped a load, for a user who may see it. A source could send one patient on many days, and learn on which another had seen them.
+// quoteDay spells the day that stopped a load.
 func (t *trial) quoteDay(of day.Day) string {
 	if of == day.Undated {
 		return "the table"
-	} else if !seesCounts(t.user) {
-		return "some day"
 	}
 	return of.String()
 }

@@ -14,9 +14,6 @@ import (
 	"ration/client/load"
 	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
-	"ration/internal/budget"
-	"ration/internal/catalog"
-	"ration/internal/catalog/catalogtest"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
@@ -123,27 +120,6 @@ func TestAResentFileKeepsItsRowsBesideEqualOnesWithNoSource(t *testing.T) {
 	c.expect("[[1 1 1 1]]")
 }
 
-func TestASourcesTokenLearnsNoValueOfARowWithNoSource(t *testing.T) {
-	t.Parallel()
-	for _, options := range []load.Options{{}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}, {BesideUnnamed: true}} {
-		c := newCluster(t)
-		c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,7", "2,2020-12-01,8"))
-		c.useSourcesToken()
-		var heard [2]string
-		for i, guess := range []string{"1,2020-12-01,7", "2,2020-12-01,7"} {
-			c.options = options
-			_, replacing := c.load(t.Context(), 1, false, guess)
-			_, appending := c.load(t.Context(), 1, true, guess, "3,2020-12-01,1")
-			_, emptying := c.load(t.Context(), 1, false, "3,2020-12-01,1")
-			c.options.AllowFewer = true
-			_, _ = c.load(t.Context(), 1, false)
-			heard[i] = fmt.Sprint(replacing, appending, emptying)
-			c.equal(replacing == nil, options.BesideUnnamed)
-		}
-		c.equal(heard[0], heard[1])
-	}
-}
-
 func TestASourcesTokenAppendsEachRowOnceBesideRowsWithNoSource(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -153,44 +129,6 @@ func TestASourcesTokenAppendsEachRowOnceBesideRowsWithNoSource(t *testing.T) {
 	c.loaded(c.load(t.Context(), 1, true, "2,2020-12-01,8"))
 	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,7", "2,2020-12-01,8"))
 	c.expect("[[7 7 8]]")
-}
-
-func TestASourcesTokenDoesNotLearnWhoWasErased(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.options.Source = "north"
-	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,7"))
-	list, err := ingest.ReadPatientList(t.Context(), c.write([]string{"2,2020-12-01,7"}), c.dataset().Schema.Tables[0], c.dataset().HashKey, ingest.Options{})
-	c.check(err)
-	erasure := apitypes.EraseRequest{Patients: list.Hashes, Load: c.begin(apitypes.LoadRequest{}).id}
-	c.check(c.service(c.stores[0], admissiontest.New(2)).Erase(t.Context(), c.admin(), c.dataset(), erasure))
-	c.useSourcesToken()
-	for _, probe := range []string{"2,2020-12-01,7", "3,2020-12-01,7"} {
-		_, err := c.load(t.Context(), 1, true, "1,2020-12-01,7", probe)
-		c.stopsAsUnsure("--repeats", err)
-	}
-}
-
-func TestEachTrialThatLoadsNothingCountsAgainstASourcesToken(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.useSourcesToken()
-	refused := func(code string, abandons bool) (isNoted bool) {
-		l := c.begin(apitypes.LoadRequest{Append: abandons})
-		if abandons {
-			c.check(c.client.AbandonLoad(t.Context(), "visits", l.id))
-		} else {
-			c.loaded(c.loadDay(first, false, visits(first, 1, 1, 1)))
-		}
-		c.check(l.upload(c.stores[0]))
-		feed := func() *catalog.User { return c.catalogs.Catalog(1).View().UserNamed("feed") }
-		before := feed()
-		_, err := c.service(c.stores[0], admissiontest.New(2)).Commit(t.Context(), before, c.dataset(), l.id, l.request)
-		c.equal(apitypes.HasCode(err, code), true)
-		return feed().Source != before.Source
-	}
-	c.equal(refused(apitypes.CodeLoadConflict, false), false)
-	c.equal(refused(apitypes.CodeLoadIncomplete, true), true)
 }
 
 func TestTheNodesRefuseAKeyThatIsThereTwice(t *testing.T) {
@@ -313,27 +251,6 @@ func (c *cluster) editCommits(edit func(fields map[string]any)) {
 		}
 		serve()
 	}))
-}
-
-func TestALoadDuringAnUpgradeSendsAndPromisesNothingNew(t *testing.T) {
-	t.Parallel()
-	c := &cluster{T: t, header: "id,n", catalogs: catalogtest.FoundedBy(t, catalog.Release040, 3, 1, 3), dirs: []string{t.TempDir(), t.TempDir(), t.TempDir()}}
-	c.start()
-	members := func(table string) *schema.Dataset {
-		declared, err := schema.ParseDataset([]byte(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: ` + table + `}}`))
-		c.check(err)
-		return declared
-	}
-	_, err := c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", members(patientsTable), budget.DefaultSettings())
-	c.check(err)
-	c.editCommits(func(fields map[string]any) {
-		c.equal(fmt.Sprint(fields["lacked_columns"], fields["beside_unnamed"]), "<nil> <nil>")
-	})
-	var report *load.Report
-	for _, source := range []string{"north", "south"} {
-		report = c.loaded(load.File(t.Context(), c.client, "members", c.write([]string{"1,1"}), load.Options{Source: source, Undated: true, BesideUnnamed: true}))
-	}
-	c.equal(report.Findings[len(report.Findings)-1].Problem, ingest.NoReserve)
 }
 
 func TestRoundedKeysStopALoadAndKeysInTensDoNot(t *testing.T) {

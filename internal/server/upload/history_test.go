@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/client"
 	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/day"
@@ -25,6 +26,7 @@ type history struct {
 	plainTable
 	store    *memoryStore
 	random   *rand.Rand
+	token    *client.Client // of the source north
 	serials  int
 	outcomes map[string]int
 	key      string // as the schema gives it
@@ -45,6 +47,8 @@ func TestEveryKindOfTableAgreesWithAPlainOne(t *testing.T) {
 						h.places, h.lastPeriod = len(modelSources), 0
 					}
 					h.cluster, h.store = newMemoryCluster(t, h.declared())
+					h.useTokenOf("members")
+					h.token, h.client = h.client, h.steward()
 					h.run(cmp.Or(*modelSteps, 40))
 				})
 			}
@@ -219,8 +223,27 @@ func (h *history) send(l plainLoad) error {
 	}
 	l.From, l.To, l.Undated = h.dayOf(l.first), h.dayOf(l.last+1)-1, h.kind == "patients"
 	l.Repeats, l.MaxLossPercent, l.AllowOtherDays = load.SkipRepeats, 100, true
+	if l.Source == "north" {
+		return h.sendAsToken(h.write(append(rows, "")), l.Options)
+	}
 	_, err := load.File(h.Context(), h.client, "members", h.write(append(rows, "")), l.Options)
 	return err
+}
+
+// sendAsToken has a steward accept the load if it is held, and dismiss it if it still stops. It must then end as a steward's own would.
+func (h *history) sendAsToken(path string, options load.Options) error {
+	options.MaxLossPercent = 0
+	if _, err := load.File(h.Context(), h.token, "members", path, options); err != nil {
+		return err
+	}
+	for _, held := range h.held("members") {
+		h.outcomes["held"]++
+		if _, err := h.client.AcceptLoad(h.Context(), "members", held.Number, client.Acceptance{SkipRepeats: true}); err != nil {
+			h.check(h.client.DismissLoad(h.Context(), "members", held.Number))
+			return err
+		}
+	}
+	return nil
 }
 
 // stored returns the real table's copies. Those of patients include the waiting ones.

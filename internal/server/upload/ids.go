@@ -80,7 +80,7 @@ func (c *candidate) newIDForm(dataset *catalog.Dataset) ([]byte, error) {
 	switch {
 	case ids.Assigned > c.Begun:
 		return nil, stop(apitypes.CodeLoadConflict, "%s was given other IDs after this load began, so it changed nothing: run it again", c.Source)
-	case bytes.Equal(text, ids.Form):
+	case bytes.Equal(text, ids.Form) || c.accepts != 0: // a hold has settled the form already
 		return nil, nil
 	case ids.FormVersion > c.Begun:
 		return nil, stop(apitypes.CodeLoadConflict, "another load set the form of the IDs of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
@@ -88,7 +88,7 @@ func (c *candidate) newIDForm(dataset *catalog.Dataset) ([]byte, error) {
 		return nil, nil
 	case !isReadable || !form.Keeps(stored, dataset.Schema.Unit):
 		return nil, stop(apitypes.CodeBadIDForm, "a load may only add to the dataset's form of IDs: use the ration command of this cluster's version")
-	case !seesCounts(c.user) && (form.Mixed || stored.IsSettled() && !form.AddsOnlySign(stored)):
+	case isToken(c.user) && (form.Mixed || stored.IsSettled() && !form.AddsOnlySign(stored)):
 		return nil, stop(apitypes.CodeStewardOnly, "the form of IDs concerns the whole dataset, so only a steward may add to it")
 	}
 	return text, nil

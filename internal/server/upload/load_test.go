@@ -137,7 +137,7 @@ func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...stri
 func (c *cluster) loadRange(ctx context.Context, days day.Range, appends bool, rows ...string) (*load.Report, error) {
 	options := c.options
 	options.From, options.To, options.Append = days.First, days.Last, appends
-	return load.File(ctx, c.client, "visits", c.write(rows), options)
+	return c.file(ctx, "visits", c.write(rows), options)
 }
 
 func (c *cluster) write(rows []string) (path string) {

@@ -36,14 +36,14 @@ func (t *trial) checkOwnLosses() error {
 	const accept = "To accept the loss, a steward can give --max-loss %d%%, which is the bound already"
 	switch {
 	case table.HasSpans() && passes(dropped, bound):
-		return stop(apitypes.CodeFewerRows, "the limits on a patient would drop %s of the file's spans, counting each once for every year, and their members would not be covered then; "+
-			"a steward's --dry-run lists them. "+accept, t.quote(dropped), bound)
+		return stop(apitypes.CodeFewerRows, "the limits on a patient would drop %d of the file's spans, counting each once for every year, and their members would not be covered then; "+
+			"a steward's --dry-run lists them. "+accept, dropped, bound)
 	case passes(t.crowdedOut, bound) && passes((t.load.Counts.Removed+t.removedNearby())*int64(table.Unit.RowsPerDay), bound):
-		return stop(apitypes.CodeFewerRows, "days_per_year would drop %s of the file's rows, and days whose rows were removed still count against their patients; "+
-			`if those rows were misdated, first run "ration dataset reclaim". `+accept, t.quote(t.crowdedOut), bound)
+		return stop(apitypes.CodeFewerRows, "days_per_year would drop %d of the file's rows, and days whose rows were removed still count against their patients; "+
+			`if those rows were misdated, first run "ration dataset reclaim". `+accept, t.crowdedOut, bound)
 	case dropped > trim.FreeRows && passes(dropped, max(bound, mostFilePercent)):
-		return stop(apitypes.CodeFewerRows, "the limits on a patient would drop %s of the file's rows, which is over %d%% of them; a steward's --dry-run lists them. "+accept,
-			t.quote(dropped), max(bound, mostFilePercent), bound)
+		return stop(apitypes.CodeFewerRows, "the limits on a patient would drop %d of the file's rows, which is over %d%% of them; a steward's --dry-run lists them. "+accept,
+			dropped, max(bound, mostFilePercent), bound)
 	}
 	return nil
 }
@@ -53,11 +53,7 @@ func (t *trial) removedNearby() (rows int64) {
 	nearby := t.Days
 	nearby.First, nearby.Last = nearby.First-trim.YearDays, nearby.Last+trim.YearDays
 	for _, load := range t.dataset.UnreclaimedRemovals(nearby) {
-		if seesCounts(t.user) || load.Source == t.load.Source {
-			rows += load.Counts.Removed
-		} else if load.Source == 0 && t.dataset.MayHaveTakenRows(load.Table, t.load.Source, load.Days) {
-			rows += t.crowdedOut // that load's own count includes other sources' rows
-		}
+		rows += load.Counts.Removed
 	}
 	return rows
 }

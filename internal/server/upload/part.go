@@ -60,7 +60,7 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 	if _, err := io.CopyN(received, part.Body, part.SizeBytes); err != nil {
 		return reply, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
 	}
-	if published(dataset, t) != 0 {
+	if published(dataset, t) != 0 || dataset.HasReceived(t.loadID()) {
 		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published; begin another")
 	}
 	var parcels []catalog.Parcel

@@ -15,7 +15,7 @@ import (
 
 // mayRepeatChoice reports whether all that was kept on the load's days is of its table, and the catalog counts no more rows there than were stored.
 func (c *candidate) mayRepeatChoice(dataset *catalog.Dataset) bool {
-	if table := c.table(dataset); c.load.Restore != bucket.RestoreAll || c.load.Rules == 0 || !table.HasEvents() || !table.Unit.ProtectsPatient() {
+	if table := c.table(dataset); c.load.Restore != bucket.RestoreAll || !table.HasEvents() || !table.Unit.ProtectsPatient() {
 		return false
 	}
 	if hasForgottenLoads(dataset) {

@@ -65,12 +65,11 @@ func TestATokenSendsNoKeyedVisitThatIsStoredWithNoSource(t *testing.T) {
 	}
 	for _, c.options = range []load.Options{{}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}, {Repeats: load.SkipRepeats, Correct: true}} {
 		appends := c.options.Repeats != "" && !c.options.Correct
-		c.stopsAsUnsure("would count twice", send(appends, "1,2020-12-02,1,A"))
-		c.stopsAsUnsure("would count twice", send(appends, "1,2020-12-02,2,A"))
+		c.stopsAsUnsure("only one of the two loads", send(appends, "1,2020-12-02,1,A"))
+		c.stopsAsUnsure("only one of the two loads", send(appends, "1,2020-12-02,2,A"))
 	}
 	c.options = load.Options{}
 	c.check(send(false, "1,2020-12-02,2,B", "1,2020-12-02,2,C", "1,2020-12-02,2,D"))
-	c.check(send(true, "1,2020-12-02,3,A")) // a row that has no room is no guess
 	c.options = load.Options{BesideUnnamed: true, AllowFewer: true}
 	c.check(send(false, "1,2020-12-02,3,A"))
 	c.expect("[[1] [3]]")

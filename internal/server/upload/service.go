@@ -70,27 +70,35 @@ func NewService(catalog *catalog.Catalog, store Store, ledger Ledger, queue *Que
 // Begin issues a ticket. It stores nothing.
 func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request apitypes.LoadRequest) (reply apitypes.LoadTicket, err error) {
 	view := s.catalog.View()
-	dataset = view.DatasetByID(dataset.ID)
+	dataset = knownTo(user, view.DatasetByID(dataset.ID))
 	if request.Source == "" {
 		request.Source = user.Source.Name
 	}
 	if err := checkUser(user, dataset, request.Source); err != nil {
 		return reply, err
 	}
-	if request.OnlyUnnamed && !view.Allows(catalog.Release050) {
-		return reply, apitypes.Errorf(http.StatusBadRequest, "bad_request", "--only-unnamed works once every node is upgraded")
-	}
-	t, err := newTicket(dataset, request, view.Version)
+	revision, err := readRevision(view, user, dataset, request.Revision)
 	if err != nil {
 		return reply, err
+	}
+	t, err := newTicket(dataset, request, view.Version, revision)
+	if err != nil {
+		return reply, err
+	}
+	if request.Resumes != "" {
+		earlier, err := s.readTicket(user, request.Resumes, dataset)
+		if err != nil {
+			return reply, err
+		}
+		t.Resumes = earlier.firstID()
 	}
 	if err := checkDeclared(view, dataset, t.Source); err != nil && t.Source != "" { // a ticket with no source may be for a restore or an erasure
 		return reply, err
 	}
 	ids := dataset.IDsOf(t.Source)
 	reply = apitypes.LoadTicket{
-		ID: t.String(), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
-		Loaded: dataset.Loaded(), Revision: t.Revision, SeesCounts: seesCounts(user), IsUpgraded: view.Allows(catalog.Release050),
+		ID: s.showTicket(view, user, t), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
+		Loaded: dataset.Loaded(), Revision: showRevision(view, user, dataset, t.Revision), SeesCounts: !isToken(user), IsUpgraded: true,
 	}
 	reply.EarlierReadings = t.earlierReadings(dataset)
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
@@ -116,9 +124,6 @@ func CheckChange(ctx context.Context, store Store, dataset *catalog.Dataset) err
 	return explain(store.ConfirmFiles(ctx, dataset.ID))
 }
 
-// seesCounts is false for a source's own user. What the limits drop depends on other sources' rows.
-func seesCounts(user *catalog.User) bool { return user.Roles.Has(catalog.Steward) }
-
 // checkUser refuses a source's own user any load but one of that source.
 func checkUser(user *catalog.User, dataset *catalog.Dataset, source string) error {
 	if own := user.Source; !user.Roles.Has(catalog.Steward) && (own.Dataset != dataset.Schema.Name || !strings.EqualFold(own.Name, source)) {
@@ -127,20 +132,17 @@ func checkUser(user *catalog.User, dataset *catalog.Dataset, source string) erro
 	return nil
 }
 
-// open reads a load's ID, and returns the dataset once this node's catalog is as new as the ticket.
-// Anybody may write a ticket, so each step checks it again.
+// open reads a load's ID, and returns the dataset as it is known to the user, once this node's catalog is as new as the ticket.
+// A steward may write a ticket, so each step checks it again.
 func (s *Service) open(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, id string) (*catalog.Dataset, ticket, error) {
-	t, err := parseTicket(id, dataset.ID)
-	if err == nil {
-		err = checkUser(user, dataset, t.Source)
-	}
+	t, err := s.readTicket(user, id, dataset)
 	if err == nil {
 		err = s.catchUp(ctx, t.Begun)
 	}
 	if err != nil {
 		return nil, t, err
 	}
-	dataset = s.catalog.View().DatasetByID(t.Dataset)
+	dataset = knownTo(user, s.catalog.View().DatasetByID(t.Dataset))
 	return dataset, t, t.check(dataset)
 }
 

@@ -14,7 +14,6 @@ import (
 	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/budget"
-	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -107,14 +106,6 @@ func TestASourcesTokenLoadsOnlyThatSourceAndSeesNoCounts(t *testing.T) {
 			reports[i], _ = json.Marshal(report)
 		}
 		c.equal(string(reports[0]), string(reports[1]))
-	}
-	for range catalog.MostStops {
-		if _, err := c.loadDay(first, true, visits(first, 1, 250, 4)); !apitypes.HasCode(err, apitypes.CodeTooMuchLoss) || strings.ContainsAny(err.Error(), "0123456789") {
-			t.Fatalf("got %v", err)
-		}
-	}
-	if _, err := c.loadDay(first, true, visits(first, 2001, 250, 4)); !apitypes.HasCode(err, apitypes.CodeTooManyStops) {
-		t.Errorf("got %v", err)
 	}
 }
 
@@ -280,18 +271,6 @@ func (c *cluster) useTokenOf(dataset string) {
 	north, err := c.client.AddUser(c.Context(), client.NewUser{Name: "feed", Roles: []string{"source"}, Dataset: dataset, Source: "north"})
 	c.check(err)
 	c.client = c.client.WithToken(north.Token)
-}
-
-func TestAStopTellsASourceNoDayOfAnothersVisit(t *testing.T) {
-	t.Parallel()
-	c := newKeyedCluster(t)
-	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,1", "2,2020-12-02,1,2"))
-	c.useSourcesToken()
-	for _, c.options.Correct = range []bool{false, true} {
-		_, ofA := c.load(t.Context(), 2, !c.options.Correct, "1,2020-12-01,2,1")
-		_, ofB := c.load(t.Context(), 2, !c.options.Correct, "2,2020-12-02,2,2")
-		c.stopsAsUnsure(fmt.Sprint(ofA), ofB)
-	}
 }
 
 // A day's budget unlocks by its distance from the newest day, so rows far in the future would unlock every day's.

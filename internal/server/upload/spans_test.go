@@ -43,7 +43,7 @@ func newMembers(t *testing.T, table, header string) *cluster {
 // loadMembers loads the days from the start of 2018 to one day.
 func (c *cluster) loadMembers(options load.Options, to day.Day, rows ...string) (*load.Report, error) {
 	options.From, options.To = day.Date(2018, 1, 1), to
-	return load.File(c.Context(), c.client, "members", c.write(rows), options)
+	return c.file(c.Context(), "members", c.write(rows), options)
 }
 
 var endOf2020 = day.Date(2020, 12, 31)
@@ -107,7 +107,7 @@ func TestACorrectionStopsAtAPatientsRowThatItCannotChange(t *testing.T) {
 	c := newMembers(t, patientsTable, "id,n")
 	send := func(options load.Options, row string) error {
 		options.Undated = true
-		_, err := load.File(t.Context(), c.client, "members", c.write([]string{row}), options)
+		_, err := c.file(t.Context(), "members", c.write([]string{row}), options)
 		return err
 	}
 	c.check(send(load.Options{}, "1,1"))
@@ -117,7 +117,7 @@ func TestACorrectionStopsAtAPatientsRowThatItCannotChange(t *testing.T) {
 	}
 	stops("only one of the two loads")
 	c.useTokenOf("members")
-	stops("a source's token")
+	stops("only one of the two loads")
 }
 
 func TestALoadWithNoSourceRemovesWaitingRowsOnlyIfAllowedAndForGood(t *testing.T) {

@@ -13,7 +13,7 @@ const manyRows = 20
 // checkStrangers refuses a file that may be a second sender's, whose patients are other people with the stored IDs.
 // It would pass for a correction of the stored rows, or for those rows again. A source or a key would tell them apart.
 func (t *trial) checkStrangers() error {
-	if t.Source != "" || t.table(t.dataset).DeclaresKey() || t.load.Rules == 0 { // older nodes gather no evidence
+	if t.Source != "" || t.table(t.dataset).DeclaresKey() {
 		return nil
 	}
 	const apart = "If it is another sender's, give each sender its own --source"

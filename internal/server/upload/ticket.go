@@ -39,7 +39,7 @@ const ticketFormat = 3
 
 var errUnknownLoad = apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, "this is not the ID of a load of this dataset; begin one first")
 
-func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun uint64) (t ticket, err error) {
+func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun, revision uint64) (t ticket, err error) {
 	table, err := FindTable(dataset.Schema, request.Table)
 	switch {
 	case err != nil:
@@ -55,19 +55,12 @@ func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun uin
 	case !request.SendsAllRows || request.IDRules < dataset.Schema.Unit.IDRules:
 		return t, apitypes.Errorf(http.StatusBadRequest, "old_loader", "this loader is of an earlier release: use the ration command of this cluster's version")
 	}
-	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: begun, Revision: *cmp.Or(request.Revision, &dataset.Revision)}
+	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: begun, Revision: revision}
 	t.Source = request.Source
 	rand.Read(t.Nonce[:])
 	t.Table = uint16(table.Position)
 	if t.Kind, err = kindOf(request); err != nil {
 		return t, err
-	}
-	if request.Resumes != "" {
-		earlier, err := parseTicket(request.Resumes, dataset.ID)
-		if err != nil {
-			return t, err
-		}
-		t.Resumes = earlier.firstID()
 	}
 	if err := t.check(dataset); err != nil {
 		return t, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
@@ -21,6 +22,11 @@ type candidate struct {
 	request apitypes.CommitRequest
 	load    catalog.Load
 	counted uint64 // see catalog.Trial
+	// accepts is the number under which the load is held, if a steward is accepting it.
+	accepts uint64
+	// waivesUnnamed is a steward's word that the rows with no source are to stay beside the load's. A token's --repeats skip is not.
+	waivesUnnamed bool
+	triedAt       time.Time // when its last trial ended, or else when its request came
 }
 
 // prepares reports whether the load stores no rows. The guards still judge it as the load that will.
@@ -38,8 +44,6 @@ type trial struct {
 	excess   *trim.Excess
 
 	// These are for all of the load's days: see bucket.Tally.
-	unnamed       int64
-	meetsUnnamed  bool
 	unreached     *bucket.Unreached
 	hasKeyTwice   bool
 	overlapping   []day.Range
@@ -47,8 +51,7 @@ type trial struct {
 	telling       int
 	wasUnrecorded bool
 	outlasts      bool
-	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
-	addsRows bool
+	addsRows      bool
 }
 
 // A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
@@ -60,26 +63,25 @@ type dayTally struct {
 	isUnread               bool
 	wasLost, wasUnrecorded bool
 	unmatched              int
+	unnamed                int
+	meetsUnnamed           bool
+	stored                 int64 // unlike the trim.Tally, it has no erased patient's rows
 	erasedPatients         int
 	columns                columnTallies
 }
 
 // follow makes the candidate's load the next one after a view's.
 func (c *candidate) follow(view *catalog.View) {
-	c.load.Source, c.load.Rules = view.DatasetByID(c.Dataset).SourceNumber(c.Source), 0
-	if view.Allows(catalog.Release050) {
-		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) || c.replacesOnlyUnnamed() && c.request.BesideUnnamed {
-			c.load.Rules |= bucket.KeepsApart
-		}
-		if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
-			c.load.Rules |= bucket.SparesReserves
-		}
-		if c.replacesOnlyUnnamed() && c.request.AllowFewer {
-			c.load.Rules |= bucket.ReturnsDays
-		}
-		if c.request.Final {
-			c.load.Rules |= bucket.IsFinal
-		}
+	dataset := view.DatasetByID(c.Dataset)
+	c.load.Source, c.load.Rules = dataset.SourceNumber(c.Source), bucket.UsualRules
+	if c.keepsApart(dataset) {
+		c.load.Rules |= bucket.KeepsApart
+	}
+	if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
+		c.load.Rules |= bucket.SparesReserves
+	}
+	if c.request.Final {
+		c.load.Rules |= bucket.IsFinal
 	}
 	if view.Allows(catalog.Release060) {
 		c.load.Rules |= bucket.RulesOf060
@@ -94,7 +96,7 @@ func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidat
 		}
 	}
 	t, err := s.tryReadable(ctx, dataset, c)
-	if err == nil && c.request.AllowShortDays && c.load.Rules != 0 {
+	if err == nil && c.request.AllowShortDays {
 		if c.load.ShortDays = t.shortDays(); c.load.ShortDays != nil {
 			return s.tryReadable(ctx, dataset, c)
 		}
@@ -146,12 +148,12 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum := &t.days[index]
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
-	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
+	t.addsRows = t.addsRows || tally.Stored > 0
 	sum.columns.add(&tally)
 	sum.wasUnrecorded, sum.erasedPatients = sum.wasUnrecorded || tally.WasUnrecorded, sum.erasedPatients+tally.ErasedPatients
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
-	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
+	sum.unnamed, sum.meetsUnnamed, sum.stored = sum.unnamed+tally.Unnamed, sum.meetsUnnamed || tally.MeetsUnnamed, sum.stored+tally.Stored
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
 	sum.unmatched, t.overlapping = sum.unmatched+tally.Unmatched, append(t.overlapping, tally.SharedMonths...)
@@ -168,15 +170,16 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	counts.Removed += int64(tally.Removed)
 }
 
-func (t *trial) forCatalog(version uint64) catalog.Trial {
-	form, _ := t.newIDForm(t.dataset) // checkIDs has passed it
-	maxLoss := t.request.MaxLoss
-	if t.prepares() { // the rows that it was judged by are not stored
+// forCatalog returns what the catalog must know of a trial on a dataset's loads, apart from the tallies.
+func (c *candidate) forCatalog(dataset *catalog.Dataset, version uint64) catalog.Trial {
+	form, _ := c.newIDForm(dataset) // checkIDs has passed it
+	maxLoss := c.request.MaxLoss
+	if c.prepares() { // the rows that it was judged by are not stored
 		maxLoss = 0
 	}
 	return catalog.Trial{
-		Version: version, History: t.dataset.History(version), Counted: t.counted, Source: t.Source,
-		Tallies: t.tallies, IDForm: form, IDsOf: t.dataset.IDsOf(t.Source).Owner, MaxLoss: maxLoss,
+		Version: version, History: dataset.History(version), Counted: c.counted, Source: c.Source,
+		IDForm: form, IDsOf: dataset.IDsOf(c.Source).Owner, MaxLoss: maxLoss,
 	}
 }
 

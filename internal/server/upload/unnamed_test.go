@@ -81,7 +81,7 @@ func TestOnlyUnnamedDoublesNoSourcesRowUnderANewKey(t *testing.T) {
 
 func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
 	t.Parallel()
-	newMembers(t, spansTable, "id,began,ended").takeAndReturnATokensRow()
+	newMembers(t, strings.Replace(spansTable, "rows_per_year: 1", "rows_per_year: 2", 1), "id,began,ended").takeAndReturnATokensRow()
 	newMembers(t, monthsTable, "id,month,unused").takeAndReturnATokensRow()
 }
 
@@ -96,9 +96,10 @@ func (c *cluster) takeAndReturnATokensRow() {
 	}
 	const row = "1,2018-01-01,"
 	c.check(send(token, load.Options{}, row))
-	for _, options := range []load.Options{{AllowFewer: true}, {OnlyUnnamed: true}} {
+	for _, options := range []load.Options{{AllowFewer: true}, {OnlyUnnamed: true}, {OnlyUnnamed: true, AllowFewer: true}} {
 		c.check(send(steward, options, row))
-		c.stopsAsUnsure("has since replaced", send(token, load.Options{BesideUnnamed: true}, row))
+		c.check(send(token, load.Options{BesideUnnamed: true}, row))
+		c.equal(len(c.values(c.members(), endOfJanuary.NewYear(0))), 1)
 	}
 	c.check(send(steward, load.Options{OnlyUnnamed: true, AllowFewer: true}))
 	c.check(send(token, load.Options{BesideUnnamed: true}, row))
@@ -114,7 +115,7 @@ func TestATokenMovesNoKeyThatHasLostItsSource(t *testing.T) {
 	c.useSourcesToken()
 	c.options = load.Options{BesideUnnamed: true}
 	_, err := c.loadDay(first+1, true, []string{"1,2020-12-02,1,V"})
-	c.stopsAsUnsure("would count twice", err)
+	c.stopsAsUnsure("only one of the two loads", err)
 }
 
 func TestATokenStopsAtDaysThatAStewardHasEmptied(t *testing.T) {

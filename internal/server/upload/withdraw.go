@@ -140,9 +140,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	rand.Read(id[:])
 	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind, Restore: w.restore}}
 	if w.kind == bucket.Erase {
-		if view.Allows(catalog.Release050) {
-			load.Rules = bucket.DrawsRoom
-		}
+		load.Rules = bucket.DrawsRoom
 		if load.Parcels, err = s.putErasure(ctx, dataset, load, w.patients); err == nil {
 			err = s.store.Confirm(ctx, dataset, load)
 		}

@@ -277,13 +277,14 @@ func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[l
 	// A view that is behind would take a committed load for an abandoned one. A fresh one was the newest long
 	// after any lease that has run out was last renewed, and so after the commit that may have followed.
 	isFresh := s.config.Catalog.Age() < s.limits.lease/4 && s.view() == view
-	loads := map[loadKey]bool{}
+	loads, held := map[loadKey]bool{}, heldLoads(view)
 	for _, c := range copies {
 		if dataset := view.DatasetByID(c.key.dataset); dataset != nil && dataset.IsDeleted() {
 			continue
 		}
 		// A commit reaches no node before it reaches the vault, which may have lost the load's parcels too.
-		if c.key.kind == parcelFile && view.Vault != nil && s.config.Vault.Outage() != nil && time.Since(*c.renewed.Load()) < s.limits.lease {
+		// A held load waits for a steward, however long that takes.
+		if c.key.kind == parcelFile && (view.Vault != nil && s.config.Vault.Outage() != nil || held[loadKey{c.key.dataset, c.key.owner}]) && time.Since(*c.renewed.Load()) < s.limits.lease {
 			c.renew()
 		}
 		if c.key.kind == parcelFile && (!isFresh || time.Since(*c.renewed.Load()) < s.limits.lease) {

@@ -56,13 +56,32 @@ func (s *Store) confirmIdle(ctx context.Context, load loadKey) error {
 // watchLoads takes the names of files on this node or in the vault.
 func (s *Store) watchLoads(names map[string]bool) {
 	for name := range names {
-		folder := liveFile{key: key{kind: parcelFile}}
-		if k, ok := parseFileName(name); ok && k.kind == parcelFile {
-			s.leftovers.watched.Store(watchedLoad{loadKey: loadKey{k.dataset, k.owner}}, nil)
-		} else if _, err := fmt.Sscanf(name, loadFolderPattern, &folder.dataset, &folder.owner, &folder.days.First, &folder.days.Last); err == nil {
-			s.leftovers.watched.Store(watchedLoad{loadKey{folder.dataset, folder.owner}, folder}, nil)
+		if load, isParcel := loadOfFile(name); isParcel {
+			s.leftovers.watched.Store(load, nil)
 		}
 	}
+}
+
+func loadOfFile(name string) (_ watchedLoad, isParcel bool) {
+	if k, ok := parseFileName(name); ok && k.kind == parcelFile {
+		return watchedLoad{loadKey: loadKey{k.dataset, k.owner}}, true
+	}
+	folder := liveFile{key: key{kind: parcelFile}}
+	_, err := fmt.Sscanf(name, loadFolderPattern, &folder.dataset, &folder.owner, &folder.days.First, &folder.days.Last)
+	return watchedLoad{loadKey{folder.dataset, folder.owner}, folder}, err == nil
+}
+
+// heldLoads returns those whose parcels stay until a steward settles them. Each began after its dataset's last withdrawal.
+func heldLoads(view *catalog.View) map[loadKey]bool {
+	loads := map[loadKey]bool{}
+	for _, dataset := range view.Datasets() {
+		for _, held := range dataset.Held {
+			if held.KeepsRows(dataset) {
+				loads[loadKey{dataset.ID, held.ID}] = true
+			}
+		}
+	}
+	return loads
 }
 
 // endIdleLoads is one round. It repeats in the next whatever has failed.
@@ -101,11 +120,11 @@ func (s *Store) watchAllLoads(ctx context.Context, dataset uint32, alsoInVault b
 	return err
 }
 
-// endIfIdle returns nil if the load is committed, or never will be and has lost its parcels.
+// endIfIdle returns nil if the load is committed or held, or never will be and has lost its parcels.
 func (s *Store) endIfIdle(ctx context.Context, load watchedLoad) error {
 	view := s.view()
 	dataset := view.DatasetByID(load.dataset)
-	if dataset == nil || dataset.IsDeleted() || hasCommitted(dataset, load.id) {
+	if dataset == nil || dataset.IsDeleted() || hasCommitted(dataset, load.id) || dataset.Held.WithID(load.id).KeepsRows(dataset) {
 		return nil
 	}
 	nodes := slices.Collect(maps.Keys(view.Peers()))

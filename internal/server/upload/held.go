@@ -1,0 +1,143 @@
+package upload
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+// A guard's stop of a token's load goes to the stewards. The catalog holds the load until one of them accepts or dismisses it.
+
+// A heldRequest is what the catalog keeps of a held load, in JSON.
+type heldRequest struct {
+	Format int                    `json:"format"`
+	Ticket string                 `json:"ticket"`
+	Commit apitypes.CommitRequest `json:"commit"`
+}
+
+const heldRequestFormat = 1
+
+// hold decides a token's load that a guard has stopped, on top of a view's loads.
+func (s *Service) hold(ctx context.Context, view *catalog.View, c *candidate, why *apitypes.Error) (version uint64, _ error) {
+	if !view.Allows(catalog.Release060) {
+		return 0, s.stopInUpgrade(ctx, c.user, why)
+	}
+	request, err := json.Marshal(heldRequest{heldRequestFormat, c.String(), c.request})
+	if err != nil {
+		return 0, err
+	}
+	dataset := view.DatasetByID(c.Dataset)
+	hold := catalog.Hold{Reason: &catalog.Error{Code: why.Code, Message: why.Message}, Request: request, Begun: c.Begun}
+	return s.catalog.HoldDelivery(ctx, c.user.Name, dataset.Schema.Name, c.load, c.forCatalog(dataset, view.Version), hold)
+}
+
+// HeldLoads describes the loads that wait for a steward, the oldest first.
+func HeldLoads(dataset *catalog.Dataset) apitypes.HeldLoadList {
+	list := apitypes.HeldLoadList{Loads: []apitypes.HeldLoad{}}
+	for _, held := range dataset.Held.Open() {
+		described := apitypes.HeldLoad{
+			Number: held.Version, Source: held.SourceName, User: held.Steward, Table: dataset.Schema.Tables[held.Table].Name, Kind: kindNames[held.Kind],
+			Received: held.Received.UTC(), Stop: apitypes.Reason{Code: held.Reason.Code, Message: held.Reason.Message},
+		}
+		if !held.IsUndated() {
+			described.From, described.To = &held.Days.First, &held.Days.Last
+		}
+		if err := held.CheckAcceptable(dataset); err != nil {
+			described.Unacceptable = err.Error()
+		}
+		list.Loads = append(list.Loads, described)
+	}
+	return list
+}
+
+// kindNames has the kinds that a source's load can have.
+var kindNames = [...]string{"replace", "append", "append", "correct", "delete"}
+
+// findHeld returns a load that is or was held.
+func (s *Service) findHeld(id uint32, number uint64) (*catalog.Dataset, *catalog.HeldLoad, error) {
+	dataset := s.catalog.View().DatasetByID(id)
+	held := dataset.Held.At(number)
+	if held == nil {
+		return nil, nil, apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, `%s has no held load %d: see "ration source held %[1]s"`, dataset.Schema.Name, number)
+	}
+	return dataset, held, nil
+}
+
+// Accept commits a held load, if it passes the guards with a steward's flags beside its own. Otherwise it stays held.
+func (s *Service) Accept(ctx context.Context, steward *catalog.User, id uint32, number uint64, flags apitypes.Acceptance) (reply apitypes.LoadCommit, _ error) {
+	dataset, held, err := s.findHeld(id, number)
+	if err != nil {
+		return reply, err
+	}
+	if reply.Version = held.Settled; !held.IsAccepted {
+		if reply, err = s.tryAccepting(ctx, steward, dataset, held, flags); err != nil || flags.DryRun {
+			return reply, err
+		}
+	}
+	reply.Ready = true
+	return reply, s.awaitInForce(ctx, id, held.Days, reply.Version)
+}
+
+func (s *Service) tryAccepting(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, held *catalog.HeldLoad, flags apitypes.Acceptance) (reply apitypes.LoadCommit, err error) {
+	if err := held.CheckAcceptable(dataset); err != nil {
+		return reply, explain(err)
+	}
+	var kept heldRequest
+	if err := json.Unmarshal(held.Request, &kept); err != nil || kept.Format != heldRequestFormat {
+		return reply, fmt.Errorf("the held load %d has a format that this node doesn't know", held.Version)
+	}
+	c := &candidate{user: steward, request: kept.Commit, accepts: held.Version, waivesUnnamed: flags.SkipRepeats}
+	if c.ticket, err = parseTicket(kept.Ticket, dataset.ID); err != nil {
+		return reply, err
+	}
+	r := &c.request
+	r.AllowFewer, r.AllowNulls, r.SkipRepeats = r.AllowFewer || flags.AllowFewer, r.AllowNulls || flags.AllowNulls, r.SkipRepeats || flags.SkipRepeats
+	r.MaxLoss = flags.MaxLoss
+	defer s.store.BeginStep(dataset.ID, held.ID)()
+	if flags.DryRun {
+		tried, err := s.tryAlone(ctx, c)
+		if err == nil && tried.Stop != nil {
+			err = stop(tried.Stop.Code, "%s%s", tried.Stop.Message, describeCounts(tried.Outcome.Counts))
+		}
+		reply.Outcome = tried.Outcome
+		return reply, err
+	}
+	reply, err = s.decide(ctx, c)
+	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && refusal.Code == apitypes.CodeLoadIncomplete {
+		return reply, stop(refusal.Code, "the load's rows are no longer on enough nodes; once all are up, try again, or have %s send the file again", held.SourceName)
+	}
+	return reply, explain(err)
+}
+
+func describeCounts(counts apitypes.LoadCounts) string {
+	return fmt.Sprintf(". The load would store %d rows, drop %d by rows_per_day and %d by days_per_year, change %d and remove %d",
+		counts.Stored, counts.BeyondRows, counts.BeyondDays, counts.Changed, counts.Removed)
+}
+
+// Dismiss gives up a held load for good, and deletes its rows.
+func (s *Service) Dismiss(ctx context.Context, steward *catalog.User, id uint32, number uint64) error {
+	dataset, held, err := s.findHeld(id, number)
+	if err != nil {
+		return err
+	}
+	if held.Settled == 0 {
+		err = s.catalog.DismissLoad(ctx, steward.Name, dataset.Schema.Name, held)
+		if err != nil && s.catalog.Confirm(ctx) != nil {
+			return err
+		}
+		dataset, held, _ = s.findHeld(id, number) // another request may have settled it
+	}
+	switch {
+	case held.IsAccepted:
+		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "the held load %d was accepted, and its rows are stored", number)
+	case held.Settled == 0:
+		return err
+	}
+	s.store.Discard(dataset, held.Load)
+	return nil
+}

@@ -1,0 +1,126 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"slices"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+// A source's token is told nothing that depends on stored rows, and so not whether its load was committed or held.
+// This file keeps that out of its tickets, its checks and the time of its replies. journal/what-a-token-is-told.md has the argument.
+
+// isToken is true for a source's own user.
+func isToken(user *catalog.User) bool { return !user.Roles.Has(catalog.Steward) }
+
+// knownTo returns the dataset from which a user's refusals and tickets may follow.
+func knownTo(user *catalog.User, dataset *catalog.Dataset) *catalog.Dataset {
+	if isToken(user) {
+		return dataset.AsReceived()
+	}
+	return dataset
+}
+
+// hidesVersions reports whether a user must see no version of the catalog. Each commit brings a checkpoint, and a hold none.
+func hidesVersions(view *catalog.View, user *catalog.User) bool {
+	return isToken(user) && view.Allows(catalog.Release060)
+}
+
+// mayKnow reports whether a user may name a version. A token could otherwise ask whether that version exists.
+func mayKnow(view *catalog.View, user *catalog.User, version uint64) bool {
+	return !hidesVersions(view, user) || version <= view.HoldsLoadsFrom
+}
+
+// firstPosition stands for a schema's first revision in a token's ticket, and the next numbers for the later ones. No version is as high.
+const firstPosition = 1 << 52
+
+func showRevision(view *catalog.View, user *catalog.User, dataset *catalog.Dataset, revision uint64) uint64 {
+	if !hidesVersions(view, user) {
+		return revision
+	}
+	return firstPosition + uint64(slices.Index(dataset.Revisions(), revision))
+}
+
+// readRevision undoes showRevision.
+func readRevision(view *catalog.View, user *catalog.User, dataset *catalog.Dataset, shown *uint64) (uint64, error) {
+	switch all := dataset.Revisions(); {
+	case shown == nil:
+		return dataset.Revision, nil
+	case *shown >= firstPosition && *shown-firstPosition < uint64(len(all)):
+		return all[*shown-firstPosition], nil
+	case !mayKnow(view, user, *shown):
+		return 0, errUnknownLoad
+	}
+	return *shown, nil
+}
+
+// encryptedTicketFormat begins a token's ticket, in place of ticketFormat. A plain ticket follows, encrypted.
+const encryptedTicketFormat = 4
+
+func (s *Service) ticketCipher() cipher.AEAD {
+	key := hmac.New(sha256.New, s.catalog.ReceiptKey(0)) // every node has this secret, and no client does
+	key.Write([]byte("the tickets of loads"))
+	block, _ := aes.NewCipher(key.Sum(nil)) // these fail only for another size of key
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+// showTicket returns a load's ID, as its user gets it.
+func (s *Service) showTicket(view *catalog.View, user *catalog.User, t ticket) string {
+	if !hidesVersions(view, user) {
+		return t.String()
+	}
+	return base64.RawURLEncoding.EncodeToString(s.ticketCipher().Seal([]byte{encryptedTicketFormat}, nil, []byte(t.String()), nil))
+}
+
+// readTicket undoes showTicket. A token may bring only its own source's, and a plain one only from before its tickets were encrypted.
+func (s *Service) readTicket(user *catalog.User, id string, dataset *catalog.Dataset) (ticket, error) {
+	encoded, _ := base64.RawURLEncoding.DecodeString(id)
+	isEncrypted := len(encoded) > 0 && encoded[0] == encryptedTicketFormat
+	if isEncrypted {
+		plain, _ := s.ticketCipher().Open(nil, nil, encoded[1:], nil) // or else it is empty
+		id = string(plain)
+	}
+	t, err := parseTicket(id, dataset.ID)
+	if err == nil {
+		err = checkUser(user, dataset, t.Source)
+	}
+	if err == nil && !isEncrypted && !mayKnow(s.catalog.View(), user, max(t.Begun, t.Revision)) {
+		return t, errUnknownLoad
+	}
+	return t, err
+}
+
+// replyStep is far longer than a commit usually takes beyond a hold.
+var replyStep = 500 * time.Millisecond
+
+// awaitStep returns a whole number of steps after a moment.
+func awaitStep(ctx context.Context, since time.Time) {
+	select {
+	case <-time.After(replyStep - time.Since(since)%replyStep):
+	case <-ctx.Done():
+	}
+}
+
+// stopInUpgrade stands in for a hold while some node knows none. The token then learns of the stop, so auditors do first.
+func (s *Service) stopInUpgrade(ctx context.Context, user *catalog.User, why *apitypes.Error) error {
+	return cmp.Or(s.catalog.NoteStop(ctx, user.Name), stop(why.Code, "the cluster stopped this load, and can hold it for a steward only once every node is upgraded; "+
+		"send the file again then, or have a steward load it"))
+}
+
+// checkUnnamedInUpgrade keeps such a stop from telling a token the values of the rows that have no source.
+func (c *candidate) checkUnnamedInUpgrade(view *catalog.View, dataset *catalog.Dataset) error {
+	if isToken(c.user) && !view.Allows(catalog.Release060) && !c.keepsApart(dataset) && dataset.HasFed(c.load.Table, 0, c.Days) {
+		return stop(apitypes.CodeUnsureRepeats, "some of these days were loaded without --source, and a source's token can load those only once every node is upgraded; "+
+			"have a steward load the file, or give --beside-unnamed if those rows are another sender's")
+	}
+	return nil
+}
