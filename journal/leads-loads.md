@@ -25,10 +25,10 @@
 | `--resume` after a retirement never tells the outcome. | [Fixed](bugs/resume-after-a-retirement.md) | Its test |
 | An erasure drops the note on a missing source, once its expectation was replaced. | Fixed. So did a reclaim, and a load of patients. Days now go by the last load that brought some of them. | `TestAPinFixesWhichSourcesItsDaysLack` |
 | A token with `--beside-unnamed` doubles its rows after a restore. | [Fixed](bugs/token-doubles-rows-after-a-restore.md) | Its test |
-| `--only-unnamed --allow-fewer` ends that stop even if its file still has the source's rows. | True. Those flags are the steward's word that it has none, and rows with no source can't be told apart. | A tester saw it with events, which no longer take the flag. Spans were not run. |
+| `--only-unnamed --allow-fewer` ends that stop even if its file still has the source's rows. | [Fixed](bugs/token-never-regains-its-days.md) | Its test |
 | After a first load that shows no sign of IDs, an erasure records none. | [Fixed](bugs/erased-patient-returns-with-the-other-sign.md) | Its test |
 | A token with `--trust-ids` can record both signs while none is recorded. | [Fixed](bugs/token-ends-the-check-of-signs.md) | Its test |
-| After an update of the key, a token's deletion stops if its row was dropped or erased. | True. It is one more way to put [the known probes](what-a-token-is-told.md). | Reading; not run |
+| After an update of the key, a token's deletion stops if its row was dropped or erased. | [Fixed](what-a-token-is-told.md): the token hears of no stop. | Reading; not run |
 | `--only-unnamed` doubles a source's months that have no key, if its file has them with corrected values. | [Fixed](bugs/only-unnamed-doubles-a-corrected-month.md) | Its test |
 | A deletion of spans needs the column of their ends, which the manual doesn't say. | [Fixed](bugs/deletion-of-spans-needs-their-ends.md) | Its test |
 | A second sign of IDs that was trusted in a file of its own stops again the next night, where 0.4.0 took it. | [Fixed](bugs/trusted-sign-stops-again.md) | Its test |
@@ -49,4 +49,6 @@ The first found nothing in 1,000 new histories, nor the fourth in 5,000 steps of
 
 The last runs the command's code, the guards, the catalog and one bucket in memory. It also checks that each stop has a reason in the manual. It found one fault, in the new `--only-unnamed`, which took a change to its own waiting row of a patient for a source's. After that it passed 100 new histories of 40 steps for each of its seven kinds. Testers found more than it did, since its rows all differ and its updates only add.
 
-**No model has** a source's token, an update of how a column is read, a load that adds a year of spans, or a limit on days that spans meet. Only single cases test those.
+In that model one source has a token, and a steward accepts or dismisses its held loads. `TestRandomTokensHearTheSameWhateverIsStored` sends two tokens' requests to two clusters whose rows differ, and compares each reply. It found each of four faults that were planted in the twin, the resumes and the versions.
+
+**No model has** an update of how a column is read, a load that adds a year of spans, or a limit on days that spans meet. Only single cases test those.

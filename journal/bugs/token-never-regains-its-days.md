@@ -1,6 +1,6 @@
 # A token can never send days of events again after a restore
 
-This is open. A fix was tried, and undone.
+This is fixed, after one fix that was undone.
 
 **Found by** a tester of [the fix that stops it there](token-doubles-rows-after-a-restore.md). Release 0.4.0 took such a file.
 
@@ -23,4 +23,8 @@ This is open. A fix was tried, and undone.
 
 Both come from removing rows before their successors are there, and are worse than a refusal. A sound fix would let a steward's load give stored rows back to their source in one step. That needs a new rule for applying loads.
 
-**Test.** [`token-never-regains-its-days`](../../test/known/cases/token-never-regains-its-days.py), which is expected to fail.
+**Fix.** A token [no longer hears of a stop](../what-a-token-is-told.md), so its rows can be compared with the stored ones after all. The catalog counts how many rows a load with no source took from each of the source's days. A file that repeats that many passes, also beside other senders' rows, and one that lacks some is held. A source still can't correct those rows by itself.
+
+That also replaced the steward's word in `--only-unnamed --allow-fewer`, after which a token's rows doubled if the steward's file still had them.
+
+**Tests.** `TestATokenSendsItsDaysAgainAfterARestore` and `TestATokenDoublesNoRowThatHasLostItsSource`.

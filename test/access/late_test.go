@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -140,6 +141,22 @@ func (d *delayer) changes() (lines []string) {
 	return lines
 }
 
+// holdAndSettle has a source's token send two loads that are held. One is accepted, and the other dismissed.
+func (d *delayer) holdAndSettle(load func(dataset, rows string) []string) {
+	d.Run("source", "declare", "trial", "east", "--ids", "shared")
+	feed, err := d.Admin.AddUser(d.t.Context(), client.NewUser{Name: "east", Roles: []string{"source"}, Dataset: "trial", Source: "east"})
+	must(d.t, err)
+	for _, rows := range []string{"5,2024-01-01,F,secret1\n", "", ""} {
+		command := d.Command(slices.DeleteFunc(load("trial", rows), func(word string) bool { return word == "--allow-fewer" })...)
+		command.Env = append(command.Env, "RATION_TOKEN="+feed.Token)
+		must(d.t, command.Run())
+	}
+	held, err := d.Admin.HeldLoads(d.t.Context(), "trial")
+	must(d.t, err)
+	d.overtaken("dismissHeldLoad", "source", "dismiss", "trial", fmt.Sprint(held[0].Number))
+	d.overtaken("acceptHeldLoad", "source", "accept", "trial", fmt.Sprint(held[1].Number), "--allow-fewer")
+}
+
 func TestNoRouteUndoesAnythingIfItsRequestsArriveLate(t *testing.T) {
 	t.Parallel()
 	d, provider := newDelayer(start(t, clustertest.Options{Nodes: 1})), oidctest.Start(t)
@@ -185,6 +202,7 @@ func TestNoRouteUndoesAnythingIfItsRequestsArriveLate(t *testing.T) {
 	d.repeated(append(load("clinic", third), "--dry-run")...)
 	d.overtaken("commitLoad", load("clinic", third)...)
 	d.Run(load("clinic", fourth)...)
+	d.holdAndSettle(load)
 	query := func(id, rho string) []string {
 		return slices.Concat([]string{"query", "SELECT COUNT(*) FROM clinic.visits", "--rho", rho, "--id", id}, onToday)
 	}

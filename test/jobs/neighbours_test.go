@@ -22,17 +22,12 @@ var seventhPatient = map[string]string{
 	"enrolment": "7,2026-01-01,\n7,2026-01-02,\n7,2026-01-03,2026-02-01\n",
 }
 
-// knownProbes are the README's known issues about a source's token.
-var knownProbes = []string{"source: load visits without the patient", "source: load enrolment without the patient"}
-
 func TestNothingThatIsFreeShowsAPatient(t *testing.T) {
 	t.Parallel()
 	with, without := unpaidReplies(t, seventhPatient), unpaidReplies(t, nil)
 	for _, request := range slices.Sorted(maps.Keys(with)) {
-		if differs, isKnown := with[request] != without[request], slices.Contains(knownProbes, request); differs && !isKnown {
+		if with[request] != without[request] {
 			t.Errorf("%s shows the patient:\n%s\n%s", request, with[request], without[request])
-		} else if isKnown && !differs {
-			t.Errorf("%s no longer shows the patient, so take that out of the README's known issues", request)
 		}
 	}
 	for _, request := range []string{"analyst: /v1/datasets/plan/budget", "auditor: /v1/datasets/plan/audit", "analyst: /v1/quote " + visitsBySex} {
@@ -71,12 +66,15 @@ func unpaidReplies(t *testing.T, further map[string]string) map[string]string {
 			command := p.Command(slices.Concat([]string{"load", "plan", p.file(header + "\n" + rows), "--json", "--table", table.name}, table.days, flags)...)
 			command.Env = append(command.Env, "RATION_TOKEN="+tokens["source"])
 			output, err := command.CombinedOutput()
-			replies["source: load "+table.name+" "+what] = withoutChance(fmt.Sprint(err, string(output)))
+			replies["source: load "+table.name+" "+what] = fmt.Sprint(err, string(output))
 		}
 		send("as a dry run", table.probe, "--dry-run")
 		send("with the patient", table.probe)
 		send("again", table.probe, "--append")
-		defer send("without the patient", "") // last, since auditors see whether it stopped
+		defer func() { // last, since auditors see whether a load was held
+			send("without the patient", "")
+			send("with the patient once more", table.probe)
+		}()
 	}
 	p.AwaitHealthy()
 

@@ -307,4 +307,16 @@ func TestANightlyLoadThatStopsFiresAnAlert(t *testing.T) {
 	_, err := cluster.Admin.ExpectSources(t.Context(), "visits", client.ExpectedSources{Names: []string{"north"}, Expectation: lastWeek})
 	must(t, err)
 	p.awaitAmong("SourceLate")
+
+	cluster.Run("source", "declare", "visits", "north", "--ids", "shared")
+	feed, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "feed", Roles: []string{"source"}, Dataset: "visits", Source: "north"})
+	must(t, err)
+	for _, rows := range []string{"9", "1"} { // the second file lacks the first one's rows
+		file, on := filepath.Join(t.TempDir(), "visits.csv"), (newest + 1).String()
+		cluster.Run("synth", "--from", on, "--days", "1", "--rows", rows, "--out", file)
+		command := cluster.Command("load", "visits", file, "--from", on, "--to", on)
+		command.Env = append(command.Env, "RATION_TOKEN="+feed.Token)
+		must(t, command.Run())
+	}
+	p.awaitAmong("LoadHeld")
 }

@@ -230,6 +230,9 @@ class Checker:
         for fault in self.events["fault"]:
             self.tally["faults, " + fault["name"]] += 1
         self.tally["changes, update"] = len(self.events["update"])
+        self.tally.update(
+            f"held loads, {'accepted' if e['accepted'] else 'dismissed'}" for e in self.events["held"]
+        )
 
     def place_changes(self, dataset: str, log: Events) -> Changes:
         """A user makes one change at a time, so an entry is of the first that they had confirmed after it."""
@@ -242,7 +245,8 @@ class Checker:
             mine = (
                 c
                 for c in changes
-                if c["actor"] == entry["actor"] and c["report"]["version"] >= entry["version"]
+                if c["actor"] == entry["actor"].removesuffix("-token")
+                and c["report"]["version"] >= entry["version"]
             )
             if not (change := next(mine, None)):
                 self.broken("late_change", entry)

@@ -24,7 +24,7 @@ from analysts import Analyst
 from cluster import Cluster
 from faults import MAJOR, MINOR, Faults
 from session import Session
-from stewards import Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry
+from stewards import Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry, TokenFeed
 
 VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 
@@ -32,11 +32,11 @@ VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset], list[Analyst]]:
     datasets = [Dataset(session, name, chance.choice([2000, 3000000])) for name in model.CAPS]
     feeds = [
-        Feed(session, dataset, table, number, count)
+        Feed(session, dataset, *place)
         for dataset in datasets
-        for table, count in (("visits", 3), ("labs", 1))
-        for number in range(count)
+        for place in (("visits", 0, 3), ("visits", 1, 3), ("labs", 0, 1))
     ]
+    feeds += [TokenFeed(session, dataset, 2, 3) for dataset in datasets]
     feeds += [Outsider(session, dataset) for dataset in datasets]
     registries = [Registry(session, dataset, number) for dataset in datasets for number in range(2)]
     with ThreadPoolExecutor(len(feeds)) as pool:

@@ -155,6 +155,48 @@ class Feed(Steward):
             self.replace(first, last)
 
 
+class TokenFeed(Feed):
+    """A source with a token of its own, which may remove no row. Its steward accepts the loads that are held."""
+
+    def __init__(self, session: Session, dataset: Dataset, number: int, feeds: int) -> None:
+        super().__init__(session, dataset, "visits", number, feeds)
+        role = "--role", "source", "--dataset", dataset.name, "--source", self.name
+        self.tokens = session.cluster.must("user", "add", self.name + "-token", *role)["token"], self.token
+
+    def insist(self, *words: Any) -> Any:
+        unflagged = [word for word in words if word not in ("--max-loss", "100%", "--allow-fewer")]
+        ask, name = super().insist, self.dataset.name
+        while True:
+            self.token = self.tokens[0]
+            ask(*unflagged)
+            self.token = self.tokens[1]
+            held = [load["number"] for load in ask("source", "held", name)["loads"]]
+            if held[:-1]:  # earlier tries of the same file
+                ask("source", "dismiss", name, *held[:-1])
+            if not held or self.accept(held[-1]):
+                return {"version": self.catalog_version()}
+
+    def accept(self, number: int) -> bool:
+        """False if the load was dismissed, as it must be after an erasure."""
+        load = self.dataset.name, number
+        while self.session.in_time():
+            code, out, _ = self.attempt("source", "accept", *load, "--allow-fewer", "--max-loss", "100%")
+            is_final = "concurrent_change" in out or "load_incomplete" in out or "unknown_load" in out
+            if not code or is_final and not self.attempt("source", "dismiss", *load)[0]:
+                self.session.note("held", accepted=not code)
+                return not code
+            time.sleep(0.5)
+        raise RuntimeError(f"the held load {number} was never settled")
+
+    def catalog_version(self) -> int:
+        while self.session.in_time():
+            status, text = self.session.cluster.request("GET", "/v1/catalog", self.token)
+            if status == 200:
+                return int(json.loads(text)["version"])
+            time.sleep(0.5)
+        raise RuntimeError("no node gave the catalog's version")
+
+
 class Outsider(Feed):
     """A source that gives the others' IDs to other people. The model has those as negative numbers."""
 

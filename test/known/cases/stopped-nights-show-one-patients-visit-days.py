@@ -7,7 +7,7 @@ Promise: nothing but a paid, noisy answer depends on the rows (G4), quotes and r
 Trigger: a small clinic's nightly feed, and one patient who has more rows at each visit than rows_per_day.
 Once the year's 200 dropped rows are nearly used, each night with that patient stops, and each night without
 them loads. So the missing days are that patient's calendar, and all other patients' rows of those days are
-not kept. An auditor sees the same days as stop_load. In the control, the patient's rows fit the limit.
+not kept. An auditor sees the same days as hold_load. In the control, the patient's rows fit the limit.
 
 Cause: checkLosses in internal/server/upload/guards.go decides on exact counts (Bound.Check in
 internal/trim/bound.go) whether the whole load is published, and which days exist is public.
@@ -42,7 +42,7 @@ for name in ("present", "absent"):
     for night in nights:
         loads(c, name, rows_of([night]), night, night, token=token)
     refused = [str(day) for day in history[-1:] + nights if not can_quote(c, analyst, name, day)]
-    seen[name] = refused, changes_by(c, auditor, name, name + "-feed").count("stop_load")
+    seen[name] = refused, changes_by(c, auditor, name, name + "-feed").count("hold_load")
 
 assert len(seen["absent"][0]) < len(nights), "nothing was loaded"
 verdict(
