@@ -89,7 +89,7 @@ func (t *trial) possibleSenders() []uint32 {
 		for source := range uint32(len(t.dataset.Sources)) {
 			sources = append(sources, source+1)
 		}
-	} else if !t.request.BesideUnnamed {
+	} else if t.load.Rules&bucket.KeepsApart == 0 {
 		sources = append(sources, 0)
 	}
 	return sources
