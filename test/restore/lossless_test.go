@@ -2,6 +2,8 @@ package restore
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -40,7 +42,11 @@ func TestWithNoAllowanceARestoreUndoesNothingThatWasSaidInAnOutage(t *testing.T)
 		if bytes.Contains(reply.Body, []byte(`"finishing"`)) {
 			t.Fatalf("a job was charged, and its days show %+v", shown)
 		}
-		must(t, os.Rename(away, record))
+		// A write that was under way may have made a later record, which must stay.
+		if err := os.Link(away, record); !errors.Is(err, fs.ErrExist) {
+			must(t, err)
+		}
+		must(t, os.Remove(away))
 	}
 	var partial bytes.Buffer
 	if must(t, cluster.Admin.ExportPartialAudit(t.Context(), "visits", &partial)); !bytes.Contains(partial.Bytes(), []byte(`{"type":"absent","shard":1}`)) {

@@ -89,6 +89,7 @@ func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []
 		for _, command := range commands {
 			nonce := string(command.GetDecide().GetNonce())
 			m.disaster.boundSettings[nonce] = cmp.Or(m.disaster.boundSettings[nonce], m.boundSettings)
+			m.noteStoredInDisaster(command.GetStored())
 		}
 		return
 	}

@@ -133,3 +133,13 @@ func (m *model) mayRest(j *job) bool {
 	replaced := func(b block) bool { return b.loads[len(b.loads)-1] > j.final.Draw.DataVersion }
 	return m.submissionOf(j.logged).token.revokedAt != 0 && !slices.ContainsFunc(m.blocksOf(j.claim), replaced)
 }
+
+// noteStoredInDisaster sees a resting job finished while the model follows no log. Its rows may then be dropped.
+func (m *model) noteStoredInDisaster(stored *pb.Stored) {
+	if stored == nil || !m.answerStore[string(stored.AnswerSha256)] {
+		return
+	}
+	for _, j := range m.ids[numberIn([]byte(stored.Job.Id))].jobs {
+		j.stored = j.stored || bytes.HasPrefix(j.final.GetDraw().GetNonce(), stored.Nonce)
+	}
+}

@@ -151,7 +151,7 @@ func (lossless) broken(s losslessState) string {
 	switch {
 	case s.answered && s.refund:
 		return refund
-	case s.answered && !(s.vault[1].has(held) && s.vault[2].has(held)):
+	case s.answered && (!s.vault[1].has(held) || !s.vault[2].has(held)):
 		return unpaid
 	case s.spend && s.intact[s.names[home]] && !s.vault[home].has(committed):
 		return wasted
