@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -56,7 +55,7 @@ Each shard's replicas are spread over the zones.
 				return err
 			}
 			if shape.NoVault == (vault.url != "") {
-				return errors.New("give either --vault or --no-vault.\n\n" + vaultChoice)
+				return fmt.Errorf("give either --vault or --no-vault\n\n%s", vaultChoice)
 			}
 			folder, err := deploy.Init(dir, sites, shape)
 			if err != nil {

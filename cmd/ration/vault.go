@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/deploy"
 	"ration/internal/vault"
@@ -128,7 +129,9 @@ of most disks is final: docs/no-vault.md has all the limits. One can still be at
 		Args: cobra.NoArgs,
 	}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
-		if err := cluster.DeclineVault(command.Context()); err != nil {
+		if err := cluster.DeclineVault(command.Context()); apitypes.HasCode(err, "unknown_path") {
+			return errors.New(`a vault can be declined only once every node is upgraded: finish the upgrade, which "ration status" shows`)
+		} else if err != nil {
 			return err
 		}
 		return printResult(command, map[string]bool{"declined": true}, func(w io.Writer) {
