@@ -212,6 +212,7 @@ func TestNoRouteUndoesAnythingIfItsRequestsArriveLate(t *testing.T) {
 
 	d.repeated(words("cluster rotate-key")...)
 	d.Run(words("cluster rotate-key")...)
+	d.overtaken("declineVault", words("vault decline")...)
 	d.overtaken("attachVault", "vault", "attach", "file://"+t.TempDir(), "--dir", d.Dir, "--allowance", "unlocked")
 	d.overtaken("setAllowance", words("vault allowance 0.5")...)
 	d.Run(words("vault allowance none")...)
