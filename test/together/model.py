@@ -8,10 +8,11 @@ from typing import Any
 CAPS = {"wide": {"rho": 1000000}, "real": {"epsilon": 10, "delta": 1e-7}}
 FACILITIES = ["F1", "F2", "F3", "F4", "F5", "F6"]
 KINDS, TESTS, PLANS = ["emergency", "routine", "stay"], ["T1", "T2", "T3"], ["gold", "public"]
+UNLISTED = "unlisted"  # what a test with an undeclared code is stored as
 ROWS_PER_DAY, BURST = 2, 8
 FIRST_DAY, FIRST_FED_DAY, NEW_YEAR = "2025-12-10", "2025-12-20", "2026-01-01"
 FIRST_NIGHT, LAST_NIGHT = "2026-02-10", "2026-03-31"
-# Each row of a table with days is [patient, day, key, ...].
+# Each row of a table with days is [patient, day, number, ...]. Labs are numbered for each patient.
 COLUMNS = {
     "visits": ["patient_id", "day", "visit", "facility", "kind", "cost"],
     "labs": ["patient_id", "day", "lab", "test", "value"],
@@ -33,14 +34,14 @@ def days(first: str, last: str) -> list[str]:
 
 
 def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
-    def category(values: list[str]) -> dict[str, Any]:
-        return {"type": "category", "values": values}
+    def category(values: list[str], **more: Any) -> dict[str, Any]:
+        return {"type": "category", "values": values, **more}
 
-    def events(key: str, **columns: Any) -> dict[str, Any]:
-        columns = {key: {"type": "id"}, **columns}
+    def events(key: Any, **columns: Any) -> dict[str, Any]:
         return {"day": {"column": "day"}, "rows_per_day": ROWS_PER_DAY, "key": key, "columns": columns}
 
-    number, date = (
+    row_id, number, date = (
+        {"type": "id"},
         {"type": "integer", "min": 0, "max": 9},
         {"type": "date", "min": "1920-01-01", "max": "2039-12-31"},
     )
@@ -51,8 +52,12 @@ def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
         "size": {"patients": patients, "rows": 100 * patients},
         "unit": {"column": "patient_id", "days_per_year": 12, "burst": BURST},
         "tables": {
-            "visits": events("visit", facility=category(facilities), kind=category(KINDS), cost=number),
-            "labs": events("lab", test=category(TESTS), value=number),
+            "visits": events(
+                "visit", visit=row_id, facility=category(facilities), kind=category(KINDS), cost=number
+            ),
+            "labs": events(
+                ["patient_id", "lab"], lab=row_id, test=category(TESTS, undeclared=UNLISTED), value=number
+            ),
             "patients": {"one_row_per": "patient", "columns": {"sex": category(["F", "M"]), "born": date}},
             "enrolment": {
                 "span": {"start": "start_date", "end": "end_date"},
@@ -98,7 +103,7 @@ class Rows:
         if kind == "replace":
             _remove(part, lambda row: "day" not in COLUMNS[table] or change["from"] <= row[1] <= change["to"])
         for row in map(tuple, change["rows"]):
-            key = {"patients": row[0], "enrolment": row}.get(table, row[2])
+            key = {"patients": row[0], "enrolment": row, "labs": (row[0], row[2])}.get(table, row[2])
             if kind == "delete":
                 part.pop(key, None)
             elif row[0] not in self.erased:

@@ -6,7 +6,7 @@ import random
 import re
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import Any
 
 import model
@@ -16,6 +16,12 @@ from session import Session
 
 PATIENTS, DAYS_OF_A_PATIENT = 2000, 6
 _keys = itertools.count(1)
+
+
+def spell(cell: Any) -> str:
+    if cell == model.UNLISTED:
+        return f"new{random.randrange(5)}"
+    return "" if cell is None else str(cell)
 
 
 class Dataset:
@@ -78,7 +84,7 @@ class Steward:
         self, kind: str, table: str, rows: list[Any], first: str = "", last: str = "", **more: Any
     ) -> None:
         lines = [model.COLUMNS[table], *((abs(patient), *rest) for patient, *rest in rows)]  # see Outsider
-        text = "".join(",".join("" if cell is None else str(cell) for cell in line) + "\n" for line in lines)
+        text = "".join(",".join(map(spell, line)) + "\n" for line in lines)
         flags = {"replace": ["--allow-fewer"], "append": ["--append", "--repeats", "skip"]}
         self.change(
             {
@@ -105,6 +111,7 @@ class Feed(Steward):
     def __init__(self, session: Session, dataset: Dataset, table: str, number: int, feeds: int) -> None:
         super().__init__(session, dataset, f"{table}{number}")
         self.table, self.newest = table, dataset.newest
+        self.numbers: dict[int, Any] = defaultdict(lambda: itertools.count(1) if table == "labs" else _keys)
         self.places = [(p, day) for p, days in dataset.days_of.items() for day in days[number::feeds]]
 
     def begin(self) -> None:
@@ -117,7 +124,10 @@ class Feed(Steward):
         return [random.choice(self.favoured), random.choice(model.KINDS), random.randrange(10)]
 
     def new_rows(self, places: list[tuple[int, str]]) -> list[Any]:
-        return [(patient, day, next(_keys), *self.values()) for patient, day in places]
+        rows = [(patient, day, next(self.numbers[patient]), *self.values()) for patient, day in places]
+        if self.table == "labs" and len(rows) > 4:  # a fifth patient's new code could stop the load
+            rows[:4] = [(*row[:3], model.UNLISTED, row[4]) for row in rows[:4]]
+        return rows
 
     def favour(self) -> None:
         values = model.TESTS if self.table == "labs" else list(self.dataset.facilities)
