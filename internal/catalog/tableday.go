@@ -68,6 +68,17 @@ func (d *Dataset) ReadUnder(table int, of day.Day, stored FeedDay) (tables []*sc
 	return tables
 }
 
+// Doubts is schema.Doubts for a table.
+func (d *Dataset) Doubts(table int) map[*schema.Schema]schema.Moves {
+	var revisions []*schema.Schema
+	for _, then := range d.RevisionsUpTo(math.MaxUint64) {
+		if table < len(then.Tables) {
+			revisions = append(revisions, then.Tables[table])
+		}
+	}
+	return schema.Doubts(revisions)
+}
+
 // RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day got its oldest row.
 func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
@@ -77,10 +88,14 @@ func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 				positions = append(positions, i)
 			}
 		}
-		revisions := d.RevisionsUpTo(math.MaxUint64)
+		revisions, now, doubts := d.RevisionsUpTo(math.MaxUint64), d.Schema.Tables[table], d.Doubts(table)
 		for _, earlier := range revisions[:slices.Index(revisions, d.SchemaAsOf(max(loaded.first.Version, d.lastReplaced(table, of))))+1] {
 			for i := 0; table < len(earlier.Tables) && i < len(earlier.Tables[table].Columns); i++ {
-				if !d.Schema.Tables[table].Columns[i].CodesStoredRowsAs(&earlier.Tables[table].Columns[i]) {
+				column := earlier.Tables[table].Columns[i]
+				if _, isInDoubt := doubts[earlier.Tables[table]]; column.Name == now.Day.Span.Start && !now.HasKey() && !isInDoubt {
+					column.Source, column.Format = now.Columns[i].Source, now.Columns[i].Format // the steward has said that no span moves
+				}
+				if !now.Columns[i].CodesStoredRowsAs(&column) {
 					positions = append(positions, i)
 				}
 			}

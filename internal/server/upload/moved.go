@@ -17,21 +17,62 @@ import (
 
 // checkMoved refuses to add rows beside stored ones that were read in another way, or to delete from among those.
 func (t *trial) checkMoved() error {
-	if t.Kind == bucket.AppendRepeats || t.isStepOfRestore() || !t.addsRows && t.Kind != bucket.Delete {
+	if t.Kind == bucket.AppendRepeats || !t.addsRows && t.Kind != bucket.Delete {
 		return nil
 	}
-	doubts := t.doubts(t.dataset)
+	doubts := t.dataset.Doubts(t.load.Table)
+	if err := t.checkFormerDays(doubts); err != nil || t.isStepOfRestore() {
+		return err
+	}
 	for _, source := range t.possibleSenders() {
-		old := t.daysReadOtherwise(source, doubts)
+		old := t.daysInDoubt(source, doubts, func(of day.Day, then *schema.Schema) bool {
+			return doubts[then] == schema.MayMoveRows || t.mayRepeatRowsOn(of)
+		})
+		if source == 0 {
+			old = append(old, t.daysUnderOldZoneRules()...)
+			slices.Sort(old)
+		}
 		if len(old) == 0 {
 			continue
 		}
 		all := day.Range{First: old[0], Last: old[len(old)-1]}
-		if replaces := t.Kind == bucket.ReplaceAll || t.Kind == bucket.Replace && source == t.load.Source; !replaces || all.Intersect(t.Days) != all {
+		if !t.replacesRowsOf(source) || all.Intersect(t.Days) != all {
 			return t.stopAtMoved(source, all)
 		}
 		if source == t.load.Source { // or else two senders' reloads would each wait for the other
 			return nil
+		}
+	}
+	return nil
+}
+
+func (t *trial) replacesRowsOf(source uint32) bool {
+	return t.Kind == bucket.ReplaceAll || t.Kind == bucket.Replace && source == t.load.Source
+}
+
+// A release before 0.6.0 let a feed go on after such an update, and an upgrade must not stop its new days. So the doubt that
+// it has left is only about the load's own days, and those that the earlier revision gives to the load's rows.
+
+// mayRepeatRowsOn is true of the load's own days. If a table has a key, a load may name far more days than it has rows for.
+func (t *trial) mayRepeatRowsOn(of day.Day) bool {
+	if !t.Days.Contains(of) || t.load.IsUndated() {
+		return false
+	}
+	return !t.table(t.dataset).HasKey() || t.Kind == bucket.Delete || t.days[of-t.Days.First].stored > 0
+}
+
+// checkFormerDays refuses a row that an earlier revision puts on another day, if that day keeps rows from then.
+func (t *trial) checkFormerDays(doubts map[*schema.Schema]schema.Moves) error {
+	for _, former := range t.request.FormerDays {
+		for _, source := range t.possibleSenders() {
+			old := t.daysInDoubt(source, doubts, func(of day.Day, then *schema.Schema) bool {
+				next, _ := slices.BinarySearchFunc(former.Days, of, func(span apitypes.Span, of day.Day) int { return cmp.Compare(span.To, of) })
+				isFormer := next < len(former.Days) && former.Days[next].From <= of && then.DayReading() == former.Reading
+				return isFormer && !(t.replacesRowsOf(source) && t.Days.Contains(of))
+			})
+			if len(old) > 0 {
+				return t.stopAtMoved(source, day.Range{First: old[0], Last: old[len(old)-1]})
+			}
 		}
 	}
 	return nil
@@ -57,21 +98,10 @@ func (t *trial) stopAtMoved(source uint32, days day.Range) error {
 		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, change, table.Name)
 }
 
-// doubts is schema.Doubts for the load's table.
-func (t ticket) doubts(dataset *catalog.Dataset) map[*schema.Schema]schema.Moves {
-	var revisions []*schema.Schema
-	for _, then := range dataset.RevisionsUpTo(math.MaxUint64) {
-		if int(t.Table) < len(then.Tables) {
-			revisions = append(revisions, then.Tables[t.Table])
-		}
-	}
-	return schema.Doubts(revisions)
-}
-
 // earlierReadings lists the ways of reading days that an earlier release has changed without asking. The loader tells which days they give its rows.
 func (t ticket) earlierReadings(dataset *catalog.Dataset) (readings []schema.DayReading) {
 	table := t.table(dataset)
-	for then, doubt := range t.doubts(dataset) {
+	for then, doubt := range dataset.Doubts(int(t.Table)) {
 		if doubt == schema.Unasked && !table.HasKey() && then.DayReading() != table.DayReading() {
 			readings = append(readings, then.DayReading())
 		}
@@ -95,43 +125,24 @@ func (t *trial) possibleSenders() []uint32 {
 	return sources
 }
 
-// daysReadOtherwise returns, in order, the days on which a source may have rows that the load would not know if it brought them again.
-func (t *trial) daysReadOtherwise(source uint32, doubts map[*schema.Schema]schema.Moves) (days []day.Day) {
+// daysInDoubt returns, in order, the days on which a source may have rows that a revision in doubt has read, if they pass a test.
+func (t *trial) daysInDoubt(source uint32, doubts map[*schema.Schema]schema.Moves, test func(day.Day, *schema.Schema) bool) (days []day.Day) {
+	if len(doubts) == 0 {
+		return nil
+	}
 	searched := t.dataset.UnretiredDays()
 	if t.load.IsUndated() {
 		searched = day.UndatedRange
 	}
-	if len(doubts) == 0 {
-		searched = day.Range{First: 1}
-	}
 	for of, stored := range t.dataset.FeedDays(t.load.Table, source, searched) {
 		if mayHaveRows(t.dataset, of, stored) && slices.ContainsFunc(t.dataset.ReadUnder(t.load.Table, of, stored), func(then *schema.Schema) bool {
-			doubt, isInDoubt := doubts[then]
-			return doubt == schema.MayMoveRows || isInDoubt && t.mayBringRowsOf(of, then)
+			_, isInDoubt := doubts[then]
+			return isInDoubt && test(of, then)
 		}) {
 			days = append(days, of)
 		}
 	}
-	if source == 0 {
-		days = append(days, t.daysUnderOldZoneRules()...)
-		slices.Sort(days)
-	}
 	return days
-}
-
-// mayBringRowsOf narrows the doubt that an earlier release's update has left to the load's own days, and those that the earlier revision
-// gives its rows. That release let the feed go on after the update, so an upgrade must not stop its new days.
-func (t *trial) mayBringRowsOf(of day.Day, then *schema.Schema) bool {
-	if t.load.IsUndated() {
-		return false
-	}
-	at := slices.IndexFunc(t.request.FormerDays, func(former apitypes.FormerDays) bool { return former.Reading == then.DayReading() })
-	if t.Days.Contains(of) || at < 0 {
-		return t.Days.Contains(of)
-	}
-	spans := t.request.FormerDays[at].Days
-	next, _ := slices.BinarySearchFunc(spans, of, func(span apitypes.Span, of day.Day) int { return cmp.Compare(span.To, of) })
-	return next < len(spans) && spans[next].From <= of
 }
 
 func mayHaveRows(dataset *catalog.Dataset, of day.Day, stored catalog.FeedDay) bool {

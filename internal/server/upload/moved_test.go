@@ -36,6 +36,16 @@ func (c *cluster) updateMovingNoRows(table, format string, arguments ...any) {
 	c.check(err)
 }
 
+// updateAsEarlierRelease is update, and leaves the schema as release 0.5.0 did.
+func (c *cluster) updateAsEarlierRelease(format string, arguments ...any) {
+	c.Helper()
+	c.update(format, arguments...)
+	for node := transport.NodeID(1); node <= 3; node++ {
+		c.check(c.catalogs.Catalog(node).Confirm(c.Context()))
+		c.catalogs.Catalog(node).View().Dataset("visits").Schema.Tables[0].Moves = schema.Unasked
+	}
+}
+
 func TestARowThatMovesWithoutItsOldColumnCountsOnce(t *testing.T) {
 	t.Parallel()
 	for _, source := range []string{"", "north"} {
@@ -362,11 +372,7 @@ func TestAnEarlierReleasesUpdateStopsOnlyTheRowsThatItMoves(t *testing.T) {
 	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
 	c.header = "id,booked,seen,renamed,n"
 	c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,2020-12-04,2020-12-04,1"}))
-	c.update(visitsByDay, "source: seen")
-	for node := transport.NodeID(1); node <= 3; node++ {
-		c.check(c.catalogs.Catalog(node).Confirm(t.Context()))
-		c.catalogs.Catalog(node).View().Dataset("visits").Schema.Tables[0].Moves = schema.Unasked // as release 0.5.0 left it
-	}
+	c.updateAsEarlierRelease(visitsByDay, "source: seen")
 	for i, header := range []string{"seen", "renamed"} {
 		of := first + 1 + day.Day(i)
 		c.loaded(c.loadDay(of, true, []string{fmt.Sprintf("2,%s,%[1]s,%[1]s,2", of)}))
@@ -426,4 +432,41 @@ func TestAKeyStaysTheSameInAnotherSpellingAndOnceItsCodeIsDeclared(t *testing.T)
 		c.loaded(c.loadDay(first, false, []string{"1,2020-12-01,2," + test.again}))
 		c.expect("[[2]]")
 	}
+}
+
+func TestMonthsAreAppendedAfterTheirHeaderWasOnlyRenamed(t *testing.T) {
+	t.Parallel()
+	const table = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: {type: date, min: 2015-01-01, max: 2030-12-31, %s}}}`
+	c := newMembers(t, fmt.Sprintf(table, "format: YYYYMM"), "id,month")
+	c.loaded(c.loadMembers(load.Options{}, day.Date(2018, 1, 31), "1,201801"))
+	c.updateMovingNoRows("members", membersWith(table), "format: YYYY-MM, source: period")
+	c.header = "id,period"
+	c.loaded(c.loadMembers(load.Options{Append: true}, day.Date(2018, 2, 28), "1,2018-02"))
+}
+
+func TestAnEarlierReleasesUpdateOfAKeyStopsNoCorrectionOfLaterDays(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, key: visit, " +
+		"columns: {n: {type: integer, min: 0, max: 9}, visit: {type: id, source: %s}}}"
+	c := newClusterOf(t, fmt.Sprintf(declared, "old"))
+	c.header, c.options.Correct = "id,date,n,old,new", true
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1"))
+	c.updateAsEarlierRelease(declared, "new")
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-02,2,V2,E2"))
+	_, err := c.load(t.Context(), 2, false, "1,2020-12-01,1,V1,E1")
+	c.stopsAsUnsure("would count twice", err)
+	c.expect("[[1] [2]]")
+}
+
+func TestAReloadDoublesNoRowThatAnEarlierReleasesUpdateMovesFromUnnamedDays(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+	c.header = "id,booked,seen,n"
+	rows := []string{"1,2020-12-01,2020-12-02,1", "2,2020-12-02,2020-12-02,2"}
+	c.loaded(c.loadDay(first, false, rows))
+	c.options.Source = "north"
+	c.loaded(c.loadDay(first+1, false, rows))
+	c.updateAsEarlierRelease(visitsByDay, "source: seen")
+	_, err := c.loadDay(first+1, false, rows)
+	c.stopsAsUnsure("with no source from 2020-12-01", err)
 }
