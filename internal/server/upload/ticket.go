@@ -127,7 +127,7 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 	switch {
 	case dataset.KeepsBlocks():
 		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
-			`%s takes loads again once every node is upgraded and its rows have migrated: see "ration status"`, dataset.Schema.Name)
+			`%s takes loads again once its rows have migrated: see "ration status"`, dataset.Schema.Name)
 	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll || t.Kind == bucket.ReplaceAll && t.Source != "":
 		return errUnknownLoad
 	case t.replacesOnlyUnnamed() && !t.table(dataset).HasSpans():

@@ -51,9 +51,6 @@ func (p *pace) finish(delay time.Duration) time.Duration {
 	return p.worked + time.Since(p.start)
 }
 
-// Delay keeps the core busy for a random time, for work that cannot pause.
-func Delay(jitter time.Duration) { workOff(privacy.Delay(jitter), spin, func() bool { return true }) }
-
 // workOff spins in steps until a delay is done, or proceed fails. A step that takes far too long has lost
 // its processor meanwhile, and that time does not count. Otherwise a busy machine would slow the
 // work on rows and not the delay, and a patient would stand out by more than the job has paid for.
