@@ -49,6 +49,6 @@ On the health schema over three years, a mean adherence went from 0.7 s to 1.1 s
 - A program has no way to name a part of an expression, so each `LEAST`, `ABS` or `%` of such values repeats its test for every limb. A few of them within each other are refused as having too many terms, although 0.5.0 ran them with its tolerance.
 - A `SUM` of quotients whose divisor is itself a sum has no precise number, so a test of it is refused.
 - Keys and sorts still go by nine places. So a test of such a key after `GROUP BY` is refused.
-- A subtraction leaves a margin of at most 10⁻¹³ for each side. So a tie of large floats can be missed, as in `x * x % 1 = 0` for a sum of `SQRT(a) * SQRT(a)`. Only PostgreSQL's 80 places tie there.
+- A subtraction leaves a margin of at most 10⁻¹³ for each side. So a tie of large floats can be missed, as in `1000 * x - 30000 = 0` for a sum of `SQRT(a) * SQRT(a)`. The generator met that with `%`, which now goes by its quotient.
 - A value still needs its cut integer. So a quotient of two means of large amounts can be refused, as in 0.5.0.
 - `slop.go` stays for the jobs that older samplers charged.

@@ -35,6 +35,7 @@ func TestAValueNextToAThresholdIsOnItsOwnSide(t *testing.T) {
 		{"AVG(1 / (1 + EXP(5 - amount))) >= 0.5", []uint32{5, 5}, true},
 		{"SUM(1.0 / amount) / SUM(2.0 / amount) >= 0.5", []uint32{6}, true},
 		{"SUM(1.0 / amount) / SUM(2.0 / amount) > 0.5", []uint32{6, 7, 29}, false},
+		{"(1000 * SUM(SQRT(amount + 0.0) * SQRT(amount + 0.0))) % 1 = 0", []uint32{2, 7, 29}, true},
 		{"COUNT(*) / SUM(1.0 / amount) >= 4", []uint32{3, 6}, true},
 		{"1.0 * SUM(amount * 1000000000000) / SUM(amount * 1000000000000 + 1) < 1", []uint32{30, 30}, true},
 	} {

@@ -314,13 +314,17 @@ func (r refiner) applied(function *expr.Function, args []value) (result *precise
 }
 
 func (r refiner) remainder(args []value, a, b *precise) *precise {
-	quotient := r.quotient(a, b)
-	halves := r.between(r.quotientOf(args[0], args[1]), quotient, 1, quotient != nil && quotient.low >= 0)
+	// A subtraction would leave a large float's error, where the quotient's own margin shows that it is whole.
+	quotient, isLarge := r.quotient(a, b), (a.ofFloats || b.ofFloats) && floatError*a.size() > mostBlur
+	halves := r.between(r.quotientOf(args[0], args[1]), quotient, 1, !isLarge && quotient != nil && quotient.low >= 0)
 	if halves == nil {
 		return nil
 	}
 	wholes := r.ofFraction(value{cohort.Apply(cohort.Divide, halves, cohort.Number(2)), whole})
 	rest := r.sum(a, r.product(wholes, b).negated())
+	if isLarge {
+		rest = r.chosen(equal(cohort.Apply(cohort.Remainder, halves, cohort.Number(2)), never), exactly(limb{}, 1), rest)
+	}
 	if rest != nil {
 		rest.low, rest.high = max(min(a.low, 0), -b.size()), min(max(a.high, 0), b.size())
 	}
