@@ -88,3 +88,16 @@ func TestAComputedNumberOf18DigitsIsShownWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundingDecidesNothingOnAPublicRow(t *testing.T) {
+	t.Parallel()
+	const source = "SELECT COUNT(*) FROM drugs JOIN (VALUES (1, 0.3333333333), (2, 1.41421356237), (3, 8), (4, 243)) v(k, y) ON k <= amount WHERE "
+	queries := []string{source + "TRUNC(y / y) = 1", source + "FLOOR(LN(y) / LN(3.0)) = 5 OR k = 1", source + "ROUND(LN(y), 2) > 2 AND y * y / 3 > 2"}
+	for i, refusal := range compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 20, 1), queries) {
+		if isSound := i == len(queries)-1; (refusal == nil) != isSound {
+			t.Errorf("%s: got %v", queries[i], refusal)
+		} else if !isSound {
+			wantMendedIn060(t, queries[i])
+		}
+	}
+}

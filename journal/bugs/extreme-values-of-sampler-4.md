@@ -8,6 +8,8 @@
 
 **Fix.** Under sampler 5 those functions have twins (`expr/twin.go`), which the binder chooses in one place. A twin keeps the function's identity, by which the planners know it. Each node has a `reach`, the size to which constants and declared values can take it. That decides which older answers end, and which numbers are too long to show. An outer query's rules now count for reuse too.
 
+The random thresholds then found that `TRUNC(y / y)` was 0 on a row of `VALUES`, whose fraction had gone on in floats. Public rows are now rechecked with every digit, as declared values are. An outer query's rows are not, since nothing may fail after the charge.
+
 **A wrong guess.** At first only sampler 4 noticed that a folded `ROUND` needed its twin. A new job then had the old fingerprint, and would have got the wrong answer. What is recorded must not depend on the sampler.
 
 **Left.** A total has no reach. So an answer of 0.5.0 is still reused if its outer query added a noisy total of over 700,000 days to a key. `to_char` writes a year before 1 with a sign.

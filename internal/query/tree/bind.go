@@ -31,6 +31,7 @@ type binder struct {
 	terms, steps       int // left
 	longest            int // see allowFor
 	castSteps          int // taken, see checkCasts
+	recheckSteps       int // taken, see checkRounding
 	spellingSteps      int // taken, see checkingSpelling
 
 	showsPublic bool // see BindPublic

@@ -73,6 +73,8 @@ type formula struct {
 	*expr.Node
 	noise noise
 	casts []expr.TextCast // to be checked on each row
+	// checker, unless it is nil, is to check each value against what every digit would give.
+	checker *binder
 }
 
 func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
@@ -95,7 +97,9 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long || f.Find(outgrowsFraction) != nil && b.rules.Mends(expr.Sampler060) {
 			syntax.Refuse(syntax.Unsupported, e.Offset, "this needs more than 18 digits: shorten its constants")
 		}
-		b.checkCasts(*f, l.known)
+		if b.checkCasts(*f, l.known); f.Rounds && f.Op != expr.Variable && !b.isOuter { // nothing may fail once the job is paid for
+			f.checker = b
+		}
 		if f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
 		} else if f.Find(isNoisy) != nil {
@@ -135,7 +139,23 @@ func (f formula) on(values []expr.Value) expr.Value {
 	for _, cast := range f.casts {
 		cast.Check(values)
 	}
-	return f.Eval(values)
+	result := f.Eval(values)
+	if f.checker != nil {
+		f.checker.checkRounding(f.Node, result, values)
+	}
+	return result
+}
+
+// checkRounding refuses a query if going on in floats can have changed its result for a public row.
+func (b *binder) checkRounding(n *expr.Node, result expr.Value, values []expr.Value) {
+	if b.recheckSteps > maxOuterSteps {
+		return // an older sampler's job goes on
+	}
+	_, doubt := n.Recheck(result, Row{Values: values}.Intervals())
+	b.spent(n.Size + doubt.Work)
+	if b.recheckSteps += n.Size + doubt.Work; (doubt.Wrong || b.recheckSteps > maxOuterSteps) && b.rules.Mends(expr.Sampler060) {
+		syntax.Refuse(syntax.Unsupported, n.Offset, "this needs more than 18 digits, and rounding could put a row on the wrong side of a boundary: ROUND its parts, or compute with floats")
+	}
 }
 
 // evaluate returns the row of some formulas' values.
