@@ -25,4 +25,4 @@ Own IDs are hashed under a key that is derived from the dataset's and the owner'
 
 ## A second sender with no source
 
-Beside a named source it needs a declaration, unless its load takes the place of everybody's rows. Beside other loads with no source nothing names it. Its file for the same days now stops if it changes most values of most rows, whether or not it adds rows, so a correction of nearly everything needs `--allow-fewer`, a source or a key. A file for other days, or an append, is byte for byte the first sender's next file, and the manual lists that as a limit.
+Beside a named source it needs a declaration, unless its load takes the place of stored or lost rows. The first version took `--allow-fewer`, or days that existed, as proof of that, and a tester merged people with it on a new day and on an empty one. Beside other loads with no source nothing names it. Its file for the same days now stops if it changes most values of most rows, whether or not it adds rows, so a correction of nearly everything needs `--allow-fewer`, a source or a key. A file for other days, or an append, is byte for byte the first sender's next file, and the manual lists that as a limit.

@@ -166,7 +166,7 @@ class Feed(Steward):
 
 
 class TokenFeed(Feed):
-    """A source with a token of its own, which may remove no row. Its steward accepts the loads that are held."""
+    """A source whose token may remove no row. Its steward accepts the loads that are held."""
 
     def __init__(self, session: Session, dataset: Dataset, number: int, feeds: int) -> None:
         super().__init__(session, dataset, "visits", number, feeds)
@@ -192,7 +192,7 @@ class TokenFeed(Feed):
         while self.session.in_time():
             code, out, _ = self.attempt("source", "accept", *load, "--allow-fewer", "--max-loss", "100%")
             is_final = "concurrent_change" in out or "load_incomplete" in out or "unknown_load" in out
-            if not code or is_final and not self.attempt("source", "dismiss", *load)[0]:
+            if not code or (is_final and not self.attempt("source", "dismiss", *load)[0]):
                 self.session.note("held", accepted=not code)
                 return not code
             time.sleep(0.5)

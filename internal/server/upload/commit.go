@@ -196,7 +196,7 @@ func (c *candidate) checkPlace(view *catalog.View, dataset *catalog.Dataset) err
 	if err := cmp.Or(view.CheckNewDays(dataset, c.Days), c.check(dataset), c.checkYears(dataset)); err != nil {
 		return stop(apitypes.CodeLoadConflict, "%v", err)
 	}
-	return cmp.Or(c.checkIDs(view, dataset), c.checkOrder(dataset), c.checkUnnamedInUpgrade(view, dataset))
+	return cmp.Or(c.checkIDs(dataset), c.checkOrder(dataset), c.checkUnnamedInUpgrade(view, dataset))
 }
 
 // publish commits a load that has passed its trial on a view's loads.

@@ -190,3 +190,22 @@ func TestATokenSendsItsDaysAgainAfterARestore(t *testing.T) {
 		c.expect("[[1 1 2 2] [3]]")
 	}
 }
+
+func TestAnErasedPatientHoldsNoFileAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	norths, souths := visits(first, 1, 3, 1), visits(first, 11, 1, 2)
+	c.options.Source = "north"
+	c.loaded(c.loadDay(first, false, norths))
+	_, err := load.Erase(t.Context(), c.client, "visits", c.list(strings.Split(norths[0], ",")[0]), load.EraseOptions{})
+	c.check(err)
+	c.options = load.Options{AllowFewer: true}
+	c.loaded(c.loadDay(first, false, norths, souths))
+	c.useSourcesToken()
+	for range 2 {
+		c.loaded(c.loadDay(first, false, norths))
+		_, err = c.loadDay(first, false, norths[:2])
+		c.stopsAsUnsure("lacks 1", err)
+	}
+	c.expect("[[1 1 2]]")
+}

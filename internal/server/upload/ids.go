@@ -28,11 +28,9 @@ func checkDeclared(view *catalog.View, dataset *catalog.Dataset, source string) 
 }
 
 // checkIDs refuses a load whose patients may have been hashed as other people.
-func (c *candidate) checkIDs(view *catalog.View, dataset *catalog.Dataset) error {
-	if !c.speaksForAll(dataset) {
-		if err := checkDeclared(view, dataset, c.Source); err != nil {
-			return err
-		}
+func (c *candidate) checkIDs(dataset *catalog.Dataset) error {
+	if c.undeclared != nil && c.Kind != bucket.ReplaceAll { // see checkFurtherSender
+		return c.undeclared
 	}
 	for _, source := range dataset.Sources {
 		owner := dataset.IDsOf(source).Owner
@@ -45,9 +43,13 @@ func (c *candidate) checkIDs(view *catalog.View, dataset *catalog.Dataset) error
 	return err
 }
 
-// speaksForAll reports whether the load takes the place of the other senders' rows, and so is no further sender's.
-func (c *candidate) speaksForAll(dataset *catalog.Dataset) bool {
-	return c.Kind == bucket.ReplaceAll && (c.request.AllowFewer || c.request.Restore != "" || dataset.MissingDay(int(c.Table), c.Days) == nil)
+// checkFurtherSender is checkDeclared for a replacement with no source, unless that takes the place of stored or lost rows. It then speaks for their senders.
+func (t *trial) checkFurtherSender() error {
+	takesPlace := t.isStepOfRestore() || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.replaced > 0 || tally.isUnread })
+	if t.Kind != bucket.ReplaceAll || takesPlace || !t.addsRows {
+		return nil
+	}
+	return t.undeclared
 }
 
 // checkListedIDs refuses an erasure that doesn't say whose IDs it has, where that matters. It would erase other people, for good.

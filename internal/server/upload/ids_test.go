@@ -11,6 +11,7 @@ import (
 	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 )
 
 // shareIDs lets any sender load a dataset.
@@ -175,4 +176,19 @@ func TestARestoreKeepsOwnIDsApart(t *testing.T) {
 	_, err = load.Erase(t.Context(), c.client, "visits", c.list("1"), load.EraseOptions{Source: "south"})
 	c.check(err)
 	c.expect("[[1]]")
+}
+
+func TestALoadWithNoSourceThatTakesNobodysPlaceIsAFurtherSender(t *testing.T) {
+	t.Parallel()
+	c := newClinics(t, "protect: day")
+	c.options.Source = "north"
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,A"))
+	c.options = load.Options{AllowFewer: true}
+	for _, of := range []day.Day{first + 1, first + 2} {
+		_, err := c.loadDay(of, false, []string{fmt.Sprintf("1,%s,2,B", of)})
+		c.isUndeclared(err)
+	}
+	for n := range 2 {
+		c.check(c.loadAs(c.options, fmt.Sprintf("1,2020-12-01,%d,A", n)))
+	}
 }

@@ -26,7 +26,9 @@ type candidate struct {
 	accepts uint64
 	// waivesUnnamed is a steward's word that the rows with no source are to stay beside the load's. A token's --repeats skip is not.
 	waivesUnnamed bool
-	triedAt       time.Time // when its last trial ended, or else when its request came
+	// undeclared is what checkDeclared says of its sender.
+	undeclared error
+	triedAt    time.Time // when its last trial ended, or else when its request came
 }
 
 // prepares reports whether the load stores no rows. The guards still judge it as the load that will.
@@ -74,6 +76,7 @@ type dayTally struct {
 func (c *candidate) follow(view *catalog.View) {
 	dataset := view.DatasetByID(c.Dataset)
 	c.load.Source, c.load.Rules = dataset.SourceNumber(c.Source), bucket.UsualRules
+	c.undeclared = checkDeclared(view, dataset, c.Source)
 	if c.keepsApart(dataset) {
 		c.load.Rules |= bucket.KeepsApart
 	}

@@ -48,7 +48,9 @@ func (t *trial) lackedUnnamed() (lacked int64) {
 		stored, repeated := own[t.Days.First+day.Day(i)], t.tallies[i].Repeated
 		left := int64(tally.unnamed) - repeated
 		// On a day that was taken from the source, it is known how many of the rows are its own. The rest may be other senders'.
-		if lacked += min(left, max(0, stored.Unnamed-repeated)); stored.Unnamed == 0 || tally.stored > int64(tally.replaced) {
+		// That count has the source's rows of erased patients, until a later load has counted those among its own.
+		erased := max(0, int64(tally.erased)-stored.Total.Stored())
+		if lacked += min(left, max(0, stored.Unnamed-repeated-erased)); stored.Unnamed == 0 || tally.stored > int64(tally.replaced) {
 			meets, others = meets || tally.meetsUnnamed, others+left
 		}
 	}
