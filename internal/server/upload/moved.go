@@ -68,7 +68,7 @@ func (t *trial) checkFormerDays(doubts map[*schema.Schema]schema.Moves) error {
 			old := t.daysInDoubt(source, doubts, func(of day.Day, then *schema.Schema) bool {
 				next, _ := slices.BinarySearchFunc(former.Days, of, func(span apitypes.Span, of day.Day) int { return cmp.Compare(span.To, of) })
 				isFormer := next < len(former.Days) && former.Days[next].From <= of && then.DayReading() == former.Reading
-				return isFormer && !(t.replacesRowsOf(source) && t.Days.Contains(of))
+				return isFormer && (!t.replacesRowsOf(source) || !t.Days.Contains(of))
 			})
 			if len(old) > 0 {
 				return t.stopAtMoved(source, day.Range{First: old[0], Last: old[len(old)-1]})
