@@ -28,9 +28,9 @@ Since a token hears no verdict, its rows can be compared with those that have no
 
 ## Nothing is lost silently
 
-A hold stays in the stewards' list, the status and an alert until a steward settles it, even if a later load covers its days. Later loads don't wait for it, or one bad night would stop a feed. An acceptance is refused if it would undo a load that was received after the held one.
+A hold stays in the stewards' list, the status and an alert until a steward settles it, even if a later load covers its days. Later replacements and other days don't wait for it, or one bad night would stop a feed. Appends, corrections and deletions of its days do: in the first version a tester's correction created a held night's day with 1 row of 30. An acceptance is refused if it would undo a load that was received after the held one.
 
-The nodes and the vault keep a held load's parcels. An erasure or a retirement ends that for the loads that began before it, since they may have the erased rows. The catalog then refuses the acceptance, and the hold says that the file must be sent again.
+The nodes and the vault keep a held load's parcels, and an acceptance copies them again if too few nodes have them. An erasure or a retirement ends that for the loads that began before it, since they may have the erased rows. The catalog then refuses the acceptance, and the hold says that the file must be sent again.
 
 | Option | Why not |
 |---|---|

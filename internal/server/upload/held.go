@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 )
 
@@ -34,6 +36,21 @@ func (s *Service) hold(ctx context.Context, view *catalog.View, c *candidate, wh
 	dataset := view.DatasetByID(c.Dataset)
 	hold := catalog.Hold{Reason: &catalog.Error{Code: why.Code, Message: why.Message}, Request: request, Begun: c.Begun}
 	return s.catalog.HoldDelivery(ctx, c.user.Name, dataset.Schema.Name, c.load, c.forCatalog(dataset, view.Version), hold)
+}
+
+// checkHeldBefore keeps a change to a source's rows from passing a held load of the same days. It could create those days with only its own few rows.
+// A replacement has all that its days should hold, so it goes on. A steward's own load does too.
+func (t *trial) checkHeldBefore() error {
+	if t.Kind == bucket.Replace || !isToken(t.user) && t.accepts == 0 {
+		return nil
+	}
+	for _, held := range t.dataset.Held.Open() {
+		isEarlier := t.accepts == 0 || held.Version < t.accepts
+		if isEarlier && held.Table == t.load.Table && strings.EqualFold(held.SourceName, t.Source) && held.Days.Intersect(t.Days).Len() > 0 {
+			return stop(apitypes.CodeLoadConflict, "it changes days of the held load %d, so settle that one first", held.Version)
+		}
+	}
+	return nil
 }
 
 // HeldLoads describes the loads that wait for a steward, the oldest first.
@@ -109,7 +126,7 @@ func (s *Service) tryAccepting(ctx context.Context, steward *catalog.User, datas
 	}
 	reply, err = s.decide(ctx, c)
 	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && refusal.Code == apitypes.CodeLoadIncomplete {
-		return reply, stop(refusal.Code, "the load's rows are no longer on enough nodes; once all are up, try again, or have %s send the file again", held.SourceName)
+		return reply, stop(refusal.Code, "some of the load's rows are on no node that is up, and not in the vault; once all nodes are up, try again, or have %s send the file again", held.SourceName)
 	}
 	return reply, explain(err)
 }

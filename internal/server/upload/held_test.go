@@ -88,7 +88,7 @@ func TestAHeldLoadStopsNoFeedAndUndoesNoLaterLoad(t *testing.T) {
 	c.wouldRemove(c.loadDay(first, false, visits(first, 11, 1, 2)))
 	c.loaded(c.loadDay(first+1, false, visits(first+1, 1, 1, 3)))
 	c.equal(c.held("visits")[0].Unacceptable, "")
-	c.loaded(c.loadDay(first, true, visits(first, 21, 1, 4)))
+	c.loaded(c.loadDay(first, false, visits(first, 1, 2, 1), visits(first, 21, 1, 4)))
 	c.says("a later load", c.acceptHeld(c.held("visits")[0], client.Acceptance{AllowFewer: true}))
 	c.expect("[[1 1 4] [3]]")
 }
@@ -208,4 +208,20 @@ func TestAnErasedPatientHoldsNoFileAfterARestore(t *testing.T) {
 		c.stopsAsUnsure("lacks 1", err)
 	}
 	c.expect("[[1 1 2]]")
+}
+
+func TestAChangeToDaysThatAreHeldWaitsBehindThem(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.useSourcesToken()
+	c.loaded(c.loadDay(first, false, visits(first, 1, 2, 1)))
+	c.wouldRemove(c.load(t.Context(), 2, false, append(visits(first, 1, 1, 1), visits(first+1, 1, 2, 2)...)...))
+	_, err := c.loadDay(first+1, true, visits(first+1, 11, 1, 3))
+	c.says("settle that one first", err)
+	held := c.held("visits")
+	c.says("settle that one first", c.acceptHeld(held[1], client.Acceptance{}))
+	c.expect("[[1 1]]")
+	c.check(c.acceptHeld(held[0], client.Acceptance{AllowFewer: true}))
+	c.check(c.acceptHeld(held[1], client.Acceptance{}))
+	c.expect("[[1] [2 2 3]]")
 }

@@ -2,12 +2,14 @@ package segmentstore
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
 	"ration/internal/vault"
 )
 
@@ -64,6 +66,14 @@ func TestAHeldLoadKeepsItsParcelsUntilItIsDismissed(t *testing.T) {
 			}
 		}
 		c.settle()
+		expectKept(true)
+		for id := range transport.NodeID(3) { // as after a restore on empty disks
+			c.node(id+1).store.endLease(1, load.ID)
+		}
+		c.eventually("no node has the parcel", func() bool {
+			return !slices.ContainsFunc(c.ids(), func(id transport.NodeID) bool { return c.node(id).store.shelf.has(parcel.key) })
+		})
+		c.must(s.Confirm(s.ctx, c.dataset(), load))
 		expectKept(true)
 		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_DismissLoad{DismissLoad: &catalogpb.DismissLoad{Dataset: name, LoadId: load.ID}}}))
 		expectKept(false)

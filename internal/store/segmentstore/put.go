@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -102,13 +103,37 @@ func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, load cata
 	counts, counting := errgroup.WithContext(ctx)
 	for b, files := range parcels {
 		counts.Go(func() error {
-			return persist(counting, func() error { return s.countCopies(counting, dataset, b, keysOf(files)) })
+			return persist(counting, func() error {
+				err := s.countCopies(counting, dataset, b, keysOf(files))
+				if errors.Is(err, ErrIncomplete) && dataset.Held.WithID(load.ID).KeepsRows(dataset) {
+					return cmp.Or(putAgain(counting, s, dataset, load, b), s.countCopies(counting, dataset, b, keysOf(files)))
+				}
+				return err
+			})
 		})
 	}
 	if err := counts.Wait(); err != nil {
 		return err
 	}
 	return s.confirmInVault(ctx, dataset, &load, parcels)
+}
+
+// putAgain copies a bucket's parcels of a held load from any node or the vault. Its sender has gone, and nodes may have been replaced since.
+func putAgain(ctx context.Context, s *Store, dataset *catalog.Dataset, load catalog.Load, b bucketID) error {
+	for _, parcel := range those(load.Parcels, func(parcel catalog.Parcel) bool { return bucketWith(dataset, parcel.FirstHash) == b }) {
+		file := parcelFileOf(dataset.ID, &load, parcel)
+		data, err := s.shelf.read(file.key)
+		if err != nil {
+			data, err = s.download(ctx, dataset, b, file)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		}
+		if _, err := s.Put(ctx, dataset, load, parcel, data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // countCopies asks a bucket's keepers for some parcels, and all nodes if that is not enough.
