@@ -59,4 +59,6 @@ A shard cancels a waiting job whose entry comes after an unchecked withdrawal. C
 
 With 600 connections waiting on three nodes, all had their answers 0.3 s after an unlock, and 0.4 s under release 0.5.0 (one run of each). So invitations cost nothing that shows.
 
-**What is left.** A whole answer that is charged in the same entry as a job's, or just before it, is missed, as it is by two new jobs that race. A leader that is replaced starts the two minutes again for a job that was first queued for budget.
+A search finds only what is applied, so a waiting job also missed a whole answer that was proposed just ahead of it. The leader now notes such proposals by fingerprint, and puts off the job's own until that one is applied. It does so for five seconds at most, or a stream of them could keep the job waiting.
+
+**What is left.** Two new jobs that race both pay, even if one's answer holds the other's. A leader that is replaced starts the two minutes again for a job that was first queued for budget.

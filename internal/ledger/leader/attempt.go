@@ -16,8 +16,8 @@ import (
 // vettingTime is how long after one went uncharged an analyst's new jobs are vetted before they hold.
 const vettingTime = 10 * time.Second
 
-// longestBehindSlices bounds how long others' claims can put off the judging of a new job.
-const longestBehindSlices = 5 * time.Second
+// longestBehindOthers bounds how long other jobs' entries, which are yet to be applied, can put off the judging of a job.
+const longestBehindOthers = 5 * time.Second
 
 // attempt is the home's side of one try at running a job.
 type attempt struct {
@@ -28,6 +28,7 @@ type attempt struct {
 	dataVersion uint64
 	untilMillis int64
 	reuses      bool
+	whole       wholeKey // zero unless its own answer is a whole one
 
 	submitter *caller // only on arrival
 	// given is what its node says stands in the way of a charge.
@@ -106,7 +107,7 @@ func (a *attempt) missShard(shard int) {
 // start takes the attempt's job decoded, and keeps no hold of that.
 func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
-	l.attempts[a.key], a.reuses = a, job.Reuse
+	l.attempts[a.key], a.reuses, a.whole = a, job.Reuse, wholeKeyOf(job)
 	a.unreadable = !job.Reuse && l.unreadable[string(job.Fingerprint)]
 	a.startedAt, a.awaited = l.now, 1
 	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
@@ -257,6 +258,10 @@ func (l *leader) conclude(a *attempt) {
 	if a.submitter == nil && a.obstacle == nil && l.hasNewWhole(a) {
 		a.block().Unchecked = true
 	}
+	if ahead := l.proposedWholes.aheadOf(a); ahead != nil && l.recently(a.startedAt, longestBehindOthers) {
+		ahead.then(func() { l.conclude(a) })
+		return
+	}
 	if a.submitter == nil && l.hasWaitedLongForFree(a) {
 		a.refuse(budget.NotFree())
 	}
@@ -282,7 +287,7 @@ func (l *leader) conclude(a *attempt) {
 // have been applied. Until then the book counts their whole costs, though they may take the same room as each other.
 func (l *leader) mayFitAfterSlices(a *attempt) bool {
 	return a.submitter != nil && a.obstacle == nil && a.reserve == nil && l.lastSliced != nil && l.lastSliced.counted &&
-		l.recently(a.startedAt, longestBehindSlices) && l.Dataset(a.claim.Dataset).Book().FitsButForProposals(a.claim.Budget())
+		l.recently(a.startedAt, longestBehindOthers) && l.Dataset(a.claim.Dataset).Book().FitsButForProposals(a.claim.Budget())
 }
 
 // pinFor names the data of a job that nothing else blocks, and blocks one that could not be
@@ -314,6 +319,7 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 	if a.obstacle == nil {
 		l.env.Random(l.secrets[:])
 		decide.Nonce, decide.Seed = l.secrets[:ledger.NonceBytes], l.secrets[ledger.NonceBytes:]
+		l.proposedWholes.add(a)
 	}
 	if a.obstacle == nil && a.unreadable {
 		l.unreadable.set(a, false)
@@ -323,6 +329,7 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 		a.then(func() { l.decidingBytes -= len(a.encoded) })
 	}
 	l.openEntry(0).add(pb.DecideCommand(decide, a.encoded), func(r state.Result) {
+		l.proposedWholes.remove(a)
 		l.resolveAttempt(a, r.Charged != nil)
 		if a.obstacle == nil && r.Charged == nil {
 			a.refuse(r.Verdict)

@@ -268,6 +268,46 @@ func (l *leader) hasNewWhole(a *attempt) bool {
 	return whole != nil
 }
 
+// proposedWholes has, for each whole answer, the last attempt whose charge for it is proposed and not yet applied.
+// No search finds that answer, though it is ahead in the log of any job that is proposed now.
+type proposedWholes map[wholeKey]*attempt
+
+// A wholeKey is the start of a whole answer's fingerprint.
+type wholeKey [16]byte
+
+func wholeKeyOf(job *pb.Job) (key wholeKey) {
+	if fingerprints := job.Whole.GetFingerprints(); len(fingerprints) > 0 {
+		copy(key[:], fingerprints[0])
+	}
+	return key
+}
+
+func (p proposedWholes) add(a *attempt) {
+	if a.whole != (wholeKey{}) {
+		p[a.whole] = a
+	}
+}
+
+func (p proposedWholes) remove(a *attempt) {
+	if p[a.whole] == a {
+		delete(p, a.whole)
+	}
+}
+
+// aheadOf returns an attempt whose answer may hold that of a waiting job which is about to pay, or nil.
+func (p proposedWholes) aheadOf(a *attempt) *attempt {
+	if len(p) == 0 || a.submitter != nil || a.obstacle != nil || a.probe || !a.reuses {
+		return nil
+	}
+	for _, fingerprint := range pb.Decode[pb.Job](a.encoded).Wholes.GetFingerprints() {
+		var key wholeKey
+		if copy(key[:], fingerprint); p[key] != nil {
+			return p[key]
+		}
+	}
+	return nil
+}
+
 // wouldCancelInDoubt reports whether the shard would cancel a waiting job, if its entry were proposed now, for a reason that may yet
 // prove to be none: a withdrawal that no node has checked it against, or a deletion that may fail.
 // A change of the catalog that is proposed is ahead of that entry in the log, so it counts too.

@@ -98,10 +98,15 @@ func queueBeforeWholes(t *testing.T, mark uint32, ids ...string) (*cluster, *pb.
 	return c, job
 }
 
-// buyWhole files an answer under the length of its ID.
+// newWhole returns a job whose answer is filed under the length of its ID.
+func newWhole(id string) *pb.Job {
+	job := newJob(id, 0, 6, 10)
+	job.Whole = &pb.Search{Fingerprints: [][]byte{{byte(len(id))}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{1}})}
+	return job
+}
+
 func (c *cluster) buyWhole(id string) {
-	paid := newJob(id, 0, 6, 10)
-	paid.Whole = &pb.Search{Fingerprints: [][]byte{{byte(len(id))}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{1}})}
+	paid := newWhole(id)
 	c.notifyStored(paid, c.submit(paid).Draw.Nonce)
 }
 
@@ -112,6 +117,22 @@ func TestAWholeAnswerThatIsPaidForDuringAnAttemptMakesItsJobFree(t *testing.T) {
 	c.buyWhole("whole")
 	if record := pb.Decode[pb.Record](c.await(c.watch(job, &number)).Record); record.State != pb.State_STATE_REUSED {
 		t.Errorf("the record is %v", record)
+	}
+}
+
+func TestAWholeAnswerThatIsJustAheadInTheLogMakesAWaitingJobFree(t *testing.T) {
+	for id, want := range map[string]pb.State{"whole": pb.State_STATE_REUSED, "unrelated": pb.State_STATE_ANSWERED} {
+		for turns := range 8 {
+			c, job := queueBeforeWholes(t, ledger.ConnectionMark)
+			c.unlockEarly(1_000_000)
+			number, whole := c.awaitInvitation(job), newWhole(id)
+			call := c.begin(whole)
+			c.run(time.Duration(turns) * time.Millisecond)
+			c.watch(job, &number)
+			c.notifyStored(whole, pb.Decode[pb.Record](c.await(call).Record).Draw.Nonce)
+			c.run(10 * time.Second)
+			c.wantState(c.record(job), want)
+		}
 	}
 }
 

@@ -27,7 +27,8 @@ type home struct {
 	undecided map[uint64]*attempt
 	sequence  uint64
 	// lastSliced is the last attempt that was counted with a slice, for an entry of this shard alone.
-	lastSliced *attempt
+	lastSliced     *attempt
+	proposedWholes proposedWholes
 	// secrets are the last decision's nonce and seed.
 	secrets [ledger.NonceBytes + len(privacy.Seed{})]byte
 
@@ -62,7 +63,7 @@ func newHome(s *state.Shard) home {
 	return home{
 		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s), spareTakers: map[uint32]string{},
 		refusedAt: map[uint32]time.Time{}, checking: map[originalCheck][]func(bool, bool){}, sequence: ledger.NumbersAfter(s.Restores()),
-		unreadable: unreadableAnswers{},
+		unreadable: unreadableAnswers{}, proposedWholes: proposedWholes{},
 	}
 }
 
