@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"ration/internal/budget"
 	"ration/internal/catalog"
@@ -34,6 +36,31 @@ func (c *Client) Stuck(ctx context.Context) (jobs []Stuck, err error) {
 		err = c.errSilent(lacking[0])
 	}
 	return jobs, err
+}
+
+// StillStuck returns those of some jobs that are unfinished after the call began, and counts those whose homes could not say.
+func (c *Client) StillStuck(ctx context.Context, jobs []Stuck) (still []Stuck, unknown int) {
+	byHome := map[int][]Stuck{}
+	for _, job := range jobs {
+		home := c.Home(job.Claim.Days)
+		byHome[home] = append(byHome[home], job)
+	}
+	homes := slices.Sorted(maps.Keys(byHome))
+	replies, _ := c.askEach(ctx, homes, optional, readRequest(&pb.Read{ListStuck: true, Freshness: pb.Freshness_FRESHNESS_CURRENT}))
+	for i, reply := range replies {
+		listed := map[pb.Key]bool{}
+		for _, job := range reply.GetStuck() {
+			listed[pb.Key{Analyst: job.Claim.Analyst, ID: job.Id}] = true
+		}
+		for _, job := range byHome[homes[i]] {
+			if reply == nil {
+				unknown++
+			} else if listed[pb.Key{Analyst: uint32(job.Claim.Analyst), ID: job.ID}] {
+				still = append(still, job)
+			}
+		}
+	}
+	return still, unknown
 }
 
 // Abandon gives jobs up for good, and returns those that had not been finished meanwhile.

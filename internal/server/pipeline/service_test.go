@@ -53,6 +53,8 @@ type fixture struct {
 	faulty atomic.Bool
 	// afterPlanning runs once, between the planning and the submission of the next job.
 	afterPlanning atomic.Pointer[func()]
+	// beforeRelease, once it has run, makes Lost say that the ledger has let the rows go.
+	beforeRelease atomic.Pointer[func()]
 	// panicsIn names a method that panics.
 	panicsIn atomic.Value
 	// A test that locks one of these holds up all scans, or all writes of answers.
@@ -133,6 +135,10 @@ func (f *fixture) ScanBytes(scan.Cost) int64 {
 
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool {
+	if meanwhile := f.beforeRelease.Swap(nil); meanwhile != nil {
+		(*meanwhile)()
+		return true
+	}
 	return f.lost.Load() > 0 && !f.unaware.Load()
 }
 

@@ -4,11 +4,15 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 )
+
+// confirmTimeout is how long a home has to confirm that its stranded jobs are still unfinished.
+const confirmTimeout = 2 * time.Second
 
 // Stranded lists the charged jobs whose data is known to be lost, or that no node has the memory for. With an error there may be more.
 func (s *Service) Stranded(ctx context.Context) (apitypes.StrandedJobs, error) {
@@ -66,6 +70,12 @@ func (s *Service) sortStuck(ctx context.Context) (found stuckJobs, _ error) {
 			found.others++
 		}
 	}
+	// A finished job's rows may be let go at once, so their loss proves something only of a job that is unfinished afterwards.
+	// A silent shard may have used up the caller's time, and must not hide another's jobs.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmTimeout)
+	defer cancel()
+	stranded, unknown := s.Ledger.StillStuck(ctx, found.stranded)
+	found.stranded, found.unsure = stranded, found.unsure+unknown
 	return found, err
 }
 

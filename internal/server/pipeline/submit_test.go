@@ -167,6 +167,25 @@ func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
 	}
 }
 
+func TestAJobThatIsFinishedWhileItsRowsAreJudgedIsNotStranded(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	f.lost.Store(1)
+	if _, err := f.submit(0, "job", count()); err != client.ErrFinishing {
+		t.Fatalf("got %v", err)
+	}
+	f.await("a stranded job", func() bool {
+		stranded, _ := f.nodes[1].CountStranded(t.Context())
+		return stranded == 1
+	})
+	f.beforeRelease.Store(new(func() {
+		f.lost.Store(0)
+		f.awaitStored("job")
+	}))
+	if stranded, unsure := f.nodes[1].CountStranded(t.Context()); stranded != 0 || unsure != 0 || f.beforeRelease.Load() != nil {
+		t.Errorf("the status counts %d stranded jobs, and %d that may be", stranded, unsure)
+	}
+}
+
 func TestAShardThatIsDownIsNotTakenToHaveNoStrandedJob(t *testing.T) {
 	f := newFixture(t, 2, immediate())
 	f.ledger.Cut(f.nodes[0].Ledger.Home(loaded))
