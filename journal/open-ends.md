@@ -40,5 +40,23 @@ and 2,685 of them are not outdated. Planning all 6,000 took 12.7 s where it took
 28 that ran are now refused. In 8 no row can pass, 2 are too complex, and in 18 the bound lies in how two columns relate, as in `AVG(a.end_date - b.end_date)`
 under a test of that difference. Domains are of one column each.
 
-**What was given up.** A span that really ends on `max`, or on 2099-12-31, now counts as ending on 9999-12-31, where 0.5.0 refused most queries that could tell.
-Only a test of the end alone that names such a date is still refused. No stored row says which it was.
+## Real ends from `max` on
+
+At first, a span that really ended on `max` or later silently counted as ending on 9999-12-31. With a `max` two years ahead, that is every plan year that ends on it.
+
+| Option | Outcome |
+|---|---|
+| A load stops on an end from `max` to 2098 | Not built. It stops feeds that ran, `max` can't be changed, and stored rows stay wrong. |
+| A load clamps such an end to the day before `max` | Not built. Coverage on `max` would be wrong, and a row that is sent again would be another row. |
+| A load marks the table, and queries go by the mark | Not built. One patient's row would decide a refusal that analysts see. |
+| Refuse whatever widens an end, if `max` is near | Not built. It refuses `end_date - start_date >= 365`, gaps and eras, which are right wherever the end lies. |
+| If `max` is near, refuse what could differ between `max` and infinity | Chosen |
+
+Near is under ten calendar years after the job's last day, since a retry must get the same plan on any date. A trial lowers the query with both places of the top code in its domains.
+`bounding/doubt.go` then follows, through that program, the values that depend on the place. It reads only the program, and no price rests on it.
+If none reaches a condition, a key or a result, the first pass is the plan for any `max`. So such a query also keeps its answers of 0.5.0, and runs during the upgrade.
+
+A wrong guess: sorting by `COALESCE(end_date, '9999-12-31')` seemed harmless, but a real end then ties with an empty one, and 2 of 757 members changed plans.
+
+**What remains.** A real end on or after a `max` that is ten years away counts as open. Two ends from `max` on tie, as any clamped values do.
+With a near `max`, a sum's terms are taken to have one sign, or no test of a member's total length could run.

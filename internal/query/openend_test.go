@@ -86,8 +86,8 @@ var openSpans = must(schema.ParseDataset([]byte(`{name: plan, cap: {rho: 1}, uni
   people: {one_row_per: patient, columns: {died: {type: date, min: 2025-01-01, max: 2030-12-31, nullable: true}}}}}`)))
 
 // membersWithOpenSpans have up to three spans in a year. Some end on max, which stands for 9999-12-31, some just before it, and some have no end.
-func membersWithOpenSpans(year day.Range, seed uint64) cohort.Memory {
-	rows, random, end := make(cohort.Memory, 2), rand.New(rand.NewPCG(seed, 13)), openSpans.Tables[0].Columns[1]
+func membersWithOpenSpans(dataset *schema.Dataset, year day.Range, seed uint64) cohort.Memory {
+	rows, random, end := make(cohort.Memory, 2), rand.New(rand.NewPCG(seed, 13)), dataset.Tables[0].Columns[1]
 	for patient := range uint32(80) {
 		for i := range 1 + random.Uint32N(3) {
 			start := 200 + 150*i + random.Uint32N(150)
@@ -100,26 +100,53 @@ func membersWithOpenSpans(year day.Range, seed uint64) cohort.Memory {
 	return rows
 }
 
+// withFarMax returns a dataset whose dates can be ten years later, so that no span really ends on its max.
+func withFarMax(near *schema.Dataset) *schema.Dataset {
+	far := near.Pack().Unpack()
+	for _, table := range far.Tables {
+		if table.HasEvents() {
+			continue
+		}
+		for i := range table.Columns {
+			if column := &table.Columns[i]; column.Type == schema.Date && column.Max >= int64(day.Date(2028, 1, 1)) {
+				column.Max = int64(must(day.Parse(tenYearsLater.Replace(day.Day(column.Max).String()))))
+			}
+		}
+	}
+	far.NumberColumns()
+	return far
+}
+
+var tenYearsLater = strings.NewReplacer("2028-", "2038-", "2030-", "2040-", "2031-", "2041-")
+
 func TestRandomQueriesOfOpenSpansAgreeWithPostgreSQLOrAreRefused(t *testing.T) {
+	t.Parallel()
+	t.Run("far max", func(t *testing.T) { compareOpenSpans(t, withFarMax(openSpans), tenYearsLater, "9999-12-31", 2.0/3) })
+	t.Run("near max", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "9999-12-31", 1.0/2) })
+	t.Run("real ends", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "2030-12-31", 1.0/2) })
+}
+
+// compareOpenSpans gives PostgreSQL one date for the top code.
+func compareOpenSpans(t *testing.T, dataset *schema.Dataset, dates *strings.Replacer, top string, leastShare float64) {
 	t.Parallel()
 	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
 	var queries []string
 	for i := range *postgresQueries / 3 {
-		queries = append(queries, phraseOf(openEndPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 14)), "question", int(i%3)))
+		queries = append(queries, dates.Replace(phraseOf(openEndPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 14)), "question", int(i%3))))
 	}
 	slices.SortStableFunc(queries, func(a, b string) int { return len(a) - len(b) }) // so that the simplest failure comes first
-	rows, compared := membersWithOpenSpans(year, *postgresSeed), 0
-	script := scriptToLoad(openSpans, year, rows)
+	rows, compared := membersWithOpenSpans(dataset, year, *postgresSeed), 0
+	script := strings.ReplaceAll(scriptToLoad(dataset, year, rows), "9999-12-31", top)
 	outputs := strings.Split(startPostgres(t)(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	for i, sql := range queries {
-		err := compareAnswers(openSpans, year, rows, sql, outputs[i])
+		err := compareAnswers(dataset, year, rows, sql, outputs[i])
 		if _, refused := errors.AsType[*Error](err); err == nil {
 			compared++
 		} else if !refused {
 			t.Errorf("%v: %s", err, sql)
 		}
 	}
-	if t.Log(compared, "were compared"); compared < len(queries)*2/3 {
+	if t.Log(compared, "were compared"); float64(compared) < float64(len(queries))*leastShare {
 		t.Error("too few queries were compared")
 	}
 }
@@ -128,15 +155,17 @@ type spanOutcome uint8
 
 const (
 	answered spanOutcome = iota
-	mended               // and no answer that took the end for max is reused
-	refused              // likewise
+	// For the rest, no answer that took the end for max is reused.
+	mended  // it is answered if max is far
+	byEnd   // it has a group for each end, and a far max gives too many
+	refused // whatever max is
 )
 
 var isPercentile = regexp.MustCompile(`^SELECT (MEDIAN|PERCENTILE|MIN|MAX)`)
 
 // membersWithOpenEnds have the top code in place of each end after 2026 that has an even code. No two spans of a patient have one start.
-func membersWithOpenEnds() cohort.Memory {
-	rows, enrolment := randomMembers(300, 1), members.Table("enrolment")
+func membersWithOpenEnds(dataset *schema.Dataset) cohort.Memory {
+	rows, enrolment := randomMembers(300, 1), dataset.Table("enrolment")
 	position := enrolment.Index("end_day")
 	end, start, seen := &enrolment.Columns[position], enrolment.Index("start_day"), map[[2]uint32]*uint32{}
 	for _, row := range rows[enrolment.Position] {
@@ -194,7 +223,7 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '9999-12-31'), start_day) t": mended,
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '2099-12-31'), amount) t":    mended,
-		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '9999-12-31'), amount) t":    answered,
+		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '9999-12-31'), amount) t":    mended,
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, end_day, start_day) t":                         answered,
 
 		"AVG(CASE WHEN next <= end_day THEN next ELSE end_day END - start_day)" + spans:                                         refused,
@@ -212,14 +241,14 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 		"COUNT(*) FROM (SELECT DISTINCT patient_id, end_day FROM enrolment) t":                                                  answered,
 		"SUM(n) FROM (SELECT COUNT(DISTINCT COALESCE(end_day, '9999-12-31')) n FROM enrolment GROUP BY patient_id) t":           mended,
 
-		"SUM(n)" + windowed("SUM(amount)", "start_day, COALESCE(end_day, '9999-12-31')"): answered,
+		"SUM(n)" + windowed("SUM(amount)", "start_day, COALESCE(end_day, '9999-12-31')"): mended,
 		"COUNT(*)" + months + " WHERE EXTRACT(year FROM m) IN (2026, 2040)":              refused,
 
 		"COUNT(*)" + months + " WHERE m IN ('2026-01-01', '2040-01-01')": refused,
 
 		"SUM(n)" + windowed("SUM(amount)", "GREATEST(start_day, '2026-01-01'), COALESCE(end_day, '9999-12-31')"): mended,
 
-		"SUM(n)" + strings.Replace(windowed("RANK()", "start_day::date, COALESCE(end_day, '9999-12-31')"), "enrolment", "(SELECT * FROM enrolment UNION ALL SELECT * FROM enrolment) u", 1): answered,
+		"SUM(n)" + strings.Replace(windowed("RANK()", "start_day::date, COALESCE(end_day, '9999-12-31')"), "enrolment", "(SELECT * FROM enrolment UNION ALL SELECT * FROM enrolment) u", 1): mended,
 		"SUM(n) FROM (SELECT RANK() OVER (PARTITION BY patient_id ORDER BY a.start_day, COALESCE(b.end_day, '9999-12-31')) n FROM enrolment a JOIN enrolment b USING (patient_id)) t":       mended,
 
 		"COUNT(*)" + ends + " WHERE mean > 400":                       mended,
@@ -262,7 +291,7 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 		"AVG(LEAST(n, 365))" + totals: answered,
 
 		"EXTRACT(DAY FROM date_trunc('month', last)), COUNT(*) FROM (SELECT MAX(end_day) last FROM enrolment GROUP BY patient_id) t GROUP BY 1":        answered,
-		"EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY 1 HAVING EXTRACT(YEAR FROM end_day) < 2028":                                      answered,
+		"EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY 1 HAVING EXTRACT(YEAR FROM end_day) < 2028":                                      mended,
 		"EXTRACT(YEAR FROM d) * 12 + EXTRACT(MONTH FROM d) - 24000, COUNT(*) FROM (SELECT COALESCE(end_day, start_day) d FROM enrolment) t GROUP BY 1": mended,
 
 		"COUNT(*) FROM enrolment WHERE (start_day, COALESCE(end_day, '9999-12-31')) OVERLAPS (DATE '2026-01-01', DATE '2026-07-01')":                                                     answered,
@@ -301,7 +330,7 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 		"COUNT(*) FROM enrolment WHERE " + length + " > 730 AND end_day < '2028-06-30'":                                                 answered,
 		"COUNT(*)" + totals + " WHERE n > 365":                                                                                          answered,
 
-		"end_day, COUNT(*) FROM enrolment GROUP BY 1":                                                                mended,
+		"end_day, COUNT(*) FROM enrolment GROUP BY 1":                                                                byEnd,
 		"to_char(end_day, 'YYYY-MM'), COUNT(*) FROM enrolment GROUP BY 1":                                            mended,
 		"code, EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment WHERE end_day IS NOT NULL GROUP BY ROLLUP (1, 2)": mended,
 		"n / 365, COUNT(*)" + totals + " GROUP BY 1":                                                                 refused,
@@ -309,7 +338,7 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 		"MEDIAN(" + length + ") FROM enrolment":                                                                      mended,
 		"MAX(end_day) FROM enrolment":                                                                                mended,
 		"MIN(last) FROM (SELECT MAX(end_day) last FROM enrolment GROUP BY patient_id) t":                             mended,
-		"SUM(end_day - DATE '2026-01-01') FROM (SELECT end_day FROM enrolment GROUP BY 1 HAVING COUNT(*) > 5) t":     mended,
+		"SUM(end_day - DATE '2026-01-01') FROM (SELECT end_day FROM enrolment GROUP BY 1 HAVING COUNT(*) > 5) t":     byEnd,
 
 		"LEAST(end_day, '2028-06-30'), COUNT(*) FROM enrolment GROUP BY 1":                                                                                                    answered,
 		"date_trunc('month', end_day)::date, COUNT(*) FROM enrolment WHERE end_day < '2027-01-01' GROUP BY 1":                                                                 answered,
@@ -326,7 +355,7 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 		"AVG(CASE WHEN v.end_day IS NOT NULL THEN LEAST(e.end_day, v.end_day) - start_day END) FROM enrolment e JOIN visits v USING (patient_id)":          answered,
 		"AVG(a.end_day - a.start_day)" + pairs + " WHERE a.end_day < b.end_day":                                                                            answered,
 		"AVG(b.end_day - b.start_day)" + pairs + " WHERE a.end_day < '2027-01-01' AND b.end_day - a.end_day < 30":                                          answered,
-		"AVG(end_day - start_day) FROM enrolment WHERE EXTRACT(year FROM AGE(end_day, start_day)) * 12 + EXTRACT(month FROM AGE(end_day, start_day)) < 12": answered,
+		"AVG(end_day - start_day) FROM enrolment WHERE EXTRACT(year FROM AGE(end_day, start_day)) * 12 + EXTRACT(month FROM AGE(end_day, start_day)) < 12": mended,
 		"AVG(COALESCE(end_day, '2027-03-09') - start_day) FROM enrolment WHERE COALESCE(end_day, '2027-03-09') - start_day < 365":                          answered,
 		"SUM(CASE WHEN end_day > day THEN day ELSE end_day END - start_day) FROM enrolment JOIN labs USING (patient_id)":                                   answered,
 		"AVG(n) FROM (SELECT SUM(" + length + ") n FROM enrolment GROUP BY patient_id HAVING MAX(end_day) < '2027-01-01') t":                               answered,
@@ -341,24 +370,37 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 		"COUNT(end_day - start_day) FROM enrolment":                                                                  answered,
 		"(end_day - start_day) / 365, COUNT(*) FROM enrolment GROUP BY 1":                                            mended,
 	}
-	queries := slices.Sorted(maps.Keys(outcomes))
-	for i, tail := range queries {
-		queries[i] = "SELECT " + tail
+	t.Run("near max", func(t *testing.T) { checkSpanOutcomes(t, members, strings.NewReplacer(), outcomes) })
+	t.Run("far max", func(t *testing.T) { checkSpanOutcomes(t, withFarMax(members), tenYearsLater, outcomes) })
+}
+
+func checkSpanOutcomes(t *testing.T, dataset *schema.Dataset, dates *strings.Replacer, outcomes map[string]spanOutcome) {
+	t.Parallel()
+	tails, isNear := slices.Sorted(maps.Keys(outcomes)), dataset == members
+	var queries []string
+	for _, tail := range tails {
+		queries = append(queries, "SELECT "+dates.Replace(tail))
 	}
-	rows := membersWithOpenEnds()
-	script := scriptToLoad(members, memberDays, rows)
+	rows := membersWithOpenEnds(dataset)
+	script := scriptToLoad(dataset, memberDays, rows)
 	outputs := strings.Split(startPostgres(t)(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	for i, sql := range queries {
-		want, statement := outcomes[strings.TrimPrefix(sql, "SELECT ")], must(Parse(sql))
-		_, err := Prepare(statement, members, memberDays, hugeRho)
+		want, statement := outcomes[tails[i]], must(Parse(sql))
+		_, err := Prepare(statement, dataset, memberDays, hugeRho)
 		if err == nil && !isPercentile.MatchString(sql) { // see TestAPercentileOfSpansHasFineBins
-			err = compareAnswers(members, memberDays, rows, sql, outputs[i])
+			err = compareAnswers(dataset, memberDays, rows, sql, outputs[i])
 		}
-		if (err != nil) != (want == refused) || err != nil && !strings.Contains(err.Error(), "would count open spans") {
+		reason := ""
+		if want == refused || want == byEnd && !isNear {
+			reason = "would count open spans"
+		} else if want >= mended && isNear {
+			reason = "looks like one that really ends"
+		}
+		if (err != nil) != (reason != "") || !strings.Contains(fmt.Sprint(err), reason) {
 			t.Errorf("%s: got %v", sql, err)
 		}
 		for _, sampler := range []uint32{expr.Sampler040, expr.Sampler050} {
-			if older, err := Prepare(statement.Under(sampler), members, memberDays, hugeRho); err != nil || want != answered && !older.IsOutdated() {
+			if older, err := Prepare(statement.Under(sampler), dataset, memberDays, hugeRho); err != nil || isNear && want != answered && !older.IsOutdated() {
 				t.Errorf("%s: sampler %d does not mark it as outdated: %v", sql, sampler, err)
 			}
 		}
@@ -367,7 +409,8 @@ func TestAnOpenEndIsInfinity(t *testing.T) {
 
 func TestAPercentileOfSpansHasFineBins(t *testing.T) {
 	t.Parallel()
-	rows := membersWithOpenEnds()
+	members := withFarMax(members)
+	rows := membersWithOpenEnds(members)
 	var queries []string
 	for _, value := range []string{"end_day - start_day", "start_day - end_day", "(end_day - start_day) / 365.25", "end_day - DATE '2026-01-01'"} {
 		for _, share := range []string{"0.05", "0.5", "0.95"} {
@@ -401,7 +444,7 @@ func TestATestOfAnEndThatNamesADateFromMaxOnIsRefused(t *testing.T) {
 }
 
 // Such a query keeps its small program and its stored answers, and runs during an upgrade.
-func TestAnEndThatMeetsOnlyEarlierDatesStaysCompact(t *testing.T) {
+func TestAnEndStaysCompactIfMaxIsAsGoodAsInfinity(t *testing.T) {
 	for _, tail := range []string{
 		"COUNT(*) FROM enrolment WHERE DATE '2026-07-01' BETWEEN start_day AND COALESCE(end_day, '9999-12-31')",
 		"COUNT(*) FROM labs JOIN enrolment USING (patient_id) WHERE day BETWEEN start_day AND COALESCE(end_day, '2027-03-09')",
@@ -409,6 +452,10 @@ func TestAnEndThatMeetsOnlyEarlierDatesStaysCompact(t *testing.T) {
 		"COUNT(*) FROM (SELECT 1 FROM enrolment GROUP BY patient_id HAVING MAX(end_day) >= '2026-12-31') t",
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, end_day DESC) t",
 		"m::date, COUNT(*)" + byMonth + " GROUP BY 1",
+		"COUNT(*) FROM enrolment WHERE end_day - start_day + 1 >= 365",
+		"AVG(end_day - start_day) FROM enrolment WHERE end_day - start_day < 365",
+		"AVG(LEAST(end_day - start_day, 365)) FROM enrolment",
+		"COUNT(*) FROM (SELECT start_day - LAG(end_day) OVER (PARTITION BY patient_id ORDER BY start_day) gap FROM enrolment) t WHERE gap > 45",
 	} {
 		if must(Prepare(must(Parse("SELECT "+tail)).Under(expr.Sampler050), members, memberDays, hugeRho)).IsOutdated() {
 			t.Errorf("%s is outdated", tail)

@@ -28,7 +28,7 @@ tables:
   patients:
     one_row_per: patient
     columns: {birth_date: {type: date, min: 1920-01-01, max: 2025-12-31}, sex: {type: category, values: [F, M]}, practice: TEXT, death_cause: TEXT}
-  enrollment: {span: {start: start_date, end: end_date}, rows_per_year: 2, columns: {start_date: DATE, end_date: {type: date, min: 2025-06-01, max: 2028-06-01}}}
+  enrollment: {span: {start: start_date, end: end_date}, rows_per_year: 2, columns: {start_date: DATE, end_date: {type: date, min: 2025-06-01, max: 2038-06-01}}}
   visits:
     day: {column: day}
     rows_per_day: 2

@@ -134,7 +134,7 @@ func TestAnOuterQueryIsRefusedIfItCountsGroupsThatAreTooHardToRuleOut(t *testing
 func TestNoGroupThatIsRuledOutHasARow(t *testing.T) {
 	t.Parallel()
 	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
-	patients, spans := randomPatients(ward, wardDays, 200, *postgresSeed), membersWithOpenSpans(year, *postgresSeed)
+	patients, spans := randomPatients(ward, wardDays, 200, *postgresSeed), membersWithOpenSpans(openSpans, year, *postgresSeed)
 	outcomes := map[string]int{}
 	for i := range *postgresQueries / 2 {
 		sql, dataset, days, rows := randomCohortQuery(*postgresSeed+i), ward, wardDays, patients

@@ -30,7 +30,7 @@ func (a *Analysis) of(e *cohort.Expr, row []Domain) Domain {
 		return a.ofCase(e.Args, row)
 	}
 	if stored, top, isOpenEnd := asOpenEnd(e); isOpenEnd {
-		return ofOpenEnd(a.Of(stored, row), top)
+		return a.ofOpenEnd(a.Of(stored, row), top)
 	}
 	args, anyNull, allNull := a.ofAll(e.Args, row), NeverNull, DeclaredNull
 	for _, arg := range args {

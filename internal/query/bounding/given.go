@@ -131,7 +131,10 @@ func (a *Analysis) require(e *cohort.Expr, values Domain, row []Domain) {
 		row[e.Value] = row[e.Value].Within(values)
 	}
 	if stored, top, isOpenEnd := asOpenEnd(e); isOpenEnd {
-		if values = values.without(top); values.Has(Infinity) {
+		if !a.KeepsTop {
+			values = values.without(top)
+		}
+		if values.Has(Infinity) {
 			values = values.union(top)
 		}
 		a.require(stored, values, row)

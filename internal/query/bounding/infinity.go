@@ -67,11 +67,13 @@ func (d Domain) without(other Domain) Domain {
 	return d.Within(Outside(other.Spans).orNull(DeclaredNull))
 }
 
-func ofOpenEnd(stored, top Domain) Domain {
+func (a *Analysis) ofOpenEnd(stored, top Domain) Domain {
 	if !stored.Within(top).HasValues() {
 		return stored
+	} else if !a.KeepsTop {
+		stored = stored.without(top)
 	}
-	return stored.without(top).union(Between(Infinity, Infinity).endless(Above))
+	return stored.union(Between(Infinity, Infinity).endless(Above))
 }
 
 // stillEndless returns the Endless sides that a part of d has kept. A cap ends one, but a test that only trims it, as of the weekday, does not.
@@ -183,8 +185,8 @@ func (a *Analysis) requireOfArms(arms []*cohort.Expr, values Domain, row []Domai
 	}
 }
 
-// ofGroupsWithin narrows the domains of some of a Group's rows. A bound on a group's MAX, or a true BOOL_AND, holds for each row that its other aggregates see.
-func (a *Analysis) ofGroupsWithin(group *cohort.Node, passing []Domain) []Domain {
+// rowsOfGroups returns the domains of the rows that make up some of a Group's. A bound on a group's MAX, or a true BOOL_AND, holds for each of its rows.
+func (a *Analysis) rowsOfGroups(group *cohort.Node, passing []Domain) []Domain {
 	rows := slices.Clone(a.Columns(group.Inputs[0]))
 	results := passing[len(group.Values):]
 	for i, aggregate := range group.Aggregates {
@@ -196,9 +198,14 @@ func (a *Analysis) ofGroupsWithin(group *cohort.Node, passing []Domain) []Domain
 			a.require(aggregate.Value.Args[0], Domain{Spans: aggregate.Value.Spans, Null: DeclaredNull}, rows)
 		}
 	}
-	passing = slices.Clone(passing)
-	for i, domain := range a.ofAggregates(group, rows, a.mostInPartition(group)) {
-		passing[len(group.Values)+i] = results[i].Within(domain)
+	return rows
+}
+
+// ofGroupsWithin narrows the domains of some of a Group's rows.
+func (a *Analysis) ofGroupsWithin(group *cohort.Node, passing []Domain) []Domain {
+	narrowed, keys := slices.Clone(passing), len(group.Values)
+	for i, domain := range a.ofAggregates(group, a.rowsOfGroups(group, passing), a.mostInPartition(group)) {
+		narrowed[keys+i] = passing[keys+i].Within(domain)
 	}
-	return passing
+	return narrowed
 }

@@ -17,16 +17,64 @@ import (
 //
 // The stored integers already sort as the dates do. So an end stays compact, with its top code at max, for as long as it is only moved, sorted,
 // or compared with earlier dates. Any other use widens it, and compiler.node does that by default. Range analysis then shows
-// which sums have no bound but infinity. See journal/open-ends.md.
+// which sums have no bound but infinity. Where max is so near that spans may really end after it, a query that could tell is refused. See journal/open-ends.md.
 
-// withOpenEnds runs a translation. Most queries have one result wherever the top code lies, and keep the smaller program that takes it for max.
-func withOpenEnds[Result any](request Request, translate func(*lowering) Result) Result {
+// leastYearsToMax is how far max must lie beyond a job's days for an end on or after it to be taken as open. A span may really end on a nearer one.
+const leastYearsToMax = 10
+
+// withOpenEnds translates a request. Most queries have one result wherever the top code lies, and keep the smaller program that takes it for max.
+func withOpenEnds(request Request) *Derived {
 	l := newLowering(request)
-	result := translate(l)
-	if !l.seesOpenEnd || !l.rules.Mends(expr.Sampler060) {
-		return result
+	derived := l.translate(request)
+	if !l.seesOpenEnd {
+		return derived
 	}
-	return translate(newLowering(request).widening())
+	dependsOnTopCode := tryBothEnds(request)
+	if !dependsOnTopCode(bounding.OfAnySign) || !l.rules.Mends(expr.Sampler060) {
+		return derived
+	}
+	derived = newLowering(request).widening().translate(request)
+	// A job that reads fewer days than it asked for is translated again.
+	if end := l.nearestEnd; derived.Days == request.Days && day.Day(end.Max) < request.Days.Last.NewYear(leastYearsToMax) && dependsOnTopCode(bounding.OfOneSign) {
+		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "%s stores every date from %v on alike, so an open span looks like one that really ends then, and this query could tell them apart: "+
+			"count only the days up to some date, as with LEAST(%[1]s, '%[3]v'), or write %[1]s >= '%[2]v' for those and the open spans, or %[1]s < '%[2]v' for the others", end.Name, day.Day(end.Max), l.days.Last)
+	}
+	return derived
+}
+
+// tryBothEnds translates a request so that its program is right with the top code at max, and also at infinity. It returns a test of whether they differ.
+func tryBothEnds(request Request) (dependsOnTopCode func(bounding.Sums) bool) {
+	request.Rules = new(*request.Rules)
+	trial := newLowering(request).widening()
+	trial.analysis.KeepsTop = true
+	var program *cohort.Program
+	syntax.RefuseOnlyIf(func() bool { return false }, func() { program = trial.translate(request).Program })
+	return func(sums bounding.Sums) bool {
+		if program == nil {
+			return true
+		}
+		var values []*cohort.Expr
+		for _, column := range program.Columns {
+			values = append(values, column.Value)
+		}
+		depends := true
+		syntax.RefuseOnlyIf(func() bool { return false }, func() { depends = trial.analysis.DependsOnTopCode(sums, program.Root, values) })
+		return depends
+	}
+}
+
+// daysWithOpenEnds returns the days that a request reads.
+func daysWithOpenEnds(request Request) day.Range {
+	daysOf := func(l *lowering) day.Range {
+		l.seeksDays, l.analysis.SplitsNulls = true, true
+		return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
+	}
+	l := newLowering(request)
+	days := daysOf(l)
+	if l.seesOpenEnd && l.rules.Has(expr.Sampler060) {
+		return daysOf(newLowering(request).widening())
+	}
+	return days
 }
 
 func (l *lowering) widening() *lowering {
@@ -189,7 +237,7 @@ func (c compiler) checkNamesNoLaterDate(n *expr.Node, end *schema.Column) {
 
 func (l *lowering) refuseEndless(offset int) {
 	syntax.Refuse(syntax.Unsupported, offset, "this would count open spans until 9999-12-31: "+
-		"count only the days up to some date, as with LEAST(%s, '%v'), or only the spans with %[1]s < '%[3]v'", l.lastEnd.Name, l.days.Last, day.Day(l.lastEnd.Max))
+		"count only the days up to some date, as with LEAST(%s, '%v'), or only the spans with %[1]s < '%[3]v'", l.nearestEnd.Name, l.days.Last, day.Day(l.nearestEnd.Max))
 }
 
 // ofOpenEnd is ofRow for an expression of one column that may be an open end, or follow from one. It returns nil for any other.

@@ -92,7 +92,7 @@ type lowering struct {
 	// See infinity.go.
 	widensEnds  bool           // or else the top code is taken for max
 	seesOpenEnd bool           // that makes a difference
-	lastEnd     *schema.Column // that was read, for a refusal to name
+	nearestEnd  *schema.Column // has the earliest max of the ends that were read
 	series      *seriesTrial   // nil unless this is one
 
 	binder       expr.Binder
@@ -129,9 +129,7 @@ func newLowering(request Request) *lowering {
 
 // Lower translates an aggregate.
 func Lower(request Request) *Derived {
-	return withEnoughPlaces(request, func(request Request) *Derived {
-		return withOpenEnds(request, func(l *lowering) *Derived { return l.translate(request) })
-	})
+	return withEnoughPlaces(request, withOpenEnds)
 }
 
 func (l *lowering) translate(request Request) *Derived {
@@ -158,12 +156,7 @@ func (l *lowering) translate(request Request) *Derived {
 
 // Days returns a range within the request's that has every row which can matter. A table of spans, too, is narrowed by the query's conditions.
 func Days(request Request) day.Range {
-	return withEnoughPlaces(request, func(request Request) day.Range {
-		return withOpenEnds(request, func(l *lowering) day.Range {
-			l.seeksDays, l.analysis.SplitsNulls = true, true
-			return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
-		})
-	})
+	return withEnoughPlaces(request, daysWithOpenEnds)
 }
 
 // root lowers the rows that an aggregate sees.

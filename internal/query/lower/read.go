@@ -66,8 +66,8 @@ func (l *lowering) storedRows(table *tree.Relation, columns []*tree.Column) rows
 		default:
 			position := c.Position - tree.FirstDeclared
 			v := l.decoded(field, &table.Table.Columns[position])
-			if v.end = endOf(table.Table, position); v.end != nil {
-				l.lastEnd = v.end
+			if v.end = endOf(table.Table, position); v.end != nil && (l.nearestEnd == nil || v.end.Max < l.nearestEnd.Max) {
+				l.nearestEnd = v.end
 			}
 			r.values[c], r.node.Columns = v, append(r.node.Columns, position)
 		}

@@ -34,7 +34,7 @@ func seriesOf(r *tree.Relation) *tree.Column {
 
 func (l *lowering) checkSeries(request Request) {
 	public := request.Aggregate.Input.Find(func(r *tree.Relation) bool { return seriesOf(r) != nil })
-	if public == nil || l.lastEnd == nil {
+	if public == nil || l.nearestEnd == nil {
 		return
 	}
 	request.Rules = new(*request.Rules)
