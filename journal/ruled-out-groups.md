@@ -30,5 +30,8 @@ PostgreSQL was given a patient for every choice of values in a small schema, so 
 One differed: its only key was a constant, and no row could pass. Of 3,000 random cohorts with keys, 315 lost groups, and none of those groups had a row.
 81 were too hard, and those that were read were such as `NULLIF(e, e) - s`.
 
-**Limits.** The conditions leave out the order of a window or a `LIMIT`, what `NOT EXISTS` forbids, and how most aggregates of one patient relate. A group that only those rule out stays, as any empty group does.
+A tester then found the mean over bands of `day - LAG(day)` four times too low, since it counted the bands below 0. So a window's other row now lies on its own side in the first key of the order.
+And each row that is chosen from a table is held to what `NOT EXISTS`, `MIN` and `MAX` say of all that table's rows. Of 4,000 random cohorts, 392 then lost groups where 361 had, and 72 were too hard where 67 had been.
+
+**Limits.** The conditions leave out the order of a `LIMIT`, a window's later keys, a `NOT EXISTS` or `MIN` over a join, and how most aggregates of one patient relate. A group that only those rule out stays, as any empty group does.
 Bands of a difference of two columns with ten million values each are refused, unless `WHERE` tests that difference.

@@ -97,7 +97,8 @@ var since2024 = day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2026, 12, 
 func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 	t.Parallel()
 	const aged, covered = " FROM visits JOIN patients USING (patient_id)", " FROM visits JOIN enrolment USING (patient_id) WHERE day BETWEEN s AND COALESCE(e, '2026-12-31')"
-	const age = "EXTRACT(year FROM AGE(day, born))"
+	const age, without = "EXTRACT(year FROM AGE(day, born))", " WHERE NOT EXISTS (SELECT 1 FROM visits w WHERE w.patient_id = v.patient_id AND "
+	const gaps, ofVisits = "gap / 100, COUNT(*) n FROM (SELECT ", " gap FROM visits) g WHERE gap IS NOT NULL GROUP BY 1"
 	for inner, want := range map[string]int{
 		"(day - born) / 3653, COUNT(*) n" + aged + " WHERE day >= born + 7306 GROUP BY 1":                                                                  9,
 		age + ", COUNT(*) n" + aged + " WHERE born <= day - INTERVAL '65 years' GROUP BY 1":                                                                37,
@@ -113,6 +114,26 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 		"(last - first) / 100, COUNT(*) n FROM (SELECT MIN(day) first, MAX(day) last FROM visits GROUP BY patient_id) p GROUP BY 1":                        11,
 		"FLOOR(mean / 10000), COUNT(*) n FROM (SELECT AVG(cost) mean FROM visits GROUP BY patient_id) p WHERE mean / 2 >= 20000 GROUP BY 1":                7,
 		"LEAST(visits, 20), COUNT(*) n FROM (SELECT COUNT(*) visits FROM visits GROUP BY patient_id HAVING COUNT(*) > 2) p GROUP BY 1":                     18,
+
+		gaps + "day - LAG(day) OVER (PARTITION BY patient_id ORDER BY day)" + ofVisits:                                          11,
+		gaps + "LEAD(day) OVER (PARTITION BY patient_id ORDER BY day) - day" + ofVisits:                                         11,
+		gaps + "LAG(day, 2) OVER (PARTITION BY patient_id ORDER BY day DESC, cost) - day" + ofVisits:                            11,
+		gaps + "day - LAG(day) OVER (PARTITION BY patient_id ORDER BY region, day)" + ofVisits:                                  21,
+		gaps + "day - LAG(day) OVER (PARTITION BY patient_id ORDER BY cost > 9, day)" + ofVisits:                                21,
+		gaps + "day - MIN(day) OVER (PARTITION BY patient_id)" + ofVisits:                                                       11,
+		gaps + "MAX(day) OVER (PARTITION BY patient_id, region) - day" + ofVisits:                                               11,
+		gaps + "day - MIN(day) FILTER (WHERE region = 'n') OVER (PARTITION BY patient_id)" + ofVisits:                           21,
+		gaps + "day - FIRST_VALUE(day) OVER (PARTITION BY patient_id ORDER BY day)" + ofVisits:                                  11,
+		gaps + "day - MAX(day) OVER (PARTITION BY patient_id ORDER BY day ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING)" + ofVisits: 11,
+		gaps + "day - (SELECT MIN(day) FROM visits w WHERE w.patient_id = visits.patient_id)" + ofVisits:                        11,
+
+		"(day - first) / 100, COUNT(*) n FROM visits JOIN (SELECT patient_id, MIN(day) first FROM visits GROUP BY 1) f USING (patient_id) GROUP BY 1":                    11,
+		"(day - first) / 100, COUNT(*) n FROM visits JOIN (SELECT patient_id, MIN(day) first FROM visits WHERE region = 'n' GROUP BY 1) f USING (patient_id) GROUP BY 1": 21,
+		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n') GROUP BY 1":                                                                                      1,
+		"region, COUNT(*) n FROM visits WHERE patient_id NOT IN (SELECT patient_id FROM visits WHERE region = 'n') GROUP BY 1":                                           1,
+		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n' AND w.cost > 500) GROUP BY 1":                                                                     2,
+		"date_trunc('month', day), region, COUNT(*) n FROM visits v" + without + "w.day BETWEEN v.day - 180 AND v.day - 1) GROUP BY 1, 2":                                72,
+		"day, COUNT(*) n FROM visits v" + without + "w.day = v.day AND w.cost > v.cost) GROUP BY 1":                                                                      1096,
 	} {
 		if got, _, err := groupsSeen(decades, since2024, "SELECT "+inner, Sampler); got != want {
 			t.Errorf("%s: got %d groups, want %d: %v", inner, got, want, err)

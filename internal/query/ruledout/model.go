@@ -11,8 +11,8 @@ import (
 	"ration/internal/schema"
 )
 
-// This file writes an aggregate's operators as conditions on unknowns. Where it leaves something out, such as the order of a window
-// or a NOT EXISTS, it only allows more rows. So a group that it rules out has none.
+// This file writes an aggregate's operators as conditions on unknowns. Where it leaves something out, such as the order of a LIMIT,
+// it only allows more rows. So a group that it rules out has none.
 
 // unknown is a value to be chosen, such as a column of one row. Its choices ascend with their numbers, and NULL follows the last.
 type unknown struct {
@@ -134,10 +134,14 @@ type row struct {
 	exists map[*tree.Relation]*tree.Expr
 	values map[*tree.Column]*tree.Expr
 	picks  map[*tree.Relation]*tree.Expr // the number of a Union's arm, or of a public row
+	tables []*tree.Relation              // the stored ones
+	bans   []ban
+	// copies, unless it is nil, gives the stored columns, since the row is one that was chosen elsewhere.
+	copies func(*tree.Column) *tree.Expr
 }
 
 func (m *model) newRow(around *row) *row {
-	return &row{m, around, map[*tree.Relation]*tree.Expr{}, map[*tree.Column]*tree.Expr{}, map[*tree.Relation]*tree.Expr{}}
+	return &row{model: m, around: around, exists: map[*tree.Relation]*tree.Expr{}, values: map[*tree.Column]*tree.Expr{}, picks: map[*tree.Relation]*tree.Expr{}}
 }
 
 // choose adds the conditions for a relation to have a row, if when is true.
@@ -145,6 +149,8 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 	r.spend(20)
 	r.exists[relation] = when
 	switch inputs, matches := relation.Inputs, when; {
+	case relation.Op == tree.Table:
+		r.tables = append(r.tables, relation)
 	case relation.Op == tree.Union:
 		r.picks[relation] = r.whole(0, int64(len(inputs))-1)
 		for i, arm := range inputs {
@@ -159,6 +165,7 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 		r.require(both(when, both(left, right)), r.all(relation.Conditions)...)
 	case relation.Op == tree.Join:
 		if r.choose(inputs[0], when); relation.Kind == tree.Anti {
+			r.bans = append(r.bans, ban{r, inputs[1], when, func(other *row) *tree.Expr { return allOf(other.all(relation.Conditions)) }})
 			return
 		}
 		if relation.Kind == tree.Left || relation.Kind == tree.Mark {
@@ -216,6 +223,8 @@ func (r *row) column(c *tree.Column) *tree.Expr {
 
 func (r *row) define(c *tree.Column, when *tree.Expr) *tree.Expr {
 	switch of := c.Of; {
+	case of.Op == tree.Table && r.copies != nil:
+		return r.copies(c)
 	case of.Op == tree.Table:
 		e := r.stored(c)
 		if u, is := e.Bound.(*unknown); is && !of.Table.IsUndated() {
@@ -289,7 +298,11 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	if mayHaveNoRow {
 		found = r.flag()
 	}
-	value := r.another(c, both(when, found)).of(call.Args[0])
+	other := r.another(c, both(when, found))
+	value := other.of(call.Args[0])
+	if r.banBeyond(c, value, both(when, found)); c.Of.Op == tree.Window {
+		r.orderInWindow(call, other, both(when, found))
+	}
 	if len(call.Args) == 3 { // the default of LAG or LEAD
 		return &tree.Expr{Kind: syntax.Case, Args: []*tree.Expr{found, value, r.of(call.Args[2])}}
 	}

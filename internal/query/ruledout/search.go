@@ -43,6 +43,7 @@ func Problems(a *tree.Aggregate, days day.Range, spend func(steps int)) (problem
 		m.require(nil, r.of(a.Select.Where))
 	}
 	keys := r.all(a.Select.GroupBy)
+	r.applyBans()
 
 	binder := expr.Binder{Steps: new(math.MaxInt32), Spent: spend, Rules: &expr.Rules{Sampler: expr.Sampler060}, CheckCast: func(expr.TextCast) {}}
 	binder.Resolve = func(e *tree.Expr) *expr.Node {
