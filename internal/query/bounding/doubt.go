@@ -49,9 +49,7 @@ func (d *doubter) inputsOf(node *cohort.Node) (row doubtfulRow) {
 // doubtsOf returns the doubt of each column that a node yields.
 func (d *doubter) doubtsOf(node *cohort.Node) []Domain {
 	doubts, row := make([]Domain, len(d.Columns(node))), d.inputsOf(node)
-	if node.Op == cohort.Read {
-		return doubts
-	} else if node.Op == cohort.Union {
+	if node.Op == cohort.Read || node.Op == cohort.Union {
 		for i, doubt := range row.doubts {
 			doubts[i%len(doubts)] = doubts[i%len(doubts)].union(doubt)
 		}
@@ -127,7 +125,7 @@ func (d *doubter) mayTurn(test *cohort.Expr, row doubtfulRow) bool {
 	for terms := test.Args; ; {
 		var doubtful []*cohort.Expr
 		for _, term := range terms {
-			possible := true
+			var possible bool
 			if d.mayTurn(term, row) {
 				doubtful = append(doubtful, term)
 			} else if row.domains, possible = d.assuming(term, leaves, row.domains); !possible {
