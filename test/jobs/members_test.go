@@ -27,8 +27,8 @@ tables:
     span: {start: first_day, end: last_day}
     rows_per_year: 2
     columns:
-      first_day: {type: date, min: 2020-01-01, max: 2029-12-31}
-      last_day: {type: date, min: 2020-01-01, max: 2029-12-31, nullable: true}
+      first_day: {type: date, min: 2020-01-01, max: 2039-12-31}
+      last_day: {type: date, min: 2020-01-01, max: 2039-12-31, nullable: true}
 `
 
 // memberPlan is a cluster with that dataset. Patient 1 is at their limit on both New Year's Days, and patients 3 and 4 have no visit.

@@ -37,11 +37,11 @@ func TestAnOpenSpanEndsOnTheLastDayOfTheCalendar(t *testing.T) {
 	t.Parallel()
 	p := startMemberPlan(t, 1)
 	const count = "SELECT COUNT(*) FROM enrolment WHERE "
-	for _, test := range []string{"last_day <> '2099-12-31'", "last_day IN ('2099-12-31', '2026-06-30')", "last_day > '2029-12-31'"} {
-		p.refuses("write last_day >= '2029-12-31'", append([]string{"query", "--rho", "1", count + test}, bothYears...)...)
+	for _, test := range []string{"last_day <> '2099-12-31'", "last_day IN ('2099-12-31', '2026-06-30')", "last_day > '2039-12-31'"} {
+		p.refuses("write last_day >= '2039-12-31'", append([]string{"query", "--rho", "1", count + test}, bothYears...)...)
 	}
 	for test, want := range map[string]string{
-		"last_day >= '2029-12-31'": `[[1]]`, "last_day = '9999-12-31'": `[[1]]`, "EXTRACT(year FROM last_day) = 9999": `[[1]]`, "NULLIF(last_day, '9999-12-31') IS NULL": `[[2]]`,
+		"last_day >= '2039-12-31'": `[[1]]`, "last_day = '9999-12-31'": `[[1]]`, "EXTRACT(year FROM last_day) = 9999": `[[1]]`, "NULLIF(last_day, '9999-12-31') IS NULL": `[[2]]`,
 		"last_day - first_day < 36500": `[[3]]`, "patient_id IN (SELECT patient_id FROM enrolment GROUP BY 1 HAVING MAX(last_day) < '9999-12-31')": `[[4]]`,
 	} {
 		p.expect(count+test, want)
