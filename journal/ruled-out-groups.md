@@ -31,7 +31,7 @@ One differed: its only key was a constant, and no row could pass. Of 3,000 rando
 81 were too hard, and those that were read were such as `NULLIF(e, e) - s`.
 
 A tester then found the mean over bands of `day - LAG(day)` four times too low, since it counted the bands below 0. So a window's other row now lies on its own side in the first key of the order.
-And each row that is chosen from a table is held to what `NOT EXISTS`, `MIN` and `MAX` say of all that table's rows. Of 4,000 random cohorts, 392 then lost groups where 361 had, and 72 were too hard where 67 had been.
+And each row that is chosen from a table is held to what `NOT EXISTS`, `MIN`, `MAX` and a first row say of all that table's rows. Of 4,000 random cohorts, 392 then lost groups where 361 had, and 72 were too hard where 67 had been.
 
-**Limits.** The conditions leave out the order of a `LIMIT`, a window's later keys, a `NOT EXISTS` or `MIN` over a join, and how most aggregates of one patient relate. A group that only those rule out stays, as any empty group does.
+**Limits.** The conditions leave out an order's later keys, a `NOT EXISTS` or `MIN` over a join, and how most aggregates of one patient relate. A group that only those rule out stays, as any empty group does.
 Bands of a difference of two columns with ten million values each are refused, unless `WHERE` tests that difference.

@@ -435,6 +435,15 @@ func TestAPercentileOfSpansHasFineBins(t *testing.T) {
 	}
 }
 
+func TestAnEndIsComparedWithADateOfTheSameNearMax(t *testing.T) {
+	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+	for test, runs := range map[string]bool{"e <= died": true, "e = died": true, "e <= died + 30": false} {
+		if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM spans JOIN people USING (patient_id) WHERE "+test)), openSpans, year, hugeRho); (err == nil) != runs {
+			t.Errorf("%s: got %v", test, err)
+		}
+	}
+}
+
 func TestATestOfAnEndThatNamesADateFromMaxOnIsRefused(t *testing.T) {
 	for _, test := range []string{"end_day = '2099-12-31'", "end_day <= '2028-06-30'", "end_day = '2028-06-30'", "COALESCE(end_day, '2099-12-31') < '2099-12-31'", "EXTRACT(year FROM end_day) = 2028"} {
 		if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM enrolment WHERE "+test)), members, memberDays, hugeRho); !strings.Contains(fmt.Sprint(err), "can't tell them apart") {

@@ -98,6 +98,7 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 	t.Parallel()
 	const aged, covered = " FROM visits JOIN patients USING (patient_id)", " FROM visits JOIN enrolment USING (patient_id) WHERE day BETWEEN s AND COALESCE(e, '2026-12-31')"
 	const age, without = "EXTRACT(year FROM AGE(day, born))", " WHERE NOT EXISTS (SELECT 1 FROM visits w WHERE w.patient_id = v.patient_id AND "
+	const sinceFirst = "(day - first) / 100, COUNT(*) n FROM visits JOIN "
 	const gaps, ofVisits = "gap / 100, COUNT(*) n FROM (SELECT ", " gap FROM visits) g WHERE gap IS NOT NULL GROUP BY 1"
 	for inner, want := range map[string]int{
 		"(day - born) / 3653, COUNT(*) n" + aged + " WHERE day >= born + 7306 GROUP BY 1":                                                                  9,
@@ -127,18 +128,29 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 		gaps + "day - MAX(day) OVER (PARTITION BY patient_id ORDER BY day ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING)" + ofVisits: 11,
 		gaps + "day - (SELECT MIN(day) FROM visits w WHERE w.patient_id = visits.patient_id)" + ofVisits:                        11,
 
-		"(day - first) / 100, COUNT(*) n FROM visits JOIN (SELECT patient_id, MIN(day) first FROM visits GROUP BY 1) f USING (patient_id) GROUP BY 1":                    11,
-		"(day - first) / 100, COUNT(*) n FROM visits JOIN (SELECT patient_id, MIN(day) first FROM visits WHERE region = 'n' GROUP BY 1) f USING (patient_id) GROUP BY 1": 21,
-		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n') GROUP BY 1":                                                                                      1,
-		"region, COUNT(*) n FROM visits WHERE patient_id NOT IN (SELECT patient_id FROM visits WHERE region = 'n') GROUP BY 1":                                           1,
-		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n' AND w.cost > 500) GROUP BY 1":                                                                     2,
-		"date_trunc('month', day), region, COUNT(*) n FROM visits v" + without + "w.day BETWEEN v.day - 180 AND v.day - 1) GROUP BY 1, 2":                                72,
-		"day, COUNT(*) n FROM visits v" + without + "w.day = v.day AND w.cost > v.cost) GROUP BY 1":                                                                      1096,
+		sinceFirst + "(SELECT patient_id, MIN(day) first FROM visits GROUP BY 1) f USING (patient_id) GROUP BY 1":                                                         11,
+		sinceFirst + "(SELECT patient_id, MIN(day) first FROM visits WHERE region = 'n' GROUP BY 1) f USING (patient_id) GROUP BY 1":                                      21,
+		sinceFirst + "(SELECT DISTINCT ON (patient_id) patient_id, day first FROM visits ORDER BY patient_id, day) f USING (patient_id) GROUP BY 1":                       11,
+		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 1 GROUP BY 1": 11,
+		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 2 GROUP BY 1": 21,
+		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n') GROUP BY 1":                                                                                       1,
+		"region, COUNT(*) n FROM visits WHERE patient_id NOT IN (SELECT patient_id FROM visits WHERE region = 'n') GROUP BY 1":                                            1,
+		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n' AND w.cost > 500) GROUP BY 1":                                                                      2,
+		"date_trunc('month', day), region, COUNT(*) n FROM visits v" + without + "w.day BETWEEN v.day - 180 AND v.day - 1) GROUP BY 1, 2":                                 72,
+		"day, COUNT(*) n FROM visits v" + without + "w.day = v.day AND w.cost > v.cost) GROUP BY 1":                                                                       1096,
 	} {
 		if got, _, err := groupsSeen(decades, since2024, "SELECT "+inner, Sampler); got != want {
 			t.Errorf("%s: got %d groups, want %d: %v", inner, got, want, err)
 		}
 	}
+}
+
+func TestKnownAnOuterQueryCountsAGroupThatOnlyTwoAggregatesRuleOut(t *testing.T) {
+	const inner = "SELECT northern > visits, COUNT(*) n FROM (SELECT COUNT(*) visits, COUNT(*) FILTER (WHERE region = 'n') northern FROM visits GROUP BY patient_id) p GROUP BY 1"
+	if got, _, err := groupsSeen(decades, since2024, inner, Sampler); got != 2 {
+		t.Fatalf("got %d groups and %v; if the bug has gone, take it out of the README's known issues", got, err)
+	}
+	t.Skip("KNOWN BUG: no patient has more visits in the north than in all, yet that group is counted")
 }
 
 func TestAnOuterQueryIsRefusedIfItCountsGroupsThatAreTooHardToRuleOut(t *testing.T) {

@@ -10,25 +10,26 @@ import (
 // An end with the top code is infinity if its span is open, but a span may also really end on max or later. This file finds whether a
 // program's result depends on which. A value's doubt holds all that it can be on the rows where it does depend, and is empty if there are none.
 
-// Sums says what is assumed of the terms of a sum.
-type Sums uint8
+// Rows says which rows a result must hold for.
+type Rows uint8
 
-// Lengths have one sign, though a stored span can end years before it starts.
 const (
-	OfAnySign Sums = iota
-	OfOneSign
+	// AnyRows are all that can be stored.
+	AnyRows Rows = iota
+	// UsualRows have terms of one sign in a sum, as lengths do, and no date on max but the ends.
+	UsualRows
 )
 
 // DependsOnTopCode reports whether it matters where the top code lies to the rows of a node, or to some values of them. The analysis must have KeepsTop.
-func (a *Analysis) DependsOnTopCode(sums Sums, root *cohort.Node, values []*cohort.Expr) bool {
-	d := &doubter{Analysis: a, sums: sums, ofNodes: map[*cohort.Node][]Domain{}}
+func (a *Analysis) DependsOnTopCode(rows Rows, root *cohort.Node, values []*cohort.Expr) bool {
+	d := &doubter{Analysis: a, rows: rows, ofNodes: map[*cohort.Node][]Domain{}}
 	row := d.inputsOf(&cohort.Node{Inputs: []*cohort.Node{root}})
 	return d.matters || slices.ContainsFunc(values, func(e *cohort.Expr) bool { return !d.doubtOf(e, row).isEmpty() })
 }
 
 type doubter struct {
 	*Analysis
-	sums    Sums
+	rows    Rows
 	ofNodes map[*cohort.Node][]Domain
 	matters bool // a doubt has decided which rows there are, or their order
 }
@@ -103,7 +104,7 @@ func (d *doubter) ofAggregate(node *cohort.Node, aggregate cohort.Aggregate, row
 			most = d.mostInPartition
 		}
 		others := d.Of(aggregate.Value, row.domains).union(doubt)
-		if low, high := doubt.Ends(); d.sums == OfOneSign && (low > 0 || high < 0) {
+		if low, high := doubt.Ends(); d.rows == UsualRows && (low > 0 || high < 0) {
 			others = others.Within(Between(min(low, 0), max(high, 0)))
 		}
 		return doubt.plus(corners(others, Between(0, int64(min(max(1, most(node)), beyond))-1), limitedProduct)).withNull(NeverNull)
@@ -226,10 +227,20 @@ func (d *doubter) ofArms(arms []*cohort.Expr, row doubtfulRow) (doubt Domain) {
 	return doubt
 }
 
+// isStoredDate reports whether an expression only decodes a column.
+func isStoredDate(e *cohort.Expr) bool {
+	return e.Kind == cohort.Add && e.Args[0].Kind == cohort.Field && e.Args[1].Kind == cohort.Constant
+}
+
 // through returns the doubt that an expression gets from the argument at an index.
 func (d *doubter) through(e *cohort.Expr, args []Domain, index int, doubt Domain) Domain {
 	others := slices.Delete(slices.Clone(args), index, index+1)
 	low, high := doubt.Ends()
+	if d.rows == UsualRows && high == Infinity && len(others) == 1 && isStoredDate(e.Args[1-index]) {
+		if _, latest := others[0].Ends(); latest == low { // as a date of death has the same max
+			others[0] = others[0].without(Between(low, low))
+		}
+	}
 	switch kind := e.Kind; {
 	case doubt.Null != NeverNull && (kind == cohort.Coalesce || kind == cohort.Least || kind == cohort.Greatest):
 		return ofChoice(cohort.Coalesce, args)

@@ -30,12 +30,12 @@ func withOpenEnds(request Request) *Derived {
 		return derived
 	}
 	dependsOnTopCode := tryBothEnds(request)
-	if !dependsOnTopCode(bounding.OfAnySign) || !l.rules.Mends(expr.Sampler060) {
+	if !dependsOnTopCode(bounding.AnyRows) || !l.rules.Mends(expr.Sampler060) {
 		return derived
 	}
 	derived = newLowering(request).widening().translate(request)
 	// A job that reads fewer days than it asked for is translated again.
-	if end := l.nearestEnd; derived.Days == request.Days && day.Day(end.Max) < request.Days.Last.NewYear(leastYearsToMax) && dependsOnTopCode(bounding.OfOneSign) {
+	if end := l.nearestEnd; derived.Days == request.Days && day.Day(end.Max) < request.Days.Last.NewYear(leastYearsToMax) && dependsOnTopCode(bounding.UsualRows) {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "%s stores every date from %v on alike, so an open span looks like one that really ends then, and this query could tell them apart: "+
 			"count only the days up to some date, as with LEAST(%[1]s, '%[3]v'), or write %[1]s >= '%[2]v' for those and the open spans, or %[1]s < '%[2]v' for the others", end.Name, day.Day(end.Max), l.days.Last)
 	}
@@ -43,13 +43,13 @@ func withOpenEnds(request Request) *Derived {
 }
 
 // tryBothEnds translates a request so that its program is right with the top code at max, and also at infinity. It returns a test of whether they differ.
-func tryBothEnds(request Request) (dependsOnTopCode func(bounding.Sums) bool) {
+func tryBothEnds(request Request) (dependsOnTopCode func(bounding.Rows) bool) {
 	request.Rules = new(*request.Rules)
 	trial := newLowering(request).widening()
 	trial.analysis.KeepsTop = true
 	var program *cohort.Program
 	syntax.RefuseOnlyIf(func() bool { return false }, func() { program = trial.translate(request).Program })
-	return func(sums bounding.Sums) bool {
+	return func(rows bounding.Rows) bool {
 		if program == nil {
 			return true
 		}
@@ -58,7 +58,7 @@ func tryBothEnds(request Request) (dependsOnTopCode func(bounding.Sums) bool) {
 			values = append(values, column.Value)
 		}
 		depends := true
-		syntax.RefuseOnlyIf(func() bool { return false }, func() { depends = trial.analysis.DependsOnTopCode(sums, program.Root, values) })
+		syntax.RefuseOnlyIf(func() bool { return false }, func() { depends = trial.analysis.DependsOnTopCode(rows, program.Root, values) })
 		return depends
 	}
 }

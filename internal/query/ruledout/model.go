@@ -11,7 +11,7 @@ import (
 	"ration/internal/schema"
 )
 
-// This file writes an aggregate's operators as conditions on unknowns. Where it leaves something out, such as the order of a LIMIT,
+// This file writes an aggregate's operators as conditions on unknowns. Where it leaves something out, such as how two aggregates of a patient relate,
 // it only allows more rows. So a group that it rules out has none.
 
 // unknown is a value to be chosen, such as a column of one row. Its choices ascend with their numbers, and NULL follows the last.
@@ -179,6 +179,11 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 	case inputs != nil:
 		r.choose(inputs[0], when)
 		r.require(when, r.all(relation.Conditions)...)
+		if relation.Op == tree.Top && relation.Limit == 1 && relation.Skip == 0 {
+			r.banEarlier(inputs[0], relation.Partition, slices.DeleteFunc(slices.Clone(relation.Order), func(key syntax.Order) bool {
+				return slices.ContainsFunc(relation.Partition, func(e *tree.Expr) bool { return tree.Same(e, key.Expr) })
+			}), when)
+		}
 	}
 }
 
@@ -274,6 +279,8 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 		count := r.whole(0, mostRows)
 		if mayHaveNoRow && c.Of.Op == tree.Group {
 			r.another(c, both(when, operator(">", count, number(0))))
+		} else if call.Text == "row_number" || call.Text == "rank" || call.Text == "dense_rank" {
+			r.banEarlier(c.Of.Inputs[0], call.Over.Partition, call.Over.Order, both(when, operator("<=", count, number(1))))
 		}
 		return count
 	case call.Text == "sum" || call.Text == "avg":

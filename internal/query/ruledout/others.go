@@ -27,7 +27,7 @@ func (r *row) applyBans() {
 		}
 		stored := steps[len(steps)-1]
 		for _, chosen := range r.tables {
-			if stored.Op != tree.Table || stored.Table != chosen.Table {
+			if stored.Op != tree.Table || stored.Table != chosen.Table || stored == chosen {
 				continue
 			}
 			same := r.newRow(b.around)
@@ -67,6 +67,20 @@ func (r *row) banBeyond(c *tree.Column, extreme, when *tree.Expr) {
 	} else if over := c.Value.Over; over.From <= 0 && over.To >= 0 { // the frame has the row itself
 		r.require(when, isNotTrue(isBeyond(r)))
 	}
+}
+
+// banEarlier says that this row is the first of its partition, by the first key of an order.
+func (r *row) banEarlier(input *tree.Relation, partition []*tree.Expr, order []syntax.Order, when *tree.Expr) {
+	if len(order) == 0 || r.around != nil {
+		return
+	}
+	r.bans = append(r.bans, ban{r, input, when, func(other *row) *tree.Expr {
+		test := operator(map[bool]string{false: "<", true: ">"}[order[0].Descending], other.of(order[0].Expr), r.of(order[0].Expr))
+		for _, key := range partition {
+			test = both(test, operator("=", other.of(key), r.of(key)))
+		}
+		return test
+	}})
 }
 
 // orderInWindow says on which side of this row lies the other, whose value a call gives. It goes by the first key of the order.
