@@ -13,9 +13,9 @@ The simulation missed them, since it asked only that spend cover the answers, an
 
 ## The rule
 
-A shard **may run ahead** of the vault if it has an allowance and some day has a logged ceiling above 0. A shard that may not is *strict*.
+A shard is **strict** unless it has an allowance, and has logged that a record in the vault had that allowance.
 
-1. **A strict leader tells nobody of a commit, an abort, a job's end or a day's spend before the vault has the entry.** In an outage it says "unknown" of the attempt, and answers 503 for the job.
+1. **A strict leader tells nobody of a commit, a job's end or a day's spend before the vault has the entry.** In an outage it says "unknown" of the attempt, and answers 503 for the job.
    It shows a day's spend as of the head, and the rest as held. If it does not know that amount, the balance gets 503. So does an export with a charge that the vault lacks.
 2. **A restore is lossless if the shipped log ends with no allowance,** in an entry that every node of the cluster could read as this rule. It keeps the holds and the counters, writes off nothing, and lists the epoch that it ended.
 3. **A home aborts an attempt that has no outcome, if the attempt names a listed epoch.** It logs and ships that abort like any other. Of any other earlier epoch it says "committed", as before.
@@ -24,8 +24,8 @@ A shard **may run ahead** of the vault if it has an allowance and some day has a
 
 Let R be the record over which a lossless restore swaps, and E the epoch that it ends. No leader of E can swap again, so R's head is the last that any of them hears of.
 
-1. **Every leader of E is strict about all entries after the head.** It has applied the head, at which the allowance is none and every logged ceiling is 0. It may go on to log another allowance, but a logged ceiling rises only from a record of that allowance, and there is none.
-   That is why the test is on the ceilings and not on the allowance alone. A leader that has not applied the head can speak only of entries that R has.
+1. **Every leader of E is strict about all entries after the head.** It has applied the head, at which the allowance is none and every logged ceiling is 0. It may go on to log another allowance, but no record will have that, so it stays strict and its ceilings stay 0.
+   That allowance does let aborts leave unshipped, which is harmless: the new epoch aborts those attempts too. A leader that has not applied the head can speak only of entries that R has.
 2. **So no seed has left for a charge after the head,** and nobody has been told of its commit. Leaders of 0.5.0 told commits at once, but all their entries come before the one that rule 2 asks for, and so are in R.
 3. **An attempt of E with no outcome in R was therefore never answered, and no shard has spent it.** Only E could commit it. The new epoch never does, and E can ship nothing. So aborting it refunds no answered job, and all its shards end alike.
 4. **A kept hold ends as its home says.** It counts against the cap and its analyst's limit until then. Each yes that left E is a hold in R, or has its outcome there, so every answered job is held or spent on the new epoch's days.
@@ -43,6 +43,7 @@ A rollback with memory adds nothing. Its leader may commit an attempt in a histo
 | Question | Not chosen | Chosen |
 |---|---|---|
 | Which attempts does a restored home abort? | All old ones, as the prototype did. After a restore with an allowance, that refunds answered jobs. | Those of listed epochs |
+| When is a shard strict? | While no day has a logged ceiling, which needs no new state. The simulation found a home whose days were all loaded in the outage. Under `unlocked`, it kept another shard's hold for over 30 seconds. | Until a record has had its allowance |
 | What does a balance show in an outage? | The prototype took each unfinished, unshipped job's cost off the spend. A sliced job costs more than it adds, and a new leader takes every job for unshipped, so spend fell in the outage itself. A 503 for every balance would last the whole outage on any busy cluster. | The leader copies each day's spend when it makes a record, which takes 8 bytes a day. Only a leader that took over in the outage, with charges after the last head that its log has noted, answers 503. |
 | What does a shard tell a home about a claim that an unshipped charge has made impossible? | "It can never fit", which the home would make a final refusal. | That it waits for the vault |
 

@@ -3,7 +3,6 @@ package budget
 import (
 	"encoding/binary"
 	"iter"
-	"slices"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -161,11 +160,6 @@ func (b *Book) RaiseCeilings(encoded []byte) {
 			}
 		}
 	}
-}
-
-// HasCeilings reports whether any day's logged ceiling is above 0.
-func (b *Book) HasCeilings() bool {
-	return slices.ContainsFunc(b.runs, func(r *run) bool { return r.ceilings != amounts{} })
 }
 
 // AwaitsCeiling reports whether one of some days has yet to get its first ceiling. In an outage, no job could run on it.

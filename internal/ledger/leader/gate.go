@@ -17,7 +17,7 @@ import (
 //
 // In an outage nothing waits. A seed, a yes to a hold or an abort then leaves only if the
 // ceilings cover it, and otherwise something harmless leaves in its place. See journal/ceilings.md.
-// A strict shard, which has no ceilings, also keeps back commits, refusals and new spend. See journal/exact-restores.md.
+// A strict shard, whose record may have no allowance, also keeps back commits, refusals and new spend. See journal/exact-restores.md.
 
 // ceilingsInterval is the least time between two entries that log ceilings.
 const ceilingsInterval = 100 * time.Millisecond
@@ -123,7 +123,8 @@ func (l *leader) awaitsCeiling(read *pb.Read) bool {
 
 // hasAllowance reports whether anything that binds may leave before it is shipped.
 func (l *leader) hasAllowance() bool {
-	return l.reach != budget.Barred && l.reach != budget.Slow && !l.IsStrict()
+	allowance, _ := l.Allowance()
+	return l.reach != budget.Barred && l.reach != budget.Slow && !allowance.None()
 }
 
 // leaseCharged makes the lease of a job that the entry being applied has charged. It notes at once

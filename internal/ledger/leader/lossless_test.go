@@ -169,3 +169,20 @@ func TestALeaderThatTakesOverInAnOutageShowsSpendThatItsLogCallsShipped(t *testi
 		t.Error("an export would not get the shard")
 	}
 }
+
+// The home has no ceiling, since the vault has no record with any of its days. Its allowance is in the vault all the same.
+func TestWithAnAllowanceHoldsEndInAnOutageOfAHomeWhoseDaysAreAllNew(t *testing.T) {
+	c := newCluster(t, 6, immediate()) // the last two have no days
+	c.allow(&pb.Allowance{Exact: true, Lossless: true})
+	c.members[testDays/day.RunDays].vault.slow = true
+	c.reload(testDays, testDays)
+	wide := newJob("wide", testDays-1, testDays, 30)
+	wide.DataVersion = c.catalog.CatalogVersion
+	c.begin(wide)
+	c.run(time.Second)
+	vault := &c.members[c.homeOf(wide)].vault
+	vault.slow, vault.down = false, true
+	if c.run(30 * time.Second); c.block(testDays-1).Held != 0 {
+		t.Errorf("the other shard's day has %+v", c.block(testDays-1))
+	}
+}

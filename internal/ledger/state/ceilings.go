@@ -17,18 +17,10 @@ func (s *Shard) Allowance() (allowance budget.Allowance, attached bool) {
 func (s *Shard) Attached() bool { return s.allowance != nil }
 
 // IsStrict reports whether the vault's record may have no allowance, so that a restore counts on nothing having left unshipped.
-// That is so until a ceiling is logged, since the vault may never get the entry that gave the shard an allowance.
+// That is so until a record is known to have the allowance, since the vault may never get the entry that gave it.
 func (s *Shard) IsStrict() bool {
 	allowance, attached := s.Allowance()
-	if !attached || allowance.None() {
-		return attached
-	}
-	for _, d := range s.datasets {
-		if d.book.HasCeilings() {
-			return false
-		}
-	}
-	return true
+	return attached && (allowance.None() || s.shippedEdition != s.edition)
 }
 
 func (s *Shard) changeAllowance(next *pb.Allowance) {
@@ -75,6 +67,9 @@ func ceilingsOf(ceilings *pb.Ceilings, dataset uint32) []byte {
 // markShipped logs what a leader has learned from a record that the vault has.
 func (s *Shard) markShipped(shipped *pb.Shipped) {
 	ceilings := s.ofThisEdition(shipped.Ceilings)
+	if ceilings != nil {
+		s.shippedEdition = s.edition
+	}
 	for id, d := range s.datasets {
 		d.book.RaiseCeilings(ceilingsOf(ceilings, id))
 		if shipped.StartsPeriod {

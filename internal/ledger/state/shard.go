@@ -51,6 +51,8 @@ type Shard struct {
 	epochs    []uint64 // as in the last Configure
 	// intactEpochs are the earlier epochs that ended in a lossless restore. This log has every commit that they told anybody of.
 	intactEpochs []uint64
+	// shippedEdition is the last edition that a record in the vault is known to have had.
+	shippedEdition uint64
 
 	// Of the entry being applied.
 	term        uint64
@@ -115,7 +117,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
 	s.oldUntold, s.readableFormat, s.meanings = header.OldUntold, header.ReadableFormat, header.Meanings
-	s.relisting, s.intactEpochs = header.Relisting, header.IntactEpochs
+	s.relisting, s.intactEpochs, s.shippedEdition = header.Relisting, header.IntactEpochs, header.ShippedEdition
 	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
@@ -171,7 +173,7 @@ func (s *Shard) Savepoint() {
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Meanings: s.meanings,
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
 		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs, Relisting: s.relisting, Crowding: s.crowding,
-		IntactEpochs: s.intactEpochs,
+		IntactEpochs: s.intactEpochs, ShippedEdition: s.shippedEdition,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]

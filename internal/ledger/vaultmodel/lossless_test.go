@@ -143,7 +143,7 @@ func (m lossless) actAsHome(s losslessState, t *losslessState, epoch uint8, log 
 	skipsGate := m.bug == "a commit skips the gate" || m.bug == "the gate goes by the allowance alone" && g.log.allows()
 	t.yes[home] = s.yes[home] || mayTell(committed) || skipsGate && g.log.has(committed)
 	do("says committed")
-	t.no[home] = s.no[home] || mayTell(aborted)
+	t.no[home] = s.no[home] || mayTell(aborted) || g.log.has(aborted) && g.log.allows()
 	do("says aborted")
 }
 

@@ -2078,11 +2078,13 @@ type Header struct {
 	// The shard's own.
 	Epoch uint64 `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Its earlier epochs that ended in a lossless restore.
-	IntactEpochs  []uint64        `protobuf:"fixed64,54,rep,packed,name=intact_epochs,json=intactEpochs,proto3" json:"intact_epochs,omitempty"`
-	Relisting     *Relisting      `protobuf:"bytes,80,opt,name=relisting,proto3" json:"relisting,omitempty"`
-	Crowding      budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IntactEpochs []uint64 `protobuf:"fixed64,54,rep,packed,name=intact_epochs,json=intactEpochs,proto3" json:"intact_epochs,omitempty"`
+	// The last edition that a record in the vault is known to have had.
+	ShippedEdition uint64          `protobuf:"varint,55,opt,name=shipped_edition,json=shippedEdition,proto3" json:"shipped_edition,omitempty"`
+	Relisting      *Relisting      `protobuf:"bytes,80,opt,name=relisting,proto3" json:"relisting,omitempty"`
+	Crowding       budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -2246,6 +2248,13 @@ func (x *Header) GetIntactEpochs() []uint64 {
 		return x.IntactEpochs
 	}
 	return nil
+}
+
+func (x *Header) GetShippedEdition() uint64 {
+	if x != nil {
+		return x.ShippedEdition
+	}
+	return 0
 }
 
 func (x *Header) GetRelisting() *Relisting {
@@ -4550,7 +4559,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xf9\x05\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xa2\x06\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4572,7 +4581,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
 	"\aedition\x184 \x01(\x04R\aedition\x12\x14\n" +
 	"\x05epoch\x185 \x01(\x06R\x05epoch\x12#\n" +
-	"\rintact_epochs\x186 \x03(\x06R\fintactEpochs\x126\n" +
+	"\rintact_epochs\x186 \x03(\x06R\fintactEpochs\x12'\n" +
+	"\x0fshipped_edition\x187 \x01(\x04R\x0eshippedEdition\x126\n" +
 	"\trelisting\x18P \x01(\v2\x18.ration.ledger.RelistingR\trelisting\x123\n" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +

@@ -1771,6 +1771,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ShippedEdition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShippedEdition))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.IntactEpochs) > 0 {
 		for iNdEx := len(m.IntactEpochs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -4867,6 +4874,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if len(m.IntactEpochs) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.IntactEpochs)*8)) + len(m.IntactEpochs)*8
+	}
+	if m.ShippedEdition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShippedEdition))
 	}
 	if m.Meanings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Meanings))
@@ -10956,6 +10966,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field IntactEpochs", wireType)
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShippedEdition", wireType)
+			}
+			m.ShippedEdition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShippedEdition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 60:
 			if wireType != 0 {
