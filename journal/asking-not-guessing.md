@@ -35,7 +35,8 @@ counted 60. Only an update that changes no reading vouches for all, since two un
 That deleted the buckets' two counts of keys that might be old.
 
 Updates by earlier releases recorded no answer. To treat them as unanswered would stop, at the upgrade, every feed whose header was ever renamed. To check only a load's
-own days let a row count twice where 0.5.0 had stopped it. So for those updates alone, the loader still reads each row in the old way too, and the nodes also check the days that this gives.
+own days let a row count twice where 0.5.0 had stopped it. So the loader still reads each row in the old way too, and the nodes also check the days that this gives.
+That also serves a feed with days before and after it took a name, which are loaded again in turn: without it, the first of those loads doubled a row in 16 of 180 random histories.
 Days of releases before 0.4.0 count as read in another way if the zone's law changed in the year before, and the load comes within a day of them.
 
 **A replacement stops if a stored row is like none of the file's, and the limit drops a row that may be its correction.** My first plan was to stop at any

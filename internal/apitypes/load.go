@@ -82,7 +82,7 @@ type LoadTicket struct {
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
 
-	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows with no key may have got their days, before an update by release 0.5.0 or earlier."`
+	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows may have got their days."`
 }
 
 // FormerDays says where a load's rows may be stored already.

@@ -13,7 +13,7 @@ import (
 	"ration/internal/schema/dates"
 )
 
-// An update by a release before 0.6.0 may have changed the day's header or its format, and nobody was asked whether that moves a row.
+// A row may be stored on another day than it gets now, if an update has changed the day's header or its format.
 // Only the loader has the text, so it reads each row in the earlier ways too, and the nodes check those days.
 
 // A formerReading is one of Options.EarlierReadings, ready for use.

@@ -62,6 +62,7 @@ func (t *trial) mayRepeatRowsOn(of day.Day) bool {
 }
 
 // checkFormerDays refuses a row that an earlier revision puts on another day, if that day keeps rows from then.
+// It also finds those that move between a feed's days with a name and without, which are loaded again in turn.
 func (t *trial) checkFormerDays(doubts map[*schema.Schema]schema.Moves) error {
 	for _, former := range t.request.FormerDays {
 		for _, source := range t.possibleSenders() {
@@ -98,11 +99,11 @@ func (t *trial) stopAtMoved(source uint32, days day.Range) error {
 		`run "ration dataset update" again with --moves-no-rows %s. To add just rows that were never sent, give --append --repeats keep`, whose, change, table.Name)
 }
 
-// earlierReadings lists the ways of reading days that an earlier release has changed without asking. The loader tells which days they give its rows.
+// earlierReadings lists the ways of reading days of the revisions that are in doubt. The loader tells which days they give its rows.
 func (t ticket) earlierReadings(dataset *catalog.Dataset) (readings []schema.DayReading) {
 	table := t.table(dataset)
-	for then, doubt := range dataset.Doubts(int(t.Table)) {
-		if doubt == schema.Unasked && !table.HasKey() && then.DayReading() != table.DayReading() {
+	for then := range dataset.Doubts(int(t.Table)) {
+		if !table.IsUndated() && then.DayReading() != table.DayReading() {
 			readings = append(readings, then.DayReading())
 		}
 	}

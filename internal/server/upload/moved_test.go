@@ -458,15 +458,20 @@ func TestAnEarlierReleasesUpdateOfAKeyStopsNoCorrectionOfLaterDays(t *testing.T)
 	c.expect("[[1] [2]]")
 }
 
-func TestAReloadDoublesNoRowThatAnEarlierReleasesUpdateMovesFromUnnamedDays(t *testing.T) {
+func TestAReloadDoublesNoRowThatAnUpdateMovesFromUnnamedDays(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
-	c.header = "id,booked,seen,n"
-	rows := []string{"1,2020-12-01,2020-12-02,1", "2,2020-12-02,2020-12-02,2"}
-	c.loaded(c.loadDay(first, false, rows))
-	c.options.Source = "north"
-	c.loaded(c.loadDay(first+1, false, rows))
-	c.updateAsEarlierRelease(visitsByDay, "source: seen")
-	_, err := c.loadDay(first+1, false, rows)
-	c.stopsAsUnsure("with no source from 2020-12-01", err)
+	for _, update := range []func(*cluster, string, ...any){(*cluster).update, (*cluster).updateAsEarlierRelease} {
+		c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+		send := func(source string, of day.Day) error {
+			c.header, c.options.Source = "id,booked,seen,n", source
+			_, err := c.loadDay(of, false, []string{"1,2020-12-01,2020-12-02,1", "2,2020-12-02,2020-12-02,2"})
+			return err
+		}
+		c.check(cmp.Or(send("", first), send("north", first+1)))
+		update(c, visitsByDay, "source: seen")
+		c.options.AllowFewer = true
+		c.stopsAsUnsure("with no source from 2020-12-01", send("north", first+1))
+		c.check(cmp.Or(send("", first), send("north", first+1)))
+		c.expect("[[] [1 2]]")
+	}
 }
