@@ -1,0 +1,127 @@
+package slab
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/shape"
+)
+
+// ErrNoRoom says that a shape lacks a lane that is tall enough for some patient.
+var ErrNoRoom = errors.New("the slabs have no room for a patient")
+
+// Build returns slabs of a shape, in its order, with all of a source's rows. The counts are that source's.
+// The seed decides the bits of the empty slots.
+func Build(l *Layout, source Source, counts Counts, tiers shape.Shape, seed [32]byte) ([]Slab, error) {
+	seated, err := seat(l, counts, tiers)
+	if err != nil {
+		return nil, err
+	}
+	slabs, random := newSlabs(l, tiers), rand.NewChaCha8(seed)
+	var rows packedRows
+	for table := range l.Tables {
+		if err := rows.read(l, table, source, counts); err != nil {
+			return nil, fmt.Errorf("put %s into slabs: %w", l.Tables[table].Name, err)
+		}
+		for i, slab := range slabs {
+			first := min(i*circuit.Lanes, len(seated))
+			rows.fill(slab, seated[first:min(first+circuit.Lanes, len(seated))], random)
+		}
+	}
+	return slabs, nil
+}
+
+// FromMemory returns the fewest slabs of some heights that hold a few plain rows, and at least one. Nil heights are the least
+// that fit. Such a shape hides nobody, so this is for made-up rows.
+func FromMemory(l *Layout, rows cohort.Memory, heights []int, seed [32]byte) ([]Slab, error) {
+	source := Memory(l, rows)
+	counts, err := Count(l, source)
+	if err != nil {
+		return nil, err
+	}
+	tier, patients := shape.Tier{Heights: slices.Repeat([]int{1}, len(l.Tables))}, 0
+	for patient := range counts.Patients() {
+		if l.needsLane(counts.Of(patient)) {
+			patients++
+		}
+		for table, count := range counts.Of(patient) {
+			tier.Heights[table] = max(tier.Heights[table], count)
+		}
+	}
+	copy(tier.Heights, heights)
+	tier.Slabs = max((patients+circuit.Lanes-1)/circuit.Lanes, 1)
+	return Build(l, source, counts, shape.Shape{tier}, seed)
+}
+
+func (l *Layout) needsLane(rows []int) bool {
+	for table, count := range rows {
+		if count > 0 && !l.Tables[table].IsUndated() {
+			return true
+		}
+	}
+	return false
+}
+
+// seat returns the patient of each lane of each slab, until all have one. Those who need the tallest slabs come first.
+func seat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32, error) {
+	byTier := make([][]uint32, len(tiers))
+	for patient := range counts.Patients() {
+		rows := counts.Of(patient)
+		if !l.needsLane(rows) {
+			continue
+		}
+		tooLow := slices.IndexFunc(tiers, func(tier shape.Tier) bool { return !fits(rows, tier.Heights) })
+		if tooLow < 0 {
+			tooLow = len(tiers)
+		}
+		if tooLow == 0 {
+			return nil, ErrNoRoom
+		}
+		byTier[tooLow-1] = append(byTier[tooLow-1], uint32(patient))
+	}
+	var seated []uint32
+	lanes := 0
+	for i, tier := range tiers {
+		if seated, lanes = append(seated, byTier[i]...), lanes+tier.Slabs*circuit.Lanes; len(seated) > lanes {
+			return nil, ErrNoRoom
+		}
+	}
+	return seated, nil
+}
+
+func fits(rows, heights []int) bool {
+	for table, count := range rows {
+		if count > heights[table] {
+			return false
+		}
+	}
+	return true
+}
+
+// newSlabs returns slabs of zeros. Each column of all of them is one stretch of memory, which a job reads in order.
+func newSlabs(l *Layout, tiers shape.Shape) (slabs []Slab) {
+	for _, tier := range tiers {
+		for range tier.Slabs {
+			slabs = append(slabs, Slab{Heights: tier.Heights})
+		}
+	}
+	for table := range l.Tables {
+		height := 0
+		for _, slab := range slabs {
+			height += slab.Heights[table]
+		}
+		for _, place := range l.places(table) {
+			vectors := circuit.NewVectors(height * place.Bits)
+			for i := range slabs {
+				rows := slabs[i].Heights[table]
+				slabs[i].Planes = append(slabs[i].Planes, circuit.Plane{Rows: rows, Bits: place.Bits, Vectors: slices.Clip(vectors[:rows*place.Bits])})
+				vectors = vectors[rows*place.Bits:]
+			}
+		}
+	}
+	return slabs
+}
