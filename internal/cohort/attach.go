@@ -29,35 +29,35 @@ func (c *compiler) attach(left *step, right *Node, where *Expr, list []Aggregate
 		return c.attachSplit(left, right, d, list)
 	}
 	// Some key is at most a value just when the least key is, and some key differs from it just when the least or the greatest does.
-	key := renumbered(last.key, func(at int) int { return at + width })
-	extremes, test := []Aggregate{{Function: Min, Value: key}}, Apply(AtMost, At(width), last.value())
-	if last.kind == NotEqual {
+	key := renumbered(last.Key, func(at int) int { return at + width })
+	extremes, test := []Aggregate{{Function: Min, Value: key}}, Apply(AtMost, At(width), last.Value())
+	if last.Kind == NotEqual {
 		extremes = append(extremes, Aggregate{Function: Max, Value: key})
-		test = Apply(Or, Apply(NotEqual, At(width), last.value()), Apply(NotEqual, At(width+1), last.value()))
-	} else if last.lower {
-		extremes[0].Function, test = Max, Apply(AtMost, last.value(), At(width))
+		test = Apply(Or, Apply(NotEqual, At(width), last.Value()), Apply(NotEqual, At(width+1), last.Value()))
+	} else if last.Lower {
+		extremes[0].Function, test = Max, Apply(AtMost, last.Value(), At(width))
 	}
 	s, needs := c.attachSplit(left, right, d, extremes)
 	return c.project(s, append(fields(0, width), Apply(Coalesce, test, Number(0)))), needs
 }
 
 // takeLastLimit removes a limit from the condition of a plain EXISTS, if that allows a cheaper method.
-func (d *condition) takeLastLimit(list []Aggregate) (last limit, ok bool) {
+func (d *Condition) takeLastLimit(list []Aggregate) (last Comparison, ok bool) {
 	switch {
-	case len(list) != 1 || list[0].Function != Exists || list[0].Value != nil || len(d.rest) > 0:
-	case len(d.others) == 1:
-		last, d.others, ok = d.others[0], nil, true
-	case len(d.others)+len(d.equalities) == 0 && len(d.limits) == 1:
-		last, d.limits, ok = d.limits[0], nil, true
+	case len(list) != 1 || list[0].Function != Exists || list[0].Value != nil || len(d.Rest) > 0:
+	case len(d.Others) == 1:
+		last, d.Others, ok = d.Others[0], nil, true
+	case len(d.Others)+len(d.Equalities) == 0 && len(d.Limits) == 1:
+		last, d.Limits, ok = d.Limits[0], nil, true
 	}
 	return last, ok
 }
 
-func (c *compiler) attachSplit(left *step, right *Node, d *condition, list []Aggregate) (*step, [][]*Reading) {
+func (c *compiler) attachSplit(left *step, right *Node, d *Condition, list []Aggregate) (*step, [][]*Reading) {
 	width := len(left.columns)
 	l := layout{count: left.rows, fromStart: !d.limited(true), toEnd: !d.limited(false)}
-	if len(d.limits) > 0 {
-		l.sortedBy = d.limits[0].key
+	if len(d.Limits) > 0 {
+		l.sortedBy = d.Limits[0].Key
 	}
 	needsPairs := d.paired() != nil
 	ofRightRow := each(list, func(a Aggregate) Aggregate {
@@ -66,8 +66,8 @@ func (c *compiler) attachSplit(left *step, right *Node, d *condition, list []Agg
 		needsPairs = needsPairs || a.Function == CountDistinct && l.sortedBy != nil && !sameExpr(a.Value, l.sortedBy)
 		return a
 	})
-	if !needsPairs && len(d.left)+len(d.equalities)+len(d.limits) == 0 && canFold(right, list) {
-		return c.foldedAttach(left, &Node{Op: Filter, Inputs: []*Node{right}, Where: allOf(d.right)}, ofRightRow)
+	if !needsPairs && len(d.Left)+len(d.Equalities)+len(d.Limits) == 0 && canFold(right, list) {
+		return c.foldedAttach(left, &Node{Op: Filter, Inputs: []*Node{right}, Where: AllOf(d.Right)}, ofRightRow)
 	}
 	onlyFirst := !needsPairs && !slices.ContainsFunc(list, func(a Aggregate) bool { return a.Function != Exists || a.Value != nil })
 	x := c.matcher(d, left.shape, c.step(right), onlyFirst)
@@ -79,13 +79,13 @@ func (c *compiler) attachSplit(left *step, right *Node, d *condition, list []Agg
 	aggregates, firstKey := c.aggregates(ofRightRow, l), len(c.step(right).columns)
 	usesRuns := slices.ContainsFunc(aggregates, func(a aggregate) bool { return a.usesRuns })
 	if usesRuns {
-		c.priceRuns(x.right.rows, len(d.equalities))
+		c.priceRuns(x.right.rows, len(d.Equalities))
 	}
 	return &step{shape{left.rows, slices.Concat(left.columns, factsOfAggregates(aggregates))}, left.needs, func(w *worker) relation {
 		lefts, rights := left.run(w), x.right.run(w)
 		var run []uint32
 		if usesRuns {
-			run, _ = w.runs(rights.patients, rights.columns[firstKey:][:len(d.equalities)])
+			run, _ = w.runs(rights.patients, rights.columns[firstKey:][:len(d.Equalities)])
 		}
 		return lefts.with(aggregateAll(&w.memory, aggregates, rights, run, x.find(&w.memory, lefts, rights))...)
 	}}, x.right.needs

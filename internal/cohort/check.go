@@ -21,7 +21,8 @@ const (
 	usualShare = 4
 )
 
-var errNoDays = errors.New("check program: it reads no table with days")
+// ErrNoDays refuses a program for which no day would pay.
+var ErrNoDays = errors.New("check program: it reads no table with days")
 
 // Checked is a program that has a meaning, is within the limits, and is ready to run. It is safe for concurrent use.
 type Checked struct {
@@ -66,7 +67,7 @@ func LeastTime(tables []*schema.Schema, given *Program, rowsPerDay int64) (time.
 
 // check prices the program for the worst patient, or for one with a single row in each reading.
 func check(tables []*schema.Schema, given *Program, single bool) (*Checked, error) {
-	p, err := normalized(tables, given)
+	p, err := Normalized(tables, given)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +86,7 @@ func check(tables []*schema.Schema, given *Program, single bool) (*Checked, erro
 	}
 	needs := c.needs(p.Anchors, rootNeeds)
 	if len(needs[0]) == 0 {
-		return nil, errNoDays
+		return nil, ErrNoDays
 	}
 	passes, err := c.passesFor(append(slices.Concat(needs...), c.readings...))
 	if err != nil {
@@ -107,8 +108,8 @@ func check(tables []*schema.Schema, given *Program, single bool) (*Checked, erro
 	}, nil
 }
 
-// normalized returns a copy of a valid program, in which equal nodes are the same.
-func normalized(tables []*schema.Schema, given *Program) (*Program, error) {
+// Normalized returns a copy of a valid program, in which equal nodes are the same.
+func Normalized(tables []*schema.Schema, given *Program) (*Program, error) {
 	if err := validate(tables, given); err != nil {
 		return nil, err
 	}

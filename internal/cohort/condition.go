@@ -2,44 +2,46 @@ package cohort
 
 import "slices"
 
-// condition is the Where of an operator with two inputs, taken apart so that few pairs of rows need testing.
+// Condition is the Where of an operator with two inputs, taken apart so that few pairs of rows need testing.
 //
-// For example, l.kind = 1 AND r.visit = l.visit AND r.day - l.day <= 30 has one test of the left row, an equality on the
+// For example, l.Kind = 1 AND r.visit = l.visit AND r.day - l.day <= 30 has one test of the left row, an equality on the
 // key r.visit, and the upper limit l.day + 30 on the key r.day. If the right rows are sorted by those
 // keys, then the ones that match a left row are one stretch.
 //
 // Expressions of the right row alone count its columns from 0.
-type condition struct {
-	left, right []*Expr // tests of one row
-	equalities  []limit
-	limits      []limit // all on one key
-	others      []limit // on further keys, so they cannot narrow the stretch
-	rest        []*Expr // any other tests of both rows
+type Condition struct {
+	Left, Right []*Expr // tests of one row
+	Equalities  []Comparison
+	Limits      []Comparison // all on one key
+	Others      []Comparison // on further keys, so they cannot narrow the stretch
+	Rest        []*Expr      // any other tests of both rows
 }
 
-// limit compares a key of the right row with a value of the left row.
-type limit struct {
-	kind   Kind // Equal, Same, NotEqual or AtMost
-	lower  bool // with AtMost: that the value is at most the key, and not the reverse
-	key    *Expr
-	base   *Expr // the value is base + offset
-	offset int64
-	test   *Expr // as it was written
+// Comparison compares a key of the right row with a value of the left row.
+type Comparison struct {
+	Kind   Kind // Equal, Same, NotEqual or AtMost
+	Lower  bool // with AtMost: that the value is at most the key, and not the reverse
+	Key    *Expr
+	Base   *Expr // the value is Base + Offset
+	Offset int64
+	Test   *Expr // as it was written
 }
 
-func (l limit) value() *Expr {
-	if l.offset == 0 {
-		return l.base
+// Value returns the expression of the left row.
+func (l Comparison) Value() *Expr {
+	if l.Offset == 0 {
+		return l.Base
 	}
-	return Apply(Add, l.base, Number(l.offset))
+	return Apply(Add, l.Base, Number(l.Offset))
 }
 
 // paired returns the test that each pair in a stretch must still pass, or nil.
-func (d *condition) paired() *Expr {
-	return allOf(slices.Concat(d.rest, each(d.others, func(l limit) *Expr { return l.test })))
+func (d *Condition) paired() *Expr {
+	return AllOf(slices.Concat(d.Rest, each(d.Others, func(l Comparison) *Expr { return l.Test })))
 }
 
-func allOf(tests []*Expr) *Expr {
+// AllOf returns a test that is true where all of the tests are, or nil if there are none.
+func AllOf(tests []*Expr) *Expr {
 	switch len(tests) {
 	case 0:
 		return nil
@@ -107,25 +109,35 @@ func conjuncts(e *Expr) []*Expr {
 
 // splitter takes a condition apart.
 type splitter struct {
-	condition
-	width int   // of the left row
-	pair  shape // the columns of both rows
+	Condition
+	width int // of the left row
+	fits  func(...*Expr) bool
 }
 
-func split(where *Expr, left, right shape) *condition {
-	s := &splitter{width: len(left.columns), pair: shape{columns: slices.Concat(left.columns, right.columns)}}
+func split(where *Expr, left, right shape) *Condition {
+	return Split(where, len(left.columns), func(list ...*Expr) bool {
+		trial := &compiler{}
+		trial.values(list, shape{columns: slices.Concat(left.columns, right.columns)})
+		return trial.err == nil
+	})
+}
+
+// Split takes apart the Where of an operator whose left row has so many columns. A sum that was in range can leave
+// it when its terms are taken in another order, so fits must say whether some expressions of both rows are in range.
+func Split(where *Expr, width int, fits func(...*Expr) bool) *Condition {
+	s := &splitter{width: width, fits: fits}
 	for _, test := range conjuncts(where) {
 		s.add(test)
 	}
 	// The key with the most limits narrows the stretch.
-	all := s.others
+	all := s.Others
 	for _, l := range all {
-		onKey := func(other limit) bool { return other.kind == AtMost && sameExpr(other.key, l.key) }
-		if others := slices.DeleteFunc(slices.Clone(all), onKey); len(others) < len(s.others) {
-			s.others, s.limits = others, slices.DeleteFunc(slices.Clone(all), func(other limit) bool { return !onKey(other) })
+		onKey := func(other Comparison) bool { return other.Kind == AtMost && sameExpr(other.Key, l.Key) }
+		if others := slices.DeleteFunc(slices.Clone(all), onKey); len(others) < len(s.Others) {
+			s.Others, s.Limits = others, slices.DeleteFunc(slices.Clone(all), func(other Comparison) bool { return !onKey(other) })
 		}
 	}
-	return &s.condition
+	return &s.Condition
 }
 
 func (s *splitter) add(test *Expr) {
@@ -138,48 +150,46 @@ func (s *splitter) add(test *Expr) {
 	}
 	switch l, ok := s.limit(test); {
 	case read == readsLeft:
-		s.left = append(s.left, test)
+		s.Left = append(s.Left, test)
 	case read != readsBoth:
-		s.right = append(s.right, ofRight(test, s.width))
-	case !ok || len(s.others) == mostLimits:
-		s.rest = append(s.rest, test)
-	case l.kind == Equal || l.kind == Same:
-		s.equalities = append(s.equalities, l)
+		s.Right = append(s.Right, ofRight(test, s.width))
+	case !ok || len(s.Others) == mostLimits:
+		s.Rest = append(s.Rest, test)
+	case l.Kind == Equal || l.Kind == Same:
+		s.Equalities = append(s.Equalities, l)
 	default:
-		s.others = append(s.others, l)
+		s.Others = append(s.Others, l)
 	}
 }
 
 // limit moves the right row's terms of a comparison to one side, and the rest to the other.
-func (s *splitter) limit(test *Expr) (limit, bool) {
+func (s *splitter) limit(test *Expr) (Comparison, bool) {
 	if test.Kind < Equal || test.Kind > Same {
-		return limit{}, false
+		return Comparison{}, false
 	}
 	a, b := test.Args[0], test.Args[1]
 	if test.Kind == Same {
 		if sides(a, s.width) == readsLeft {
 			a, b = b, a
 		}
-		return limit{kind: Same, key: ofRight(a, s.width), base: b}, sides(a, s.width) == readsRight && sides(b, s.width) == readsLeft
+		return Comparison{Kind: Same, Key: ofRight(a, s.width), Base: b}, sides(a, s.width) == readsRight && sides(b, s.width) == readsLeft
 	}
 	difference := sum{width: s.width}
 	difference.add(a, 1)
 	difference.add(b, -1)
-	l := limit{kind: test.Kind, test: test}
-	if l.kind == Less {
-		l.kind, difference.constant = AtMost, difference.constant+1
+	l := Comparison{Kind: test.Kind, Test: test}
+	if l.Kind == Less {
+		l.Kind, difference.constant = AtMost, difference.constant+1
 	}
 	left, right := difference.terms[readsLeft], difference.terms[readsRight]
 	if difference.failed || len(left) == 0 || len(right) == 0 {
-		return limit{}, false
+		return Comparison{}, false
 	}
-	l.lower = right[0].factor < 0
-	sign := choose(l.lower, -1, 1)
+	l.Lower = right[0].factor < 0
+	sign := choose(l.Lower, -1, 1)
 	key := total(right, sign)
-	l.key, l.base, l.offset = ofRight(key, s.width), total(left, -sign), -sign*difference.constant
-	trial := &compiler{} // since a sum that was in range can leave it when its terms are taken in another order
-	trial.values([]*Expr{key, l.value()}, s.pair)
-	return l, trial.err == nil
+	l.Key, l.Base, l.Offset = ofRight(key, s.width), total(left, -sign), -sign*difference.constant
+	return l, s.fits(key, l.Value())
 }
 
 // sum is a constant plus terms that each read one row.

@@ -152,7 +152,7 @@ func (c *compiler) expand(n *Node, in *step) *step {
 	return in.then(out, func(m *memory, r relation) relation {
 		s := stretches{m.positions.zeros(r.len()), m.positions.filled(r.len(), uint32(count))}
 		for i, key := range keys {
-			(&narrowing{limit: limit{kind: Equal}, bound: key}).narrow(m, s, nil, key.of(m, r), public[i])
+			(&narrowing{Comparison: Comparison{Kind: Equal}, bound: key}).narrow(m, s, nil, key.of(m, r), public[i])
 		}
 		lefts, rights, _ := m.pairUp(s)
 		return rows(m, r, public, lefts, rights)

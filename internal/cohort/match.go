@@ -13,7 +13,7 @@ type matcher struct {
 
 // narrowing is a limit that is ready to run.
 type narrowing struct {
-	limit
+	Comparison
 	bound  value
 	column int // of the key, in the sorted right rows
 	// inStep says that the left rows are in the order of the bound, and that the right rows are in the order of the key.
@@ -23,26 +23,26 @@ type narrowing struct {
 }
 
 // matcher may cut each stretch to its first row, if onlyFirst is set.
-func (c *compiler) matcher(d *condition, left shape, right *step, onlyFirst bool) *matcher {
-	keys, width := each(d.equalities, func(l limit) *Expr { return l.key }), len(right.columns)
-	if len(d.limits) > 0 {
-		keys = append(keys, d.limits[0].key)
+func (c *compiler) matcher(d *Condition, left shape, right *step, onlyFirst bool) *matcher {
+	keys, width := each(d.Equalities, func(l Comparison) *Expr { return l.Key }), len(right.columns)
+	if len(d.Limits) > 0 {
+		keys = append(keys, d.Limits[0].Key)
 	}
-	right = c.filter(right, allOf(d.right))
+	right = c.filter(right, AllOf(d.Right))
 	right = c.sorted(right, ascending(c.values(keys, right.shape)))
 	c.loops(right.rows, 2)
 	c.loops(left.rows, 2)
 
 	var narrowings []narrowing
-	for i, l := range slices.Concat(d.equalities, d.limits) {
-		n := narrowing{limit: l, bound: c.value(l.value(), left), column: width + min(i, len(d.equalities))}
-		n.peeks = onlyFirst && l.kind == AtMost && !l.lower
+	for i, l := range slices.Concat(d.Equalities, d.Limits) {
+		n := narrowing{Comparison: l, bound: c.value(l.Value(), left), column: width + min(i, len(d.Equalities))}
+		n.peeks = onlyFirst && l.Kind == AtMost && !l.Lower
 		n.inStep = n.bound.ascending && n.column == width && !n.peeks
 		narrowings = append(narrowings, n)
 	}
-	if last := len(right.columns) - 1; len(d.limits) > 0 && right.columns[last].nullable && !d.limited(true) {
+	if last := len(right.columns) - 1; len(d.Limits) > 0 && right.columns[last].nullable && !d.limited(true) {
 		// Null sorts first, and must not pass for a low key.
-		narrowings = append(narrowings, narrowing{limit: limit{kind: AtMost, lower: true}, bound: c.value(Number(-MaxValue), left), column: last})
+		narrowings = append(narrowings, narrowing{Comparison: Comparison{Kind: AtMost, Lower: true}, bound: c.value(Number(-MaxValue), left), column: last})
 	}
 	// A walk needs stretches that move only forwards, so it goes before any search. A peek needs the stretch's final start.
 	slices.SortStableFunc(narrowings, func(a, b narrowing) int {
@@ -52,8 +52,8 @@ func (c *compiler) matcher(d *condition, left shape, right *step, onlyFirst bool
 		c.priceNarrowing(n, left.rows, right.rows)
 	}
 	var test value
-	if len(d.left) > 0 {
-		test = c.value(allOf(d.left), left)
+	if len(d.Left) > 0 {
+		test = c.value(AllOf(d.Left), left)
 		c.loops(left.rows, 1)
 	}
 	x := &matcher{right: right, find: func(m *memory, l, r relation) stretches {
@@ -73,8 +73,8 @@ func (c *compiler) matcher(d *condition, left shape, right *step, onlyFirst bool
 }
 
 // limited reports whether a condition limits its last key from below, or from above.
-func (d *condition) limited(lower bool) bool {
-	return slices.ContainsFunc(d.limits, func(l limit) bool { return l.lower == lower })
+func (d *Condition) limited(lower bool) bool {
+	return slices.ContainsFunc(d.Limits, func(l Comparison) bool { return l.Lower == lower })
 }
 
 // bound sets longest and covering. A window of 31 days on a table with 2 rows a day has at most 62 rows.
@@ -82,12 +82,12 @@ func (x *matcher) bound(narrowings []narrowing, left shape) {
 	x.longest, x.covering = x.right.rows.total, left.rows.total
 	for _, low := range narrowings {
 		key, values := x.right.columns[low.column], int64(countless)
-		if low.kind == Equal || low.kind == Same && (!key.nullable || !low.bound.nullable) {
+		if low.Kind == Equal || low.Kind == Same && (!key.nullable || !low.bound.nullable) {
 			values = 1
 		}
 		for _, high := range narrowings {
-			if low.kind == AtMost && high.kind == AtMost && low.lower && !high.lower && sameExpr(low.base, high.base) {
-				values = min(values, max(1, high.offset-low.offset+1))
+			if low.Kind == AtMost && high.Kind == AtMost && low.Lower && !high.Lower && sameExpr(low.Base, high.Base) {
+				values = min(values, max(1, high.Offset-low.Offset+1))
 			}
 		}
 		if values < countless {
@@ -110,7 +110,7 @@ func (m *memory) samePatient(left, right relation) stretches {
 }
 
 func (c *compiler) priceNarrowing(n narrowing, left, right amount) {
-	ends := choose(n.kind == AtMost, 1, 2)
+	ends := choose(n.Kind == AtMost, 1, 2)
 	if n.peeks {
 		c.time(left, 2*loopTime)
 	} else if n.inStep {
@@ -131,13 +131,13 @@ func (n *narrowing) narrow(m *memory, s stretches, patients []uint32, bounds, ke
 			m.walk(ends, s, patients, bounds, keys, past)
 		}
 	}
-	if n.kind != AtMost || n.lower {
+	if n.Kind != AtMost || n.Lower {
 		move(s.from, s, bounds, keys, 0)
 	}
-	if n.kind != AtMost || !n.lower {
+	if n.Kind != AtMost || !n.Lower {
 		move(s.to, s, bounds, keys, 1)
 	}
-	if n.bound.nullable && n.kind != Same {
+	if n.bound.nullable && n.Kind != Same {
 		for i, bound := range paced(m.pacer, bounds, loopTime) {
 			s.to[i] = uint32(choose(bound == Null, int64(s.from[i]), int64(s.to[i])))
 		}

@@ -24,8 +24,8 @@ type measure struct {
 	cell, code value
 }
 
-// derivedTable returns a schema that has only the sizes of the program's columns.
-func derivedTable(p *Program) *schema.Schema {
+// DerivedTable returns a schema that has only the sizes of the program's columns.
+func (p *Program) DerivedTable() *schema.Schema {
 	return &schema.Schema{Columns: each(p.Columns, func(c Column) schema.Column { return schema.Column{Type: schema.Integer, Max: int64(c.Size) - 1} })}
 }
 
@@ -84,7 +84,7 @@ func (c *compiler) output(p *Program) (*output, error) {
 	}
 	c.time(rows.rows, int64(len(o.measures))*2*loopTime+c.accesses(int64(len(o.measures)), o.bytes))
 	var err error
-	o.result, err = scan.Check(derivedTable(p), &counted)
+	o.result, err = scan.Check(p.DerivedTable(), &counted)
 	return o, err
 }
 
@@ -100,7 +100,7 @@ func (c *compiler) measure(m scan.Measure, sizes codes, rows shape) measure {
 		compiled.code, tests = c.value(codeAt(m.Column), rows), append(tests, sizes.declared(m.Column))
 	}
 	if tests != nil {
-		cell = onlyIf(allOf(tests), cell)
+		cell = onlyIf(AllOf(tests), cell)
 	}
 	if compiled.cell = c.value(cell, rows); m.Kind == scan.Distinct && rows.rows.total <= 1 {
 		compiled.kind = scan.Count

@@ -5,6 +5,8 @@ import (
 	"math"
 	"runtime"
 	"testing"
+
+	"ration/internal/scan"
 )
 
 // pauseCounter is a Bucket that counts the pauses after its last read.
@@ -78,5 +80,17 @@ func TestTooManyTotalsForEachPatientAreRefused(t *testing.T) {
 	}
 	if _, err := Check(eventTables(2), p); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStoppedRunLeavesNothingForTheNext(t *testing.T) {
+	tables := eventTables(2)
+	segments, plain := busyPatients(t, tables[0], 1)
+	checked := mustCheck(t, tables, methodPrograms()["walk"])
+	if err := checked.Add(checked.Result().NewPartial(), segments, func() bool { return false }); !errors.Is(err, scan.ErrStopped) {
+		t.Fatal(err)
+	}
+	if got, want := mustAdd(t, checked, segments).Cells(0)[0], mustAdd(t, checked, plain).Cells(0)[0]; got != want {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -98,7 +98,7 @@ func mustCheck(t testing.TB, tables []*schema.Schema, p *Program) *Checked {
 func mustAdd(t testing.TB, checked *Checked, bucket Bucket) *scan.Partial {
 	t.Helper()
 	partial := checked.Result().NewPartial()
-	if err := checked.Add(partial, bucket, always); err != nil {
+	if err := checked.Add(partial, bucket, func() bool { return true }); err != nil {
 		t.Fatal(err)
 	}
 	return partial

@@ -1,34 +1,23 @@
-package cohort
+package cohort_test
 
 import (
 	"testing"
 
+	. "ration/internal/cohort"
+	"ration/internal/cohort/cohorttest"
 	"ration/internal/scan"
 )
-
-// withCriteria puts tests of whole patients at random places on the way to a node's first Read.
-func (m *maker) withCriteria(n *Node) *Node {
-	if n.Op != Read {
-		n = withFirstInput(n, m.withCriteria(n.Inputs[0]))
-	}
-	for m.IntN(2) == 0 {
-		right := m.read(m.IntN(len(m.tables))).Node
-		right = oneOf(m, right, &Node{Op: Group, Inputs: []*Node{right}}, &Node{Op: Top, Inputs: []*Node{right}})
-		n = &Node{Op: oneOf(m, Semi, Anti, Anti), Inputs: []*Node{n, right}}
-	}
-	return n
-}
 
 func TestCriteriaAndCountsOfPatientsAgreeWithTheNaiveTwin(t *testing.T) {
 	t.Parallel()
 	var telling uint64
 	for seed := range *seeds {
-		m := newMaker(seed)
-		p, bucket := m.program(), m.bucket()
-		if p.Root = m.withCriteria(p.Root); seed%2 == 0 {
+		m := cohorttest.NewMaker(seed)
+		p, bucket := m.Program(), m.Bucket()
+		if p.Root = m.WithCriteria(p.Root); seed%2 == 0 {
 			p.Scan.Measures = []scan.Measure{{Kind: scan.Distinct}}
 		}
-		if checked, err := Check(m.tables, p); err == nil && agreesWithNaive(t, m.tables, p, checked, bucket) {
+		if checked, err := Check(m.Tables, p); err == nil && agreesWithNaive(t, m.Tables, p, checked, bucket) {
 			telling++
 		}
 		if t.Failed() {
@@ -42,23 +31,23 @@ func TestCriteriaAndCountsOfPatientsAgreeWithTheNaiveTwin(t *testing.T) {
 
 func TestAReadingMayExcludeItself(t *testing.T) {
 	t.Parallel()
-	m, everything := newMaker(1), &scan.Filter{Op: scan.OpTrue}
-	rows := &Node{Days: testDays, Stored: &scan.Filter{Op: scan.OpOr, Children: []*scan.Filter{everything}}}
-	p := &Program{Root: &Node{Op: Anti, Inputs: []*Node{rows, {Days: testDays, Stored: everything}}}, Scan: &scan.Scan{Days: testDays, Measures: []scan.Measure{{}}}}
-	agreesWithNaive(t, m.tables, p, mustCheck(t, m.tables, p), m.fullPatient(3))
+	m, everything := cohorttest.NewMaker(1), &scan.Filter{Op: scan.OpTrue}
+	rows := &Node{Days: cohorttest.Days, Stored: &scan.Filter{Op: scan.OpOr, Children: []*scan.Filter{everything}}}
+	p := &Program{Root: &Node{Op: Anti, Inputs: []*Node{rows, {Days: cohorttest.Days, Stored: everything}}}, Scan: &scan.Scan{Days: cohorttest.Days, Measures: []scan.Measure{{}}}}
+	agreesWithNaive(t, m.Tables, p, MustCheck(t, m.Tables, p), m.FullPatient(3))
 }
 
 func TestExclusionsFromOneTableAreOneReading(t *testing.T) {
 	t.Parallel()
 	rows := func(code uint32) *Node {
-		return &Node{Days: tenYears, Stored: scan.In(0, scan.Span{First: code, Last: code})}
+		return &Node{Days: cohorttest.Days, Stored: scan.In(0, scan.Span{First: code, Last: code})}
 	}
-	root := &Node{Op: Anti, Inputs: []*Node{rows(0), {Days: tenYears}}}
+	root := &Node{Op: Anti, Inputs: []*Node{rows(0), {Days: cohorttest.Days}}}
 	for code := range uint32(20) {
 		root = &Node{Op: Anti, Inputs: []*Node{root, rows(1 + code)}}
 	}
-	checked := mustCheck(t, eventTables(2), &Program{Root: root, Scan: &scan.Scan{Days: tenYears, Measures: []scan.Measure{{Kind: scan.Distinct}}}})
-	if len(checked.readings) != 2 || len(checked.shelved) > 0 {
-		t.Errorf("there are %d readings, and %d are shelved", len(checked.readings), len(checked.shelved))
+	checked := MustCheck(t, cohorttest.NewMaker(1).Tables, &Program{Root: root, Scan: &scan.Scan{Days: cohorttest.Days, Measures: []scan.Measure{{Kind: scan.Distinct}}}})
+	if len(checked.Readings()) != 2 || checked.Shelved() > 0 {
+		t.Errorf("there are %d readings, and %d are shelved", len(checked.Readings()), checked.Shelved())
 	}
 }

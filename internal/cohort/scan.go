@@ -38,7 +38,7 @@ func (sizes codes) filter(f *scan.Filter) *Expr {
 		for _, t := range f.Terms {
 			sum, tests = Apply(Add, sum, Apply(Multiply, codeAt(t.Column), Number(t.Factor))), append(tests, sizes.declared(t.Column))
 		}
-		return allOf(append(tests, Apply(AtMost, sum, Number(min(max(f.Bound, -MaxValue), MaxValue)))))
+		return AllOf(append(tests, Apply(AtMost, sum, Number(min(max(f.Bound, -MaxValue), MaxValue)))))
 	default:
 		return Number(truth(f.Op == scan.OpTrue || f.Op == scan.OpAnd))
 	}

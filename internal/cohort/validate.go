@@ -47,7 +47,7 @@ func validate(tables []*schema.Schema, p *Program) error {
 	l := p.Limits
 	v.require(min(l.RowsPerDay, l.Days, l.Groups, l.RowsPerGroup, l.Rows) >= 0, "a limit is negative")
 	if v.require(p.Scan != nil, "it has no scan") {
-		v.scan(derivedTable(p), p.Scan)
+		v.scan(p.DerivedTable(), p.Scan)
 	}
 	return v.err
 }
@@ -99,27 +99,21 @@ func (v *validator) node(n *Node) int {
 		seen += width
 	}
 	v.expressions(n, seen)
-	width := seen
 	switch n.Op {
 	case Read:
-		width = v.read(n)
-	case Project:
-		width = len(n.Values)
+		v.read(n)
 	case Union:
-		width = widths[0]
 		v.require(slices.Min(widths) == slices.Max(widths), "the arms of a union differ in their columns")
-	case Semi, Anti:
-		width = widths[0]
-	case Attach, Window:
-		width = widths[0] + len(n.Aggregates)
 	case Expand, LeftExpand:
-		width += v.public(n)
-	case Group:
-		width = len(n.Values) + len(n.Aggregates)
+		v.public(n)
 	case Top:
 		v.require(n.Count >= 0, "a count is negative")
 	default:
 	}
+	if v.err != nil {
+		return 0
+	}
+	width := n.widthOver(widths)
 	v.fit(width <= maxWidth, "columns")
 	v.widths[n] = width
 	return width
@@ -157,9 +151,9 @@ func (v *validator) expressions(n *Node, width int) {
 	}
 }
 
-func (v *validator) read(n *Node) int {
+func (v *validator) read(n *Node) {
 	if !v.require(0 <= n.Table && n.Table < len(v.tables), "the dataset has no such table") {
-		return 0
+		return
 	}
 	table := v.tables[n.Table]
 	v.require(hasDays(table) || n.Stored == nil, "a read of a table of patients has a filter")
@@ -168,7 +162,6 @@ func (v *validator) read(n *Node) int {
 	for _, c := range n.Columns {
 		v.require(0 <= c && c < len(table.Columns) || c == scan.DayColumn && hasDays(table), "the table has no such column")
 	}
-	return len(n.Columns)
 }
 
 // filter counts the terms of a filter that scan.Check has accepted. That checks only the parts that are used.
@@ -190,16 +183,15 @@ func (v *validator) count(terms, items int) bool {
 	return v.fit(v.terms <= maxTerms, "terms") && v.fit(v.items <= maxItems, "listed values")
 }
 
-func (v *validator) public(n *Node) int {
+func (v *validator) public(n *Node) {
 	if !v.require(len(n.Public) > 0 && len(n.Public[0]) >= len(n.Values), "a public relation has no rows, or too few columns") {
-		return 0
+		return
 	}
 	for _, row := range n.Public {
 		v.count(0, 1+len(row))
 		v.require(len(row) == len(n.Public[0]), "public rows differ in length")
 		v.numbers(row...)
 	}
-	return len(n.Public[0])
 }
 
 func (v *validator) numbers(values ...int64) {
@@ -215,7 +207,7 @@ func (v *validator) optional(e *Expr, width int) {
 }
 
 func (v *validator) expr(e *Expr, width int) {
-	if !v.require(e != nil && takesArgs(e.Kind, len(e.Args)), "an expression is missing, unknown or has the wrong number of arguments") ||
+	if !v.require(e != nil && e.Kind.Takes(len(e.Args)), "an expression is missing, unknown or has the wrong number of arguments") ||
 		!v.count(1, len(e.Spans)) {
 		return
 	}
@@ -230,7 +222,8 @@ func (v *validator) expr(e *Expr, width int) {
 	}
 }
 
-func takesArgs(kind Kind, count int) bool {
+// Takes reports whether an expression of this kind may have so many arguments.
+func (kind Kind) Takes(count int) bool {
 	switch kind {
 	case Constant, Field:
 		return count == 0
