@@ -89,6 +89,24 @@ func (v *visitCoder) appendKeyValue(key []byte, i int, column *schema.Column, po
 		}
 		return append(key, value...)
 	default:
+		if v.isUnreadable(position, text, code, v.lines[i]) {
+			return append(binary.LittleEndian.AppendUint32(key, noDate), plainText(text)...)
+		}
 		return binary.LittleEndian.AppendUint32(key, code)
 	}
+}
+
+// isUnreadable is for a date or a boolean, whose code would make all such texts one key.
+func (v *visitCoder) isUnreadable(position int, text []byte, code uint32, line int64) bool {
+	f := &v.layout.fields[position]
+	if f.column == nil {
+		if code != noDate { // reading it again would count it twice among the file's habits
+			return false
+		}
+		_, problem, _ := v.date(position, text, line)
+		return problem == Unreadable
+	}
+	_, isNamed := f.mapped(text)
+	_, problem := boolean(text)
+	return !isNamed && problem == Unreadable
 }

@@ -475,3 +475,16 @@ func TestAReloadDoublesNoRowThatAnUpdateMovesFromUnnamedDays(t *testing.T) {
 		c.expect("[[] [1 2]]")
 	}
 }
+
+func TestTwoUnreadableValuesAreTwoKeys(t *testing.T) {
+	t.Parallel()
+	for _, column := range []string{"type: date, min: 2020-01-01, max: 2020-12-31", "type: boolean"} {
+		c := newClusterOf(t, "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 4, protect: day}, day: {column: date}, key: [id, part], "+
+			"columns: {n: {type: integer, min: 0, max: 9}, part: {missing: [unknown], "+column+"}}}")
+		c.header, c.options.AllowBadValues = "id,date,n,part", true
+		c.loaded(c.loadDay(first, false, []string{"1,2020-12-01,1,early", "2,2020-12-01,2,"}))
+		c.options.Correct = true
+		c.loaded(c.loadDay(first, false, []string{"1,2020-12-01,3,late", "2,2020-12-01,4,unknown"}))
+		c.expect("[[1 3 4]]")
+	}
+}
