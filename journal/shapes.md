@@ -1,0 +1,172 @@
+# The shape of a bucket's slabs
+
+## The problem
+
+A cohort query in lanes runs a fixed circuit on each *slab* of 512 patients, with no delay. Its time then follows from the bucket's *shape*: how many slabs it has of each height. A shape must have room for every row,
+it changes with every load, and an analyst can time it as often as they like. So we treat each shape that a bucket ever has as published, and pay for all of them.
+
+The price must fit [every bound of the manual](../docs/privacy.md#many-jobs), and not only the cap:
+
+| Neighbours | The manual's bound |
+|---|---|
+| A whole patient with *k* kept days, or none | *k*·ρ/*K*, which is at most *y*·ρ for *y* years |
+| The same days with other rows | Four times that |
+| One patient-day, under `protect: day` or from a release before 0.3 | ρ |
+
+Nothing is promised for one year cut out of a longer history. The code is `internal/lanes/shape`. No node uses it yet.
+
+## The first scheme, and its faults
+
+Class *c* had 12 × 1.5^*c* × *w* slots in a table. A binary tree of 20 levels counted the patients in each class or above, and up to 16 cuts each counted them afresh. A class cost 1% of ρ for each further year that it takes to reach,
+and the first 16 cost 1/16% more. So a patient of *y* years lost at most 2% × *y* of ρ.
+
+That sum is right for a whole patient under a schema that never changes. The least years must be taken over all tables and with the burst, and must not be rounded up, or the first class takes a whole year's part. The rest did not hold:
+
+| Fault | What it does | Mend |
+|---|---|---|
+| **A cap for one patient-day** | One day less can delay *every* class of a long history to a later load. Each moves two paths of the tree. Over ten years that is about 12% of ρ, where 2% are reserved. | Such a dataset divides one reserve among all classes, and halves it. |
+| **An update adds a table** with many rows a day | A few days then reach classes that were priced at ten years: about 11% of ρ. Pricing them anew doesn't help a patient who paid old prices for some and pays new ones for others. | Classes are defined in days, the same for all datasets. A table's heights follow from them. |
+| **Over 2²⁰ loads, or over 16 cuts** | Nothing was defined. 200 sources with five tables pass 2²⁰ loads in three years. | Trees double, and cuts share a series. Neither has an end. |
+| **A lost record** of classes, or a lost counter | The bucket must count everybody again, and patients whose rows had shrunk can rise twice. Nothing paid for it. | Starts share a series too. |
+| **A rollback**, if noise follows from the bucket's seed and the load's number | Two histories get one draw on different counts, and their difference is exact. Noise that is kept only in the manifest doesn't exist yet for an unmerged load. | A node's seed is a hash of all the loads' seeds so far. |
+| **An erasure** that takes the patient's class away | They are counted a second time, with a minus. The model finds 1.4 reserves in two loads. | The counter has its own census, which never falls. |
+| **Nine deviations** | A bound adds up as many as 21 draws, so nine of one draw's are two of the sum's. And no fixed number bounds δ for endless loads. | The margin is in the sum's deviations, and grows slowly. |
+| **The finer bound** | Adding 2% × *y* of ρ triples the bound for one day when *K* is 102, and changes both verifiers. | Days pay, and not years. No stated bound changes. |
+
+Three more faults are not in the counter. They are [conditions on the nodes](#what-the-nodes-must-do), and still open.
+
+## The scheme
+
+**The ladder.** The *rungs* are 1, 2, 3, 4, 6, 9, 13, 19 and so on, each about 1.5 times the last, up to 18,207. Class *c* has *s*ₜ slots in table *t* for each day of its rung *D*(*c*). The number *s*ₜ is public, and at least the table's
+`rows_per_day`. No height is above what the limits allow on the loaded range of days, and the 26th class has all of that. Tables of patients and of spans have that greatest height in every class, and spans alone put a patient in class 1.
+A patient with no dated row has no class and no lane, since no program can count them.
+
+So **a patient in class *c* has rows on at least *n*(*c*) = *D*(*c* − 1) + 1 days,** whatever the tables, the burst and the order of loads. Let the *reserve* *r* be 2% of a day's cap. Class *c* has the *budget* *r*·(*n*(*c*) − *n*(*c* − 1)),
+with *n*(0) = 0. Under a cap for one patient-day each class has *r*/52.
+
+**The counter.** A bucket stores each patient's highest class so far. Each change of the dataset's rows is a *step*, in every bucket. A *node* counts, for each class, the patients who first reached it in some steps, and gets discrete Gaussian noise
+with σ² = 1/(2 × its part × the class's budget).
+
+| Node | Counts | Its part |
+|---|---|---|
+| Step 0 of a new counter | Everybody | 3/4 |
+| Steps 1 and 2 | That step | 3/4 |
+| The root of the steps after 2ᵉ, up to 2ᵉ⁺¹ | Those steps | 1/4 |
+| Each node of the binary tree below that root, which has *e* levels | Its steps | 1/(2*e*) |
+| Step 0 after the *j*th cut, where steps begin again | Everybody in the new bucket | 1/((*j* + 3)(*j* + 4)) |
+
+All parts are multiplied by 15/16. After the *l*th loss of the record they are multiplied by 1/(16·*l*·(*l* + 1)) instead.
+
+A class's *bound* is the sum of the nodes that cover all steps so far, plus a margin of 8.7 deviations at first and 10.3 after 3,650 steps. The shape is the fewest slabs that have that many lanes in each class or above.
+
+## Why it holds
+
+Suppose that every node of every class is published when its last step is taken. Shapes follow from those and from public facts, unless a bound fails.
+
+1. **Neighbours differ only in one patient's part of each node.** A class follows from the patient's own rows. Steps are the dataset's changes, which are public, and so are losses of files. The times of cuts follow from
+   [other noisy counts](reserve-for-sizes.md), which are paid for. So no patient changes the load at which anybody else is counted. Other buckets don't have the patient.
+2. **A patient loses at most a class's budget to that class.** Between two losses of the record, they first reach it at one step. The nodes that have this step have parts of at most 3/4 in all. After that they are only in step 0 of later cuts,
+   whose parts add up to under 1/4. Each node moves by 1, and so loses its part of the budget, at every order. The factors for the losses add up to under 1.
+3. **The budgets of the classes up to *c* add up to *r*·*n*(*c*).** A patient who ever reached *c* had rows on *n*(*c*) kept days at one time. So a patient with *k* kept days loses at most *k*·*r*.
+4. **Any two histories of one patient differ by at most twice the budgets,** since each adds 0 or 1 to a node. That is 2*k*·*r* for other rows on the same days, where 4*k*·*r* is allowed. For one patient-day it is 2 × 26 × *r*/52 = *r*.
+5. **Jobs leave room.** Each leaves 2% of its charge unused, beside the 0.2% for sizes. So all losses add up to at most *k*·ρ/*K* on every path of adaptive choices, and the same filter applies. Each node's noise is new when it is published,
+   so loads may be chosen after seeing shapes. A job that is charged on more days than it reads leaves its 2% too, and its bound is never below *k*·ρ/*K*.
+6. **A bound that fails** is raised to the exact count, so no row is dropped. Let *G* be the event that every bound in the patient's buckets has room under *both* neighbours, for which the margin has one spare lane.
+   *G* is a set of the published outputs, and on it both real mechanisms are the ideal one. So δ grows by the chance of a failure, and not by e^ε times that. A discrete Gaussian has a Gaussian's tail bound, and the margins make
+   that chance under 2⁻⁴⁵ = 3 × 10⁻¹⁴ over all classes, steps, cuts and losses. The unused part of the reserve for sizes covers that under (10, 10⁻⁷).
+
+| Event | Why it costs nothing more |
+|---|---|
+| A replacement, a correction, a deletion or a retirement | The highest class stays, so rows that come back raise nobody. Shapes don't shrink either, except as the range of days does. |
+| An erasure | The patient stays in the census until the next cut, whose count is paid for with or without them. |
+| A reclaim | *k* is the most days that the patient has had at one time, [as for sizes](reclaiming-days.md#why-it-is-safe). |
+| A restart, a repair, another holder, a pinned job, or a restore from the vault | The same loads give the same nodes with the same noise. A test pins the draws to the format's number. |
+| An added table, or new values of *s*ₜ | Step 3 holds for any. The update is a step, in which patients may rise. |
+| More loaded days | The classes that come into use were counted all along. |
+| Merged IDs | The kept ID rises by its own rows, and the old one stays in the census. The person was under two IDs, so [that limit](../docs/privacy.md#what-is-protected) applies: at most fourfold. |
+
+## What the nodes must do
+
+The package can't enforce these. The first three are the open faults.
+
+1. **Hide the time of building.** Slabs are built from the whole history, so every load would show the work of *all* rows again, with no noise: 3,650 looks at a patient who can add about a millisecond.
+   New slabs must come into use at a time that follows from the shape, as [cold columns](waiting-for-cold-work.md) do, and the core must stay busy until then. What overruns that time is a limit for the manual.
+2. **Pay for set bits on all days.** They slow a processor a little, and a slab has a patient's rows of *all* days. So a job on days that the patient doesn't have can still feel them, and a least price on those days is not theirs.
+   With 3,650 days and one kept day, such jobs add up to 3,650 times more than the price supposes. The least price must be set so that all days of the dataset together fit a reserve, or the effect must be stated as a limit.
+   One patient also moves others between slabs. At most one of each class changes height, so if the effect adds up over lanes, it is about three times the tallest lane's. No instruction or address follows the order of lanes.
+3. **Show no shape for free.** A quote, a price or a refusal by the gates of all slabs would show the shape before any charge. Yet a dataset on which nothing was charged can be deleted and loaded again, with new noise each time.
+   So use the heights of the top class, which are public, or else let no such dataset be deleted.
+4. **Show no shape of a load that could be rolled back.** With a vault that is a matter of shipping first. Without one, a repeated load counts its patients again, just as the caps are sold again.
+5. **Take the number of losses from the catalog,** since the bucket has lost its own record. If either the counter or the patients' classes are lost, start both again.
+6. **Let stored datasets pay first.** A day that has spent *S* must write off *S* × 2%/(98% − the share for sizes), once no node can make a charge that leaves no such room. That is nothing on an unspent day, and a full day can't pay.
+   Retired days needn't, as classes follow from stored rows. No shape may be drawn until all other days have paid.
+
+## The model
+
+`loss_test.go` runs the real counter through two neighbouring histories. It knows only each published count's exact part, and which draws are added to it. It solves for the draws that would give the neighbour the same outputs,
+and sums the Rényi divergence of each term by term, at the order of (10, 10⁻⁷). It tries all 6,561 histories of four events of nine kinds, 300 random ones, and five long ones that are worst for some part of the price.
+
+| Neighbours | The greatest loss, as a part of the reserve |
+|---|---|
+| A whole patient | 0.979 |
+| Other rows on the same days | 0.273 |
+| One patient-day | 0.700 |
+
+It catches twelve planted mistakes, among them the first six faults above, apart from the rollback, which has a test of its own. Random histories missed one: that a patient-day can also take from a count.
+It shows only if the day moves each class across the first steps after a cut. Other tests check the tree's parts up to step 2⁴⁰, the variance of real draws, and the sum of the chances of failure. The model has no ledger, clock or processor.
+
+## Padding
+
+These are slots for each row in the three tables of events of `ration synth health --within-limits`, over ten years, in one bucket under (10, 10⁻⁷). A patient has 251 rows on average, and *s* is 6, 6 and 16.
+Each cell is after one load, and then after 3,650. I generated 100,000 patients, and repeated them for 240,000. The rows in bold and below are from the package, and the others from a script that agrees with it to 2%.
+
+| Patients in the bucket | 2,000 | 20,000 | 100,000 | 240,000 |
+|---|---|---|---|---|
+| The first scheme, with nine deviations of the sum | 23.7; 41 | 3.88; 5.7 | 2.11; 2.46 | 1.87; 2.00 |
+| No noise, but room for the worst patient | 19.2 | 3.38 | 1.96 | 1.77 |
+| No tree: each load has its own noise | 19.7; 176 | 3.43; 19 | 1.97; 5.05 | 1.79; 3.07 |
+| Square-root correlated noise, for 2²⁰ loads | 20.4; 23 | 3.48; 3.8 | 2.02; 2.08 | 1.80; 1.82 |
+| Rungs that grow 1.25 times | 19.6; 44 | 3.27; 5.7 | 1.84; 2.33 | 1.64; 1.85 |
+| Rungs that double | 19.9; 33 | 3.67; 5.1 | 2.26; 2.55 | 2.07; 2.19 |
+| A reserve of 1% | 19.8; 49 | 3.45; 6.4 | 1.99; 2.58 | 1.79; 2.03 |
+| A reserve of 4% | 19.4; 29 | 3.42; 4.3 | 1.96; 2.18 | 1.78; 1.87 |
+| *s* left at `rows_per_day` | 20.6; 34 | 4.53; 6.0 | 3.18; 3.50 | 3.00; 3.14 |
+| With at most 50, 30 and 150 rows a year, which drops 0.3% or more | 3.9; 12 | 1.84; 2.7 | 1.65; 1.83 | 1.63; 1.71 |
+| **Chosen** | **19.7; 36** | **3.43; 5.1** | **1.97; 2.33** | **1.79; 1.93** |
+| In millions of slots | 9.9; 18 | 17; 25 | 49; 58 | 107; 116 |
+| At step 4,095, which adds up the most nodes | 51 | 6.6 | 2.62 | 2.05 |
+| After 365,000 loads | 57 | 7.2 | 2.74 | 2.10 |
+| After eight cuts | 34; 51 | 4.9; 6.6 | 2.28; 2.63 | 1.91; 2.05 |
+| After a loss of the record, and 3,650 loads | 160 | 17 | 4.8 | 2.95 |
+| Under (1, 10⁻⁶) | 27; 211 | 4.2; 23 | 2.14; 5.8 | 1.85; 3.37 |
+| Under `protect: day` | 76; 631 | 9.1; 65 | 3.15; 14 | 2.27; 6.8 |
+
+I expected the noise to be most of the padding. It is not. A bucket costs about 1.7 slots a row for the ladder, 9 million slots for one slab that could hold the worst patient, and 9 million for ten years of noise.
+No private scheme that keeps all rows can do without that slab. So the largest gains are a yearly limit on rows, good values of *s*, and one bucket for each node.
+
+| Option | Why not |
+|---|---|
+| Square-root noise | It saves a tenth at 100,000 patients, and more under small caps. But its noise is not in integers, it needs every earlier draw, and it has a last step. It is the next thing to try if small caps matter. |
+| Averaging each node with its children | It about halves the variance, as a reserve of 4% does. It needs stored estimates for each node and class. |
+| The sparse vector technique, as for areas | A threshold needs about 32 Laplace scales to spare in each class, and later counts must still be added up. |
+| One count for the dataset, divided by the hash | It would divide the noise among the buckets. But no bucket could serve a load before all had applied it, and a source that can hash IDs could make one bucket overflow. |
+| Counting everybody anew at each load | The variance grows with the number of loads, as it does with no tree. |
+
+## For the manual, once nodes use it
+
+This goes after "Sizes" in `docs/privacy.md`. "Many jobs" then says "less the reserves' shares". What remains of the conditions above goes under "Limits".
+
+> ## Shapes
+>
+> A cohort query runs the same instructions on every *slab* of 512 patients, so it needs no delay. Its time shows only the bucket's *shape*: how many slabs it has of each height. A second reserve pays for shapes.
+> It is 2% of each day's cap, and every job leaves that share unused too. **A patient with *k* kept days loses at most *k* such reserves.**
+>
+> 1. A patient's *class* is the lowest of 26 that has ever had room for their rows. It takes rows on *n*(*c*) days to reach class *c*, where *n* is 1, 2, 3, 4, 5, 7, 10, 14 and so on. The class has a budget of *n*(*c*) − *n*(*c* − 1) reserves,
+>    so the budgets of all classes that a patient reaches add up to at most *k*.
+> 2. At each load, a bucket counts the patients who first reach each class. It adds those counts up in binary trees, each twice as long as the last, with discrete Gaussian noise on every node. The nodes that have any one load
+>    take 3/4 of the class's budget. A cut counts everybody again, and all cuts together take under 1/4.
+> 3. So does a bucket that has lost every copy of this record. All such later starts share a sixteenth of the budget, and the first has the rest.
+> 4. The shape has room for each noisy count and a margin. If that is ever too little, it gets room for the exact count. The chance of that is under 3 × 10⁻¹⁴ in a patient's life, and adds to δ.
+>
+> Under a cap for one patient-day, one day can move a patient from some counts to others in every class. So each class has a budget of 1/52 of a reserve.
+> [A test](../internal/lanes/shape/loss_test.go) computes the exact loss of small histories, and catches planted errors in each of these rules.
