@@ -33,5 +33,9 @@ One differed: its only key was a constant, and no row could pass. Of 3,000 rando
 A tester then found the mean over bands of `day - LAG(day)` four times too low, since it counted the bands below 0. So a window's other row now lies on its own side in the first key of the order.
 And each row that is chosen from a table is held to what `NOT EXISTS`, `MIN`, `MAX` and a first row say of all that table's rows. Of 4,000 random cohorts, 392 then lost groups where 361 had, and 72 were too hard where 67 had been.
 
-**Limits.** The conditions leave out an order's later keys, a `NOT EXISTS` or `MIN` over a join, and how most aggregates of one patient relate. A group that only those rule out stays, as any empty group does.
+The conditions still left out a `NOT EXISTS` or `MIN` over a join, an outer join's lack of a match, and how a patient's totals relate, so `northern > visits` counted a group that nobody can be in. Modelling each would
+have no end. So `gaps.go` notes what is left out and which stored columns it reads, and a key that reads one of those is refused. That also refuses some sound queries, such as a mean over months of a cohort
+with a count of visits in the year before. `SUM(n) / 12` runs. Of 750 random cohorts that were made to count their groups, 88 are now refused, so the floor in that test went from a tenth to a fifth.
+
+**Limits.** The conditions leave out an order's later keys, and the limits on a patient's rows. A group that only those rule out stays, as any empty group does.
 Bands of a difference of two columns with ten million values each are refused, unless `WHERE` tests that difference.

@@ -49,7 +49,7 @@ func (p *planner) searchGroups(keys []*expr.Node, ruledOut []bool, isDecided *bo
 	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, spend) {
 		if *isDecided = problem.Keys == nil; !isDerived && problem.ReadsOneColumn() { // whose codes the planner has tried
 			continue
-		} else if isDerived && source.derived.RoundsKey && problem.Keys != nil {
+		} else if problem.IsInDoubt || isDerived && source.derived.RoundsKey && problem.Keys != nil {
 			return
 		}
 		lists, listOf := p.listsOfValues(keys, problem.Keys, spend)

@@ -145,12 +145,34 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 	}
 }
 
-func TestKnownAnOuterQueryCountsAGroupThatOnlyTwoAggregatesRuleOut(t *testing.T) {
-	const inner = "SELECT northern > visits, COUNT(*) n FROM (SELECT COUNT(*) visits, COUNT(*) FILTER (WHERE region = 'n') northern FROM visits GROUP BY patient_id) p GROUP BY 1"
-	if got, _, err := groupsSeen(decades, since2024, inner, Sampler); got != 2 {
-		t.Fatalf("got %d groups and %v; if the bug has gone, take it out of the README's known issues", got, err)
+func TestAnOuterQueryCountsNoGroupThatAllOfAPatientsRowsCouldRuleOut(t *testing.T) {
+	const (
+		totals  = " FROM (SELECT COUNT(*) visits, COUNT(*) FILTER (WHERE region = 'n') northern, SUM(cost) spent, MAX(day) - MIN(day) days, MIN(day) first FROM visits GROUP BY patient_id) p"
+		others  = " FROM visits o WHERE o.patient_id = v.patient_id AND o.region = 'n'"
+		joined  = " FROM visits o JOIN patients q USING (patient_id)"
+		indexed = " FROM visits v JOIN (SELECT patient_id, MIN(day) first" + joined + " GROUP BY 1) i USING (patient_id)"
+	)
+	for inner, isRefused := range map[string]bool{
+		"northern > visits, COUNT(*) n" + totals:                                                                                        true,
+		"LEAST(visits, 3), COUNT(*) n" + totals + " WHERE northern > 1":                                                                 true,
+		"days > 0, COUNT(*) n" + totals + " WHERE visits = 1":                                                                           true,
+		"region, COUNT(*) n FROM visits v WHERE (SELECT COUNT(*)" + others + ") = 0":                                                    true,
+		"region, COUNT(*) n FROM visits v WHERE cost < 0 OR NOT EXISTS (SELECT 1" + others + ")":                                        true,
+		"region, COUNT(*) n FROM visits v WHERE NOT EXISTS (SELECT 1" + joined + " WHERE patient_id = v.patient_id AND o.region = 'n')": true,
+		"day < first, COUNT(*) n" + indexed:                                                                                             true,
+
+		"LEAST(visits, 3), COUNT(*) n" + totals:                                                                          false,
+		"EXTRACT(year FROM first), COUNT(*) n" + totals + " WHERE visits > 1":                                            false,
+		"EXTRACT(year FROM first), COUNT(*) n" + indexed:                                                                 false,
+		"EXTRACT(year FROM day), COUNT(*) n FROM visits v WHERE (SELECT COUNT(*)" + others + ") = 0":                     false,
+		"EXISTS (SELECT 1" + others + "), COUNT(*) n FROM visits v":                                                      false,
+		"m, COUNT(*) n FROM (SELECT date_trunc('year', day) m FROM visits GROUP BY patient_id, 1 HAVING COUNT(*) > 2) p": false,
+	} {
+		_, _, err := groupsSeen(decades, since2024, "SELECT "+inner+" GROUP BY 1", Sampler)
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "too hard to tell which groups") {
+			t.Errorf("%s: got %v", inner, err)
+		}
 	}
-	t.Skip("KNOWN BUG: no patient has more visits in the north than in all, yet that group is counted")
 }
 
 func TestAnOuterQueryIsRefusedIfItCountsGroupsThatAreTooHardToRuleOut(t *testing.T) {
@@ -193,7 +215,7 @@ func TestNoGroupThatIsRuledOutHasARow(t *testing.T) {
 			}
 		}
 	}
-	if t.Log(outcomes); outcomes["ruled out"] == 0 || outcomes["too hard"] > outcomes["others"]/10 {
+	if t.Log(outcomes); outcomes["ruled out"] == 0 || outcomes["too hard"] > outcomes["others"]/5 {
 		t.Error("too few were searched")
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // This file writes an aggregate's operators as conditions on unknowns. Where it leaves something out, such as how two aggregates of a patient relate,
-// it only allows more rows. So a group that it rules out has none.
+// it only allows more rows. So a group that it rules out has none, and gaps.go says when one that it allows is in doubt.
 
 // unknown is a value to be chosen, such as a column of one row. Its choices ascend with their numbers, and NULL follows the last.
 type unknown struct {
@@ -24,6 +24,10 @@ type unknown struct {
 	// Its choice matters only if its row exists, which is nil if it always does. mayExist is that test once it is bound.
 	exists   *tree.Expr
 	mayExist *expr.Node
+	// It is a row's value in a stored column, or else a gap decides it, or neither.
+	row    *row
+	stored *tree.Column
+	gap    *gap
 }
 
 func (u *unknown) IsTimestamp() bool { return u.isTimestamp }
@@ -33,6 +37,7 @@ type model struct {
 	spend      func(steps int)
 	unknowns   []*unknown
 	conditions []*tree.Expr
+	gaps       []*gap
 	ofPatient  map[*schema.Column]*tree.Expr // which are the same wherever a table of patients is read
 }
 
@@ -136,12 +141,15 @@ type row struct {
 	picks  map[*tree.Relation]*tree.Expr // the number of a Union's arm, or of a public row
 	tables []*tree.Relation              // the stored ones
 	bans   []ban
+	// unmatched has, for each relation on the right of an outer or a marking join, the gap that the join may lack a match.
+	unmatched map[*tree.Relation]*gap
 	// copies, unless it is nil, gives the stored columns, since the row is one that was chosen elsewhere.
 	copies func(*tree.Column) *tree.Expr
 }
 
 func (m *model) newRow(around *row) *row {
-	return &row{model: m, around: around, exists: map[*tree.Relation]*tree.Expr{}, values: map[*tree.Column]*tree.Expr{}, picks: map[*tree.Relation]*tree.Expr{}}
+	return &row{model: m, around: around, exists: map[*tree.Relation]*tree.Expr{}, values: map[*tree.Column]*tree.Expr{}, picks: map[*tree.Relation]*tree.Expr{},
+		unmatched: map[*tree.Relation]*gap{}}
 }
 
 // choose adds the conditions for a relation to have a row, if when is true.
@@ -165,17 +173,25 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 		r.require(both(when, both(left, right)), r.all(relation.Conditions)...)
 	case relation.Op == tree.Join:
 		if r.choose(inputs[0], when); relation.Kind == tree.Anti {
-			r.bans = append(r.bans, ban{r, inputs[1], when, func(other *row) *tree.Expr { return allOf(other.all(relation.Conditions)) }})
+			r.ban(ban{r, inputs[1], when, func(other *row) *tree.Expr { return allOf(other.all(relation.Conditions)) }}, false, relation.Conditions...)
 			return
 		}
+		var found *tree.Expr
 		if relation.Kind == tree.Left || relation.Kind == tree.Mark {
-			matches = both(when, r.flag())
+			found = r.flag()
+			matches = both(when, found)
 		}
 		if relation.Kind == tree.Mark {
 			r.values[relation.Columns[0]] = ifExists(when, matches)
 		}
 		r.choose(inputs[1], matches)
-		r.require(matches, r.all(relation.Conditions)...)
+		if r.require(matches, r.all(relation.Conditions)...); found != nil && !alwaysMatches(relation) {
+			g := r.leaveOutAbsence(inputs[1], relation.Conditions...)
+			g.isUnused, found.Bound.(*unknown).gap, r.unmatched[relation] = true, g, g
+			for under := range inputs[1].Walk {
+				r.unmatched[under] = g
+			}
+		}
 	case inputs != nil:
 		r.choose(inputs[0], when)
 		r.require(when, r.all(relation.Conditions)...)
@@ -185,6 +201,15 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 			}), when)
 		}
 	}
+}
+
+// alwaysMatches reports whether a join is a scalar subquery of aggregates, which has a row even if its input has none.
+func alwaysMatches(join *tree.Relation) bool {
+	right := join.Inputs[1]
+	for right.Op == tree.Compute {
+		right = right.Inputs[0]
+	}
+	return join.Conditions == nil && right.Op == tree.Group && right.Keys == 0
 }
 
 func (m *model) require(when *tree.Expr, conditions ...*tree.Expr) {
@@ -217,6 +242,9 @@ func (r *row) all(exprs []*tree.Expr) (rewritten []*tree.Expr) {
 }
 
 func (r *row) column(c *tree.Column) *tree.Expr {
+	if g := r.unmatched[c.Of]; g != nil {
+		g.isUnused = false
+	}
 	when, isOwn := r.exists[c.Of]
 	if r.values[c] == nil && !isOwn {
 		return r.around.column(c)
@@ -233,7 +261,7 @@ func (r *row) define(c *tree.Column, when *tree.Expr) *tree.Expr {
 	case of.Op == tree.Table:
 		e := r.stored(c)
 		if u, is := e.Bound.(*unknown); is && !of.Table.IsUndated() {
-			u.exists = when
+			u.exists, u.row, u.stored = when, r, c
 		}
 		return e
 	case of.Op == tree.Public:
@@ -277,6 +305,7 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	switch {
 	case call.Text == "count" || len(call.Args) == 0:
 		count := r.whole(0, mostRows)
+		r.leaveOutTotal(count, c)
 		if mayHaveNoRow && c.Of.Op == tree.Group {
 			r.another(c, both(when, operator(">", count, number(0))))
 		} else if call.Text == "row_number" || call.Text == "rank" || call.Text == "dense_rank" {
@@ -285,7 +314,7 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 		return count
 	case call.Text == "sum" || call.Text == "avg":
 		total := r.total(c)
-		if !readsSeveralColumns(call.Args[0]) { // then that column's domain has bounded the total
+		if r.leaveOutTotal(total, c); !readsSeveralColumns(call.Args[0]) { // then that column's domain has bounded the total
 			return total
 		}
 		// A mean lies between two of its values. A sum can also pass one that lies on its own side of 0.
@@ -304,6 +333,11 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	var found *tree.Expr
 	if mayHaveNoRow {
 		found = r.flag()
+		if c.Of.Op == tree.Window {
+			r.leaveOutTotal(found, c).isUnused = true // so only a rank or a count can contradict it
+		} else {
+			r.banAll(c, both(when, operator("not", found)))
+		}
 	}
 	other := r.another(c, both(when, found))
 	value := other.of(call.Args[0])

@@ -18,16 +18,33 @@ type ban struct {
 	test     func(*row) *tree.Expr
 }
 
-// applyBans holds the rows that have been chosen from stored tables to each ban on the same table. One on a join or a group is left out.
+// steps returns the ban's relation, and those under it down to the first that does more than filter and compute.
+func (b ban) steps() []*tree.Relation {
+	steps := []*tree.Relation{b.relation}
+	for last := b.relation; last.Op == tree.Filter || last.Op == tree.Compute; last = last.Inputs[0] {
+		steps = append(steps, last.Inputs[0])
+	}
+	return steps
+}
+
+// ban adds a ban whose test reads some terms. One that is on a join or a group, or that comes of another row than the chosen one, is left out.
+func (r *row) ban(b ban, onlyOrders bool, terms ...*tree.Expr) {
+	if steps := b.steps(); steps[len(steps)-1].Op == tree.Table && r.around == nil {
+		r.bans = append(r.bans, b)
+	} else if onlyOrders {
+		r.leaveOut(b.relation, terms...)
+	} else if r.around == nil { // otherwise the chosen row has the same ban, or only counts those that pass it
+		r.leaveOutAbsence(b.relation, terms...)
+	}
+}
+
+// applyBans holds the rows that have been chosen from stored tables to each ban on the same table.
 func (r *row) applyBans() {
 	for i := 0; i < len(r.bans); i++ { // a test may read a further MIN
-		b, steps := r.bans[i], []*tree.Relation{r.bans[i].relation}
-		for last := b.relation; last.Op == tree.Filter || last.Op == tree.Compute; last = last.Inputs[0] {
-			steps = append(steps, last.Inputs[0])
-		}
+		b, steps := r.bans[i], r.bans[i].steps()
 		stored := steps[len(steps)-1]
 		for _, chosen := range r.tables {
-			if stored.Op != tree.Table || stored.Table != chosen.Table || stored == chosen {
+			if stored.Table != chosen.Table || stored == chosen {
 				continue
 			}
 			same := r.newRow(b.around)
@@ -53,20 +70,31 @@ func (r *row) banBeyond(c *tree.Column, extreme, when *tree.Expr) {
 		return
 	}
 	isBeyond := func(other *row) *tree.Expr {
-		test := operator(order, other.of(c.Value.Args[0]), extreme)
-		for _, key := range c.Of.Columns[:c.Of.Keys] {
-			test = both(test, operator("=", other.of(key.Value), r.column(key)))
-		}
-		if c.Value.Clauses != nil && c.Value.Filter != nil {
-			test = both(test, other.of(c.Value.Filter))
-		}
-		return test
+		return both(operator(order, other.of(c.Value.Args[0]), extreme), r.isAggregated(c, other))
 	}
 	if c.Of.Op == tree.Group {
-		r.bans = append(r.bans, ban{r, c.Of.Inputs[0], when, isBeyond})
+		r.ban(ban{r, c.Of.Inputs[0], when, isBeyond}, true, c.Value)
 	} else if over := c.Value.Over; over.From <= 0 && over.To >= 0 { // the frame has the row itself
 		r.require(when, isNotTrue(isBeyond(r)))
 	}
+}
+
+// banAll says that a group has no row from which an aggregate could take its value.
+func (r *row) banAll(c *tree.Column, when *tree.Expr) {
+	r.ban(ban{r, c.Of.Inputs[0], when, func(other *row) *tree.Expr {
+		return both(operator("not", operator("is null", other.of(c.Value.Args[0]))), r.isAggregated(c, other))
+	}}, false, c.Value)
+}
+
+// isAggregated tests whether another row is in this one's group, and passes an aggregate's FILTER.
+func (r *row) isAggregated(c *tree.Column, other *row) (test *tree.Expr) {
+	for _, key := range c.Of.Columns[:c.Of.Keys] {
+		test = both(test, operator("=", other.of(key.Value), r.column(key)))
+	}
+	if c.Value.Clauses != nil && c.Value.Filter != nil {
+		test = both(test, other.of(c.Value.Filter))
+	}
+	return test
 }
 
 // banEarlier says that this row is the first of its partition, by the first key of an order.
@@ -74,13 +102,13 @@ func (r *row) banEarlier(input *tree.Relation, partition []*tree.Expr, order []s
 	if len(order) == 0 || r.around != nil {
 		return
 	}
-	r.bans = append(r.bans, ban{r, input, when, func(other *row) *tree.Expr {
+	r.ban(ban{r, input, when, func(other *row) *tree.Expr {
 		test := operator(map[bool]string{false: "<", true: ">"}[order[0].Descending], other.of(order[0].Expr), r.of(order[0].Expr))
 		for _, key := range partition {
 			test = both(test, operator("=", other.of(key), r.of(key)))
 		}
 		return test
-	}})
+	}}, true, order[0].Expr)
 }
 
 // orderInWindow says on which side of this row lies the other, whose value a call gives. It goes by the first key of the order.

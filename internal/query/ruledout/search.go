@@ -20,6 +20,8 @@ import (
 type Problem struct {
 	// Keys are positions in the aggregate's GROUP BY.
 	Keys []int
+	// IsInDoubt says that something which the conditions leave out could rule out groups that they allow.
+	IsInDoubt bool
 
 	keys, conditions []formula
 	unknowns         []*unknown // of all the aggregate's problems
@@ -73,7 +75,8 @@ func Problems(a *tree.Aggregate, days day.Range, spend func(steps int)) (problem
 				p.Keys, p.keys, p.ofKeys = append(p.Keys, f.key), append(p.keys, f), append(p.ofKeys, f.reads...)
 			}
 		}
-		if p.ofKeys = slices.Compact(slices.Sorted(slices.Values(p.ofKeys))); p.conditions != nil || len(p.ofKeys) > 1 || len(p.keys) > 1 {
+		p.ofKeys = slices.Compact(slices.Sorted(slices.Values(p.ofKeys)))
+		if p.IsInDoubt = p.Keys != nil && m.isInDoubt(p, r); p.IsInDoubt || p.conditions != nil || len(p.ofKeys) > 1 || len(p.keys) > 1 {
 			problems = append(problems, p)
 		}
 	}
