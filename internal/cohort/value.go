@@ -1,7 +1,6 @@
 package cohort
 
 import (
-	"fmt"
 	"math/bits"
 	"time"
 
@@ -78,7 +77,7 @@ func (f facts) alwaysTrue() bool { return f.least > 0 && !f.nullable }
 // inRange refuses the program if a value could pass MaxValue. It then returns facts that are safe to compute with.
 func (c *compiler) inRange(f facts) facts {
 	if f.least < -MaxValue || f.most > MaxValue {
-		c.err = fmt.Errorf("%w: a number in it could have over 18 digits", ErrTooLarge)
+		c.err = ErrOverflow
 		return factsOf(0)
 	}
 	return f
@@ -113,6 +112,15 @@ func calendar(kind Kind, x int64) int64 {
 	return int64(year-firstYear)*12 + int64(month-1)
 }
 
+func calendarFacts(kind Kind, arg facts) facts {
+	if max(-arg.least, arg.most) > mostCalendar {
+		return between(0, MaxValue+1, false)
+	}
+	f := between(calendar(kind, arg.least), calendar(kind, arg.most), arg.nullable)
+	f.alike, f.distinct, f.ascending = times(arg.alike, choose(kind == MonthOf, 31, 1)), min(f.distinct, arg.distinct), arg.ascending
+	return f
+}
+
 func (c *compiler) unary(kind Kind, arg value, rows amount) value {
 	f := between(0, 1, arg.nullable && kind != IsNull)
 	switch {
@@ -122,10 +130,7 @@ func (c *compiler) unary(kind Kind, arg value, rows amount) value {
 		f.least = 1
 	case kind == MonthOf || kind == FirstDayOf:
 		c.time(rows, calendarTime)
-		if f = between(0, MaxValue+1, false); max(-arg.least, arg.most) <= mostCalendar {
-			f = between(calendar(kind, arg.least), calendar(kind, arg.most), arg.nullable)
-			f.alike, f.distinct, f.ascending = times(arg.alike, choose(kind == MonthOf, 31, 1)), min(f.distinct, arg.distinct), arg.ascending
-		}
+		f = calendarFacts(kind, arg.facts)
 	}
 	return value{f, func(m *memory, r relation) vector {
 		in, out := arg.of(m, r), m.values.take(r.len())
