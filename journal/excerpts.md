@@ -72,6 +72,8 @@ Under `ration.error` the whole query is asked at the smaller error that the top 
 
 ## Large excerpts
 
+Since 0.6.0 these are [stored as bytes](large-free-answers.md). This section describes what 0.5.0 wrote, which is still read.
+
 A record of the ledger takes 256 kB. For a larger excerpt it has a *recipe*: what a charge would pin of the job's plan, the notes, and the excerpt's hash. Each read plans both jobs as they were logged, and works the excerpt out again.
 
 - **Privacy** is as above, since that reads the same two things as the first time.

@@ -30,7 +30,7 @@ The key follows from the content. Its time is that of the newest charge that the
 - It is never deleted. Deleting would need a proof that no entry which names it can still commit, in any epoch, and the next try of the same job usually names the very same key.
 - Its bytes count against its analyst's daily storage before the job is sent, whatever becomes of the job. So nobody can store more through orphans than through jobs. A waiting job is tried by the cluster, and not by its analyst, and it leaves another orphan only if its answer has changed.
 
-**Many jobs, one key.** The shard's list already counts a key once, however many records name it. A dashboard that a thousand jobs refresh is stored once. Each job is still counted in full against its analyst, so the allowance tells nothing of what others have asked. A job of another ID also puts back such an answer if all its copies were lost.
+**Many jobs, one key.** The shard's list already counts a key once, however many records name it. A dashboard that a thousand jobs refresh is stored once. Each job is still counted in full against its analyst, so the allowance tells nothing of what others have asked. A node skips the write of a copy that it has, and that is quicker. So unless reuse is `anyone`, the analyst's number is added to the key's time, and no two analysts share a key. A job of another ID also puts back such an answer if all its copies were lost.
 
 **Privacy** is unchanged. The bytes are those that a record would have had, and the store and the vault already hold the answers that they come from.
 
@@ -40,6 +40,7 @@ The key follows from the content. Its time is that of the newest charge that the
 
 - With an allowance, a new large excerpt was answered in an outage of the vault, and now gets 503. Without one it got 503 before too. Keeping the recipe as its seed would have kept that, and with it the fork of `Plan.Excerpt`.
 - A recipe took some hundred bytes of an analyst's storage, and the answer takes its compressed size, as a paid one does.
+- An answer whose purchases alone take over 256 kB to name is still paid for. That takes tens of thousands of them.
 
 ## Options
 

@@ -6,24 +6,8 @@ import (
 	"sort"
 )
 
-const (
-	// MostBlendCells bounds the cells of all the purchases that one answer reads.
-	MostBlendCells = 4 << 20
-	// MostKeptBytes bounds a compressed answer that a job's record keeps. A noisy
-	// number seldom takes under packedNumberBytes of that, with its interval and its keys.
-	MostKeptBytes, packedNumberBytes = 256 << 10, 4
-)
-
-// IsTooLong reports whether the answer has too many numbers for MostKeptBytes. If not, only their values can settle that.
-func (q *Question) IsTooLong() bool {
-	numbers := 0
-	for _, o := range q.plan.outputs {
-		if o.noisy {
-			numbers += min(q.plan.Scan.Groups(), q.plan.limit)
-		}
-	}
-	return q.plan.having == nil && numbers*packedNumberBytes > MostKeptBytes
-}
+// MostBlendCells bounds the cells of all the purchases that one answer reads.
+const MostBlendCells = 4 << 20
 
 func (b *Blend) cellsOf(held [][]Purchase) (cells int) {
 	for _, place := range b.Places {

@@ -152,7 +152,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, declared 
 	byName := map[string]*candidate{}
 	for _, request := range requests {
 		asked := request.Plan.Question(dataset)
-		if asked == nil || asked.IsTooLong() || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
+		if asked == nil || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
 			continue
 		}
 		own := asked.SharedTable()

@@ -10,7 +10,7 @@
 The choice still reads only requests and settings.
 
 An answer over 256 kB pays too, but its size depends on its values. In a sample, a noisy number took 6 to 20 bytes when compressed. The first fix assumed 20, and a second tester showed that a quarter's daily counts at 160 facilities then paid for good.
-Now only a job with over 65,536 such numbers and no `HAVING` is no demand. So it is **still open** that a shorter answer can be demand, and yet too long.
+The second left out only a job with over 65,536 such numbers and no `HAVING`, so a shorter answer could be demand, and yet too long. Since 0.6.0 [an answer of any size is free](../large-free-answers.md), and that bound is gone.
 
 That tester also found that the first fix trusted declared tables which an erasure had ended. The choice now leaves those out, day by day.
 
@@ -19,5 +19,5 @@ That tester also found that the first fix trusted declared tables which an erasu
 **Cost.** See [the blend](one-more-shared-table-makes-a-job-pay.md), with which it was measured.
 
 **Tests.** `TestJobsThatDeclaredSharedTablesAnswerAreNoDemand`, `TestJobsThatAreTooLargeForSharedTablesAreNoDemand` and `TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand`.
-`TestLongAnswersThatMayBeFreeAreDemand` and `TestADeclaredSharedTableThatAnErasureEndedAnswersNoDemand` cover the repairs.
+`TestLongAnswersAreDemand` and `TestADeclaredSharedTableThatAnErasureEndedAnswersNoDemand` cover the repairs.
 The script about the bound still ends with a paid job. Ten of its jobs fit a smaller table, by `left(facility,2)`, which is rightly bought, and its last job does not. A copy whose last job fits is free, and in a copy where none fits nothing is bought.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -289,7 +290,7 @@ func TestDaysThatAreLoadedAfterADeclarationAllBuyIt(t *testing.T) {
 	wantSpent(t, cluster, day.Range{First: days.First, Last: days.Last - 1}, "0")
 }
 
-func TestAQuoteIsFreeOnlyIfItsLargeAnswerIs(t *testing.T) {
+func TestALargeAnswerFromSharedTablesIsFreeAndKeepsItsBytes(t *testing.T) {
 	t.Parallel()
 	cluster, days := start(t, 1, 140, schema.Immediate)
 	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by facility, age(18,40,65)", "--rho", "0.00001")
@@ -299,8 +300,18 @@ func TestAQuoteIsFreeOnlyIfItsLargeAnswerIs(t *testing.T) {
 	request.Rho, request.Error = "0.000001", ""
 	quote := quoteOf(t, cluster.Admin, request)
 	got, err := cluster.Admin.Run(t.Context(), "large", request, nil)
-	if err != nil || got.Charged == 0 || quote.Reused || !strings.Contains(quote.NotFree, "too large") {
-		t.Errorf("the quote is %+v, and the job paid %v: %v", quote, got.Charged, err)
+	if err != nil || got.Charged != 0 || !quote.FromSharedTables {
+		t.Fatalf("the quote is %+v, and the job paid %v: %v", quote, got.Charged, err)
+	}
+	first := submit(t, cluster.Admin, "large", request, http.StatusOK)
+	for _, failure := range verifiers(t, cluster, "visits", nil, append(slices.Clip(first.Body), '\n')) {
+		if failure != "" {
+			t.Error(failure)
+		}
+	}
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by facility, age(18,40,65)", "--rho", "0.00002")
+	if retry := submit(t, cluster.Through(2), "large", request, http.StatusOK); !bytes.Equal(retry.Body, first.Body) {
+		t.Error("a retry has other bytes")
 	}
 }
 

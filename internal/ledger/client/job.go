@@ -154,12 +154,12 @@ type Draw struct {
 	// Seed decides the noise of an answer that is still to be stored.
 	Seed   *privacy.Seed
 	Stored *StoredAnswer
-	// Inline is the answer itself, which the ledger keeps if it is of format 1, or from shared tables.
+	// Inline is the answer itself, which the ledger keeps if it is of format 1, or is a small Derived one.
 	Inline     []byte
 	Compressed bool
 	// Purchases is set for an answer from shared tables, which no charge of its own paid for. See Derived.
 	Purchases []byte
-	// Whole is set for an excerpt, which is Inline. It is the answer that the charge paid for.
+	// Whole is set for an excerpt, which is Inline or Stored. It is the answer that the charge paid for.
 	Whole *StoredAnswer
 }
 
@@ -169,7 +169,7 @@ type StoredAnswer struct {
 	SHA256 [sha256.Size]byte
 	Stripe uint16
 	Bytes  int
-	// InVault is set only by a Work, if the vault has the answer too.
+	// InVault is set only by whoever has just stored the answer, if the vault has the answer too.
 	InVault bool
 }
 
@@ -228,7 +228,8 @@ func JobOf(record, original *pb.Record) *Job {
 		job.Draw = drawOf(paid)
 	}
 	if excerpt, draw := record.Job.Derived, job.Draw; excerpt != nil && original != nil && draw != nil {
-		draw.Whole, draw.Stored, draw.Inline, draw.Compressed = draw.Stored, nil, excerpt.Answer, excerpt.Compressed
+		draw.Whole = draw.Stored
+		draw.takeAnswerOf(excerpt)
 	}
 	return job
 }
@@ -258,10 +259,9 @@ func obstacleOf(obstacle *pb.Obstacle) Obstacle {
 
 func drawOf(paid *pb.Record) *Draw {
 	if derived := paid.Job.Derived; derived != nil {
-		return &Draw{
-			Request: requestOf(paid.Job), CatalogVersion: paid.CatalogVersion, Data: Pin{Version: paid.Job.DataVersion},
-			Inline: derived.Answer, Compressed: derived.Compressed, Purchases: derived.Purchases,
-		}
+		draw := &Draw{Request: requestOf(paid.Job), CatalogVersion: paid.CatalogVersion, Data: Pin{Version: paid.Job.DataVersion}, Purchases: derived.Purchases}
+		draw.takeAnswerOf(derived)
+		return draw
 	}
 	logged := paid.Draw
 	if logged == nil {

@@ -12,8 +12,21 @@ import (
 // ErrNoRoom says that a shared table was not bought, and that its job's ID is still free.
 var ErrNoRoom = errors.New("the shared table does not fit its day, or the day has been loaded again")
 
-// Derived is an answer that a node has worked out from shared tables, or from a whole answer. Its job's record keeps it.
+// Derived is an answer that a node has worked out from shared tables, or from a whole answer. Its job's record keeps it, or names it.
 type Derived = pb.Derived
+
+// StandIn makes a derived answer name the stored one in place of holding it.
+func (a StoredAnswer) StandIn(derived *Derived) {
+	derived.Stored = &pb.Draw{ChargedMillis: a.Millis, AnswerSha256: a.SHA256[:], AnswerStripe: uint32(a.Stripe), AnswerBytes: uint32(a.Bytes)}
+	derived.InVault = a.InVault
+}
+
+func (r *Draw) takeAnswerOf(derived *Derived) {
+	r.Stored, r.Inline, r.Compressed = nil, derived.Answer, derived.Compressed
+	if derived.Stored != nil {
+		r.Stored = storedIn(derived.Stored)
+	}
+}
 
 // HasWhole says that a job was not logged, since its answer can be an excerpt of a draw. The job
 // is to be sent again, with that excerpt or else without its Wholes.

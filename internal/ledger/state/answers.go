@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -57,7 +58,7 @@ func openAnswerList(records *records) *answerList {
 
 // answerOf returns false for a record that names no stored answer, such as one that reuses another's.
 func answerOf(record *pb.Record) (tally.Key, bool) {
-	draw := record.GetDraw()
+	draw := cmp.Or(record.GetDraw(), record.GetJob().GetDerived().GetStored())
 	return tally.NewKey(draw.GetChargedMillis(), draw.GetAnswerSha256(), uint16(draw.GetAnswerStripe())), len(draw.GetAnswerSha256()) > 0
 }
 

@@ -107,6 +107,9 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 	switch {
 	case job.DataVersion != s.DataVersion(job.Claim) || job.Derived.SettingsVersion < d.settingsVersion || s.mayBeForgotten(job.Claim):
 		return Result{Status: pb.Status_STATUS_STALE}
+	case job.Derived.Stored != nil && !job.Derived.InVault && s.unvaulted != nil:
+		// Its node had missed the vault. The answer has no seed, so a restore could not compute it again.
+		return Result{Status: pb.Status_STATUS_STALE}
 	case job.Derived.Original != nil && !s.isWholeFor(job, job.Derived.Original.Key()):
 		return Result{Status: pb.Status_STATUS_STALE}
 	case record != nil:

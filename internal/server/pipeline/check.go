@@ -44,7 +44,7 @@ func (w worker) check(q client.Question) (err error) {
 		err = w.planAgain(q.Job, q.DataVersion)
 	}
 	if err == nil && q.Whole != nil {
-		q.Job.Derived, err = w.excerptWaiting(ctx, q.Job, q.Whole)
+		err = w.addExcerpt(ctx, q.Job, q.Whole)
 	}
 	if err == nil && q.SharedTables {
 		err = w.deriveWaiting(ctx, &client.Job{Request: *q.Job})

@@ -85,7 +85,7 @@ func (s *Service) finish(draw *client.Draw, plan *query.Plan, t *turn, publish f
 			return
 		}
 		s.Admission.Stored(ctx, kept.Bytes)
-		end(client.StoredAnswer{Millis: kept.Millis, SHA256: kept.SHA256, Stripe: kept.Stripe, Bytes: size, InVault: kept.InVault}, nil)
+		end(storedAs(kept, size), nil)
 	}
 	s.Answers.PutThen(ctx, draw.ChargedMillis, answer.SHA256, answer.JSON, stored)
 }

@@ -29,9 +29,9 @@ const (
 )
 
 // decideOrExcerpt is decide, for a job whose home may reply with a whole answer that holds it.
-func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (*client.Job, error) {
+func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p prepared, request *client.Request, free *freeAnswer) (*client.Job, error) {
 	for start := time.Now(); ; {
-		stored, err := s.decide(ctx, user, p, request)
+		stored, err := s.decide(ctx, user, p, request, free)
 		whole, isHeld := errors.AsType[client.HasWhole](err)
 		switch {
 		case !isHeld:
@@ -39,11 +39,11 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 		case whole.Stored == nil && time.Since(start) < wholePatience:
 			err = admission.Sleep(ctx, max(wholePoll, time.Since(start)/2))
 		default:
-			request.Derived, err = s.excerpt(ctx, p, whole.Draw)
+			free, err = s.excerpt(ctx, p, whole.Draw)
 			isOutOfReach := errors.Is(err, errNoAnswer) || whole.Stored == nil
 			if isOutOfReach && !request.ReuseOnly { // one that may only reuse cannot wait
 				request.AwaitsFree, err = true, nil
-			} else if isOutOfReach || err == nil && request.Derived == nil {
+			} else if isOutOfReach || err == nil && free == nil {
 				request.UntriedWholes, err = new(p.stricterWholes(*cmp.Or(request.UntriedWholes, &request.Wholes))), nil
 			}
 		}
@@ -63,7 +63,7 @@ func (p prepared) stricterWholes(tried client.Search) client.Search {
 }
 
 // excerpt returns nil if the job is to go on as any other. A node that is busy, or cannot read the whole answer, gives an error, since that is no reason to pay.
-func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (derived *client.Derived, err error) {
+func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (*freeAnswer, error) {
 	if whole.Stored == nil {
 		return nil, nil
 	}
@@ -84,13 +84,13 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	} else if err != nil {
 		return nil, err
 	}
-	derived = &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
+	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	whole.NameAsOriginal(derived)
-	if kept := holding(derived, paid.JSON); kept != nil {
-		return kept, nil
+	free := newFreeAnswer(p.dataset, derived, paid.JSON, whole.Stored.Millis)
+	if free.isLarge() && !storesFreeAnswers(s.Catalog.View()) {
+		free = newFreeAnswer(p.dataset, derived, recipeFor(p, notes, paid.JSON), 0)
 	}
-	derived.Compressed = false
-	return holding(derived, recipeFor(p, notes, paid.JSON)), nil
+	return free, nil
 }
 
 // quoteWholes is quoteExcerpt for each answer that decideOrExcerpt would try, given the first.
@@ -127,8 +127,17 @@ func (s *Service) quoteExcerpt(ctx context.Context, quote *apitypes.Quote, p pre
 	return nil
 }
 
+// addExcerpt gives a job that has waited its excerpt of a whole answer, if it has one.
+func (w worker) addExcerpt(ctx context.Context, job *client.Request, whole *client.Draw) error {
+	free, err := w.excerptWaiting(ctx, job, whole)
+	if err != nil {
+		return err
+	}
+	return free.addTo(ctx, job, &w.Config)
+}
+
 // excerptWaiting is excerpt for a job that has waited, perhaps through an update of its schema.
-func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *client.Draw) (derived *client.Derived, err error) {
+func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *client.Draw) (free *freeAnswer, err error) {
 	if _, err := w.pinnedData(ctx, whole); err != nil { // so that the notes are those of its data
 		return nil, err
 	}
@@ -147,12 +156,12 @@ func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *
 		return nil, err
 	}
 	if first.asksTheSameOf(p.dataset) != nil {
-		derived, err = w.excerpt(ctx, p, whole)
+		free, err = w.excerpt(ctx, p, whole)
 	}
-	if derived == nil && err == nil && whole.Request.Revision() <= job.Revision() { // it was paid for before the update
+	if free == nil && err == nil && whole.Request.Revision() <= job.Revision() { // it was paid for before the update
 		return w.excerpt(ctx, first, whole)
 	}
-	return derived, err
+	return free, err
 }
 
 // Excerpt is query.Plan.Excerpt, in the caller's turn.

@@ -20,7 +20,8 @@ import (
 const recipeMark = "excerpt 1\n"
 
 // recipe stands in a job's record for an excerpt that is too large to be kept there. With the job's request and the
-// whole answer, it decides every byte, so each read works the excerpt out again. See journal/excerpts.md.
+// whole answer, it decides every byte, so each read works the excerpt out again. Only release 0.5.0 and the nodes
+// that run beside it write one, so none names a sampler after query.SamplerBeside050. See journal/large-free-answers.md.
 type recipe struct {
 	// Plan, Sampler, Noise, Cost and Slice are what a charge would pin.
 	Plan    []byte      `json:"plan"`

@@ -45,6 +45,7 @@ type Rows interface {
 // Answers keeps what has been released, as answerstore.Store does.
 type Answers interface {
 	PutThen(ctx context.Context, millis int64, sha256 [sha256.Size]byte, answer []byte, then func(answerstore.Stored, error))
+	PutVaultFirst(ctx context.Context, millis int64, answer []byte) (answerstore.Stored, error)
 	Get(ctx context.Context, key answerstore.Key) ([]byte, error)
 	Hurry()
 }

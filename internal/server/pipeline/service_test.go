@@ -60,10 +60,18 @@ type fixture struct {
 	// A test that locks one of these holds up all scans, or all writes of answers.
 	scanning, storing sync.RWMutex
 	answers           sync.Map
+	// freePuts counts the large free answers that were stored. None is while vaultIsDown.
+	freePuts    atomic.Int32
+	vaultIsDown atomic.Bool
 }
 
 func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
-	f := &fixture{t: t, catalog: catalogtest.New(t, 1, shards, 1).Catalog(1)}
+	return fixtureOf(t, catalog.ThisRelease, shards, settings)
+}
+
+// fixtureOf is newFixture for a cluster whose oldest node has a release.
+func fixtureOf(t *testing.T, release catalog.Release, shards int, settings *budget.Settings) *fixture {
+	f := &fixture{t: t, catalog: catalogtest.FoundedBy(t, release, 1, shards, 1).Catalog(1)}
 	f.reachable.Store(1)
 	table, err := schema.Parse([]byte(visits))
 	f.must(err)
@@ -165,6 +173,15 @@ func (f *fixture) PutThen(ctx context.Context, millis int64, hash [sha256.Size]b
 		key, size, err := f.Put(ctx, millis, hash, answer)
 		then(answerstore.Stored{Key: key, Bytes: size}, err)
 	}()
+}
+
+func (f *fixture) PutVaultFirst(ctx context.Context, millis int64, answer []byte) (answerstore.Stored, error) {
+	if f.vaultIsDown.Load() {
+		return answerstore.Stored{}, answerstore.ErrNotInVault
+	}
+	f.freePuts.Add(1)
+	key, size, err := f.Put(ctx, millis, sha256.Sum256(answer), answer)
+	return answerstore.Stored{Key: key, Bytes: size}, err
 }
 
 func (*fixture) Hurry() {}

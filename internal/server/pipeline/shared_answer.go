@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/admission"
@@ -25,23 +24,18 @@ import (
 )
 
 // An answer from shared tables is made from released answers alone, so it may be made before its
-// job is logged. The job's record then keeps it, and a retry reads it there.
+// job is logged. The job's record then keeps it or names it, and a retry reads it from there.
 
 const (
 	// A node's list of purchases may be listLife old, or missLife if the job would have to pay and no order for it is unfilled.
 	listLife, missLife = time.Minute, 100 * time.Millisecond
 	// For up to freshWait after a load, a job waits for that load's shared tables.
 	freshWait = 2 * time.Second
-	// An answer above leastPackedBytes is compressed. If it is still above mostDerivedBytes, its job pays.
-	leastPackedBytes, mostDerivedBytes = 4 << 10, query.MostKeptBytes
 	// matchTimePerDay is for 30 shared tables.
 	matchTimePerDay = 2 * time.Microsecond
 
 	sharedNote = "This answer is worked out from shared tables, at no cost."
 )
-
-// answerPacker cannot fail with these options.
-var answerPacker, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(mostDerivedBytes))
 
 // sharedQuestion returns nil if the job may not be answered from shared tables, or no shared table could answer it.
 func (p prepared) sharedQuestion(user *catalog.User, request apitypes.JobRequest) *query.Question {
@@ -125,9 +119,9 @@ func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
 }
 
 // derive answers a job from shared tables, or returns nil if it is to go on as any other job.
-func (s *Service) derive(ctx context.Context, p prepared, question *query.Question) (*client.Derived, error) {
-	_, derived, err := s.deriveIf(ctx, p, question, (*stock.Match).Suffices)
-	return derived, err
+func (s *Service) derive(ctx context.Context, p prepared, question *query.Question) (*freeAnswer, error) {
+	_, free, err := s.deriveIf(ctx, p, question, (*stock.Match).Suffices)
+	return free, err
 }
 
 // mayMissPurchases reports whether a question that derive has just failed to answer may yet be free, since some purchases could not be read or listed.
@@ -149,8 +143,8 @@ func (s *Service) mayMissPurchases(p prepared, question *query.Question) bool {
 	return unfilled.First <= unfilled.Last && !isListed(unfilled)
 }
 
-// deriveIf returns the best match that can be read, if any. If that is wanted, it also returns its answer, unless that is too large.
-func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Question, isWanted func(*stock.Match) bool) (*stock.Match, *client.Derived, error) {
+// deriveIf returns the best match that can be read, if any. If that is wanted, it also returns its answer, unless that cannot be kept.
+func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Question, isWanted func(*stock.Match) bool) (*stock.Match, *freeAnswer, error) {
 	const tries = 2 // the second does without the purchases that could not be read
 	for range tries {
 		restores := client.RestoresOf(s.Catalog.View())
@@ -159,37 +153,26 @@ func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Ques
 			return m, nil, nil
 		}
 		if totals, err := s.stock.Totals(s.ctx, m); err == nil {
-			derived, err := s.deriveFrom(ctx, p, m, totals)
-			if derived != nil {
-				derived.Restores = restores
+			free, err := s.deriveFrom(ctx, p, m, totals)
+			if free != nil {
+				free.derived.Restores = restores
 			}
-			return m, derived, err
+			return m, free, err
 		}
 	}
 	return nil, nil, nil
 }
 
-func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []query.Totals) (*client.Derived, error) {
+func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []query.Totals) (free *freeAnswer, err error) {
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
-	err := s.Admission.Cores.Compute(ctx, m.Time, func() {
+	err = s.Admission.Cores.Compute(ctx, m.Time, func() {
 		derived.Purchases, derived.Keys = m.Names()
-		derived = holding(derived, m.Release(totals, append(dataNotes(p.dataset, p.Plan), sharedNote)...))
+		free = newFreeAnswer(p.dataset, derived, m.Release(totals, append(dataNotes(p.dataset, p.Plan), sharedNote)...), m.ChargedMillis())
 	})
-	if err != nil {
+	if err != nil || len(derived.Purchases) > mostDerivedBytes || free.isLarge() && !storesFreeAnswers(s.Catalog.View()) {
 		return nil, err
 	}
-	return derived, nil
-}
-
-// holding puts an answer in a job's record. It returns nil if that would be too large.
-func holding(derived *client.Derived, answer []byte) *client.Derived {
-	if derived.Answer = answer; len(answer) > leastPackedBytes {
-		derived.Answer, derived.Compressed = answerPacker.EncodeAll(answer, nil), true
-	}
-	if len(derived.Answer)+len(derived.Purchases) > mostDerivedBytes {
-		return nil
-	}
-	return derived
+	return free, nil
 }
 
 // answerWaiting tries every job that waits for a dataset's budget against its shared tables.
@@ -229,10 +212,14 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) error 
 	}
 	planned := p.request(user, waiting.ID)
 	planned.Text = waiting.Text
-	if planned.Derived, err = s.derive(ctx, p, question); planned.Derived == nil {
+	free, err := s.derive(ctx, p, question)
+	if free == nil {
 		if err == nil && s.mayMissPurchases(p, question) {
 			return errNoAnswer
 		}
+		return err
+	}
+	if err := free.addTo(ctx, planned, &s.Config); err != nil {
 		return err
 	}
 	// The home takes the answer only if no update has changed the question.

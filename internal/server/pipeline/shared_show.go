@@ -106,14 +106,15 @@ func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prep
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		return nil, err
 	}
-	isTried := func(m *stock.Match) bool { return m.Suffices() || p.Work.AnswerBytes > mostDerivedBytes }
-	m, derived, err := s.deriveIf(ctx, p, question, isTried)
+	mayBeTooLarge := p.Work.AnswerBytes > mostDerivedBytes && !storesFreeAnswers(s.Catalog.View())
+	isTried := func(m *stock.Match) bool { return m.Suffices() || mayBeTooLarge }
+	m, free, err := s.deriveIf(ctx, p, question, isTried)
 	switch {
 	case err != nil:
 		return nil, err
 	case m == nil:
 		quote.NotFree = s.whyNoMatch(p, question)
-	case derived == nil && isTried(m):
+	case free == nil && isTried(m):
 		quote.NotFree = "Its answer is too large to be given from shared tables. Ask for fewer groups or days at a time."
 	case !m.Suffices():
 		quote.NotFree = "The shared tables of these days are less accurate than it asks."

@@ -104,14 +104,15 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		return found(s.Ledger.Earlier(deciding, user, planned, err))
 	}
 	question := p.sharedQuestion(user, request)
-	if planned.Derived, err = s.derive(deciding, p, question); err != nil {
+	free, err := s.derive(deciding, p, question)
+	if err != nil {
 		return job{}, err
 	}
-	planned.AwaitsFree = planned.Derived == nil && s.mayMissPurchases(p, question)
+	planned.AwaitsFree = free == nil && s.mayMissPurchases(p, question)
 	if client.HasClosed(ctx) {
 		return job{}, ErrClosed
 	}
-	stored, err := s.decideOrExcerpt(deciding, user, p, planned)
+	stored, err := s.decideOrExcerpt(deciding, user, p, planned, free)
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}
@@ -125,9 +126,17 @@ func paysFor(stored *client.Job, planned *client.Request) bool {
 }
 
 // decide has the home decide a job, unless it could not be stored, or could neither be finished nor wait.
-// In those cases the home may still have it from an earlier try.
-func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (*client.Job, error) {
+// In those cases the home may still have it from an earlier try. The free answer may be nil.
+func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, request *client.Request, free *freeAnswer) (*client.Job, error) {
 	if err := s.Admission.MayStore(ctx); err != nil {
+		return s.Ledger.Earlier(ctx, user, request, err)
+	}
+	if free.isLarge() { // so that a retry stores nothing
+		if earlier, err := s.Ledger.Earlier(ctx, user, request, nil); err != nil || earlier != nil && earlier.State != client.Waiting {
+			return earlier, err
+		}
+	}
+	if err := free.addTo(ctx, request, &s.Config); err != nil {
 		return s.Ledger.Earlier(ctx, user, request, err)
 	}
 	submit := s.Ledger.Submit

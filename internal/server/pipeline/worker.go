@@ -47,3 +47,7 @@ func (w worker) Alarm(analyst uint32, id string) {
 func keyOf(answer client.StoredAnswer) answerstore.Key {
 	return answerstore.Key{Millis: answer.Millis, SHA256: answer.SHA256, Stripe: answer.Stripe}
 }
+
+func storedAs(kept answerstore.Stored, answerBytes int) client.StoredAnswer {
+	return client.StoredAnswer{Millis: kept.Millis, SHA256: kept.SHA256, Stripe: kept.Stripe, Bytes: answerBytes, InVault: kept.InVault}
+}

@@ -98,6 +98,14 @@ func (m *Match) Names() (purchases []byte, keys []uint64) {
 	return receipt.AppendPurchases(nil, named), keys
 }
 
+// ChargedMillis returns the time of the newest purchase that the match reads.
+func (m *Match) ChargedMillis() (newest int64) {
+	for _, p := range m.purchases {
+		newest = max(newest, p.answer.Millis)
+	}
+	return newest
+}
+
 // Totals returns the cells of each of a match's places. After an error, the next Match does without those that could not be read.
 func (s *Stock) Totals(ctx context.Context, m *Match) ([]query.Totals, error) {
 	totals := make([]query.Totals, len(m.purchases))

@@ -2,6 +2,7 @@ package answerstore
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,38 @@ func (s *Store) pack(writes []*write) {
 			w.inVault = true
 		}
 	}
+}
+
+// ErrNotInVault means that the vault did not take an answer which must not be stored without it.
+var ErrNotInVault = errors.New("the vault did not take the answer")
+
+// PutVaultFirst is Put for an answer that could not be computed again. If there is a vault, no node gets the answer before that has it.
+// The key and the pack follow from the time and the bytes alone, so a repeat through any node adds no copy.
+func (s *Store) PutVaultFirst(ctx context.Context, millis int64, answer []byte) (Stored, error) {
+	key, result := Key{Millis: millis}, make(chan error, 1)
+	w := &write{end: func(err error) { result <- err }}
+	err := s.config.Cores.Compute(ctx, time.Duration(len(answer))*packTime, func() {
+		key.SHA256 = sha256.Sum256(answer)
+		key.Stripe = 1 + uint16(key.SHA256[0])
+		w.record = newRecord(key.recordKey(), answer)
+	})
+	if err != nil {
+		return Stored{}, err
+	}
+	if w.inVault = s.config.Catalog.View().Vault != nil; w.inVault {
+		if err = s.config.Vault.Outage(); err == nil {
+			err = writePacks(ctx, s.config.Vault, []record{w.record})
+		}
+		if err != nil {
+			return Stored{}, fmt.Errorf("%w: %w", ErrNotInVault, err)
+		}
+	}
+	s.Hurry()
+	s.enqueue(w)
+	if err := s.await(ctx, result); err != nil {
+		return Stored{}, err
+	}
+	return Stored{key, len(w.record), w.inVault}, nil
 }
 
 // getFromVault returns an answer, or vault.ErrNotFound if there is no vault or it has no sound copy.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/tally"
 	"ration/internal/vault"
 )
@@ -166,4 +167,40 @@ func TestAnAnswerIsPutAgainOnlyOnceTheVaultHasIt(t *testing.T) {
 	if missing, err := CheckVault(t.Context(), c.vault, c.list()); missing.Count > 0 || err != nil {
 		t.Errorf("the vault lacks it: %v", err)
 	}
+}
+
+func TestAnAnswerWithNoSeedIsInTheVaultFirstAndOnlyOnce(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.attach()
+	answer := []byte(`{"rows":[]}`)
+	put := func(node transport.NodeID) (stored Stored, err error) {
+		err = c.despiteFalseAlarms(node, func() error {
+			stored, err = c.stores[node].PutVaultFirst(t.Context(), 1000, answer)
+			return err
+		})
+		return stored, err
+	}
+	c.vault.SetFault(vaultIsDown)
+	if _, err := put(1); !errors.Is(err, ErrNotInVault) {
+		t.Fatalf("in an outage: %v", err)
+	}
+	c.vault.SetFault(nil)
+	first, err := put(1)
+	must(t, err)
+	if again, err := put(2); err != nil || again != first || !first.InVault {
+		t.Fatalf("it is stored as %+v, and then as %+v, with %v", first, again, err)
+	}
+	packs := 0
+	for range c.vault.List(t.Context(), vaultFolder) {
+		packs++
+	}
+	if packs != 1 {
+		t.Errorf("the vault has %d packs", packs)
+	}
+	c.answers[first.Key] = answer
+	c.vault.SetFault(vaultIsDown)
+	c.getAll(3)
+	c.vault.SetFault(nil)
+	c.loseAllDisks()
+	c.getAll(3)
 }

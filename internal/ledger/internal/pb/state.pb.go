@@ -666,7 +666,12 @@ type Derived struct {
 	// In place of purchases: the job whose whole answer it is an excerpt of.
 	Original *JobKey `protobuf:"bytes,6,opt,name=original,proto3" json:"original,omitempty"`
 	// How many restores all shards had had when the purchases were listed. It is absent while some node has release 0.4.0.
-	Restores      *uint32 `protobuf:"varint,7,opt,name=restores,proto3,oneof" json:"restores,omitempty"`
+	Restores *uint32 `protobuf:"varint,7,opt,name=restores,proto3,oneof" json:"restores,omitempty"`
+	// In place of answer, if that is too large for a record: its key in the answer store. Only the fields that
+	// Stored fills in are set, and charged_millis. It is absent while some node has release 0.5.0.
+	Stored *Draw `protobuf:"bytes,8,opt,name=stored,proto3" json:"stored,omitempty"`
+	// The vault took that answer before its job was sent.
+	InVault       bool `protobuf:"varint,9,opt,name=in_vault,json=inVault,proto3" json:"in_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +753,20 @@ func (x *Derived) GetRestores() uint32 {
 		return *x.Restores
 	}
 	return 0
+}
+
+func (x *Derived) GetStored() *Draw {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Derived) GetInVault() bool {
+	if x != nil {
+		return x.InVault
+	}
+	return false
 }
 
 // SharedUse counts the jobs that a shared table has helped to answer.
@@ -4440,7 +4459,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"moved_from\x18= \x01(\rH\x00R\tmovedFrom\x88\x01\x01\x12\x12\n" +
 	"\x04mark\x18< \x01(\rR\x04mark\x12\x14\n" +
 	"\x05cells\x18> \x01(\rR\x05cellsB\r\n" +
-	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xff\x01\n" +
+	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xc7\x02\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4450,7 +4469,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\x06R\x04keys\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x121\n" +
 	"\boriginal\x18\x06 \x01(\v2\x15.ration.ledger.JobKeyR\boriginal\x12\x1f\n" +
-	"\brestores\x18\a \x01(\rH\x00R\brestores\x88\x01\x01B\v\n" +
+	"\brestores\x18\a \x01(\rH\x00R\brestores\x88\x01\x01\x12+\n" +
+	"\x06stored\x18\b \x01(\v2\x13.ration.ledger.DrawR\x06stored\x12\x19\n" +
+	"\bin_vault\x18\t \x01(\bR\ainVaultB\v\n" +
 	"\t_restores\"1\n" +
 	"\tSharedUse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
@@ -4833,77 +4854,78 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	48, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
 	48, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
 	4,  // 8: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
-	49, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 10: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 11: ration.ledger.Record.state:type_name -> ration.ledger.State
-	10, // 12: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
-	14, // 13: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	11, // 14: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 15: ration.ledger.Record.original:type_name -> ration.ledger.JobKey
-	2,  // 16: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	9,  // 17: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 18: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 19: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 20: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	17, // 21: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	19, // 22: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
-	2,  // 23: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	21, // 24: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
-	22, // 25: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	47, // 26: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
-	25, // 27: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	16, // 28: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	37, // 29: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	43, // 30: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	21, // 31: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	50, // 32: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
-	14, // 33: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 34: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	40, // 35: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
-	28, // 36: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	31, // 37: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 38: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	35, // 39: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 40: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 41: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 42: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	36, // 43: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	42, // 44: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	29, // 45: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	32, // 46: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	33, // 47: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 48: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	46, // 49: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	4,  // 50: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
-	50, // 51: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
-	5,  // 52: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 53: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 54: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 55: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 56: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 57: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 58: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 59: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 60: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	34, // 61: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 62: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	32, // 63: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 64: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 65: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	39, // 66: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	38, // 67: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	37, // 68: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	43, // 69: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	41, // 70: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	40, // 71: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
-	51, // 72: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	45, // 73: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	47, // 74: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	10, // 9: ration.ledger.Derived.stored:type_name -> ration.ledger.Draw
+	49, // 10: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 11: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 12: ration.ledger.Record.state:type_name -> ration.ledger.State
+	10, // 13: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
+	14, // 14: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	11, // 15: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 16: ration.ledger.Record.original:type_name -> ration.ledger.JobKey
+	2,  // 17: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	9,  // 18: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 19: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 20: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 21: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	17, // 22: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
+	19, // 23: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
+	2,  // 24: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
+	21, // 25: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
+	22, // 26: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
+	47, // 27: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	25, // 28: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	16, // 29: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	37, // 30: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	43, // 31: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	21, // 32: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
+	50, // 33: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	14, // 34: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 35: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	40, // 36: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
+	28, // 37: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	31, // 38: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 39: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	35, // 40: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 41: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 42: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 43: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	36, // 44: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	42, // 45: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	29, // 46: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	32, // 47: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	33, // 48: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 49: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	46, // 50: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	4,  // 51: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
+	50, // 52: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	5,  // 53: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 54: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 55: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 56: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 57: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 58: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 59: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 60: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 61: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	34, // 62: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 63: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	32, // 64: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 65: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 66: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	39, // 67: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	38, // 68: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	37, // 69: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	43, // 70: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	41, // 71: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	40, // 72: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
+	51, // 73: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	45, // 74: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	47, // 75: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
