@@ -191,7 +191,8 @@ func TestAnAnswerWithNoSeedIsInTheVaultFirstAndOnlyOnce(t *testing.T) {
 		t.Fatalf("it is stored as %+v, and then as %+v, with %v", first, again, err)
 	}
 	packs := 0
-	for range c.vault.List(t.Context(), vaultFolder) {
+	for _, err := range c.vault.List(t.Context(), vaultFolder) {
+		must(t, err)
 		packs++
 	}
 	if packs != 1 {
