@@ -108,7 +108,7 @@ func (a *attempt) missShard(shard int) {
 func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key], a.reuses, a.whole = a, job.Reuse, wholeKeyOf(job)
-	a.unreadable = !job.Reuse && l.unreadable[string(job.Fingerprint)]
+	a.unreadable = !job.Reuse && l.unreadable.hasAnswerTo(job)
 	a.startedAt, a.awaited = l.now, 1
 	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
 		l.claimID(a, job)

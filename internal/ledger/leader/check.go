@@ -218,6 +218,7 @@ func (c *check) takeExcerpt(finding ledger.Finding, whole *pb.Record, search *pb
 	switch known := &c.note().checked; {
 	case finding != ledger.Stands:
 		c.unread = append(c.unread, whole.Job.Key())
+		c.unreadable.add(search.Fingerprints...)
 	case c.job.Derived == nil:
 		known.useless = append(known.useless, whole.Job.Key())
 	default:

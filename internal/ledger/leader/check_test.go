@@ -163,6 +163,19 @@ func TestAJobWhoseWholeAnswerIsOutOfReachEndsFreeAndKeepsNoOtherOut(t *testing.T
 	c.wantRefusedForFree(job)
 }
 
+func TestAWholeAnswerThatIsBoughtAgainTakesAnUnreadableOnesPlace(t *testing.T) {
+	c, job := queueBeforeWholes(t, 0, "first")
+	c.unreadable = true
+	c.unlockEarly(1_000_000)
+	c.run(10 * time.Second)
+	c.buyWhole("whole")
+	c.unreadable = false
+	c.run(10 * time.Second)
+	if record := c.record(job); record.State != pb.State_STATE_REUSED || record.Original.GetId() != "whole" {
+		t.Errorf("the record is %v", record)
+	}
+}
+
 func TestAJobThatWaitedThroughAnUpgradeIsMendedOrEndsUncharged(t *testing.T) {
 	c := newCluster(t, 2, locked())
 	kept, dropped := newJob("kept", 0, 40, 500), newJob("dropped", 41, 50, 500)

@@ -123,19 +123,36 @@ func (l *leader) hasWaitedLongForFree(a *attempt) bool {
 // unreadableAnswers is a set of fingerprints. A job that pays for such a question, with reuse off, takes the unreadable answer's place.
 type unreadableAnswers map[string]bool
 
-// set says whether the answer to an attempt's question is unreadable. Forgetting one costs only another refusal.
-func (u unreadableAnswers) set(a *attempt, isUnreadable bool) {
+// add notes some fingerprints. Forgetting one costs only another refusal.
+func (u unreadableAnswers) add(fingerprints ...[]byte) {
 	const most = 4096
-	if !isUnreadable && len(u) == 0 {
-		return
-	}
 	if len(u) >= most {
 		clear(u)
 	}
-	if question := string(pb.Decode[pb.Job](a.encoded).Fingerprint); isUnreadable {
-		u[question] = true
-	} else {
-		delete(u, question)
+	for _, fingerprint := range fingerprints {
+		u[string(fingerprint)] = true
+	}
+}
+
+// hasAnswerTo reports whether a job's answer would be filed beside an unreadable one, for its own question or as a whole.
+func (u unreadableAnswers) hasAnswerTo(job *pb.Job) bool {
+	has := func(fingerprint []byte) bool { return u[string(fingerprint)] }
+	return has(job.Fingerprint) || slices.ContainsFunc(job.Whole.GetFingerprints(), has)
+}
+
+// set says whether the answer to an attempt's question is unreadable.
+func (u unreadableAnswers) set(a *attempt, isUnreadable bool) {
+	if !isUnreadable && len(u) == 0 {
+		return
+	}
+	job := pb.Decode[pb.Job](a.encoded)
+	if isUnreadable {
+		u.add(job.Fingerprint)
+		return
+	}
+	delete(u, string(job.Fingerprint))
+	for _, fingerprint := range job.Whole.GetFingerprints() {
+		delete(u, string(fingerprint))
 	}
 }
 
