@@ -107,8 +107,11 @@ func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, 
 
 // loadNeedsVault explains a failure of the vault to a steward, who may not see its cause.
 func (s *Store) loadNeedsVault(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil || errors.Is(err, ErrUnavailable) {
+	if err == nil || errors.Is(err, ErrUnavailable) {
 		return err
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
 	s.config.Logger.Warn("cannot copy a load to the vault", "error", err)
 	return errVaultOutage

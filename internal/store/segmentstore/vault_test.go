@@ -35,6 +35,10 @@ func TestALoadIsConfirmedOnlyWithItsParcelsInTheVault(t *testing.T) {
 				c.t.Errorf("in an outage: %v", err)
 			}
 		}
+		left, leave := context.WithCancel(s.ctx)
+		if leave(); !errors.Is(s.loadNeedsVault(left, syscall.ECONNRESET), context.Canceled) {
+			c.t.Error("a load whose sender has left is given the vault's own error, which a node logs as its failure")
+		}
 		c.vault.SetFault(nil)
 		c.must(c.finish(1, load))
 		if live, lost, err := c.checkVault(); live != len(load.Parcels) || lost != nil || err != nil {
