@@ -29,6 +29,18 @@ func (p *Program) DerivedTable() *schema.Schema {
 	return &schema.Schema{Columns: each(p.Columns, func(c Column) schema.Column { return schema.Column{Type: schema.Integer, Max: int64(c.Size) - 1} })}
 }
 
+// Result returns the scan whose partials hold a valid program's results, as Checked.Result does.
+func (p *Program) Result() (*scan.Checked, error) {
+	counted := *p.Scan
+	counted.Measures = slices.Clone(counted.Measures)
+	for i, m := range counted.Measures {
+		if m.Kind == scan.Distinct {
+			counted.Measures[i].Kind = scan.Count
+		}
+	}
+	return scan.Check(p.DerivedTable(), &counted)
+}
+
 // coded yields the derived table.
 func (c *compiler) coded(p *Program) (*step, codes) {
 	days := p.Scan.Days
@@ -73,18 +85,13 @@ func (c *compiler) output(p *Program) (*output, error) {
 	o := &output{rows: rows, groups: p.Scan.Groups()}
 	c.limit(o, p.Limits)
 
-	counted := *p.Scan
-	counted.Measures = slices.Clone(counted.Measures)
-	for i, m := range p.Scan.Measures {
-		if m.Kind == scan.Distinct {
-			counted.Measures[i].Kind = scan.Count
-		}
+	for _, m := range p.Scan.Measures {
 		o.measures = append(o.measures, c.measure(m, sizes, rows.shape))
 		o.bytes += int64(o.groups) * int64(16*m.BinCount()+4)
 	}
 	c.time(rows.rows, int64(len(o.measures))*2*loopTime+c.accesses(int64(len(o.measures)), o.bytes))
 	var err error
-	o.result, err = scan.Check(p.DerivedTable(), &counted)
+	o.result, err = p.Result()
 	return o, err
 }
 

@@ -84,15 +84,26 @@ func (c *Calculator) multiply(x, y sum, r cohort.Range) sum {
 		a, b = b, a
 	}
 	product := c.add(sumOf(a).times(b.Least), sumOf(b.Plus(-b.Least)).times(a.Least))
-	for i := range b.Bits.Width() {
-		row := term{c.b.Mask(b.Bits.Bit(i), a.Bits), 1 << i}
-		if a.Bits.Same(b.Bits) { // a square has each pair of different bits twice
-			above := c.b.Mask(a.Bits.Bit(i), a.Bits.Bits(i+1, a.Bits.Width()))
-			row = term{circuit.Join(a.Bits.Bit(i), circuit.No, above), 1 << (2 * i)}
-		}
-		product.terms = append(slices.Clip(product.terms), row)
-	}
+	product.terms = append(slices.Clip(product.terms), c.partialProducts(a.Bits, b.Bits)...)
 	return product.between(r.Least, r.Most)
+}
+
+// partialProducts returns terms that add up to x times y, one for each bit of y.
+func (c *Calculator) partialProducts(x, y circuit.Value) []term {
+	terms := make([]term, y.Width())
+	for i := range terms {
+		if x.Same(y) { // a square has each pair of different bits twice
+			terms[i] = term{circuit.Join(x.Bit(i), circuit.No, c.b.Mask(x.Bit(i), x.Bits(i+1, x.Width()))), 1 << (2 * i)}
+		} else {
+			terms[i] = term{c.b.Mask(y.Bit(i), x), 1 << i}
+		}
+	}
+	return terms
+}
+
+// Square squares an unsigned value of up to 32 bits, which may give more than an Int can hold.
+func (c *Calculator) Square(x circuit.Value) circuit.Value {
+	return c.addUp(c.partialProducts(x, x), 0, 2*x.Width())
 }
 
 // settle records a sum's gates.
