@@ -7,9 +7,12 @@ type operation uint8
 
 const (
 	opZero      operation = iota
-	opInput               // bit index of the plane called ref
+	opInput               // bit index of planes[ref]
 	opGate                // a function of up to three args, row by row
-	opRunning             // row 0 is 0, and row r+1 is a function of row r and of row r of two args
+	opRunning             // a function of its own row before, or 0, and of two args
+	opPrevious            // the arg's row before, or 0
+	opSwapLanes           // the first arg from the lanes whose numbers differ in bit index, which the second arg has
+	opFold                // like opRunning, but only its last row can be read
 	opStack               // the rows of all args, of which lengths[ref] has the numbers
 	opSort                // for each pair of networks[ref], whether it changes places when args are the key
 	opSorted              // bit index of the key after the opSort that is its arg
@@ -19,7 +22,11 @@ const (
 	opLoop                // runs loops[ref], and has no rows
 	opFinal               // bit index of the state of the opLoop that is its arg, after the last round
 	opCollected           // bit index of what each round of that loop yields
-	opCount               // adds to the total called ref; the first index args are one value, and the rest the other
+	opLookup              // lookups[ref] of the number whose bits are the args
+	opLooked              // bit index of the result of the opLookup that is its arg
+	opCount               // adds to totals[ref]; the first index args are one value, and the rest the other
+	opHistogram           // adds to totals[ref] by sorting; the first index args are the key, and the rest are counted
+	opOutput              // writes its arg to bit index of planes[ref]; only this package's own circuits have it
 )
 
 // A node computes one bit of some rows. Its args come from earlier nodes.
@@ -27,7 +34,7 @@ type node struct {
 	op         operation
 	table      Table
 	scope      int32 // the innermost loop whose rounds it depends on, or 0
-	rows       int32
+	rows       int
 	ref, index int32
 	args       []wire
 }
@@ -41,40 +48,55 @@ type Builder struct {
 	open     int32   // the innermost loop whose body is being recorded
 	lengths  [][]int32
 	networks []*network
-	planes   map[int][2]int // each input's rows and bits
-	totals   map[int][2]int // each total's two sizes
+	lookups  []*lookupProgram
+	planes   []port
+	totals   []port
 }
 
 // NewBuilder returns an empty Builder.
 func NewBuilder() *Builder {
 	return &Builder{
 		nodes: append(make([]node, 0, 128), node{rows: 1}), known: make([]int32, 256),
-		loops: []*loop{{}}, planes: map[int][2]int{}, totals: map[int][2]int{},
+		loops: []*loop{{}},
 	}
 }
 
 // Input returns the plane that has a position among those that Run is given.
 func (b *Builder) Input(plane, rows, width int) Value {
-	agree(b.planes, plane, [2]int{rows, width})
+	ref := declare(&b.planes, port{name: plane, rows: rows, width: width})
 	return makeValue(rows, width, func(bit int) wire {
-		return b.shared(node{op: opInput, rows: int32(rows), ref: int32(plane), index: int32(bit)})
+		return b.shared(node{op: opInput, rows: rows, ref: ref, index: int32(bit)})
 	})
 }
 
-func agree(sizes map[int][2]int, name int, size [2]int) {
-	if old, ok := sizes[name]; ok && old != size {
+// A port is a plane or a total, with the caller's number for it. A total's rows are the bits of its first value.
+type port struct {
+	name, rows, width int
+	sorts             bool // the total is a histogram that a sorter counts
+}
+
+// declare returns a port's position in a list, and adds it if it is new.
+func declare(ports *[]port, p port) int32 {
+	at := slices.IndexFunc(*ports, func(old port) bool { return old.name == p.name })
+	if at < 0 {
+		at, *ports = len(*ports), append(*ports, p)
+	} else if (*ports)[at] != p {
 		panic("circuit: one plane or total has two sizes")
 	}
-	sizes[name] = size
+	return int32(at)
+}
+
+// output writes a value to a plane that the circuit does not read.
+func (b *Builder) output(plane int, x Value) {
+	ref := declare(&b.planes, port{name: plane, rows: x.rows, width: x.Width()})
+	for bit, w := range x.wires {
+		b.add(node{op: opOutput, rows: x.rows, ref: ref, index: int32(bit)}, w)
+	}
 }
 
 // add records a node, and returns all of its rows.
 func (b *Builder) add(n node, args ...wire) wire {
-	if len(b.spare) < len(args) {
-		b.spare = make([]wire, max(512, len(args)))
-	}
-	n.args, b.spare = b.spare[:len(args):len(args)], b.spare[len(args):]
-	copy(n.args, args)
+	n.args = b.keep(args)
 	for _, arg := range args {
 		scope := b.nodes[arg.node].scope
 		if b.loops[scope].closed {
@@ -86,8 +108,18 @@ func (b *Builder) add(n node, args ...wire) wire {
 	return b.whole(int32(len(b.nodes) - 1))
 }
 
+// keep copies args to memory that lasts.
+func (b *Builder) keep(args []wire) (kept []wire) {
+	if len(b.spare) < len(args) {
+		b.spare = make([]wire, max(512, len(args)))
+	}
+	kept, b.spare = b.spare[:len(args):len(args)], b.spare[len(args):]
+	copy(kept, args)
+	return kept
+}
+
 func (b *Builder) whole(id int32) wire {
-	return wire{node: id, step: 1}.every(0, 1, int(b.nodes[id].rows))
+	return wire{node: id, step: 1}.every(0, 1, b.nodes[id].rows)
 }
 
 // shared is add, unless an equal node is there already.

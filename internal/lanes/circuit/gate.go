@@ -1,15 +1,19 @@
 package circuit
 
-import "fmt"
+import (
+	"fmt"
+
+	"ration/internal/lanes/circuit/internal/kernel"
+)
 
 // A Table is the truth table of a function of three bits. Write it as that function of A, B and C, such as A&B | ^C.
-type Table uint8
+type Table = kernel.Table
 
 // The tables of the functions that return one operand.
 const (
-	A Table = 0xf0
-	B Table = 0xcc
-	C Table = 0xaa
+	A = kernel.A
+	B = kernel.B
+	C = kernel.C
 )
 
 const (
@@ -17,22 +21,6 @@ const (
 	majority = A&B | A&C | B&C
 	parity   = A ^ B ^ C
 )
-
-// of applies the function to each bit of three tables.
-func (t Table) of(a, b, c Table) Table {
-	bit := func(i int) Table { return -(t >> i & 1) }
-	pick := func(s, yes, no Table) Table { return s&yes | no&^s }
-	return pick(a,
-		pick(b, pick(c, bit(7), bit(6)), pick(c, bit(5), bit(4))),
-		pick(b, pick(c, bit(3), bit(2)), pick(c, bit(1), bit(0))))
-}
-
-// uses reports whether the function depends on its operand at a position.
-func (t Table) uses(position int) bool {
-	return (t>>(4>>position)^t)&^operands[position] != 0
-}
-
-var operands = [3]Table{A, B, C}
 
 func (w wire) before(other wire) bool {
 	if w.node != other.node {
@@ -50,7 +38,7 @@ func (b *Builder) gate(rows int, table Table, x, y, z wire) wire {
 	var args [3]wire
 	count := 0
 	for i, w := range given {
-		if w = w.plain(); w == zero || w == args[0] || w == args[1] || !table.uses(i) {
+		if w = w.plain(); w == zero || w == args[0] || w == args[1] || !table.Uses(i) {
 			continue
 		}
 		at := count
@@ -64,17 +52,15 @@ func (b *Builder) gate(rows int, table Table, x, y, z wire) wire {
 	for i, w := range given {
 		for at, arg := range args[:count] {
 			if arg == w.plain() {
-				tables[i] = operands[at]
+				tables[i] = kernel.Operands[at]
 			}
 		}
-		if w.inverted {
-			tables[i] = ^tables[i]
-		}
+		tables[i] = w.sign(tables[i])
 	}
-	table = table.of(tables[0], tables[1], tables[2])
+	table = table.Of(tables[0], tables[1], tables[2])
 	forwards, backwards := false, false
 	for at, arg := range args[:count] {
-		if !table.uses(at) {
+		if !table.Uses(at) {
 			return b.gate(rows, table, args[0], args[1], args[2])
 		}
 		forwards, backwards = forwards || arg.step > 0, backwards || arg.step < 0
@@ -92,7 +78,7 @@ func (b *Builder) gate(rows int, table Table, x, y, z wire) wire {
 		if !forwards {
 			rows = 1
 		}
-		result = b.shared(node{op: opGate, table: table, rows: int32(rows)}, args[:count]...)
+		result = b.shared(node{op: opGate, table: table, rows: rows}, args[:count]...)
 	}
 	result.inverted = inverted
 	return result
@@ -165,4 +151,12 @@ func (b *Builder) OneHot(mask, x Value, count int) Value {
 func (w wire) is(set bool) wire {
 	w.inverted = w.inverted == set
 	return w
+}
+
+// sign inverts a table if the wire is inverted.
+func (w wire) sign(t Table) Table {
+	if w.inverted {
+		return ^t
+	}
+	return t
 }

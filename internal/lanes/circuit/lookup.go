@@ -2,7 +2,9 @@ package circuit
 
 import (
 	"math/bits"
+	"slices"
 	"sort"
+	"sync"
 )
 
 // A Span gives the numbers from First to Last, both included, a Value.
@@ -13,6 +15,9 @@ type Span struct{ First, Last, Value uint64 }
 type Lookup struct {
 	spans []Span
 	width int
+
+	mutex    sync.Mutex
+	programs map[int]*lookupProgram // by the width of the number
 }
 
 // NewLookup returns the function that is 0 outside some spans, which must ascend and be disjoint.
@@ -23,12 +28,46 @@ func NewLookup(spans []Span, width int) *Lookup {
 			panic("circuit: a lookup's spans are out of order, or a value is too wide")
 		}
 	}
-	return &Lookup{spans, width}
+	return &Lookup{spans: spans, width: width, programs: map[int]*lookupProgram{}}
 }
+
+// A function with at most fewSpans spans, or of at most fewBits bits, is cheapest as plain gates.
+const (
+	fewSpans = 12
+	fewBits  = 6
+)
 
 // Look applies a public function to x, which has at most 64 bits.
 func (b *Builder) Look(l *Lookup, x Value) Value {
-	return b.decide(l.spans, x, 0, x.Width()).Bits(0, l.width).Broadcast(x.rows)
+	x = x.Trimmed()
+	if _, constant := x.Constant(); constant || len(l.spans) <= fewSpans || x.Width() <= fewBits {
+		return b.decide(l.spans, x, 0, x.Width()).Bits(0, l.width).Broadcast(x.rows)
+	}
+	program := l.program(x.Width())
+	ref := slices.Index(b.lookups, program)
+	if ref < 0 {
+		ref, b.lookups = len(b.lookups), append(b.lookups, program)
+	}
+	rows := 1
+	if slices.ContainsFunc(x.wires, func(w wire) bool { return w.step != 0 }) {
+		rows = x.rows
+	}
+	all := b.shared(node{op: opLookup, rows: rows, ref: int32(ref)}, x.wires...)
+	return makeValue(rows, l.width, func(bit int) wire {
+		if index, used := slices.BinarySearch(program.results, bit); used {
+			return b.shared(node{op: opLooked, rows: rows, index: int32(index)}, all)
+		}
+		return zero
+	}).Broadcast(x.rows)
+}
+
+func (l *Lookup) program(width int) *lookupProgram {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.programs[width] == nil {
+		l.programs[width] = planLookup(l.spans, width, l.width)
+	}
+	return l.programs[width]
 }
 
 // decide looks up the numbers that differ from base only in their low bits.

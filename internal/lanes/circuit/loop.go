@@ -6,6 +6,7 @@ type loop struct {
 	states                 []wire // opState nodes
 	initial, next, yielded []wire
 	yieldedRows            int
+	firstNode, node        int32 // the body's nodes lie between these, and the second is the opLoop
 	closed                 bool
 }
 
@@ -17,26 +18,27 @@ type loop struct {
 // The body may use values from outside, count, and hold loops. What does not depend on the round is computed once,
 // but a count in the body adds in each round. No value that depends on the round may be used after the body returns.
 func (b *Builder) Loop(over, initial Value, body func(state, row Value) (next, yield Value)) (final, yielded Value) {
-	l := &loop{rounds: over.rows, initial: initial.wires}
+	l := &loop{rounds: over.rows, initial: initial.wires, firstNode: int32(len(b.nodes))}
 	id, outer := int32(len(b.loops)), b.open
 	b.loops, b.open = append(b.loops, l), id
 	state := makeValue(initial.rows, initial.Width(), func(bit int) wire {
-		return b.add(node{op: opState, scope: id, rows: int32(initial.rows), ref: id, index: int32(bit)})
+		return b.add(node{op: opState, scope: id, rows: initial.rows, ref: id, index: int32(bit)})
 	})
 	row := makeValue(1, over.Width(), func(bit int) wire {
 		if w := over.wires[bit]; w.step == 0 {
 			return w
 		}
-		return b.add(node{op: opRow, scope: id, rows: 1, ref: id}, over.wires[bit])
+		return b.add(node{op: opRow, scope: id, rows: 1, ref: id}, over.wires[bit].plain()).is(!over.wires[bit].inverted)
 	})
 	next, yield := body(state, row)
 	l.states, l.next = state.wires, next.Broadcast(initial.rows).Bits(0, initial.Width()).wires
 	l.yielded, l.yieldedRows = yield.wires, yield.rows
 	l.closed, b.open = true, outer
 	run := b.add(node{op: opLoop, scope: outer, rows: 1, ref: id})
+	l.node = run.node
 	results := func(op operation, rows, width int) Value {
 		return makeValue(rows, width, func(bit int) wire {
-			return b.add(node{op: op, rows: int32(rows), ref: id, index: int32(bit)}, run)
+			return b.add(node{op: op, rows: rows, ref: id, index: int32(bit)}, run)
 		})
 	}
 	if over.rows == 0 {

@@ -3,202 +3,231 @@ package circuit
 import (
 	"errors"
 	"fmt"
-	"math/bits"
+	"unsafe"
+
+	"ration/internal/lanes/circuit/internal/kernel"
 )
-
-// A Circuit is a finished computation. It never changes, and any number of machines may run it at once.
-type Circuit struct {
-	// Gates is the work of one run, in operations on one Vector.
-	Gates int64
-	// ScratchBytes is the memory that a Machine needs to run it.
-	ScratchBytes int64
-
-	b *Builder
-}
-
-// Build returns the circuit that computes all counts. The Builder can't be used afterwards.
-func (b *Builder) Build() *Circuit {
-	c := &Circuit{b: b}
-	for _, n := range b.nodes {
-		c.Gates += int64(n.rows)
-		c.ScratchBytes += int64(n.rows) * VectorBytes
-	}
-	return c
-}
 
 // Kernels names a set of instructions to run circuits with. All give the same totals.
 type Kernels string
 
-// Portable is plain Go.
-const Portable Kernels = "go"
+// The kernels. AVX512 also needs the instructions that count bits.
+const (
+	AVX512   Kernels = "avx512"
+	AVX2     Kernels = "avx2"
+	Portable Kernels = "go"
+)
+
+func (k Kernels) set() *kernel.Set {
+	avx512, avx2 := kernel.Accelerated()
+	return map[Kernels]*kernel.Set{AVX512: avx512, AVX2: avx2, Portable: &kernel.Portable}[k]
+}
 
 // Available returns the kernels that this processor can run, fastest first.
-func Available() []Kernels { return []Kernels{Portable} }
+func Available() (all []Kernels) {
+	for _, k := range []Kernels{AVX512, AVX2, Portable} {
+		if k.set() != nil {
+			all = append(all, k)
+		}
+	}
+	return all
+}
 
 // A Machine is one core's working memory. It is for one goroutine at a time, and any circuits.
 type Machine struct {
-	// Continue, if set, is called between instructions, at points that follow from the circuit alone.
-	// It may block. If it returns false, the run stops and its Totals are worthless.
+	// Continue, if set, is called at the start of a run and then after about every 100,000 gates, at points that
+	// follow from the circuit alone. It may block. If it returns false, the run stops and its Totals are worthless.
 	Continue func() bool
 
-	b      *Builder
-	values [][]Vector
-	round  []int
+	kernels              *kernel.Set
+	scratch, temporaries []Vector
+	memories             []unsafe.Pointer // what a cursor's memory stands for in this run
+	totals               []*total
+	rounds               []int // by loop
+	cursors              []kernel.Cursor
+	gates                int64 // since Continue was called
 }
 
-// NewMachine returns a machine with kernels that are Available.
-func NewMachine(Kernels) *Machine { return &Machine{} }
+// sliceGates bounds one call of a kernel, which Go can't interrupt, unless a single tile or row takes more.
+const sliceGates = 100_000
 
-// ErrStopped says that Continue ended a run.
-var ErrStopped = errors.New("the run was stopped")
+// NewMachine returns a machine with kernels that are Available.
+func NewMachine(k Kernels) *Machine {
+	if k.set() == nil {
+		panic(fmt.Sprintf("circuit: this processor can't run the kernels %q", k))
+	}
+	return &Machine{kernels: k.set()}
+}
+
+// Errors of a run.
+var (
+	ErrStopped  = errors.New("the run was stopped")
+	ErrTooLarge = errors.New("the circuit is too large to run")
+)
 
 // Run runs a circuit on the planes of one slab, and adds to the totals. Planes that it doesn't read may be empty.
+// It allocates only the first time that the machine or the totals meet the circuit.
 func (m *Machine) Run(c *Circuit, planes []Plane, totals *Totals) error {
-	m.b, m.values, m.round = c.b, make([][]Vector, len(c.b.nodes)), make([]int, len(c.b.loops))
-	if totals.cells == nil {
-		totals.cells = map[int][]uint64{}
+	if c.Gates == TooLarge {
+		return ErrTooLarge
 	}
-	for total, size := range c.b.totals {
-		if totals.cells[total] == nil {
-			totals.cells[total] = make([]uint64, size[0]*size[1])
+	if len(m.scratch) <= c.scratch {
+		m.scratch = NewVectors(c.scratch + 1)
+	}
+	if len(m.temporaries) < c.temporaries {
+		m.temporaries = NewVectors(c.temporaries)
+	}
+	if len(m.rounds) < c.loops || len(m.cursors) < c.cursors {
+		m.rounds, m.cursors = make([]int, max(len(m.rounds), c.loops)), make([]kernel.Cursor, max(len(m.cursors), c.cursors))
+	}
+	defer m.forget()
+	m.memories = append(m.memories[:0], start(m.temporaries), start(m.scratch))
+	for _, p := range c.planes {
+		var plane Plane
+		if p.name < len(planes) {
+			plane = planes[p.name]
 		}
-	}
-	for plane, size := range c.b.planes {
-		if plane >= len(planes) || size != [2]int{planes[plane].Rows, planes[plane].Bits} {
-			return fmt.Errorf("plane %d does not have %d rows of %d bits", plane, size[0], size[1])
+		if p.rows > 0 && (plane.Rows != p.rows || plane.Bits != p.width || len(plane.Vectors) < p.rows*p.width) {
+			return fmt.Errorf("plane %d does not have %d rows of %d bits", p.name, p.rows, p.width)
 		}
+		m.memories = append(m.memories, start(plane.Vectors))
 	}
-	if m.Continue != nil && !m.Continue() {
+	m.totals = m.totals[:0]
+	for _, p := range c.totals {
+		t, err := totals.open(p, m.kernels)
+		if err != nil {
+			return err
+		}
+		m.totals, m.memories = append(m.totals, t), append(m.memories, start(t.cells))
+	}
+	if m.gates = 0; !m.spend(sliceGates) || !m.run(c.steps) {
 		return ErrStopped
 	}
-	m.scope(0, planes, totals)
 	return nil
 }
 
-func (m *Machine) read(w wire, rows int) []Vector {
-	out := make([]Vector, rows)
-	for r := range out {
-		out[r] = m.values[w.node][int(w.first)+r*int(w.step)]
-		if w.inverted {
-			out[r] = ternary(^A, &out[r], &out[r], &out[r])
-		}
-	}
-	return out
+func start(vectors []Vector) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(vectors)) }
+
+// forget lets go of a run's planes and totals.
+func (m *Machine) forget() {
+	clear(m.memories)
+	clear(m.totals)
+	clear(m.cursors)
 }
 
-func ternary(t Table, a, b, c *Vector) (out Vector) {
-	bit := func(i int) uint64 { return -uint64(t >> i & 1) }
-	pick := func(s, yes, no uint64) uint64 { return s&yes | no&^s }
-	for w := range out {
-		out[w] = pick(a[w],
-			pick(b[w], pick(c[w], bit(7), bit(6)), pick(c[w], bit(5), bit(4))),
-			pick(b[w], pick(c[w], bit(3), bit(2)), pick(c[w], bit(1), bit(0))))
+// spend notes work that is done, and reports whether to go on.
+func (m *Machine) spend(gates int64) bool {
+	if m.gates += gates; m.gates < sliceGates {
+		return true
 	}
-	return out
+	m.gates = 0
+	return m.Continue == nil || m.Continue()
 }
 
-func (m *Machine) scope(scope int32, planes []Plane, totals *Totals) {
-	exchange := func(rows []Vector, pair [2]int32, s *Vector) {
-		x, y := &rows[pair[0]], &rows[pair[1]]
-		*x, *y = ternary(choice, s, y, x), ternary(choice, s, x, y)
-	}
-	keys, collected := map[int32][][]Vector{}, map[int32][][]Vector{}
-	for id, n := range m.b.nodes {
-		if n.scope != scope || n.op == opState {
-			continue
+// inSlices calls a kernel for all of some items, a multiple of a tile at a time. It reports whether to go on.
+func (m *Machine) inSlices(items int, gatesEach int64, call func(from, to int)) bool {
+	for from := 0; from < items; {
+		to := items
+		if int64(to-from)*gatesEach > sliceGates {
+			to = min(items, from+(int(sliceGates/gatesEach)/kernel.TileRows+1)*kernel.TileRows)
 		}
-		rows := int(n.rows)
-		out := make([]Vector, rows)
-		switch n.op {
-		case opInput:
-			out = planes[n.ref].Vectors[int(n.index)*rows:][:rows]
-		case opGate:
-			x, y, z := m.read(n.args[0], rows), m.read(n.args[1], rows), m.read(n.args[len(n.args)-1], rows)
-			for r := range out {
-				out[r] = ternary(n.table, &x[r], &y[r], &z[r])
-			}
-		case opRunning:
-			x, y := m.read(n.args[0], rows-1), m.read(n.args[1], rows-1)
-			for r := range x {
-				out[r+1] = ternary(n.table, &out[r], &x[r], &y[r])
-			}
-		case opStack:
-			out = out[:0]
-			for i, length := range m.b.lengths[n.ref] {
-				out = append(out, m.read(n.args[i], int(length))...)
-			}
-		case opSort:
-			var key [][]Vector
-			for _, arg := range n.args {
-				key = append(key, m.read(arg, m.b.networks[n.ref].shape.rows))
-			}
-			for p, pair := range m.b.networks[n.ref].pairs {
-				for _, bit := range key {
-					out[p] = ternary(majority.of(^A, B, C), &bit[pair[1]], &bit[pair[0]], &out[p])
-				}
-				for _, bit := range key {
-					exchange(bit, pair, &out[p])
-				}
-			}
-			keys[int32(id)] = key
-		case opSorted:
-			out = keys[n.args[0].node][n.index]
-		case opPermute:
-			out = m.read(n.args[1], rows)
-			pairs := m.b.networks[m.b.nodes[n.args[0].node].ref].pairs
-			for p := range pairs {
-				if n.index == 1 {
-					p = len(pairs) - 1 - p
-				}
-				exchange(out, pairs[p], &m.values[n.args[0].node][p])
-			}
-		case opRow:
-			out = m.read(n.args[0].every(m.round[n.ref], 1, 1), 1)
-		case opLoop:
-			l := m.b.loops[n.ref]
-			assign := func(from []wire) {
-				next := make([][]Vector, len(from))
-				for i, state := range l.states {
-					if state != zero {
-						next[i] = m.read(from[i], int(m.b.nodes[state.node].rows))
-					}
-				}
-				for i, state := range l.states {
-					if state != zero {
-						m.values[state.node] = next[i]
-					}
-				}
-			}
-			assign(l.initial)
-			collected[n.ref] = make([][]Vector, len(l.yielded))
-			for m.round[n.ref] = 0; m.round[n.ref] < l.rounds; m.round[n.ref]++ {
-				m.scope(n.ref, planes, totals)
-				for i, w := range l.yielded {
-					collected[n.ref][i] = append(collected[n.ref][i], m.read(w, l.yieldedRows)...)
-				}
-				assign(l.next)
-			}
-		case opFinal:
-			out = m.values[m.b.loops[n.ref].states[n.index].node]
-		case opCollected:
-			out = collected[n.ref][n.index]
-		case opCount:
-			cells := totals.cells[int(n.ref)]
-			var ys [][]Vector
-			for _, y := range n.args[n.index:] {
-				ys = append(ys, m.read(y, rows))
-			}
-			for i, w := range n.args[:n.index] {
-				x := m.read(w, rows)
-				for j, y := range ys {
-					for r := 0; r < rows && i*len(ys)+j < len(cells); r++ {
-						for k, word := range x[r] {
-							cells[i*len(ys)+j] += uint64(bits.OnesCount64(word & y[r][k]))
-						}
-					}
-				}
-			}
+		call(from, to)
+		if !m.spend(int64(to-from) * gatesEach) {
+			return false
 		}
-		m.values[id] = out
+		from = to
 	}
+	return true
+}
+
+// A step is one part of a run. It reports whether to go on.
+type step interface{ run(m *Machine) bool }
+
+func (m *Machine) run(steps []step) bool {
+	for _, s := range steps {
+		if !s.run(m) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *pass) run(m *Machine) bool {
+	cursors := m.cursors[:len(p.cursors)]
+	for i := range cursors {
+		c, to := &p.cursors[i], &cursors[i]
+		to.Origin, to.Offset, to.Advance, to.Stride = m.memories[c.memory], m.rounds[c.loop]*c.perRound, c.advance, c.stride
+	}
+	for _, carry := range p.carries {
+		m.scratch[carry] = Vector{}
+	}
+	return m.inSlices(p.rows, int64(p.gates), func(from, to int) { m.kernels.Tiles(&p.code[0], cursors, from, to) })
+}
+
+type loopStep struct {
+	loop   int32
+	rounds int
+	body   []step
+}
+
+func (s *loopStep) run(m *Machine) bool {
+	for round := range s.rounds {
+		if m.rounds[s.loop] = round; !m.run(s.body) {
+			return false
+		}
+	}
+	return true
+}
+
+// In the steps below, a plain int that names vectors is their offset in the scratch memory.
+
+// The gates for each bit of an exchange.
+const (
+	sortGates    = 3
+	permuteGates = 2
+)
+
+type sortStep struct {
+	network        *network
+	key, exchanges int
+	bits           int
+}
+
+func (s *sortStep) gates() int64 { return int64(sortGates * s.bits) }
+
+func (s *sortStep) run(m *Machine) bool {
+	pairs := s.network.pairs()
+	return m.inSlices(len(pairs), s.gates(), func(from, to int) {
+		m.kernels.Sort(&m.scratch[s.key], (s.bits|1)*VectorBytes, s.bits, pairs[from:to], &m.scratch[s.exchanges+from])
+	})
+}
+
+type permuteStep struct {
+	network         *network
+	rows, exchanges int
+	backwards       bool
+}
+
+func (s *permuteStep) run(m *Machine) bool {
+	pairs := s.network.pairs()
+	return m.inSlices(len(pairs), permuteGates, func(from, to int) {
+		first, step := from, 1
+		if s.backwards {
+			first, step = len(pairs)-1-from, -1
+		}
+		m.kernels.Permute(&m.scratch[s.rows], &pairs[first], &m.scratch[s.exchanges+first], to-from, step)
+	})
+}
+
+type lookupStep struct {
+	program        *lookupProgram
+	out, in, table int
+	bits, rows     int
+}
+
+func (s *lookupStep) run(m *Machine) bool {
+	return m.inSlices(s.rows, s.program.gates, func(from, to int) {
+		in, out := &m.scratch[s.in+from*s.bits], &m.scratch[s.out+from*len(s.program.results)]
+		m.kernels.Lookup(&s.program.code[0], &m.scratch[s.table], in, out, s.bits, to-from)
+	})
 }

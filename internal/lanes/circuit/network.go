@@ -1,32 +1,81 @@
 package circuit
 
+import (
+	"sync"
+
+	"ration/internal/lanes/circuit/internal/kernel"
+)
+
 // A network is a list of pairs of rows. Each pair in turn changes places if the first has the greater key.
+// The list is made only when a circuit runs, so that one which is too large can be quoted and refused.
 type network struct {
 	shape networkShape
-	pairs [][2]int32
+	size  int
+	pairs func() []kernel.Pair
 }
 
-// A networkShape names a network. It sorts rows of which the first split and the rest are each in order, if split
-// is set, and rows that are at most reach from their places, if reach is set.
-type networkShape struct{ rows, split, reach int }
+// A networkShape says what a network may assume of its rows. At most one of the fields after rows is set.
+type networkShape struct {
+	rows    int
+	split   int  // the rows before it ascend, and so do the rest
+	reach   int  // no row is further from its place
+	bitonic bool // the rows are a power of two, and rise and then fall when read in a circle
+}
 
 func newNetwork(shape networkShape) *network {
-	n := &network{shape: shape}
+	counter := weaver{sizes: map[[2]int]int{}}
+	counter.weave(shape)
+	return &network{shape, counter.size, sync.OnceValue(func() []kernel.Pair {
+		w := weaver{pairs: make([]kernel.Pair, 0, counter.size)}
+		w.weave(shape)
+		return w.pairs
+	})}
+}
+
+// A weaver lists the pairs of a network. If it has sizes, it only counts them, and notes there how many
+// each sort and merge has.
+type weaver struct {
+	pairs []kernel.Pair
+	size  int
+	sizes map[[2]int]int
+}
+
+func (w *weaver) weave(shape networkShape) {
 	switch {
 	case shape.split > 0:
-		n.merge(span(0, shape.split), span(shape.split, shape.rows))
+		w.merge(span(0, shape.split), span(shape.split, shape.rows))
 	case shape.reach > 0:
 		// The rows that are out of order at any threshold lie within 2×reach, so across at most one border of these blocks.
 		for from := 0; from < shape.rows; from += 2 * shape.reach {
-			n.sort(from, min(from+2*shape.reach, shape.rows))
+			w.sort(from, min(from+2*shape.reach, shape.rows))
 		}
 		for border := 2 * shape.reach; border < shape.rows; border += 2 * shape.reach {
-			n.merge(span(border-shape.reach, border), span(border, min(border+shape.reach, shape.rows)))
+			w.merge(span(border-shape.reach, border), span(border, min(border+shape.reach, shape.rows)))
 		}
+	case shape.bitonic:
+		w.clean(0, shape.rows)
 	default:
-		n.sort(0, shape.rows)
+		w.sort(0, shape.rows)
 	}
-	return n
+}
+
+func (w *weaver) add(first, second int) {
+	if w.size++; w.sizes == nil {
+		w.pairs = append(w.pairs, kernel.Pair{int32(first), int32(second)})
+	}
+}
+
+// part weaves a part of a network, unless only its size is wanted and that is known.
+func (w *weaver) part(name [2]int, weave func()) {
+	if w.sizes == nil {
+		weave()
+	} else if size, known := w.sizes[name]; known {
+		w.size += size
+	} else {
+		before := w.size
+		weave()
+		w.sizes[name] = w.size - before
+	}
 }
 
 // A run is count rows, from first on and step apart.
@@ -38,33 +87,46 @@ func (r run) evens() run { return run{r.first, 2 * r.step, (r.count + 1) / 2} }
 func (r run) odds() run  { return run{r.first + r.step, 2 * r.step, r.count / 2} }
 
 // then returns the row at a position in this run followed by another.
-func (r run) then(next run, position int) int32 {
+func (r run) then(next run, position int) int {
 	if position >= r.count {
 		r, position = next, position-r.count
 	}
-	return int32(r.first + position*r.step)
+	return r.first + position*r.step
 }
 
-func (n *network) sort(from, to int) {
+func (w *weaver) sort(from, to int) {
 	if middle := (from + to) / 2; to-from > 1 {
-		n.sort(from, middle)
-		n.sort(middle, to)
-		n.merge(span(from, middle), span(middle, to))
+		w.part([2]int{to - from}, func() {
+			w.sort(from, middle)
+			w.sort(middle, to)
+			w.merge(span(from, middle), span(middle, to))
+		})
 	}
 }
 
 // merge is Batcher's odd-even merge of runs of any lengths. The result is in the rows of x and then those of y.
-func (n *network) merge(x, y run) {
-	if x.count == 0 || y.count == 0 {
-		return
-	} else if x.count == 1 && y.count == 1 {
-		n.pairs = append(n.pairs, [2]int32{int32(x.first), int32(y.first)})
-		return
+func (w *weaver) merge(x, y run) {
+	if x.count == 1 && y.count == 1 {
+		w.add(x.first, y.first)
+	} else if x.count > 0 && y.count > 0 {
+		w.part([2]int{x.count, y.count}, func() {
+			w.merge(x.evens(), y.evens())
+			w.merge(x.odds(), y.odds())
+			for i := 1; i+1 < x.count+y.count; i += 2 {
+				w.add(x.then(y, i), x.then(y, i+1))
+			}
+		})
 	}
-	n.merge(x.evens(), y.evens())
-	n.merge(x.odds(), y.odds())
-	for i := 1; i+1 < x.count+y.count; i += 2 {
-		n.pairs = append(n.pairs, [2]int32{x.then(y, i), x.then(y, i+1)})
+}
+
+// clean sorts a bitonic sequence.
+func (w *weaver) clean(from, to int) {
+	if half := (to - from) / 2; half > 0 {
+		for row := from; row < from+half; row++ {
+			w.add(row, row+half)
+		}
+		w.clean(from, from+half)
+		w.clean(from+half, to)
 	}
 }
 
@@ -78,6 +140,11 @@ type Order struct {
 
 // Sort finds the order of any key.
 func (b *Builder) Sort(key Value) Order { return b.order(key, networkShape{rows: key.rows}) }
+
+// SortGates is about what it costs to Sort a key and Apply the order to some more bits.
+func SortGates(rows, keyWidth, carriedWidth int) int64 {
+	return int64(newNetwork(networkShape{rows: min(rows, maxRows)}).size) * int64(sortGates*keyWidth+permuteGates*carriedWidth)
+}
 
 // Merge finds the order of a key whose rows before split ascend, as do those from split on.
 func (b *Builder) Merge(key Value, split int) Order {
@@ -105,6 +172,11 @@ func (b *Builder) order(key Value, shape networkShape) Order {
 	if len(varying) == 0 {
 		return Order{Key: key}
 	}
+	if key.rows > maxRows {
+		// Build will say that the circuit is too large, and counting the pairs would take long.
+		b.add(node{rows: key.rows})
+		return Order{Key: key}
+	}
 	ref := 0
 	for ref < len(b.networks) && b.networks[ref].shape != shape {
 		ref++
@@ -112,14 +184,14 @@ func (b *Builder) order(key Value, shape networkShape) Order {
 	if ref == len(b.networks) {
 		b.networks = append(b.networks, newNetwork(shape))
 	}
-	exchanges := b.shared(node{op: opSort, rows: int32(len(b.networks[ref].pairs)), ref: int32(ref)}, varying...)
+	exchanges := b.shared(node{op: opSort, rows: b.networks[ref].size, ref: int32(ref)}, varying...)
 	index := int32(-1)
 	return Order{exchanges: exchanges, Key: makeValue(key.rows, key.Width(), func(bit int) wire {
 		if w := key.wires[bit]; w.step == 0 {
 			return w
 		}
 		index++
-		return b.shared(node{op: opSorted, rows: int32(key.rows), index: index}, exchanges)
+		return b.shared(node{op: opSorted, rows: key.rows, index: index}, exchanges)
 	})}
 }
 
@@ -138,9 +210,9 @@ func (b *Builder) permute(order Order, x Value, undo int32) Value {
 		}
 		for index, arg := range b.nodes[order.exchanges.node].args {
 			if undo == 0 && arg.plain() == w.plain() {
-				return b.shared(node{op: opSorted, rows: int32(x.rows), index: int32(index)}, order.exchanges).is(arg == w)
+				return b.shared(node{op: opSorted, rows: x.rows, index: int32(index)}, order.exchanges).is(arg == w)
 			}
 		}
-		return b.shared(node{op: opPermute, rows: int32(x.rows), index: undo}, order.exchanges, w.plain()).is(!w.inverted)
+		return b.shared(node{op: opPermute, rows: x.rows, index: undo}, order.exchanges, w.plain()).is(!w.inverted)
 	})
 }

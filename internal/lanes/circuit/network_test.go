@@ -10,7 +10,7 @@ func TestNetworksSortZerosAndOnes(t *testing.T) {
 			shapes = append(shapes, networkShape{rows: rows, split: i}, networkShape{rows: rows, reach: i})
 		}
 		for _, shape := range shapes {
-			pairs := newNetwork(shape).pairs
+			pairs := newNetwork(shape).pairs()
 			for input := range 1 << rows {
 				if !shape.admits(input) {
 					continue

@@ -1,15 +1,19 @@
 package circuit
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"ration/internal/lanes/circuit/internal/kernel"
+)
 
 // Lanes is the number of lanes in a Vector.
 const Lanes = 512
 
 // VectorBytes is the size of a Vector.
-const VectorBytes = Lanes / 8
+const VectorBytes = kernel.VectorBytes
 
 // A Vector has one bit of each lane. That of lane n is bit n%64 of word n/64.
-type Vector [Lanes / 64]uint64
+type Vector = kernel.Vector
 
 // A Plane holds one column of a slab: a number of Bits bits in each of Rows rows of each lane.
 // Each bit has its rows side by side, so a circuit reads only the bits that it needs, each in order.

@@ -32,7 +32,7 @@ func (b *Builder) Stack(parts ...Value) Value {
 		if ref < 0 {
 			ref, b.lengths = len(b.lengths), append(b.lengths, slices.Clone(lengths))
 		}
-		return b.shared(node{op: opStack, rows: int32(rows), ref: int32(ref)}, args...)
+		return b.shared(node{op: opStack, rows: rows, ref: int32(ref)}, args...)
 	})
 }
 
@@ -44,7 +44,9 @@ func (w wire) continuesIn(next wire, rows int32) bool {
 
 // Shift has in each row the row of x that is some rows earlier, or later if they are negative, or else zeros.
 func (b *Builder) Shift(x Value, rows int) Value {
-	if rows < 0 {
+	if rows == 1 {
+		return makeValue(x.rows, x.Width(), func(bit int) wire { return b.previous(x.rows, x.wires[bit]) })
+	} else if rows < 0 {
 		rows = min(-rows, x.rows)
 		return b.Stack(x.Slice(rows, x.rows), Zero.Broadcast(rows))
 	}
@@ -63,5 +65,5 @@ func (b *Builder) Public(numbers []uint64) Value {
 
 // RowNumbers has each row's position, from 0 on.
 func (b *Builder) RowNumbers(rows int) Value {
-	return b.Shift(b.RunningSum(Yes.Broadcast(rows), No, bits.Len(uint(max(rows, 1)-1))), 1)
+	return b.RunningSum(b.Shift(Yes.Broadcast(rows), 1), No, bits.Len(uint(max(rows, 1)-1)))
 }

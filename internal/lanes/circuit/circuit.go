@@ -1,0 +1,99 @@
+package circuit
+
+import "slices"
+
+// A Circuit is a finished computation. It never changes, and any number of machines may run it at once.
+type Circuit struct {
+	// Gates is the work of one run, in operations on one Vector. Each takes about a cycle with AVX-512.
+	// For a histogram that sorts, it has the share of the sorting that falls to this run's rows.
+	Gates int64
+	// ScratchBytes is the memory that a Machine and its Totals need to run it.
+	ScratchBytes int64
+
+	steps                []step
+	planes               []port // a plane that is not read has no rows
+	totals               []port
+	scratch, temporaries int // in vectors
+	loops, cursors       int
+}
+
+// TooLarge is the Gates and ScratchBytes of a circuit that no Machine can run.
+const TooLarge = 1 << 50
+
+// Instructions have offsets of 32 bits, which limits each memory.
+const (
+	maxVectors = 1 << 32 / VectorBytes
+	maxRows    = maxVectors
+)
+
+// Build returns the circuit that computes all counts. The Builder can't be used afterwards.
+func (b *Builder) Build() *Circuit {
+	tooLarge := &Circuit{Gates: TooLarge, ScratchBytes: TooLarge}
+	isLarge := func(p port) bool { return p.rows*p.width > maxVectors }
+	if slices.ContainsFunc(b.nodes, func(n node) bool { return n.rows > maxRows }) ||
+		slices.ContainsFunc(b.planes, isLarge) || slices.ContainsFunc(b.totals, isLarge) {
+		return tooLarge
+	}
+	s := newSchedule(b)
+	c := &Circuit{planes: make([]port, len(b.planes)), totals: b.totals, scratch: layOut(s.buffers[1:]), loops: len(b.loops)}
+	for id := range s.uses {
+		if n := &b.nodes[id]; s.uses[id] > 0 && (n.op == opInput || n.op == opOutput) {
+			c.planes[n.ref] = b.planes[n.ref]
+		}
+	}
+	e := &emitter{schedule: s, locals: make([]local, len(b.nodes))}
+	next := int32(1)
+	c.steps, c.Gates = c.link(e, &next)
+	if c.scratch > maxVectors || c.Gates >= TooLarge {
+		return tooLarge
+	}
+	c.temporaries = int(e.most+1) * tileBytes / VectorBytes
+	c.ScratchBytes = int64(c.scratch+c.temporaries) * VectorBytes
+	for _, total := range c.totals {
+		c.ScratchBytes += total.bytes()
+	}
+	return c
+}
+
+// Reads reports whether the circuit needs a plane.
+func (c *Circuit) Reads(plane int) bool {
+	return slices.ContainsFunc(c.planes, func(p port) bool { return p.name == plane && p.rows > 0 })
+}
+
+// link makes the steps of the stages from the next one to the end of their loop, and counts their gates.
+func (c *Circuit) link(e *emitter, next *int32) (steps []step, gates int64) {
+	add := func(s step, times int, each int64) {
+		steps, gates = append(steps, s), int64(min(float64(gates)+float64(times)*float64(each), TooLarge))
+	}
+	for int(*next) < len(e.stages) {
+		at := *next
+		*next++
+		st, n := &e.stages[at], &e.nodes[e.stages[at].node]
+		buffer := func(i int) int { return e.buffers[st.buffers[i]].offset }
+		switch n.op {
+		case opZero:
+			p := e.emit(at)
+			c.cursors = max(c.cursors, len(p.cursors))
+			add(p, p.rows, int64(p.gates))
+		case opSort:
+			s := &sortStep{e.networks[n.ref], buffer(0), buffer(1), len(n.args)}
+			add(s, s.network.size, s.gates())
+		case opPermute:
+			s := &permuteStep{e.networks[e.nodes[n.args[0].node].ref], buffer(0), buffer(1), n.index == 1}
+			add(s, s.network.size, permuteGates)
+		case opLookup:
+			s := &lookupStep{e.lookups[n.ref], buffer(0), buffer(1), buffer(2), len(n.args), n.rows}
+			add(s, s.rows, s.program.gates)
+		case opHistogram:
+			s := &histogramStep{n.ref, buffer(0), n.rows}
+			add(s, s.rows, sorterFor(c.totals[n.ref]).gatesPerRow())
+		case opLoop:
+			if st.ends {
+				return steps, gates
+			}
+			body, each := c.link(e, next)
+			add(&loopStep{n.ref, e.loops[n.ref].rounds, body}, e.loops[n.ref].rounds, each)
+		}
+	}
+	return steps, gates
+}

@@ -1,0 +1,191 @@
+package circuit
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// A lookupProgram is what kernel.Set.Lookup runs for one function of numbers of one width.
+//
+// The simple version: a bit of the result flips at some thresholds, so it is the exclusive or of x ≥ t over them.
+// The real one cuts x into a high and a low part. Then x ≥ t is the exclusive or of (high > t's high) and of
+// (high = t's high and low ≥ t's low). The first kind cancels in pairs. The second shares its test of the high part
+// among neighbours, and its test of the low part with all others. Two thresholds in a row become one test of
+// equality. So a scattered code costs one load, and a range two.
+type lookupProgram struct {
+	code    []uint32
+	results []int // the bits of the function that are not always 0, which are all that the program yields
+	vectors int   // in its table
+	gates   int64 // for each row
+}
+
+// The first vectors of a table.
+const (
+	tableZero = iota * VectorBytes
+	tableOne
+	tableBits
+)
+
+// maxLowBits keeps the table within the nearest cache.
+const maxLowBits = 9
+
+// A lookupPlanner makes each vector of the table when it is first needed.
+type lookupPlanner struct {
+	width, low int
+	recipes    []uint32
+	made       map[lookupTest]uint32
+}
+
+// A lookupTest compares the bits of the number from one up to another with a constant.
+type lookupTest struct {
+	from, to uint8
+	atLeast  bool
+	constant uint64
+}
+
+type lookupTerm struct {
+	a, b  uint32
+	names []uint32
+}
+
+func planLookup(spans []Span, width, resultWidth int) *lookupProgram {
+	program := &lookupProgram{}
+	var flips [][]uint64
+	for bit := range resultWidth {
+		if thresholds := thresholdsOf(spans, bit, 1<<width-1); len(thresholds) > 0 {
+			program.results, flips = append(program.results, bit), append(flips, thresholds)
+		}
+	}
+	p := lookupPlanner{width: width, low: cheapestCut(flips, width), made: map[lookupTest]uint32{}}
+	body := []uint32{uint32(len(flips))}
+	for _, thresholds := range flips {
+		terms := p.terms(thresholds)
+		// The processor foresees the end of a loop better if its length seldom changes.
+		slices.SortStableFunc(terms, func(x, y lookupTerm) int { return cmp.Compare(len(x.names), len(y.names)) })
+		body = append(body, uint32(len(terms)))
+		for _, term := range terms {
+			fours := (len(term.names) + 3) / 4
+			body = append(append(body, term.a, term.b, uint32(fours)), term.names...)
+			body = append(body, make([]uint32, 4*fours-len(term.names))...)
+			program.gates += int64(2 + 2*fours)
+		}
+	}
+	program.code = slices.Concat([]uint32{uint32(len(p.recipes) / 3)}, p.recipes, body)
+	program.vectors = p.vectors()
+	program.gates += int64(program.vectors)
+	return program
+}
+
+// thresholdsOf lists the numbers up to the greatest at which one bit of a function flips.
+func thresholdsOf(spans []Span, bit int, greatest uint64) (thresholds []uint64) {
+	for _, s := range spans {
+		if s.Value>>bit&1 == 0 || s.First > greatest {
+			continue
+		}
+		thresholds = toggle(thresholds, s.First)
+		if s.Last < greatest {
+			thresholds = append(thresholds, s.Last+1)
+		}
+	}
+	return thresholds
+}
+
+// toggle adds a number to the end of a list, or takes it away if it is there.
+func toggle(list []uint64, number uint64) []uint64 {
+	if len(list) > 0 && list[len(list)-1] == number {
+		return list[:len(list)-1]
+	}
+	return append(list, number)
+}
+
+// cheapestCut returns the size of the low part. A larger one needs more vectors, and a smaller one more terms.
+func cheapestCut(flips [][]uint64, width int) (best int) {
+	var terms [65]int // by the number of low bits in which a threshold differs from the one before
+	thresholds := 0
+	for _, list := range flips {
+		thresholds += len(list)
+		for i := 1; i < len(list); i++ {
+			terms[bits.Len64(list[i]^list[i-1])]++
+		}
+	}
+	least := math.MaxInt
+	for low := 1; low <= min(width, maxLowBits); low++ {
+		cost := 3 * min(1<<low, thresholds)
+		for _, count := range terms[low+1:] {
+			cost += 7 * count
+		}
+		if cost < least {
+			best, least = low, cost
+		}
+	}
+	return best
+}
+
+func (p *lookupPlanner) terms(thresholds []uint64) (terms []lookupTerm) {
+	var highs []uint64 // thresholds of the high part alone
+	names, mask := make([]uint32, 0, len(thresholds)), uint64(1)<<p.low-1
+	for len(thresholds) > 0 {
+		high, count := thresholds[0]>>p.low, 1
+		for count < len(thresholds) && thresholds[count]>>p.low == high {
+			count++
+		}
+		near := thresholds[:count]
+		if thresholds = thresholds[count:]; count == 1 && near[0]&mask == 0 {
+			highs = toggle(highs, high)
+			continue
+		} else if count%2 == 1 && high+1 < 1<<(p.width-p.low) {
+			highs = toggle(highs, high+1)
+		}
+		first := len(names)
+		for i := 0; i < count; i++ {
+			single := i+1 < count && near[i+1] == near[i]+1
+			names = append(names, p.test(0, p.low, !single, near[i]&mask))
+			if single {
+				i++
+			}
+		}
+		middle := (p.low + p.width) / 2
+		terms = append(terms, lookupTerm{
+			p.test(middle, p.width, false, high>>(middle-p.low)), p.test(p.low, middle, false, high&(1<<(middle-p.low)-1)), names[first:],
+		})
+	}
+	if len(highs) > 0 {
+		term := lookupTerm{a: tableOne, b: tableOne}
+		for _, high := range highs {
+			term.names = append(term.names, p.test(p.low, p.width, true, high))
+		}
+		terms = append(terms, term)
+	}
+	return terms
+}
+
+func (p *lookupPlanner) vectors() int { return tableBits/VectorBytes + 2*p.width + len(p.recipes)/3 }
+
+// test returns the vector that says whether some bits of the number equal a constant, or are at least that.
+func (p *lookupPlanner) test(from, to int, atLeast bool, constant uint64) uint32 {
+	if from == to || atLeast && constant == 0 {
+		return tableOne
+	} else if constant>>(to-from) != 0 {
+		return tableZero
+	} else if to-from == 1 {
+		return uint32(tableBits + (2*from+int(constant))*VectorBytes)
+	}
+	key := lookupTest{uint8(from), uint8(to), atLeast, constant}
+	if name, ok := p.made[key]; ok {
+		return name
+	}
+	middle := (from + to) / 2
+	high, low := constant>>(middle-from), constant&(1<<(middle-from)-1)
+	if atLeast && low == 0 {
+		return p.test(middle, to, true, high)
+	}
+	recipe := [3]uint32{p.test(middle, to, false, high), p.test(from, middle, atLeast, low), tableZero}
+	if atLeast {
+		recipe[2] = p.test(middle, to, true, high+1)
+	}
+	p.made[key] = uint32(p.vectors() * VectorBytes)
+	p.recipes = append(p.recipes, recipe[:]...)
+	return p.made[key]
+}

@@ -1,0 +1,263 @@
+package circuit
+
+import "slices"
+
+// A schedule puts a circuit's live nodes into stages, which run in order.
+//
+// Most stages are passes. A pass goes once over some number of rows, tile by tile, and does many nodes' work on each
+// tile. A node joins the latest pass over its number of rows if it can. It can use the same row of that pass's nodes,
+// but any other row only of nodes in earlier stages. So only values that cross between stages need buffers.
+type schedule struct {
+	*Builder
+	uses    []int32
+	homes   []home // by node
+	stages  []stage
+	buffers []buffer
+	latest  []int32 // the passes that can still be joined, one for each number of rows
+}
+
+// A home says when a node is computed, and where later stages find it.
+type home struct {
+	stage int32
+	place place // unset as long as only its own pass needs it
+	carry int32 // the buffer that takes a row from tile to tile, and so ends with the last one
+}
+
+// A place has row r at vector first + r×step of a buffer or a plane. Inside a loop, first may move with each round.
+type place struct {
+	buffer, plane  int32 // one of them is set, and counts from 1
+	loop           int32
+	first          int
+	step, perRound int
+}
+
+func (p place) isSet() bool { return p.buffer != 0 || p.plane != 0 }
+
+func (p place) plus(vectors int) place {
+	p.first += vectors
+	return p
+}
+
+// A stage is a pass, the kernel of one node, or the start or end of the loop of one node.
+type stage struct {
+	node     int32 // 0 for a pass
+	ends     bool
+	rows     int
+	tasks    []task
+	operands int
+	buffers  [3]int32 // the kernel's own
+}
+
+// A task computes a node in a pass, or else copies a wire to a place.
+type task struct {
+	node int32
+	rank int32 // tasks run in this order
+	from wire
+	to   place
+}
+
+// maxOperands bounds a pass, and so its temporaries and its cursors. Only a single count can have more.
+const maxOperands = 8192
+
+func newSchedule(b *Builder) *schedule {
+	s := &schedule{Builder: b, uses: b.prune(), homes: make([]home, len(b.nodes)), stages: make([]stage, 1), buffers: make([]buffer, 1)}
+	b.fuse(s.uses)
+	s.scope(0, 1, int32(len(b.nodes)))
+	return s
+}
+
+func (s *schedule) scope(scope, from, to int32) {
+	for id := from; id < to; id++ {
+		if n := &s.nodes[id]; n.scope == scope && s.uses[id] > 0 {
+			s.node(id, n)
+		}
+	}
+}
+
+func (s *schedule) node(id int32, n *node) {
+	h := &s.homes[id]
+	switch n.op {
+	case opInput:
+		h.place = place{plane: n.ref + 1, first: int(n.index) * n.rows, step: 1}
+	case opGate, opSwapLanes, opCount, opRunning, opPrevious, opFold:
+		h.stage = s.join(n.rows, task{node: id, rank: id}, n.args)
+		if n.op == opRunning || n.op == opPrevious || n.op == opFold {
+			h.carry = s.newBuffer(1)
+			s.touch(h.carry, h.stage)
+		}
+	case opOutput:
+		s.copy(n.args[0], n.rows, place{plane: n.ref + 1, first: int(n.index) * n.rows, step: 1}, id)
+	case opStack:
+		h.place = s.newColumn(n.rows)
+		to := h.place
+		for i, rows := range s.lengths[n.ref] {
+			h.stage, to = max(h.stage, s.copy(n.args[i], int(rows), to, id)), to.plus(int(rows))
+		}
+	case opSort:
+		// An odd stride spreads the rows that a network pairs over the cache's sets.
+		key := s.gather(n.args, s.networks[n.ref].shape.rows, len(n.args)|1, id)
+		h.stage, s.latest = s.kernel(id, key, s.newBuffer(n.rows)), nil
+	case opLookup:
+		program := s.lookups[n.ref]
+		in := s.gather(n.args, n.rows, len(n.args), id)
+		h.stage, s.latest = s.kernel(id, s.newBuffer(n.rows*len(program.results)), in, s.newBuffer(program.vectors)), nil
+	case opSorted, opLooked:
+		h.stage = s.homes[n.args[0].node].stage
+		buffer := s.stages[h.stage].buffers[0]
+		h.place = place{buffer: buffer, first: int(n.index), step: s.buffers[buffer].vectors / n.rows}
+	case opPermute:
+		h.place = place{buffer: s.gather(n.args[1:], n.rows, 1, id), step: 1}
+		h.stage = s.kernel(id, h.place.buffer, s.stages[s.homes[n.args[0].node].stage].buffers[1])
+	case opHistogram:
+		h.stage, s.latest = s.kernel(id, s.gather(n.args, n.rows, len(n.args), id)), nil
+	case opRow:
+		h.place = s.need(n.args[0], int32(len(s.stages)-1))
+		h.place.loop, h.place.perRound = n.ref, h.place.step
+	case opLoop:
+		s.loop(id, n.ref)
+	}
+}
+
+func (s *schedule) loop(id, ref int32) {
+	l := s.loops[ref]
+	var states, results []int32
+	for _, w := range l.states {
+		if w != zero && s.uses[w.node] > 0 {
+			n := &s.nodes[w.node]
+			states = append(states, w.node)
+			s.homes[w.node].place = s.newColumn(n.rows)
+			s.copy(l.initial[n.index], n.rows, s.homes[w.node].place, id)
+		}
+	}
+	s.latest = nil
+	start := s.kernel(id)
+	s.scope(ref, l.firstNode, id)
+	for r := id + 1; int(r) < len(s.nodes) && (s.nodes[r].op == opFinal || s.nodes[r].op == opCollected); r++ {
+		n := &s.nodes[r]
+		if s.uses[r] == 0 {
+			continue
+		} else if results = append(results, r); n.op == opFinal {
+			s.homes[r].place = s.homes[l.states[n.index].node].place
+			continue
+		}
+		to := s.newColumn(n.rows)
+		s.homes[r].place = to
+		s.touch(to.buffer, start)
+		to.loop, to.perRound = ref, l.yieldedRows
+		s.copy(l.yielded[n.index], l.yieldedRows, to, id)
+	}
+	// The next state is made beside the old one, since any of its bits may need any of those.
+	spares := make([]place, len(states))
+	for i, state := range states {
+		n := &s.nodes[state]
+		spares[i] = s.newColumn(n.rows)
+		s.copy(l.next[n.index], n.rows, spares[i], id)
+	}
+	s.latest = nil
+	for i, state := range states {
+		spare := s.add(node{op: opState, rows: s.nodes[state].rows})
+		s.homes = append(s.homes, home{place: spares[i]})
+		s.copy(spare, s.nodes[state].rows, s.homes[state].place, id)
+	}
+	s.latest = nil
+	end := s.kernel(id)
+	s.stages[end].ends = true
+	for _, r := range results {
+		s.homes[r].stage = end
+	}
+	for i := range s.buffers {
+		if b := &s.buffers[i]; b.first <= start && b.last >= start {
+			b.last = end
+		}
+	}
+}
+
+// local reports whether a pass computes a wire, row for row.
+func (s *schedule) local(w wire, pass int32) bool {
+	n := &s.nodes[w.node]
+	return n.op >= opGate && n.op <= opSwapLanes && s.homes[w.node].stage == pass && n.rows == s.stages[pass].rows &&
+		w.plain() == s.whole(w.node)
+}
+
+// join adds a task that reads some wires to a pass, and returns that.
+func (s *schedule) join(rows int, t task, reads []wire) int32 {
+	at := slices.IndexFunc(s.latest, func(pass int32) bool { return s.stages[pass].rows == rows })
+	if at < 0 {
+		at, s.latest = len(s.latest), append(s.latest, 0)
+	}
+	pass := s.latest[at]
+	if pass == 0 || s.stages[pass].operands+len(reads) > maxOperands ||
+		slices.ContainsFunc(reads, func(w wire) bool { return s.homes[w.node].stage >= pass && !s.local(w, pass) }) {
+		pass, s.stages = int32(len(s.stages)), append(s.stages, stage{rows: rows})
+		s.latest[at] = pass
+	}
+	for _, w := range reads {
+		if !s.local(w, pass) {
+			s.need(w, pass)
+		}
+	}
+	if t.node == 0 && s.local(t.from, pass) {
+		t.rank = t.from.node // while the accumulator still has it
+	}
+	s.stages[pass].tasks = append(s.stages[pass].tasks, t)
+	s.stages[pass].operands += len(reads) + 1
+	return pass
+}
+
+// copy writes a wire's rows to a place, and returns the pass that does so.
+func (s *schedule) copy(from wire, rows int, to place, rank int32) int32 {
+	if rows == 0 {
+		return 0
+	}
+	pass := s.join(rows, task{rank: rank, from: from, to: to}, []wire{from})
+	s.touch(to.buffer, pass)
+	return pass
+}
+
+// gather copies wires to a new buffer that has the bits of each row side by side.
+func (s *schedule) gather(wires []wire, rows, stride int, rank int32) int32 {
+	buffer := s.newBuffer(rows * stride)
+	for bit, w := range wires {
+		s.copy(w, rows, place{buffer: buffer, first: bit, step: stride}, rank)
+	}
+	return buffer
+}
+
+// kernel adds a stage that is not a pass.
+func (s *schedule) kernel(id int32, buffers ...int32) int32 {
+	at, st := int32(len(s.stages)), stage{node: id}
+	for i, buffer := range buffers {
+		st.buffers[i] = buffer
+		s.touch(buffer, at)
+	}
+	s.stages = append(s.stages, st)
+	return at
+}
+
+// need keeps a wire in memory until a stage, and returns its place.
+func (s *schedule) need(w wire, stage int32) place {
+	if h := &s.homes[w.node]; w.node != 0 && !h.place.isSet() && !s.isCarry(w) {
+		h.place = s.newColumn(s.nodes[w.node].rows)
+		s.touch(h.place.buffer, h.stage)
+	}
+	p := s.locate(w)
+	s.touch(p.buffer, stage)
+	return p
+}
+
+// isCarry reports whether a wire is just the last row of a running node, as the result of a fold is.
+func (s *schedule) isCarry(w wire) bool {
+	n := &s.nodes[w.node]
+	return (n.op == opRunning || n.op == opFold) && w.step == 0 && int(w.first) == n.rows-1
+}
+
+// locate returns the place of a wire that is kept in memory.
+func (s *schedule) locate(w wire) place {
+	h := &s.homes[w.node]
+	if s.isCarry(w) {
+		return place{buffer: h.carry}
+	}
+	p := h.place.plus(int(w.first) * h.place.step)
+	p.step *= int(w.step)
+	return p
+}
