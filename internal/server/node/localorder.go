@@ -25,6 +25,8 @@ const (
 	orderLifetime = 10 * time.Second
 )
 
+var errLateOrder = errors.New("nothing was changed: the node was too slow to take the order, so repeat this command")
+
 // OrderRebuild has the running node of a configuration folder rebuild the vault.
 func OrderRebuild(ctx context.Context, dir string, order apitypes.Rebuild) error {
 	return placeOrder(ctx, dir, rebuildOrder, order)
@@ -77,11 +79,14 @@ func obeyOrders[T any](n *node, kind string, obey func(order T) error) {
 		path := filepath.Join(folder, file.Name())
 		info, statErr := file.Info()
 		text, err := os.ReadFile(path)
-		if errors.Join(statErr, err, json.Unmarshal(text, &order)) != nil || os.Remove(path) != nil || time.Since(info.ModTime()).Abs() > orderLifetime {
+		if errors.Join(statErr, err, json.Unmarshal(text, &order)) != nil || os.Remove(path) != nil {
 			continue
 		}
+		if err = errLateOrder; time.Since(info.ModTime()).Abs() <= orderLifetime {
+			err = obey(order)
+		}
 		var reply []byte
-		if err = obey(order); err != nil {
+		if err != nil {
 			reply = []byte(err.Error())
 		}
 		n.logger.Warn("a repair was ordered on this machine", "kind", kind, "error", errors.Join(err, durable.WriteFile(filepath.Join(folder, kind+replyInfix+id), reply)))
