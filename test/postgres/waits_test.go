@@ -278,3 +278,22 @@ func TestAQueryThatIsSentAgainOutlivesItsClosedConnection(t *testing.T) {
 	}
 	resent.Wait()
 }
+
+func TestAWaitingQueryOutlastsABriefLossOfItsShardsMajority(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
+	c, ended := f.connect(3, "SET ration.rho = 8000"), make(chan error, 1)
+	go func() {
+		_, err := c.Exec(t.Context(), count)
+		ended <- err
+	}()
+	f.awaitNotice("waits")
+	f.Kill(1)
+	f.Kill(2)
+	f.awaitNotice("majority")
+	f.Restart(1)
+	f.Restart(2)
+	clustertest.Await(t, func() error { return f.Command(unlockAll...).Run() })
+	clustertest.Must(t, <-ended)
+	f.expectSpent("8000")
+}

@@ -20,6 +20,8 @@ import (
 const (
 	// waitStep is how long a session waits for a job before it checks its token again.
 	waitStep = 5 * time.Second
+	// A session goes on waiting for outagePatience after its job's shard has lost its majority, and asks every outagePause.
+	outagePatience, outagePause = time.Minute, 500 * time.Millisecond
 	// A node tries every desertPause, for up to desertPatience, to cancel a job that its session has left.
 	desertPause, desertPatience = 2 * time.Second, 10 * time.Minute
 )
@@ -40,6 +42,7 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 	s.Waiters.add(job, 1)
 	leave := sync.OnceFunc(func() { s.Waiters.add(job, -1) })
 	defer leave()
+	var silentSince time.Time // zero while the shard answers
 	for {
 		if isPaid {
 			wanted = context.WithoutCancel(wanted)
@@ -58,6 +61,9 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 			if err == nil && outcome.Deserted && wanted.Err() == nil {
 				return outcome, errJoinedTooLate
 			}
+			if s.outlastsOutage(wanted, err, &silentSince) {
+				continue
+			}
 		} else {
 			leave()
 			if outcome, err = s.cancelQuery(job); !isFinishing(err) {
@@ -69,6 +75,21 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 			return outcome, err
 		}
 	}
+}
+
+// outlastsOutage reports whether to ask again after an error, and pauses first if so. A node that has just woken, or
+// whose shard is electing a leader, finds no majority for a moment, and the job is still queued.
+func (s *session) outlastsOutage(wanted context.Context, err error, since *time.Time) bool {
+	if !apitypes.HasCode(err, "no_majority") {
+		*since = time.Time{}
+		return false
+	}
+	if since.IsZero() {
+		*since = time.Now()
+		s.notice("The job's ledger shard has no majority just now. The query waits up to a minute for that.")
+	}
+	_ = admission.Sleep(wanted, outagePause) // the caller sees a cancellation for itself
+	return time.Since(*since) < outagePatience
 }
 
 // cancelQuery is for a session that has left a job, and whose client is still there. If the job has paid meanwhile, it returns that outcome.
