@@ -42,6 +42,8 @@ type Machine struct {
 	kernels              *kernel.Set
 	scratch, temporaries []Vector
 	memories             []unsafe.Pointer // what a cursor's memory stands for in this run
+	next                 []unsafe.Pointer // the same in the run after it
+	expected             []Plane
 	totals               []*total
 	rounds               []int // by loop
 	cursors              []kernel.Cursor
@@ -65,6 +67,10 @@ var (
 	ErrTooLarge = errors.New("the circuit is too large to run")
 )
 
+// Expect names the planes that will follow those of the next Run, so that it can start to fetch them from memory.
+// That makes a simple circuit on short slabs up to twice as fast.
+func (m *Machine) Expect(planes []Plane) { m.expected = planes }
+
 // Run runs a circuit on the planes of one slab, and adds to the totals. Planes that it doesn't read may be empty.
 // It allocates only the first time that the machine or the totals meet the circuit.
 func (m *Machine) Run(c *Circuit, planes []Plane, totals *Totals) error {
@@ -82,6 +88,7 @@ func (m *Machine) Run(c *Circuit, planes []Plane, totals *Totals) error {
 	}
 	defer m.forget()
 	m.memories = append(m.memories[:0], start(m.temporaries), start(m.scratch))
+	m.next = append(m.next[:0], m.memories...)
 	for _, p := range c.planes {
 		var plane Plane
 		if p.name < len(planes) {
@@ -91,6 +98,10 @@ func (m *Machine) Run(c *Circuit, planes []Plane, totals *Totals) error {
 			return fmt.Errorf("plane %d does not have %d rows of %d bits", p.name, p.rows, p.width)
 		}
 		m.memories = append(m.memories, start(plane.Vectors))
+		if p.name < len(m.expected) && m.expected[p.name].Rows == p.rows {
+			plane = m.expected[p.name]
+		}
+		m.next = append(m.next, start(plane.Vectors))
 	}
 	m.totals = m.totals[:0]
 	for _, p := range c.totals {
@@ -110,7 +121,9 @@ func start(vectors []Vector) unsafe.Pointer { return unsafe.Pointer(unsafe.Slice
 
 // forget lets go of a run's planes and totals.
 func (m *Machine) forget() {
+	m.expected = nil
 	clear(m.memories)
+	clear(m.next)
 	clear(m.totals)
 	clear(m.cursors)
 }
@@ -157,11 +170,31 @@ func (p *pass) run(m *Machine) bool {
 	for i := range cursors {
 		c, to := &p.cursors[i], &cursors[i]
 		to.Origin, to.Offset, to.Advance, to.Stride = m.memories[c.memory], m.rounds[c.loop]*c.perRound, c.advance, c.stride
+		if c.ahead {
+			to.Offset = kernel.TileRows * c.advance
+		}
 	}
 	for _, carry := range p.carries {
 		m.scratch[carry] = Vector{}
 	}
-	return m.inSlices(p.rows, int64(p.gates), func(from, to int) { m.kernels.Tiles(&p.code[0], cursors, from, to) })
+	if !p.prefetches {
+		return p.runRows(m, cursors, 0, p.rows)
+	}
+	// What follows the last tile is the first tile of the next slab.
+	last := (p.rows - 1) / kernel.TileRows * kernel.TileRows
+	if !p.runRows(m, cursors, 0, last) {
+		return false
+	}
+	for i := range cursors {
+		if c, to := &p.cursors[i], &cursors[i]; c.ahead {
+			to.Origin, to.Offset, to.Advance = m.next[c.memory], 0, 0
+		}
+	}
+	return p.runRows(m, cursors, last, p.rows)
+}
+
+func (p *pass) runRows(m *Machine, cursors []kernel.Cursor, first, end int) bool {
+	return m.inSlices(end-first, int64(p.gates), func(from, to int) { m.kernels.Tiles(&p.code[0], cursors, first+from, first+to) })
 }
 
 type loopStep struct {

@@ -9,17 +9,19 @@ import (
 
 // A pass runs instructions over some rows, tile by tile.
 type pass struct {
-	rows    int
-	code    []kernel.Instruction
-	cursors []cursor
-	carries []int // the vectors of scratch that start as zeros
-	gates   int   // for each row
+	rows       int
+	code       []kernel.Instruction
+	cursors    []cursor
+	carries    []int // the vectors of scratch that start as zeros
+	gates      int   // for each row
+	prefetches bool
 }
 
 // A cursor describes a kernel.Cursor. Its lengths are in bytes.
 type cursor struct {
 	memory, loop              int32
 	advance, stride, perRound int
+	ahead                     bool // it is for prefetching, a tile ahead in a plane
 }
 
 // The memories that cursors point into. The circuit's planes follow, and then its totals.
@@ -56,6 +58,7 @@ var nothing = wire{node: -1}
 type local struct {
 	reads     int32  // that are still to come in this pass
 	temporary uint32 // 0 if it has none
+	fetched   wire   // of an input: the rows that were last prefetched
 }
 
 func (e *emitter) emit(stage int32) *pass {
@@ -70,6 +73,10 @@ func (e *emitter) emit(stage int32) *pass {
 		}
 	}
 	for _, t := range st.tasks {
+		e.prefetch(t.from)
+		for _, arg := range e.nodes[t.node].args {
+			e.prefetch(arg)
+		}
 		if t.node != 0 {
 			e.compute(t.node, &e.nodes[t.node])
 			continue
@@ -81,6 +88,20 @@ func (e *emitter) emit(stage int32) *pass {
 	e.pass.code = slices.Clone(append(e.code, kernel.Instruction{Op: kernel.End}))
 	e.most = max(e.most, e.temporaries)
 	return e.pass
+}
+
+// prefetch asks for the next tile of an input that is read for the first time. A pass reads too many short runs
+// at once for the processor to foresee them.
+func (e *emitter) prefetch(w wire) {
+	l := &e.locals[w.node]
+	if w = w.plain(); e.nodes[w.node].op != opInput || w.step == 0 || l.fetched == w || l.fetched == e.whole(w.node) {
+		return
+	}
+	l.fetched = w
+	p := e.locate(w)
+	c := cursor{memory: planeMemory + p.plane - 1, advance: p.step * VectorBytes, stride: p.step * VectorBytes, ahead: true}
+	e.code = append(e.code, kernel.Instruction{Op: kernel.Prefetch, XCursor: e.cursor(c), X: uint32(p.first * VectorBytes)})
+	e.pass.prefetches = true
 }
 
 // expect changes the number of times that a wire is still to be read, and frees its temporary at none.

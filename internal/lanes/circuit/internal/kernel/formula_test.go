@@ -45,14 +45,18 @@ func expression(t Table) string {
 	return "(" + expression(f.left) + f.operator + expression(f.right) + ")"
 }
 
+func hasGate(t Table) bool {
+	return t.Canonical() || slices.Contains(RunningTables[:], t) || slices.Contains(FoldTables[:], t)
+}
+
 func gatesInGo() string {
 	var text strings.Builder
-	text.WriteString(generated + "package kernel\n\n// gates has a function for each table that an instruction can have.\n")
-	text.WriteString("var gates = [256]func(out, a, b, c *Vector){\n")
+	text.WriteString(generated + "package kernel\n\n// gate applies a table that an instruction can have.\n")
+	text.WriteString("func gate(t Table, out, a, b, c *Vector) {\nswitch t {\n")
 	for i := range 256 {
-		if t := Table(i); t.Canonical() || slices.Contains(RunningTables[:], t) || slices.Contains(FoldTables[:], t) {
-			fmt.Fprintf(&text, "%#02x: func(out, a, b, c *Vector) {\nfor w := range out {\nout[w] = %s\n}\n},\n", i, expression(t))
+		if t := Table(i); hasGate(t) {
+			fmt.Fprintf(&text, "case %#02x:\nfor w := range out {\nout[w] = %s\n}\n", i, expression(t))
 		}
 	}
-	return text.String() + "}\n"
+	return text.String() + "}\n}\n"
 }

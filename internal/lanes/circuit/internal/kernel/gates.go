@@ -2,416 +2,336 @@
 
 package kernel
 
-// gates has a function for each table that an instruction can have.
-var gates = [256]func(out, a, b, c *Vector){
-	0x02: func(out, a, b, c *Vector) {
+// gate applies a table that an instruction can have.
+func gate(t Table, out, a, b, c *Vector) {
+	switch t {
+	case 0x02:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) &^ b[w])
 		}
-	},
-	0x06: func(out, a, b, c *Vector) {
+	case 0x06:
 		for w := range out {
 			out[w] = ((c[w] ^ b[w]) &^ a[w])
 		}
-	},
-	0x08: func(out, a, b, c *Vector) {
+	case 0x08:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) & b[w])
 		}
-	},
-	0x0c: func(out, a, b, c *Vector) {
+	case 0x0c:
 		for w := range out {
 			out[w] = (b[w] &^ a[w])
 		}
-	},
-	0x0e: func(out, a, b, c *Vector) {
+	case 0x0e:
 		for w := range out {
 			out[w] = ((c[w] | b[w]) &^ a[w])
 		}
-	},
-	0x0f: func(out, a, b, c *Vector) {
+	case 0x0f:
 		for w := range out {
 			out[w] = (a[w] ^ ^uint64(0))
 		}
-	},
-	0x10: func(out, a, b, c *Vector) {
+	case 0x10:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) &^ c[w])
 		}
-	},
-	0x12: func(out, a, b, c *Vector) {
+	case 0x12:
 		for w := range out {
 			out[w] = ((c[w] ^ a[w]) &^ b[w])
 		}
-	},
-	0x16: func(out, a, b, c *Vector) {
+	case 0x16:
 		for w := range out {
 			out[w] = (((c[w] | b[w]) ^ a[w]) &^ (c[w] & b[w]))
 		}
-	},
-	0x18: func(out, a, b, c *Vector) {
+	case 0x18:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) & (c[w] ^ a[w]))
 		}
-	},
-	0x1a: func(out, a, b, c *Vector) {
+	case 0x1a:
 		for w := range out {
 			out[w] = ((c[w] ^ a[w]) &^ (b[w] &^ c[w]))
 		}
-	},
-	0x1e: func(out, a, b, c *Vector) {
+	case 0x1e:
 		for w := range out {
 			out[w] = ((c[w] | b[w]) ^ a[w])
 		}
-	},
-	0x20: func(out, a, b, c *Vector) {
+	case 0x20:
 		for w := range out {
 			out[w] = ((c[w] &^ b[w]) & a[w])
 		}
-	},
-	0x24: func(out, a, b, c *Vector) {
+	case 0x24:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) &^ (c[w] ^ a[w]))
 		}
-	},
-	0x26: func(out, a, b, c *Vector) {
+	case 0x26:
 		for w := range out {
 			out[w] = ((c[w] ^ b[w]) &^ (a[w] &^ c[w]))
 		}
-	},
-	0x28: func(out, a, b, c *Vector) {
+	case 0x28:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) & c[w])
 		}
-	},
-	0x2a: func(out, a, b, c *Vector) {
+	case 0x2a:
 		for w := range out {
 			out[w] = (c[w] &^ (b[w] & a[w]))
 		}
-	},
-	0x2c: func(out, a, b, c *Vector) {
+	case 0x2c:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) &^ (a[w] &^ c[w]))
 		}
-	},
-	0x2e: func(out, a, b, c *Vector) {
+	case 0x2e:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) | (c[w] &^ b[w]))
 		}
-	},
-	0x30: func(out, a, b, c *Vector) {
+	case 0x30:
 		for w := range out {
 			out[w] = (a[w] &^ b[w])
 		}
-	},
-	0x32: func(out, a, b, c *Vector) {
+	case 0x32:
 		for w := range out {
 			out[w] = ((c[w] | a[w]) &^ b[w])
 		}
-	},
-	0x34: func(out, a, b, c *Vector) {
+	case 0x34:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) &^ (c[w] &^ a[w]))
 		}
-	},
-	0x36: func(out, a, b, c *Vector) {
+	case 0x36:
 		for w := range out {
 			out[w] = (b[w] ^ (c[w] | a[w]))
 		}
-	},
-	0x38: func(out, a, b, c *Vector) {
+	case 0x38:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) &^ (b[w] &^ c[w]))
 		}
-	},
-	0x3a: func(out, a, b, c *Vector) {
+	case 0x3a:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) | (a[w] &^ b[w]))
 		}
-	},
-	0x3c: func(out, a, b, c *Vector) {
+	case 0x3c:
 		for w := range out {
 			out[w] = (b[w] ^ a[w])
 		}
-	},
-	0x3e: func(out, a, b, c *Vector) {
+	case 0x3e:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) | (b[w] ^ a[w]))
 		}
-	},
-	0x60: func(out, a, b, c *Vector) {
+	case 0x60:
 		for w := range out {
 			out[w] = ((c[w] ^ b[w]) & a[w])
 		}
-	},
-	0x62: func(out, a, b, c *Vector) {
+	case 0x62:
 		for w := range out {
 			out[w] = ((c[w] ^ b[w]) &^ (b[w] &^ a[w]))
 		}
-	},
-	0x65: func(out, a, b, c *Vector) {
+	case 0x65:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) ^ (c[w] ^ ^uint64(0)))
 		}
-	},
-	0x68: func(out, a, b, c *Vector) {
+	case 0x68:
 		for w := range out {
 			out[w] = (((c[w] | b[w]) &^ a[w]) ^ (c[w] ^ b[w]))
 		}
-	},
-	0x6a: func(out, a, b, c *Vector) {
+	case 0x6a:
 		for w := range out {
 			out[w] = (c[w] ^ (b[w] & a[w]))
 		}
-	},
-	0x6e: func(out, a, b, c *Vector) {
+	case 0x6e:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) | (c[w] ^ b[w]))
 		}
-	},
-	0x70: func(out, a, b, c *Vector) {
+	case 0x70:
 		for w := range out {
 			out[w] = (a[w] &^ (c[w] & b[w]))
 		}
-	},
-	0x72: func(out, a, b, c *Vector) {
+	case 0x72:
 		for w := range out {
 			out[w] = ((c[w] &^ b[w]) | (a[w] &^ c[w]))
 		}
-	},
-	0x74: func(out, a, b, c *Vector) {
+	case 0x74:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) | (b[w] &^ c[w]))
 		}
-	},
-	0x75: func(out, a, b, c *Vector) {
+	case 0x75:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) | (c[w] ^ ^uint64(0)))
 		}
-	},
-	0x76: func(out, a, b, c *Vector) {
+	case 0x76:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) | (c[w] ^ b[w]))
 		}
-	},
-	0x78: func(out, a, b, c *Vector) {
+	case 0x78:
 		for w := range out {
 			out[w] = ((c[w] & b[w]) ^ a[w])
 		}
-	},
-	0x7a: func(out, a, b, c *Vector) {
+	case 0x7a:
 		for w := range out {
 			out[w] = ((c[w] &^ b[w]) | (c[w] ^ a[w]))
 		}
-	},
-	0x7e: func(out, a, b, c *Vector) {
+	case 0x7e:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) | (c[w] ^ a[w]))
 		}
-	},
-	0x80: func(out, a, b, c *Vector) {
+	case 0x80:
 		for w := range out {
 			out[w] = ((c[w] & b[w]) & a[w])
 		}
-	},
-	0x82: func(out, a, b, c *Vector) {
+	case 0x82:
 		for w := range out {
 			out[w] = (c[w] &^ (b[w] ^ a[w]))
 		}
-	},
-	0x86: func(out, a, b, c *Vector) {
+	case 0x86:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) ^ (b[w] &^ (a[w] &^ c[w])))
 		}
-	},
-	0x8a: func(out, a, b, c *Vector) {
+	case 0x8a:
 		for w := range out {
 			out[w] = (c[w] &^ (a[w] &^ b[w]))
 		}
-	},
-	0x8e: func(out, a, b, c *Vector) {
+	case 0x8e:
 		for w := range out {
 			out[w] = (((c[w] ^ b[w]) &^ a[w]) | (c[w] & b[w]))
 		}
-	},
-	0x90: func(out, a, b, c *Vector) {
+	case 0x90:
 		for w := range out {
 			out[w] = (a[w] &^ (c[w] ^ b[w]))
 		}
-	},
-	0x92: func(out, a, b, c *Vector) {
+	case 0x92:
 		for w := range out {
 			out[w] = ((c[w] &^ b[w]) ^ (a[w] &^ (b[w] &^ c[w])))
 		}
-	},
-	0x95: func(out, a, b, c *Vector) {
+	case 0x95:
 		for w := range out {
 			out[w] = (((b[w] & a[w]) ^ ^uint64(0)) ^ c[w])
 		}
-	},
-	0x96: func(out, a, b, c *Vector) {
+	case 0x96:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) ^ c[w])
 		}
-	},
-	0x98: func(out, a, b, c *Vector) {
+	case 0x98:
 		for w := range out {
 			out[w] = (((c[w] | a[w]) &^ b[w]) ^ c[w])
 		}
-	},
-	0x9a: func(out, a, b, c *Vector) {
+	case 0x9a:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) ^ c[w])
 		}
-	},
-	0x9e: func(out, a, b, c *Vector) {
+	case 0x9e:
 		for w := range out {
 			out[w] = ((c[w] &^ a[w]) | ((b[w] ^ a[w]) ^ c[w]))
 		}
-	},
-	0xa2: func(out, a, b, c *Vector) {
+	case 0xa2:
 		for w := range out {
 			out[w] = (c[w] &^ (b[w] &^ a[w]))
 		}
-	},
-	0xa4: func(out, a, b, c *Vector) {
+	case 0xa4:
 		for w := range out {
 			out[w] = (((c[w] | b[w]) &^ a[w]) ^ c[w])
 		}
-	},
-	0xa6: func(out, a, b, c *Vector) {
+	case 0xa6:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) ^ c[w])
 		}
-	},
-	0xa8: func(out, a, b, c *Vector) {
+	case 0xa8:
 		for w := range out {
 			out[w] = (c[w] & (b[w] | a[w]))
 		}
-	},
-	0xac: func(out, a, b, c *Vector) {
+	case 0xac:
 		for w := range out {
 			out[w] = (((c[w] ^ b[w]) &^ a[w]) ^ c[w])
 		}
-	},
-	0xae: func(out, a, b, c *Vector) {
+	case 0xae:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) | c[w])
 		}
-	},
-	0xb0: func(out, a, b, c *Vector) {
+	case 0xb0:
 		for w := range out {
 			out[w] = (a[w] &^ (b[w] &^ c[w]))
 		}
-	},
-	0xb2: func(out, a, b, c *Vector) {
+	case 0xb2:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) ^ ((b[w] ^ a[w]) | c[w]))
 		}
-	},
-	0xb4: func(out, a, b, c *Vector) {
+	case 0xb4:
 		for w := range out {
 			out[w] = ((b[w] &^ c[w]) ^ a[w])
 		}
-	},
-	0xb6: func(out, a, b, c *Vector) {
+	case 0xb6:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) ^ ((a[w] &^ b[w]) | c[w]))
 		}
-	},
-	0xb8: func(out, a, b, c *Vector) {
+	case 0xb8:
 		for w := range out {
 			out[w] = (((c[w] ^ a[w]) &^ b[w]) ^ c[w])
 		}
-	},
-	0xba: func(out, a, b, c *Vector) {
+	case 0xba:
 		for w := range out {
 			out[w] = ((a[w] &^ b[w]) | c[w])
 		}
-	},
-	0xbc: func(out, a, b, c *Vector) {
+	case 0xbc:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) | (c[w] & b[w]))
 		}
-	},
-	0xbe: func(out, a, b, c *Vector) {
+	case 0xbe:
 		for w := range out {
 			out[w] = ((b[w] ^ a[w]) | c[w])
 		}
-	},
-	0xc0: func(out, a, b, c *Vector) {
+	case 0xc0:
 		for w := range out {
 			out[w] = (b[w] & a[w])
 		}
-	},
-	0xcc: func(out, a, b, c *Vector) {
+	case 0xcc:
 		for w := range out {
 			out[w] = b[w]
 		}
-	},
-	0xd1: func(out, a, b, c *Vector) {
+	case 0xd1:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) ^ ((c[w] &^ b[w]) ^ ^uint64(0)))
 		}
-	},
-	0xd5: func(out, a, b, c *Vector) {
+	case 0xd5:
 		for w := range out {
 			out[w] = ((c[w] &^ (b[w] & a[w])) ^ ^uint64(0))
 		}
-	},
-	0xe0: func(out, a, b, c *Vector) {
+	case 0xe0:
 		for w := range out {
 			out[w] = ((c[w] | b[w]) & a[w])
 		}
-	},
-	0xe2: func(out, a, b, c *Vector) {
+	case 0xe2:
 		for w := range out {
 			out[w] = ((b[w] &^ a[w]) ^ (c[w] | b[w]))
 		}
-	},
-	0xe6: func(out, a, b, c *Vector) {
+	case 0xe6:
 		for w := range out {
 			out[w] = ((c[w] &^ (b[w] & a[w])) ^ b[w])
 		}
-	},
-	0xe8: func(out, a, b, c *Vector) {
+	case 0xe8:
 		for w := range out {
 			out[w] = (((c[w] ^ b[w]) &^ a[w]) ^ (c[w] | b[w]))
 		}
-	},
-	0xea: func(out, a, b, c *Vector) {
+	case 0xea:
 		for w := range out {
 			out[w] = (c[w] | (b[w] & a[w]))
 		}
-	},
-	0xf2: func(out, a, b, c *Vector) {
+	case 0xf2:
 		for w := range out {
 			out[w] = ((c[w] &^ b[w]) | a[w])
 		}
-	},
-	0xf4: func(out, a, b, c *Vector) {
+	case 0xf4:
 		for w := range out {
 			out[w] = ((b[w] &^ c[w]) | a[w])
 		}
-	},
-	0xf6: func(out, a, b, c *Vector) {
+	case 0xf6:
 		for w := range out {
 			out[w] = ((c[w] ^ b[w]) | a[w])
 		}
-	},
-	0xf8: func(out, a, b, c *Vector) {
+	case 0xf8:
 		for w := range out {
 			out[w] = ((c[w] & b[w]) | a[w])
 		}
-	},
-	0xfc: func(out, a, b, c *Vector) {
+	case 0xfc:
 		for w := range out {
 			out[w] = (b[w] | a[w])
 		}
-	},
-	0xfe: func(out, a, b, c *Vector) {
+	case 0xfe:
 		for w := range out {
 			out[w] = (c[w] | (b[w] | a[w]))
 		}
-	},
+	}
 }

@@ -209,6 +209,14 @@ func (a *assembler) operand(cursor, offset uintptr, address, stride string) {
 // routine writes one operation. BX walks along X by R8, and CX along Y by R9.
 func (a *assembler) routine(op Op, rows int) {
 	var in Instruction
+	if op == Prefetch {
+		a.operand(unsafe.Offsetof(in.XCursor), unsafe.Offsetof(in.X), "BX", "R8")
+		for range TileRows {
+			a.do("PREFETCHT0 (BX)")
+			a.do("ADDQ R8, BX")
+		}
+		return
+	}
 	walksX, walksY := op != Invert && op != Previous, op < Store && Table(op).Uses(2)
 	stride := func(walks bool, register string) string { return map[bool]string{true: register}[walks && rows > 1] }
 	if walksX {

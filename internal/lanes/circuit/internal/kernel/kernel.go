@@ -71,9 +71,10 @@ const (
 	Store    Op = 256 // copies the accumulator to X
 	Count    Op = 257 // adds, to the words of the one vector Y, the bits that the accumulator shares with X
 	Previous Op = 258 // moves each row to the next; the one vector Y gives the first, and takes the last
-	End      Op = 259
+	Prefetch Op = 259 // asks for TileRows rows of X, however few the tile has; they need not exist
+	End      Op = 260
 	// SwapLanes+n exchanges the lanes whose numbers differ only in bit n. X must mark the lanes that have that bit.
-	SwapLanes Op = 260
+	SwapLanes Op = 261
 	// Running+n is RunningTables[n] of the result one row earlier, X and the accumulator.
 	// The one vector Y has the result before the tile, and takes that of its last row.
 	Running Op = SwapLanes + LaneBits

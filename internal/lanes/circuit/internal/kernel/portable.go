@@ -24,6 +24,9 @@ func tilesGo(code *Instruction, cursors []Cursor, from, to int) {
 		acc := tile[:min(TileRows, to-from)]
 		for in := code; in.Op != End; in = (*Instruction)(unsafe.Add(unsafe.Pointer(in), unsafe.Sizeof(*in))) {
 			x, y := &cursors[in.XCursor/CursorScale], &cursors[in.YCursor/CursorScale]
+			if in.Op == Prefetch {
+				continue
+			}
 			execute(in.Op, acc,
 				operand{(*Vector)(unsafe.Add(x.Origin, int(in.X)+x.Offset+from*x.Advance)), x.Stride},
 				operand{(*Vector)(unsafe.Add(y.Origin, int(in.Y)+y.Offset+from*y.Advance)), y.Stride})
@@ -37,7 +40,7 @@ func execute(op Op, acc []Vector, x, y operand) {
 		case op == Load:
 			*a = *x.row(r)
 		case op < Store:
-			gates[op](a, a, x.row(r), y.row(r))
+			gate(Table(op), a, a, x.row(r), y.row(r))
 		case op == Store:
 			*x.row(r) = *a
 		case op == Count:
@@ -49,9 +52,9 @@ func execute(op Op, acc []Vector, x, y operand) {
 		case op < Running:
 			swapLanes(a, x.row(r), int(op-SwapLanes))
 		case op >= Fold:
-			gates[FoldTables[op-Fold]](y.first, y.first, a, x.row(r))
+			gate(FoldTables[op-Fold], y.first, y.first, a, x.row(r))
 		default:
-			gates[RunningTables[op-Running]](a, y.first, x.row(r), a)
+			gate(RunningTables[op-Running], a, y.first, x.row(r), a)
 			*y.first = *a
 		}
 	}
@@ -114,14 +117,14 @@ func lookupGo(program *uint32, table, in, out *Vector, bits, rows int) {
 			return table.plus((made - 1) * VectorBytes)
 		}
 		*next() = Vector{}
-		gates[Invert](next(), table, table, table)
+		gate(^A, next(), table, table, table)
 		for bit := range bits {
 			x := in.plus((row*bits + bit) * VectorBytes)
-			gates[Invert](next(), x, x, x)
+			gate(^A, next(), x, x, x)
 			*next() = *x
 		}
 		for range number() {
-			gates[A&B^C](next(), vector(), vector(), vector())
+			gate(A&B^C, next(), vector(), vector(), vector())
 		}
 		for range number() {
 			var result Vector
