@@ -124,6 +124,7 @@ func TestRandomQueriesOfOpenSpansAgreeWithPostgreSQLOrAreRefused(t *testing.T) {
 	t.Run("far max", func(t *testing.T) { compareOpenSpans(t, withFarMax(openSpans), tenYearsLater, "9999-12-31", 2.0/3) })
 	t.Run("near max", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "9999-12-31", 1.0/2) })
 	t.Run("real ends", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "2030-12-31", 1.0/2) })
+	t.Run("real ends after max", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "2032-06-17", 1.0/2) })
 }
 
 // compareOpenSpans gives PostgreSQL one date for the top code.
@@ -440,6 +441,42 @@ func TestAnEndIsComparedWithADateOfTheSameNearMax(t *testing.T) {
 	for test, runs := range map[string]bool{"e <= died": true, "e = died": true, "e <= died + 30": false} {
 		if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM spans JOIN people USING (patient_id) WHERE "+test)), openSpans, year, hugeRho); (err == nil) != runs {
 			t.Errorf("%s: got %v", test, err)
+		}
+	}
+}
+
+func TestAQueryIsRefusedIfItCouldTellARealEndAfterANearMax(t *testing.T) {
+	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+	// Each has one result on max and on 9999-12-31, and another in between.
+	for _, tail := range []string{
+		"EXTRACT(month FROM e), COUNT(*) FROM spans GROUP BY 1",
+		"COUNT(*) FROM spans WHERE EXTRACT(quarter FROM e) = 2",
+		"COUNT(*) FROM spans WHERE EXTRACT(day FROM e + 1) = 1",
+		"COUNT(*) FROM spans WHERE EXTRACT(month FROM e) = EXTRACT(month FROM s)",
+		"COUNT(*) FROM spans WHERE e - s BETWEEN 2500 AND 3000",
+		"COUNT(*) FROM (SELECT MAX(e) last FROM spans GROUP BY patient_id) t WHERE to_char(last, 'MM') = '06'",
+	} {
+		statement := must(Parse("SELECT " + tail))
+		if _, err := Prepare(statement, openSpans, year, hugeRho); !strings.Contains(fmt.Sprint(err), "could tell them apart") {
+			t.Errorf("%s: got %v", tail, err)
+		}
+		if plan, err := Prepare(statement.Under(expr.Sampler050), openSpans, year, hugeRho); err == nil && !plan.IsOutdated() {
+			t.Errorf("%s is not outdated", tail)
+		}
+		if _, err := Prepare(statement, withFarMax(openSpans), year, hugeRho); err != nil {
+			t.Errorf("%s, with a far max: %v", tail, err)
+		}
+	}
+	for _, tail := range []string{
+		"EXTRACT(month FROM e), COUNT(*) FROM spans WHERE e < '2030-12-31' GROUP BY 1",
+		"EXTRACT(month FROM e), COUNT(*) FROM spans WHERE EXTRACT(year FROM e) = 2026 GROUP BY 1",
+		"COUNT(*) FROM spans WHERE EXTRACT(year FROM e) = 2026 AND EXTRACT(month FROM e) = 6",
+		"COUNT(*) FROM spans WHERE to_char(e, 'YYYY-MM') = '2026-06'",
+		"COUNT(*) FROM spans WHERE date_trunc('month', e) = '2026-06-01'",
+		"COUNT(*) FROM spans WHERE EXTRACT(month FROM LEAST(e, '2026-12-31')) = 6",
+	} {
+		if plan, err := Prepare(must(Parse("SELECT "+tail)).Under(expr.Sampler050), openSpans, year, hugeRho); err != nil || plan.IsOutdated() {
+			t.Errorf("%s is outdated or refused: %v", tail, err)
 		}
 	}
 }

@@ -18,8 +18,9 @@ type Analysis struct {
 	FindsEmpty bool
 	// HasOpenEnds narrows further, so as to see whether a condition leaves open spans out. No price rests on that either. See infinity.go.
 	HasOpenEnds bool
-	// KeepsTop lets an end with the top code be max as well as infinity. It is only for DependsOnTopCode.
-	KeepsTop bool
+	// KeepsTop lets an end with the top code be max, or any later day up to LastRealEnd, as well as infinity. It is only for DependsOnTopCode.
+	KeepsTop    bool
+	LastRealEnd int64
 
 	dataset *schema.Dataset
 	spend   func(steps int)

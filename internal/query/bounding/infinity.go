@@ -72,6 +72,8 @@ func (a *Analysis) ofOpenEnd(stored, top Domain) Domain {
 		return stored
 	} else if !a.KeepsTop {
 		stored = stored.without(top)
+	} else if first, _ := top.Ends(); first < a.LastRealEnd {
+		stored = stored.union(Between(first, a.LastRealEnd))
 	}
 	return stored.union(Between(Infinity, Infinity).endless(Above))
 }

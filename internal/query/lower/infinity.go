@@ -22,6 +22,9 @@ import (
 // leastYearsToMax is how far max must lie beyond a job's days for an end on or after it to be taken as open. A span may really end on a nearer one.
 const leastYearsToMax = 10
 
+// lastRealEnd is the last day on which a span with the top code is taken to be able to end.
+func (l *lowering) lastRealEnd() int64 { return int64(l.days.Last.NewYear(leastYearsToMax)) - 1 }
+
 // withOpenEnds translates a request. Most queries have one result wherever the top code lies, and keep the smaller program that takes it for max.
 func withOpenEnds(request Request) *Derived {
 	l := newLowering(request)
@@ -35,18 +38,18 @@ func withOpenEnds(request Request) *Derived {
 	}
 	derived = newLowering(request).widening().translate(request)
 	// A job that reads fewer days than it asked for is translated again.
-	if end := l.nearestEnd; derived.Days == request.Days && day.Day(end.Max) < request.Days.Last.NewYear(leastYearsToMax) && dependsOnTopCode(bounding.UsualRows) {
+	if end := l.nearestEnd; derived.Days == request.Days && end.Max <= l.lastRealEnd() && dependsOnTopCode(bounding.UsualRows) {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "%s stores every date from %v on alike, so an open span looks like one that really ends then, and this query could tell them apart: "+
 			"count only the days up to some date, as with LEAST(%[1]s, '%[3]v'), or write %[1]s >= '%[2]v' for those and the open spans, or %[1]s < '%[2]v' for the others", end.Name, day.Day(end.Max), l.days.Last)
 	}
 	return derived
 }
 
-// tryBothEnds translates a request so that its program is right with the top code at max, and also at infinity. It returns a test of whether they differ.
+// tryBothEnds translates a request so that its program is right with the top code at max, at a real end after it, and at infinity. It returns a test of whether they differ.
 func tryBothEnds(request Request) (dependsOnTopCode func(bounding.Rows) bool) {
 	request.Rules = new(*request.Rules)
 	trial := newLowering(request).widening()
-	trial.analysis.KeepsTop = true
+	trial.analysis.KeepsTop, trial.analysis.LastRealEnd = true, trial.lastRealEnd()
 	var program *cohort.Program
 	syntax.RefuseOnlyIf(func() bool { return false }, func() { program = trial.translate(request).Program })
 	return func(rows bounding.Rows) bool {
@@ -200,11 +203,23 @@ func valueAt(n *expr.Node, v expr.Value) expr.Value {
 func (c compiler) argumentFor(n *expr.Node, variable value) value {
 	if c.mayBeOpen(variable) {
 		c.spend(2 * n.Size)
-		if c.checkNamesNoLaterDate(n, variable.end); valueAt(n, expr.Whole(variable.end.Max)) != valueAt(n, expr.Whole(bounding.Infinity)) {
+		if c.checkNamesNoLaterDate(n, variable.end); !c.isOneFromMaxOn(n, variable.end) {
 			return c.widened(variable)
 		}
 	}
 	return asStored(variable)
+}
+
+// isOneFromMaxOn reports whether an expression of an end surely has one result on all the days that the top code stands for.
+// The month does not, even if max is in December as infinity is.
+func (l *lowering) isOneFromMaxOn(n *expr.Node, end *schema.Column) bool {
+	result, isOne := valueAt(n, expr.Whole(end.Max)), true
+	if end.Max < l.lastRealEnd() {
+		ranges := make([]expr.Range, n.Reads+1)
+		ranges[n.Reads] = expr.Between(expr.Whole(end.Max), expr.Whole(l.lastRealEnd()))
+		_, isOne = n.Bound(ranges).Single()
+	}
+	return isOne && result == valueAt(n, expr.Whole(bounding.Infinity))
 }
 
 // checkNamesNoLaterDate refuses a test of an end that tells apart some dates from max on, other than infinity.
