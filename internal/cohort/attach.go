@@ -29,7 +29,7 @@ func (c *compiler) attach(left *step, right *Node, where *Expr, list []Aggregate
 		return c.attachSplit(left, right, d, list)
 	}
 	// Some key is at most a value just when the least key is, and some key differs from it just when the least or the greatest does.
-	key := renumbered(last.Key, func(at int) int { return at + width })
+	key := Renumbered(last.Key, func(at int) int { return at + width })
 	extremes, test := []Aggregate{{Function: Min, Value: key}}, Apply(AtMost, At(width), last.Value())
 	if last.Kind == NotEqual {
 		extremes = append(extremes, Aggregate{Function: Max, Value: key})
@@ -107,7 +107,7 @@ func (c *compiler) attachPairs(left *step, x *matcher, test *Expr, list []Aggreg
 	}
 	pairs, used := x.pairs(left.shape), []int(nil)
 	for _, e := range arguments(list) {
-		renumbered(e, func(at int) int {
+		Renumbered(e, func(at int) int {
 			used, _ = include(used, at)
 			return at
 		})

@@ -73,18 +73,18 @@ func sides(e *Expr, width int) (read int) {
 	return read
 }
 
-// renumbered returns an expression that finds each column at another position.
-func renumbered(e *Expr, position func(int) int) *Expr {
+// Renumbered returns an expression that finds each column at another position.
+func Renumbered(e *Expr, position func(int) int) *Expr {
 	if e == nil {
 		return nil
 	}
 	if e.Kind == Field {
 		return At(position(int(e.Value)))
 	}
-	return &Expr{e.Kind, each(e.Args, func(arg *Expr) *Expr { return renumbered(arg, position) }), e.Value, e.Spans}
+	return &Expr{e.Kind, each(e.Args, func(arg *Expr) *Expr { return Renumbered(arg, position) }), e.Value, e.Spans}
 }
 
-func ofRight(e *Expr, width int) *Expr { return renumbered(e, func(at int) int { return at - width }) }
+func ofRight(e *Expr, width int) *Expr { return Renumbered(e, func(at int) int { return at - width }) }
 
 func sameExpr(a, b *Expr) bool {
 	return a == b || a != nil && b != nil && a.Kind == b.Kind && a.Value == b.Value &&

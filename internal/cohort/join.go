@@ -120,7 +120,7 @@ func (c *compiler) join(left, right *step, where *Expr, outer bool) *step {
 func (c *compiler) fullJoin(n *Node) *step {
 	left, right := c.step(n.Inputs[0]), c.step(n.Inputs[1])
 	lefts, rights := len(left.columns), len(right.columns)
-	alone := c.semi(right, n.Inputs[0], renumbered(n.Where, func(at int) int { return (at + rights) % (lefts + rights) }), true)
+	alone := c.semi(right, n.Inputs[0], Renumbered(n.Where, func(at int) int { return (at + rights) % (lefts + rights) }), true)
 	padded := c.project(alone, append(slices.Repeat([]*Expr{Number(Null)}, lefts), fields(0, rights)...))
 	return c.union([]*step{c.join(left, right, n.Where, true), padded})
 }

@@ -30,9 +30,14 @@ func readLayers(t *testing.T) (layers []layer) {
 	return layers
 }
 
-// rankOf returns the index of a package's layer, or -1.
+// rankOf returns the index of the nearest layer that covers a package, or -1.
 func rankOf(layers []layer, folder string) int {
-	return slices.IndexFunc(layers, func(l layer) bool { return strings.HasPrefix(folder+"/", l.folder+"/") })
+	for ; folder != "."; folder = path.Dir(folder) {
+		if rank := slices.IndexFunc(layers, func(l layer) bool { return l.folder == folder }); rank >= 0 {
+			return rank
+		}
+	}
+	return -1
 }
 
 var (

@@ -220,7 +220,10 @@ func (m *Maker) Key(columns int) scan.Key {
 
 // Program draws a program. It may be too large, or read no table with days.
 func (m *Maker) Program() *cohort.Program {
-	root := m.node(OneOf(m, 0, 1, 1, 1, 2, 2, 2, 3))
+	return m.programOver(m.node(OneOf(m, 0, 1, 1, 1, 2, 2, 2, 3)))
+}
+
+func (m *Maker) programOver(root made) *cohort.Program {
 	p := &cohort.Program{Root: root.Node, Scan: &scan.Scan{Days: Days}, Anchors: Several(OneOf(m, 0, 1, 2), func() *cohort.Node { return m.Read(0) })}
 	// The first column mixes all of the root's, so that a fault in any of them shows in its sum.
 	mixed := cohort.Number(0)

@@ -1,0 +1,225 @@
+package lanes
+
+import (
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/integer"
+)
+
+// exists marks the left slots that match some right row.
+func (m *match) exists() circuit.Value {
+	return m.Within(m.aggregates([]cohort.Aggregate{{Function: cohort.Exists}})[0], 1, 1)
+}
+
+// aggregates gives each left slot some aggregates of the right rows that it matches.
+func (m *match) aggregates(list []cohort.Aggregate) []integer.Int {
+	results, both := make([]integer.Int, len(list)), slices.Concat(m.left.columns, m.right.columns)
+	var paired []int
+	for i, a := range list {
+		ok := m.separable && !readsBelow(a.Value, len(m.left.columns))
+		if ok {
+			results[i], ok = m.aggregate(a.Function, m.value(a.Value, both))
+		}
+		if !ok {
+			paired = append(paired, i)
+		}
+	}
+	if len(paired) > 0 {
+		for i, x := range m.everyPair(each(paired, func(i int) cohort.Aggregate { return list[i] })) {
+			results[paired[i]] = x
+		}
+	}
+	for i, a := range list {
+		results[i] = m.emptyUnless(m.b.And(m.lefts, m.right.whole), a.Function, results[i])
+	}
+	return results
+}
+
+// readsBelow reports whether an expression reads any of so many first columns.
+func readsBelow(e *cohort.Expr, columns int) bool {
+	if e == nil || e.Kind == cohort.Field {
+		return e != nil && e.Value < int64(columns)
+	}
+	return slices.ContainsFunc(e.Args, func(arg *cohort.Expr) bool { return readsBelow(arg, columns) })
+}
+
+// everyPair is the general method: for each left slot, a fold of the right rows. It takes no memory for the pairs.
+func (m *match) everyPair(list []cohort.Aggregate) []integer.Int {
+	most, _ := m.fan()
+	fold := func(left []integer.Int) []integer.Int {
+		both := slices.Concat(left, m.right.columns)
+		mask := m.b.And(m.right.mask, m.Test(m.test, both))
+		return each(list, func(a cohort.Aggregate) integer.Int {
+			if m.right.height() == 1 {
+				return m.combine(a.Function, term{mask, m.Eval(a.Value, both)})
+			}
+			return m.fold(mask, most).aggregate(a.Function, m.Eval(a.Value, both))
+		})
+	}
+	switch {
+	case m.left.height() == 1 || m.right.height() == 1:
+		return fold(m.left.columns)
+	case len(list) == 1 && list[0] == cohort.Aggregate{Function: cohort.Exists} && m.right.height() < m.left.height():
+		// Fewer and longer rounds take less time.
+		over := circuit.Join(m.right.mask, pack(isFixed, m.right.columns...))
+		return []integer.Int{integer.FromBit(m.b.Fold(over, circuit.No.Broadcast(m.left.height()), func(found, row circuit.Value) circuit.Value {
+			both := slices.Concat(m.left.columns, unpack(row.Bits(1, row.Width()), isFixed, m.right.columns...))
+			return m.b.Gate(circuit.A|circuit.B&circuit.C, found, row.Bit(0), m.Test(m.test, both))
+		}))}
+	}
+	return m.forEach(pack(isFixed, m.left.columns...).Broadcast(m.left.height()), func(row circuit.Value) []integer.Int {
+		return fold(unpack(row, isFixed, m.left.columns...))
+	})
+}
+
+// aggregate computes a function of a number of the right rows without trying every pair, or reports false.
+func (m match) aggregate(f cohort.Function, x integer.Int) (integer.Int, bool) {
+	m.right.mask, x = m.b.AndNot(m.right.mask, x.Null), withoutNull(x)
+	tests := len(m.limits) + len(m.unequal)
+	if f == cohort.CountDistinct {
+		if len(m.unequal) > 0 || slices.ContainsFunc(m.limits, func(l comparison) bool { return !sameWires(l.key, x) }) {
+			return x, false
+		}
+		// A left row matches all right rows that agree on the keys and the number, or none of them.
+		f, m.right.mask = cohort.Count, m.representatives(m.right, append(each(m.equalities, func(l comparison) integer.Int { return l.key }), x))
+	}
+	switch {
+	case tests == 0:
+		return m.upTo(nil, f, x)
+	case f == cohort.Exists && tests == 1 && (len(m.equalities) == 0 || len(m.unequal) == 1):
+		return m.existsByExtremes(nil)
+	case f == cohort.Exists && tests == 2 && len(m.limits) > 0:
+		first := &m.limits[0]
+		if last := &m.limits[len(m.limits)-1]; m.route(last) < m.route(first) {
+			first = last
+		}
+		return m.existsByExtremes(first)
+	case tests == 1 && len(m.limits) == 1:
+		return m.upTo(&m.limits[0], f, x)
+	case tests == 2 && len(m.limits) == 2 && m.limits[0].onKeyOf(m.limits[1]):
+		if m.limits[0].lower {
+			return m.between(m.limits[0], m.limits[1], f, x)
+		}
+		return m.between(m.limits[1], m.limits[0], f, x)
+	default:
+		return x, false
+	}
+}
+
+// upTo aggregates the right rows that pass the equalities, and one limit unless that is nil.
+func (m *match) upTo(limit *comparison, f cohort.Function, x integer.Int) (integer.Int, bool) {
+	most, _ := m.fan()
+	if limit == nil && len(m.equalities) == 0 {
+		return m.fold(m.right.mask, most).aggregate(f, x), true
+	}
+	p, ok := m.probe(limit)
+	if !ok {
+		return x, false
+	}
+	s := m.run(p.lift(m.right.mask), p.restart, most)
+	if limit != nil && sameWires(x, limit.key) && (f == cohort.Max && !limit.lower || f == cohort.Min && limit.lower) {
+		nearest := p.result(s.aggregate(cohort.Last, p.key)).Plus(x.Least - limit.key.Least)
+		return m.Fit(nearest, x.Least, x.Most), true
+	}
+	return p.result(s.aggregate(f, moved(x, p.lift))), true
+}
+
+// existsByExtremes settles the one comparison beside a limit, which may be nil. Some key is at most a value just when
+// the least key is, and some key differs from it just when the least or the greatest does. That turns an
+// overlap of two spans into a merge and a running maximum.
+func (m *match) existsByExtremes(limit *comparison) (integer.Int, bool) {
+	if len(m.unequal) == 1 {
+		test := m.unequal[0]
+		least, ok := m.upTo(limit, cohort.Min, test.key)
+		if !ok {
+			return least, false
+		}
+		most, ok := m.upTo(limit, cohort.Max, test.key)
+		return integer.FromBit(m.b.Or(m.holds(cohort.NotEqual, least, test.value), m.holds(cohort.NotEqual, most, test.value))), ok
+	}
+	test := m.limits[0]
+	if limit == &m.limits[0] {
+		test = m.limits[1]
+	}
+	if limit != nil && m.route(limit) != inPlace {
+		lower, upper := test, *limit
+		if limit.lower {
+			lower, upper = upper, lower
+		}
+		if keys, known := width(lower, upper); known {
+			return m.existsInBand(limit, keys)
+		}
+	}
+	f := cohort.Min
+	if test.lower {
+		f = cohort.Max
+	}
+	extreme, ok := m.upTo(limit, f, test.key)
+	if !ok {
+		return extreme, false
+	}
+	return integer.FromBit(m.isWithin(test, extreme)), true
+}
+
+// isWithin is whether a key is within a limit, and not NULL.
+func (m *match) isWithin(limit comparison, key integer.Int) circuit.Value {
+	if limit.lower {
+		return m.holds(cohort.AtMost, limit.value, key)
+	}
+	return m.holds(cohort.AtMost, key, limit.value)
+}
+
+// existsInBand is for a band of so many keys that ends at a limit. It tests the nearest key while the rows
+// are still merged, so that only one bit has to move back.
+func (m *match) existsInBand(limit *comparison, keys int64) (integer.Int, bool) {
+	p, ok := m.probe(limit)
+	if !ok || keys == 0 {
+		return integer.Constant(0), ok
+	}
+	s := m.run(p.lift(m.right.mask), p.restart, 1)
+	high, low := p.key.Bits, s.last(p.key.Bits)
+	if limit.lower {
+		high, low = low, high
+	}
+	near := m.b.Within(m.b.Subtract(high, low, high.Width()), 0, uint64(keys-1))
+	return integer.FromBit(p.back(m.b.And(near, s.any()))), true
+}
+
+// between aggregates the right rows within two limits on one key. A count or a sum is the difference of two running ones.
+func (m *match) between(lower, upper comparison, f cohort.Function, x integer.Int) (integer.Int, bool) {
+	if f == cohort.Min || f == cohort.Max {
+		if !sameWires(x, upper.key) {
+			return x, false
+		} else if f == cohort.Min {
+			lower, upper = upper, lower
+		}
+		nearest, ok := m.upTo(&upper, f, x)
+		if !ok {
+			return x, false
+		}
+		return m.OnlyIf(m.isWithin(lower, nearest.Plus(upper.key.Least-x.Least)), nearest), true
+	}
+	through, ok := m.probe(&upper)
+	if !ok {
+		return x, false
+	}
+	before, ok := m.probe(&comparison{key: lower.key, value: lower.value.Plus(-1)})
+	if !ok {
+		return x, false
+	}
+	most, _ := m.fan()
+	difference := func(x integer.Int) integer.Int {
+		sum := func(p probe) circuit.Value {
+			return p.back(m.run(p.lift(m.right.mask), p.restart, most).sum(moved(x, p.lift)))
+		}
+		all := sum(through)
+		return m.fromSum(m.b.Subtract(all, sum(before), all.Width()), x, most)
+	}
+	count := m.emptyUnless(m.holds(cohort.AtMost, lower.value, upper.value), cohort.Count, difference(integer.Constant(1)))
+	if f == cohort.Count {
+		return count, true
+	}
+	return m.OnlyIf(m.Within(count, 1, int64(most)), difference(x)), true
+}

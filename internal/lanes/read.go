@@ -1,0 +1,75 @@
+package lanes
+
+import (
+	"math"
+	"reflect"
+
+	"ration/internal/cohort"
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/integer"
+	"ration/internal/lanes/slab"
+	"ration/internal/scan"
+	"ration/internal/schema"
+)
+
+func (c *compiler) read(n *cohort.Node) relation {
+	if n.Table >= len(c.layout.Tables) || c.heights[n.Table] == 0 {
+		return emptyRelation(len(n.Columns))
+	}
+	table, stored, height := c.tables[n.Table], c.layout.Tables[n.Table], c.heights[n.Table]
+	input := func(p slab.Place) circuit.Value { return c.b.Input(p.Position, height, p.Bits) }
+	r := relation{mask: input(c.layout.Real(n.Table)), whole: circuit.Yes, most: 1}
+	var day integer.Int
+	if !table.IsUndated() {
+		day = integer.FromBits(input(c.layout.Day(n.Table)), int64(c.layout.Days.First), int64(max(c.layout.Days.First, c.layout.Days.Last)))
+		perDay := max(1, table.Unit.RowsPerDay, stored.Unit.RowsPerDay)
+		if c.ascentOf(day) == nil {
+			c.ascents = append(c.ascents, ascent{bits: day.Bits, span: day.Most - day.Least, ties: perDay})
+		}
+		r.mask = c.b.And(r.mask, c.Within(day, int64(n.Days.First), int64(n.Days.Last)))
+		r.most = min(height, max(1, table.MostDays(n.Days), stored.MostDays(n.Days))*perDay)
+		r = r.bounded([]integer.Int{day}, perDay)
+	}
+	code := func(position int) integer.Code {
+		switch {
+		case position == scan.DayColumn:
+			return integer.Coded(day.Plus(-int64(n.Days.First)), int64(n.Days.Len()))
+		case position >= len(stored.Columns):
+			return integer.Stored(circuit.Zero, int64(table.Columns[position].Size()), 0)
+		}
+		return integer.Stored(input(c.layout.Column(n.Table, position)), int64(table.Columns[position].Size()), int64(stored.Columns[position].Size()))
+	}
+	r.mask = c.b.And(r.mask, c.Filter(n.Stored, code))
+	for _, position := range c.columnsWithLaterCodes(n) {
+		later := c.b.Within(input(c.layout.Column(n.Table, position)), uint64(table.Columns[position].Size())+1, math.MaxUint32)
+		r.mask = c.b.AndNot(r.mask, later)
+	}
+	r.columns = each(n.Columns, func(position int) integer.Int {
+		if position == scan.DayColumn {
+			return day
+		}
+		return c.Read(code(position))
+	})
+	return r
+}
+
+// columnsWithLaterCodes lists the columns in which a code that was declared after the program's revision removes a row
+// from a Read. The program has no number for such a code, and would take it for another. Reads that differ only in their
+// columns have the same rows. In a table with days, a later number of an ordered column reads as its Size instead.
+func (p *plan) columnsWithLaterCodes(n *cohort.Node) (positions []int) {
+	table, stored := p.tables[n.Table], p.layout.Tables[n.Table]
+	for _, other := range p.reads {
+		if other.Table != n.Table {
+			continue
+		}
+		for _, position := range other.Columns {
+			if position == scan.DayColumn || position >= len(stored.Columns) || stored.Columns[position].Size() <= table.Columns[position].Size() {
+				continue
+			}
+			if table.IsUndated() || table.Columns[position].Type == schema.Category && other.Days == n.Days && reflect.DeepEqual(other.Stored, n.Stored) {
+				positions = append(positions, position)
+			}
+		}
+	}
+	return positions
+}
