@@ -3,52 +3,32 @@ package query
 import (
 	"slices"
 
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/scan"
 )
 
-type aggregateKind uint8
-
-const (
-	counted aggregateKind = iota
-	summed
-	averaged
-	spread
-	ranked
-)
-
-// aggregateForm is what the spelling of a call says, apart from its argument.
-type aggregateForm struct {
-	kind             aggregateKind
-	patients         bool // counted: distinct patients, not rows
-	population, root bool // spread
-	// For ranked.
-	discrete, descending bool
-	fraction             float64
-	extreme              bool // MIN or MAX
-}
-
-var aggregateForms = map[string]aggregateForm{
-	"count":           {kind: counted},
-	"sum":             {kind: summed},
-	"avg":             {kind: averaged},
-	"variance":        {kind: spread},
-	"var_samp":        {kind: spread},
-	"var_pop":         {kind: spread, population: true},
-	"stddev":          {kind: spread, root: true},
-	"stddev_samp":     {kind: spread, root: true},
-	"stddev_pop":      {kind: spread, root: true, population: true},
-	"median":          {kind: ranked, fraction: 0.5},
-	"percentile_cont": {kind: ranked},
-	"percentile_disc": {kind: ranked, discrete: true},
-	"min":             {kind: ranked, discrete: true, extreme: true},
-	"max":             {kind: ranked, discrete: true, extreme: true, descending: true},
+var aggregateForms = map[string]answer.Function{
+	"count":           {Kind: answer.Count},
+	"sum":             {Kind: answer.Sum},
+	"avg":             {Kind: answer.Mean},
+	"variance":        {Kind: answer.Spread},
+	"var_samp":        {Kind: answer.Spread},
+	"var_pop":         {Kind: answer.Spread, Population: true},
+	"stddev":          {Kind: answer.Spread, Root: true},
+	"stddev_samp":     {Kind: answer.Spread, Root: true},
+	"stddev_pop":      {Kind: answer.Spread, Root: true, Population: true},
+	"median":          {Kind: answer.Quantile, Fraction: 0.5},
+	"percentile_cont": {Kind: answer.Quantile},
+	"percentile_disc": {Kind: answer.Quantile, Discrete: true},
+	"min":             {Kind: answer.Quantile, Discrete: true, Extreme: true},
+	"max":             {Kind: answer.Quantile, Discrete: true, Extreme: true, Descending: true},
 }
 
 // lookUpAggregate also refuses the well-known functions that Ration cannot have.
-func lookUpAggregate(call *syntax.Expr) (aggregateForm, bool) {
+func lookUpAggregate(call *syntax.Expr) (answer.Function, bool) {
 	switch call.Text {
 	case "mode", "json_agg", "any_value":
 		syntax.Refuse(syntax.RawRows, call.Offset, "this would show rows' own values: GROUP BY the column and ORDER BY COUNT(*) DESC")
@@ -63,70 +43,58 @@ func lookUpAggregate(call *syntax.Expr) (aggregateForm, bool) {
 	return form, ok
 }
 
-// aggregate is a call of an aggregate function, and how it is estimated.
+// aggregate is a call of an aggregate function, with the answer's description of it.
 type aggregate struct {
-	aggregateForm
+	*answer.Aggregate
 	argument, filter *expr.Node // either may be nil
 	offset           int
-
-	bounds
-	// Indexes of statistics. A summed aggregate that is centred uses rows too,
-	// and a counted one has only sum.
-	rows, sum, squares int
-	centred            bool
-	// roundsDown is set for a centred sum of sampler 1.
-	roundsDown bool
-	// joint, unless it is 0, is how many intervals must hold together with this one, itself included.
-	joint int
-	// picked is set if noisy values pick the rows. Then joint counts the intervals of every group.
-	picked bool
 }
 
 // bindAggregate returns the slot that will hold a call's value.
-func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Node {
+func (p *planner) bindAggregate(call *syntax.Expr, form answer.Function) *expr.Node {
 	var clauses syntax.Clauses
 	if call.Clauses != nil {
 		clauses = *call.Clauses
 	}
 	binder := p.rowBinder("another aggregate")
-	a := aggregate{aggregateForm: form, offset: call.Offset, filter: binder.Condition(clauses.Filter)}
-	ordered := form.kind == ranked && call.Text != "median" && !form.extreme
+	a := aggregate{Aggregate: &answer.Aggregate{Function: form}, offset: call.Offset, filter: binder.Condition(clauses.Filter)}
+	ordered := form.Kind == answer.Quantile && call.Text != "median" && !form.Extreme
 	switch {
 	case ordered && (clauses.Within == nil || len(call.Args) != 1):
 		syntax.Refuse(syntax.BadSyntax, call.Offset, "write %s(0.9) WITHIN GROUP (ORDER BY column)", call.Text)
 	case !ordered && clauses.Within != nil:
 		syntax.Refuse(syntax.BadSyntax, call.Offset, "%s takes no WITHIN GROUP: put the column in its parentheses", call.Text)
-	case form.kind == counted && clauses.Star:
+	case form.Kind == answer.Count && clauses.Star:
 	case len(call.Args) != 1:
 		syntax.Refuse(syntax.WrongType, call.Offset, "%s takes one argument: give it a column, or write COUNT(*)", call.Text)
-	case form.kind == counted && (clauses.Distinct || p.isUnit(call.Args[0])):
-		a.patients, a.argument = clauses.Distinct, p.bindPatients(binder, call.Args[0])
+	case form.Kind == answer.Count && (clauses.Distinct || p.isUnit(call.Args[0])):
+		a.Patients, a.argument = clauses.Distinct, p.bindPatients(binder, call.Args[0])
 	case clauses.Distinct:
 		p.refuseDistinct(call)
 	case ordered:
-		a.fraction, a.argument, a.descending = tree.Fraction(binder.Bind(call.Args[0])), binder.Bind(clauses.Within.Expr), clauses.Within.Descending
+		a.Fraction, a.argument, a.Descending = tree.Fraction(binder.Bind(call.Args[0])), binder.Bind(clauses.Within.Expr), clauses.Within.Descending
 	default:
 		a.argument = binder.Bind(call.Args[0])
 	}
-	if a.extreme {
+	if a.Extreme {
 		p.note(extremesNote)
-	} else if a.kind != counted && (!a.discrete || a.argument.Type == expr.Untyped || !p.rules.Has(expr.Sampler040)) {
+	} else if a.Kind != answer.Count && (!a.Discrete || a.argument.Type == expr.Untyped || !p.rules.Has(expr.Sampler040)) {
 		a.argument = expr.Number(a.argument)
 	}
 
-	i := slices.IndexFunc(p.aggregates, func(other aggregate) bool { return a.aggregateForm == other.aggregateForm && a.sameRows(&other) })
+	i := slices.IndexFunc(p.aggregates, func(other aggregate) bool { return a.Function == other.Function && a.sameRows(&other) })
 	if i < 0 {
 		if i = len(p.aggregates); i == MaxAggregates {
 			syntax.Refuse(syntax.TooComplex, call.Offset, "a query has at most %d aggregates: use GROUP BY in place of many filters", MaxAggregates)
 		}
-		p.aggregates = append(p.aggregates, a)
+		p.aggregates, p.result.Aggregates = append(p.aggregates, a), append(p.result.Aggregates, a.Aggregate)
 		p.bindsWhole(a.argument)
 		p.bindsWhole(a.filter)
 	}
 	p.recheckSame(a.argument, p.aggregates[i].argument)
 	p.recheckSame(a.filter, p.aggregates[i].filter)
-	slot := expr.NewVariable(p.firstSlot()+i, a.resultType(), -1, call.Offset)
-	if a.discrete {
+	slot := expr.NewVariable(p.FirstSlot()+i, a.resultType(), -1, call.Offset)
+	if a.Discrete {
 		slot.Width = a.argument.Width
 	}
 	return slot
@@ -166,11 +134,11 @@ func (a *aggregate) sameRows(other *aggregate) bool {
 
 func (a *aggregate) resultType() expr.Type {
 	switch {
-	case a.kind == counted || a.kind == summed && a.argument.Type == expr.Integer:
+	case a.Kind == answer.Count || a.Kind == answer.Sum && a.argument.Type == expr.Integer:
 		return expr.Bigint
-	case a.discrete:
+	case a.Discrete:
 		return a.argument.Type
-	case a.kind == ranked || a.argument.Type == expr.Float:
+	case a.Kind == answer.Quantile || a.argument.Type == expr.Float:
 		return expr.Float
 	}
 	return expr.Numeric
@@ -181,30 +149,30 @@ func (p *planner) planAggregates() {
 	for i := range p.aggregates {
 		a := &p.aggregates[i]
 		when := p.condition(a.filter)
-		switch a.kind {
-		case counted:
+		switch a.Kind {
+		case answer.Count:
 			p.planCount(a, when)
 			continue
-		case ranked:
+		case answer.Quantile:
 			p.planQuantile(i, when)
 			continue
 		}
-		q := p.quantify(a.argument, when, a.kind == spread)
-		a.bounds = q.bounds
+		q := p.quantify(a.argument, when, a.Kind == answer.Spread)
+		a.Bounds = q.Bounds
 		// A sum beside a mean of the same rows comes from the mean's statistics, for free.
-		a.centred = slices.ContainsFunc(p.aggregates, func(other aggregate) bool {
-			return (other.kind == averaged || other.kind == spread) && a.sameRows(&other)
+		a.Centred = slices.ContainsFunc(p.aggregates, func(other aggregate) bool {
+			return (other.Kind == answer.Mean || other.Kind == answer.Spread) && a.sameRows(&other)
 		})
-		if !a.centred {
-			a.sum = p.sumOf(q)
+		if !a.Centred {
+			a.Sum = p.sumOf(q)
 			continue
 		}
-		if a.kind == summed {
+		if a.Kind == answer.Sum {
 			p.rules.ChangedIn(expr.Sampler030)
-			a.roundsDown = !p.rules.Has(expr.Sampler030)
+			a.RoundsDown = !p.rules.Has(expr.Sampler030)
 		}
-		if a.rows, a.sum = p.rowsOf(q), p.centredOf(q, false); a.kind == spread {
-			a.squares = p.centredOf(q, true)
+		if a.Rows, a.Sum = p.rowsOf(q), p.centredOf(q, false); a.Kind == answer.Spread {
+			a.Squares = p.centredOf(q, true)
 		}
 	}
 }
@@ -222,24 +190,24 @@ func (p *planner) rowsWithValue(a *aggregate, when *scan.Filter) *scan.Filter {
 
 func (p *planner) planCount(a *aggregate, when *scan.Filter) {
 	when = p.rowsWithValue(a, when)
-	if a.scale = 1; a.patients {
-		a.sum = p.distinctOf(when)
+	if a.Scale = 1; a.Patients {
+		a.Sum = p.distinctOf(when)
 	} else {
-		a.sum = p.countOf(when)
+		a.Sum = p.countOf(when)
 	}
 }
 
 // widenJointIntervals finds the columns, such as the greatest of several counts, whose interval
 // fails whenever that of any one aggregate does.
 func (p *planner) widenJointIntervals() {
-	for _, o := range p.outputs {
-		if !o.noisy || o.value.Reads != expr.ManyVariables || !o.value.Type.IsNumber() || o.value.IsSmooth(p.isNoisy) {
+	for _, o := range p.result.Columns {
+		if !o.Noisy || o.Value.Reads != expr.ManyVariables || !o.Value.Type.IsNumber() || o.Value.IsSmooth(p.result.IsNoisy) {
 			continue
 		}
 		read := map[int]bool{}
-		o.value.Find(func(n *expr.Node) bool {
-			if p.isNoisy(n) {
-				read[n.Reads-p.firstSlot()] = true
+		o.Value.Find(func(n *expr.Node) bool {
+			if p.result.IsNoisy(n) {
+				read[n.Reads-p.FirstSlot()] = true
 			}
 			return false
 		})
@@ -247,7 +215,7 @@ func (p *planner) widenJointIntervals() {
 			if len(read) > 1 {
 				p.rules.ChangedIn(expr.Sampler030)
 				if p.rules.Has(expr.Sampler030) {
-					p.aggregates[i].joint = max(p.aggregates[i].joint, len(read))
+					p.aggregates[i].Joint = max(p.aggregates[i].Joint, len(read))
 				}
 			}
 		}

@@ -3,12 +3,13 @@ package query
 import (
 	"slices"
 
+	"ration/internal/query/domain"
 	"ration/internal/scan"
 )
 
 // filterAlgebra builds, combines and compares the filters of a plan's table. It knows codes, and no SQL.
 type filterAlgebra struct {
-	*Plan
+	*domain.Variables
 	allowance
 }
 
@@ -30,7 +31,7 @@ func (x *filterAlgebra) in(variable int, set []scan.Span) *scan.Filter {
 	switch {
 	case len(set) == 0:
 		return noRow
-	case set[0] == scan.Span{First: 0, Last: x.lastCode(variable)}:
+	case set[0] == scan.Span{First: 0, Last: x.LastCode(variable)}:
 		return everyRow
 	}
 	return scan.In(variable-1, set...)
@@ -49,7 +50,7 @@ func (x *filterAlgebra) not(f *scan.Filter) *scan.Filter {
 	x.spend(nowhere, 1+len(f.Spans))
 	switch f.Op {
 	case scan.OpIn:
-		return x.in(f.Column+1, complement(f.Spans, x.lastCode(f.Column+1)+1))
+		return x.in(f.Column+1, complement(f.Spans, x.LastCode(f.Column+1)+1))
 	case scan.OpAtMost:
 		above := scan.AtMost(-f.Bound - 1)
 		for _, t := range f.Terms {
@@ -106,7 +107,7 @@ func (x *filterAlgebra) allowed(f *scan.Filter, variable int) []scan.Span {
 	if f.Op == scan.OpIn && f.Column == variable-1 {
 		return f.Spans
 	}
-	set, merge := complement(nil, x.lastCode(variable)+1), intersection
+	set, merge := complement(nil, x.LastCode(variable)+1), intersection
 	if f.Op == scan.OpOr || f.Op == scan.OpFalse {
 		set, merge = nil, union
 	}
@@ -155,7 +156,7 @@ func (x *filterAlgebra) isReordered(a, b *scan.Filter) bool {
 func (x *filterAlgebra) orNull(comparison *scan.Filter) *scan.Filter {
 	options := []*scan.Filter{comparison}
 	for _, t := range comparison.Terms {
-		null := x.size(t.Column + 1)
+		null := x.Size(t.Column + 1)
 		options = append(options, x.in(t.Column+1, []scan.Span{{First: null, Last: null}}))
 	}
 	return x.any(options...)
@@ -166,7 +167,7 @@ func (x *filterAlgebra) declared(f *scan.Filter) bool {
 	x.spend(nowhere, 1)
 	switch f.Op {
 	case scan.OpIn:
-		return f.Spans[0].First < x.size(f.Column+1) || x.isNullable(f.Column+1)
+		return f.Spans[0].First < x.Size(f.Column+1) || x.IsNullable(f.Column+1)
 	case scan.OpOr:
 		return slices.ContainsFunc(f.Children, x.declared)
 	}
@@ -189,10 +190,10 @@ func (x *filterAlgebra) mayPass(filters ...*scan.Filter) bool {
 	if len(inequalities) == 0 {
 		return f != noRow
 	}
-	box := make([]scan.Span, x.firstSlot())
+	box := make([]scan.Span, x.FirstSlot())
 	for _, inequality := range inequalities {
 		for _, t := range inequality.Terms {
-			codes := intersection(x.allowed(f, t.Column+1), complement(nil, x.size(t.Column+1))) // NULL passes no inequality
+			codes := intersection(x.allowed(f, t.Column+1), complement(nil, x.Size(t.Column+1))) // NULL passes no inequality
 			if len(codes) == 0 {
 				return false
 			}

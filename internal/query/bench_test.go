@@ -123,7 +123,7 @@ func BenchmarkRelease(b *testing.B) {
 func BenchmarkWholeQuery(b *testing.B) {
 	visits := must(synth.New(synth.Spec{From: threeYears.First, Days: threeYears.Len(), Rows: 60_000_000, Seed: 1}))
 	data := newDataset(synth.Schema(), threeYears, visits.Day)
-	data.stored()
+	data.Stored()
 	for _, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
 			for b.Loop() {

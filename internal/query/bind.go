@@ -4,16 +4,12 @@ import (
 	"slices"
 	"strings"
 
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 )
-
-// Expressions number their variables so: the day is 0, the columns follow, and
-// then come the slots of a group. A variable less 1 is its column in a scan.
-const dayVariable = 0
-
-func (p *Plan) firstSlot() int { return len(p.table.Columns) + 1 }
 
 func (p *planner) binder(resolve func(*syntax.Expr) *expr.Node) expr.Binder {
 	binder := expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Rules: &p.rules, Declared: p.declaredRanges, Resolve: resolve}
@@ -74,7 +70,7 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 	case e.Table != "" && e.Table != p.tree.From.Alias:
 		syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s is not in FROM: write %s.%s, or the column alone", e.Table, p.tree.From.Alias, e.Text)
 	case strings.EqualFold(e.Text, p.table.Day.Column):
-		return p.variable(dayVariable, e.Offset)
+		return p.variable(domain.Day, e.Offset)
 	}
 	if i := p.table.Index(e.Text); i >= 0 {
 		return p.variable(i+1, e.Offset)
@@ -92,8 +88,8 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 
 // variable returns a reference to the day or a column. The first one to a category of long values earns more steps.
 func (p *planner) variable(number, offset int) *expr.Node {
-	if number == dayVariable {
-		return expr.NewVariable(dayVariable, expr.Date, 0, offset)
+	if number == domain.Day {
+		return expr.NewVariable(domain.Day, expr.Date, 0, offset)
 	}
 	c := &p.table.Columns[number-1]
 	n := tree.VariableOf(c, number, offset)
@@ -143,13 +139,13 @@ func (p *planner) hidesAlias(e *syntax.Expr) bool {
 // bindResult binds all that is computed per group, and returns the distinct keys.
 func (p *planner) bindResult() (keys []*expr.Node) {
 	binder := p.groupBinder()
-	p.outputs = make([]output, len(p.tree.Items))
+	p.result.Columns = make([]answer.Column, len(p.tree.Items))
 	for i, item := range p.tree.Items {
-		p.outputs[i] = output{name: item.Name, value: binder.Bind(item.Expr)}
+		p.result.Columns[i] = answer.Column{Name: item.Name, Value: binder.Bind(item.Expr)}
 	}
-	p.having = binder.Condition(p.tree.Having)
+	p.result.Having = binder.Condition(p.tree.Having)
 	for _, o := range p.tree.OrderBy {
-		p.order = append(p.order, ordering{binder.Bind(p.referent(o.Expr)), o.Descending, o.NullsFirst})
+		p.result.Order = append(p.result.Order, answer.SortKey{Value: binder.Bind(p.referent(o.Expr)), Descending: o.Descending, NullsFirst: o.NullsFirst})
 	}
 	if len(p.aggregates) == 0 {
 		syntax.Refuse(syntax.RawRows, p.tree.Items[0].Expr.Offset, "rows cannot be selected, only statistics about them: add COUNT(*), SUM or AVG, and GROUP BY the other columns")
@@ -169,18 +165,18 @@ func (p *planner) bindResult() (keys []*expr.Node) {
 		}
 		p.spend(key, len(keys)*key.Size)
 	}
-	p.slots = len(p.aggregates) + len(keys)
+	p.result.Slots = len(p.aggregates) + len(keys)
 
-	for i := range p.outputs {
-		o := &p.outputs[i]
-		o.noisy = o.value.Find(func(n *expr.Node) bool { return n.Reads >= p.firstSlot() }) != nil
-		o.value = p.grouped(o.value, keys)
+	for i := range p.result.Columns {
+		o := &p.result.Columns[i]
+		o.Noisy = o.Value.Find(func(n *expr.Node) bool { return n.Reads >= p.FirstSlot() }) != nil
+		o.Value = p.grouped(o.Value, keys)
 	}
-	for i := range p.order {
-		p.order[i].value = p.grouped(p.order[i].value, keys)
+	for i := range p.result.Order {
+		p.result.Order[i].Value = p.grouped(p.result.Order[i].Value, keys)
 	}
-	if p.having != nil {
-		p.having = p.grouped(p.having, keys)
+	if p.result.Having != nil {
+		p.result.Having = p.grouped(p.result.Having, keys)
 	}
 	return keys
 }
@@ -193,8 +189,6 @@ func (p *planner) bindsWhole(n *expr.Node) {
 	}
 }
 
-func (p *Plan) keySlot(key int) int { return p.firstSlot() + len(p.aggregates) + key }
-
 // grouped makes n read the keys in place of the columns.
 func (p *planner) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
 	p.bindsWhole(n)
@@ -203,10 +197,10 @@ func (p *planner) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
 		for i, key := range keys {
 			if expr.Equal(part, key) {
 				p.recheckSame(part, key)
-				return part.StandIn(p.keySlot(i))
+				return part.StandIn(p.result.KeySlot(i))
 			}
 		}
-		if part.Op == expr.Variable && part.Reads < p.firstSlot() {
+		if part.Op == expr.Variable && part.Reads < p.FirstSlot() {
 			syntax.Refuse(syntax.Ungrouped, part.Offset, "this column has many values in a group: add it to GROUP BY, or put it inside an aggregate")
 		}
 		return nil

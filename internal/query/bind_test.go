@@ -3,6 +3,8 @@ package query
 import (
 	"reflect"
 	"testing"
+
+	"ration/internal/testing/clinic"
 )
 
 func TestAQuotedAliasIsNotTakenForAColumnInAnotherCase(t *testing.T) {
@@ -23,7 +25,7 @@ func TestAQuotedAliasIsNotTakenForAColumnInAnotherCase(t *testing.T) {
 		if got, want := data.exactly(t, start+c.term), data.exactly(t, start+c.same); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s has %d rows, want %d", start+c.term, len(got.Rows), len(want.Rows))
 		}
-		p := newPlanner(must(Parse(start+c.term)), clinic, clinicDays)
+		p := newPlanner(must(Parse(start+c.term)), clinic.Visits, clinic.Days)
 		if p.plan(); (p.rules.Oldest() > 1) != c.revised {
 			t.Errorf("%s: whether it may not reuse an earlier release's answer is %v", start+c.term, (p.rules.Oldest() > 1))
 		}

@@ -3,7 +3,7 @@ package query
 import (
 	"slices"
 
-	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -17,13 +17,13 @@ func (s *Statement) ReadsOnlyLookups(dataset *schema.Dataset) bool {
 }
 
 // Browse plans a query of lookups alone. It returns a function that makes the answer in the form of Plan.Release, and that function's work.
-func (s *Statement) Browse(dataset *schema.Dataset) (answer func() []byte, work Work, err error) {
+func (s *Statement) Browse(dataset *schema.Dataset) (release func() []byte, work Work, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
-	p := &Plan{table: dataset.Tables[0], unitText: "none: lookups are public", query: &tree.Query{}}
+	p := &Plan{table: dataset.Tables[0]}
 	p.rules.Sampler = Sampler
-	p.setOuter(s.bindPublic(dataset))
+	p.setOuter(s.bindPublic(dataset), &tree.Query{}, "none: lookups are public")
 	p.checkOuterSize()
-	return func() []byte { return p.releaseParts(nil, privacy.Seed{}, nil, nil) }, p.Work, nil
+	return func() []byte { return p.form.Release(answer.Job{}) }, p.Work, nil
 }
 
 func (s *Statement) bindPublic(dataset *schema.Dataset) *tree.Program {

@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 // Each expression is a key over one declared text and one day, so its plan has the value that a row would get.
@@ -37,22 +38,22 @@ func TestEveryCastGivesPostgreSQLsValueOrIsRefused(t *testing.T) {
 	}
 	var script strings.Builder
 	for _, p := range probes {
-		fmt.Fprintf(&script, "SELECT %s AS v FROM (SELECT '%s'::text AS tag, DATE '%v' AS visit_date) visits;\n\\echo ====\n", p.sql, p.text, clinicDays.First)
+		fmt.Fprintf(&script, "SELECT %s AS v FROM (SELECT '%s'::text AS tag, DATE '%v' AS visit_date) visits;\n\\echo ====\n", p.sql, p.text, clinic.Days.First)
 	}
 	outputs, compared := strings.Split(startPostgres(t)(script.String()), "====\n"), 0
 	for i, p := range probes {
-		table := *clinic
+		table := *clinic.Visits
 		table.Columns = []schema.Column{{Name: "tag", Type: schema.Category, Values: []string{p.text}}}
-		plan, err := prepare("SELECT "+p.sql+", COUNT(*) FROM visits GROUP BY 1", &table, day.Range{First: clinicDays.First, Last: clinicDays.First}, hugeRho)
+		plan, err := prepare("SELECT "+p.sql+", COUNT(*) FROM visits GROUP BY 1", &table, day.Range{First: clinic.Days.First, Last: clinic.Days.First}, hugeRho)
 		want, accepted := strings.CutPrefix(strings.TrimSuffix(outputs[i], "\n"), "v\n")
 		if err != nil || !accepted {
 			continue
 		}
-		if plan.outputs[0].value.Type.String() == "date" { // an answer shows a midnight as its date
+		if plan.result.Columns[0].Value.Type.String() == "date" { // an answer shows a midnight as its date
 			want = strings.TrimSuffix(strings.TrimSuffix(want, "+00"), " 00:00:00")
 		}
 		compared++
-		if got := decodeAnswer(must(plan.Rehearse())).Rows[0][0]; !sameCell(got, want, "") {
+		if got := clinic.DecodeAnswer(must(plan.Rehearse())).Rows[0][0]; !sameCell(got, want, "") {
 			t.Errorf("%s of %q is %v, and %s in PostgreSQL", p.sql, p.text, got, want)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
@@ -18,7 +19,7 @@ func (p *planner) noteUndeclared() {
 	p.noteSteps = stepsFor(p.table)
 	for _, whole := range p.expressions {
 		whole.Find(func(n *expr.Node) bool {
-			if len(n.Args) == 0 || n.Args[0].Type != expr.Text || n.Reads < 0 || n.Reads >= p.firstSlot() || !p.isCategory(n.Reads) {
+			if len(n.Args) == 0 || n.Args[0].Type != expr.Text || n.Reads < 0 || n.Reads >= p.FirstSlot() || !p.IsCategory(n.Reads) {
 				return false
 			}
 			switch {
@@ -85,51 +86,51 @@ func (p *planner) findTinyResults() {
 		size := math.Abs(n.Value.Float())
 		return n.Op == expr.Constant && n.Type.IsNumber() && (size > 0 && size < 1e-18 || size > 1e18)
 	}
-	if slices.ContainsFunc(p.outputs, func(o output) bool { return o.value.Find(isExtreme) != nil }) {
+	if slices.ContainsFunc(p.result.Columns, func(o answer.Column) bool { return o.Value.Find(isExtreme) != nil }) {
 		p.rules.ChangedIn(expr.Sampler030)
 	}
 }
 
 // checkDigits refuses a key that a JSON number cannot hold, since two groups might show the same.
 func (p *planner) checkDigits() {
-	isExactKey := func(o output) bool {
-		return !o.noisy && o.value.Op != expr.Constant && o.value.Type.IsNumber() && o.value.Type != expr.Float
+	isExactKey := func(o answer.Column) bool {
+		return !o.Noisy && o.Value.Op != expr.Constant && o.Value.Type.IsNumber() && o.Value.Type != expr.Float
 	}
-	if !slices.ContainsFunc(p.outputs, isExactKey) {
+	if !slices.ContainsFunc(p.result.Columns, isExactKey) {
 		return
 	}
-	ranges := make([]expr.Range, p.firstSlot()+p.slots)
+	ranges := make([]expr.Range, p.FirstSlot()+p.result.Slots)
 	alike := map[int]bool{} // the slots with two values that are one float
-	for i := range p.dimensions {
-		d := &p.dimensions[i]
-		if d.values == nil {
-			ranges[d.slots[0]] = p.declaredRange(d.key.Column + 1)
+	for i := range p.result.Dimensions {
+		d := &p.result.Dimensions[i]
+		if d.Values == nil {
+			ranges[d.Slots[0]] = p.declaredRange(d.Key.Column + 1)
 			continue
 		}
-		for at, v := range d.values {
-			slot := d.slots[at%len(d.slots)]
-			if before := at - len(d.slots); before >= 0 && v.Float() == d.values[before].Float() && expr.Compare(v, d.values[before]) != 0 {
+		for at, v := range d.Values {
+			slot := d.Slots[at%len(d.Slots)]
+			if before := at - len(d.Slots); before >= 0 && v.Float() == d.Values[before].Float() && expr.Compare(v, d.Values[before]) != 0 {
 				alike[slot] = true
 			}
 			ranges[slot] = ranges[slot].Union(expr.Only(v))
 		}
 	}
-	for _, o := range p.outputs {
+	for _, o := range p.result.Columns {
 		if !isExactKey(o) {
 			continue
 		}
-		bound := o.value.Bound(ranges)
+		bound := o.Value.Bound(ranges)
 		large := slices.ContainsFunc([]expr.Value{bound.Low, bound.High}, func(v expr.Value) bool { return math.Abs(v.Float()) >= 1<<53 })
-		merges := alike[o.value.Reads]
-		if o.value.Op != expr.Variable {
-			merges = p.losesDigits(o.value)
+		merges := alike[o.Value.Reads]
+		if o.Value.Op != expr.Variable {
+			merges = p.losesDigits(o.Value)
 		}
 		if !large && !merges {
 			continue
 		}
 		p.rules.ChangedIn(expr.Sampler030)
 		if p.rules.Has(expr.Sampler030) {
-			refuseLongKey(o.value)
+			refuseLongKey(o.Value)
 		}
 	}
 }
@@ -142,22 +143,22 @@ func refuseLongKey(key *expr.Node) {
 // in turn. It reports whether it reaches 2^53 there, or has two values that are one float.
 func (p *planner) losesDigits(n *expr.Node) bool {
 	const groupsPerKey = 16
-	values, seen := make([]expr.Value, p.firstSlot()+p.slots), map[float64]expr.Value{}
-	for i := range p.dimensions {
-		p.dimensions[i].load(p.Plan, values, 0)
+	values, seen := make([]expr.Value, p.FirstSlot()+p.result.Slots), map[float64]expr.Value{}
+	for i := range p.result.Dimensions {
+		p.result.LoadKeys(&p.result.Dimensions[i], values, 0)
 	}
-	for i := range p.dimensions {
-		d := &p.dimensions[i]
-		for group := range min(groupsPerKey, d.key.Groups) {
+	for i := range p.result.Dimensions {
+		d := &p.result.Dimensions[i]
+		for group := range min(groupsPerKey, d.Key.Groups) {
 			p.spend(n, n.Size)
-			d.load(p.Plan, values, group)
+			p.result.LoadKeys(d, values, group)
 			v := n.Eval(values)
 			if earlier, repeated := seen[v.Float()]; math.Abs(v.Float()) >= 1<<53 || repeated && expr.Compare(earlier, v) != 0 {
 				return true
 			}
 			seen[v.Float()] = v
 		}
-		d.load(p.Plan, values, 0)
+		p.result.LoadKeys(d, values, 0)
 	}
 	return false
 }
@@ -165,14 +166,14 @@ func (p *planner) losesDigits(n *expr.Node) bool {
 // declaredRange holds every value of a variable.
 func (p *planner) declaredRange(variable int) expr.Range {
 	values := expr.Range{HasValue: true, HasNull: true}
-	if !p.isCategory(variable) {
-		values.Low, values.High = p.decode(variable, 0), p.decode(variable, p.size(variable)-1)
+	if !p.IsCategory(variable) {
+		values.Low, values.High = p.Decode(variable, 0), p.Decode(variable, p.Size(variable)-1)
 	}
 	return values
 }
 
 func (p *planner) declaredRanges() []expr.Range {
-	ranges := make([]expr.Range, p.firstSlot())
+	ranges := make([]expr.Range, p.FirstSlot())
 	for variable := range ranges {
 		ranges[variable] = p.declaredRange(variable)
 	}

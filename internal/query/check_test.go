@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestAnUndeclaredValueIsNotedWhereverItStands(t *testing.T) {
@@ -22,10 +23,10 @@ func TestAnUndeclaredValueIsNotedWhereverItStands(t *testing.T) {
 		"SELECT COUNT(*) FROM visits WHERE COALESCE(sex, 'none') IN ('none', 'f')",
 		"SELECT COUNT(*) FROM visits WHERE COALESCE(sex, 'none') LIKE 'f'",
 	} {
-		if notes := must(prepare(sql, clinic, clinicDays, hugeRho)).Notes; len(notes) != 1 || !strings.Contains(notes[0], `"f"`) {
+		if notes := must(prepare(sql, clinic.Visits, clinic.Days, hugeRho)).Notes; len(notes) != 1 || !strings.Contains(notes[0], `"f"`) {
 			t.Errorf("%s: the notes are %q", sql, notes)
 		}
-		if notes := must(prepare(strings.Replace(sql, "'f'", "'F'", 1), clinic, clinicDays, hugeRho)).Notes; notes != nil {
+		if notes := must(prepare(strings.Replace(sql, "'f'", "'F'", 1), clinic.Visits, clinic.Days, hugeRho)).Notes; notes != nil {
 			t.Errorf("%s: a declared value has the notes %q", sql, notes)
 		}
 	}
@@ -38,7 +39,7 @@ func TestAMisspeltValueIsNotedWhateverItsCase(t *testing.T) {
 		"NULLIF(diagnosis, 'A00') = ''": 1, "COALESCE(diagnosis, '') = ''": 0,
 		"LEFT(diagnosis, 1) IN ('J', 'A', 'J')": 0, "LEFT(diagnosis, 1) IN ('K', 'J', 'K')": 1,
 	} {
-		if got := must(prepare("SELECT COUNT(*) FROM visits WHERE "+test, clinic, clinicDays, hugeRho)).Notes; len(got) != notes {
+		if got := must(prepare("SELECT COUNT(*) FROM visits WHERE "+test, clinic.Visits, clinic.Days, hugeRho)).Notes; len(got) != notes {
 			t.Errorf("%s: the notes are %q", test, got)
 		}
 	}
@@ -51,7 +52,7 @@ func TestALongListHidesNoOtherNote(t *testing.T) {
 			list += fmt.Sprintf(", 'K%03d'", code)
 		}
 		sql := "SELECT COUNT(*) FROM visits WHERE diagnosis IN (" + list + ") AND sex = 'f' GROUP BY date_trunc('month', visit_date)"
-		notes := must(prepare(sql, clinic, clinicDays, hugeRho)).Notes
+		notes := must(prepare(sql, clinic.Visits, clinic.Days, hugeRho)).Notes
 		if all := strings.Join(notes, ""); len(notes) != want || !strings.Contains(all, `"f"`) || strings.Contains(all, "Further") != (codes > 8) {
 			t.Errorf("with %d undeclared codes, the notes are %q", codes, notes)
 		}
@@ -62,7 +63,7 @@ func TestALongListHidesNoOtherNote(t *testing.T) {
 }
 
 func TestTheSearchForANoteRefusesNoQuery(t *testing.T) {
-	table := *clinic
+	table := *clinic.Visits
 	table.Columns = []schema.Column{{Name: "diagnosis", Type: schema.Category}}
 	for code := range 70_200 {
 		table.Columns[0].Values = append(table.Columns[0].Values, fmt.Sprintf("%c%04d", 'A'+code/2700, code%2700))
@@ -73,7 +74,7 @@ func TestTheSearchForANoteRefusesNoQuery(t *testing.T) {
 		prefixes += fmt.Sprintf(" OR diagnosis LIKE 'A%03d%%'", 2*code)
 	}
 	for query, notes := range map[string]int{sql: 0, strings.Replace(sql, "Z20", "z20", 1): 1, prefixes: 0} {
-		if plan, err := prepare(query, &table, clinicDays, hugeRho); err != nil || len(plan.Notes) != notes {
+		if plan, err := prepare(query, &table, clinic.Days, hugeRho); err != nil || len(plan.Notes) != notes {
 			t.Errorf("%s: got %v, or not %d notes", query, err, notes)
 		}
 	}
@@ -81,10 +82,10 @@ func TestTheSearchForANoteRefusesNoQuery(t *testing.T) {
 
 func TestAQueryThatLostACharacterIsRefused(t *testing.T) {
 	const sql = "SELECT COUNT(*) FROM visits WHERE diagnosis = '\uFFFD1'"
-	if _, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+	if _, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Errorf("got %v", err)
 	}
-	if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic), Charge{1, clinicDays, planOfSampler(1, sql).Noises, false, 0, ""}); err != nil {
+	if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, clinic.Days, planOfSampler(1, sql).Noises, false, 0, ""}); err != nil {
 		t.Errorf("an earlier release's charge got %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
 	"ration/internal/query/lower"
@@ -107,10 +108,10 @@ func (d *derivedRows) complete() {
 	if limits != (Limits{}) { // which are spent only on rows that some measure takes
 		p.Scan.Where = measuredRows(p.Scan)
 	}
-	p.Program, p.Days, p.unitText = program, someDays(derived.Days, derived.Notes), describeUnit(dataset, program)
+	p.Program, p.Days, p.result.UnitText = program, someDays(derived.Days, derived.Notes), describeUnit(dataset, program)
 	p.Notes = append(derived.Notes, p.Notes...)
 	for _, table := range tablesRead(dataset, program) {
-		meaning := meaningOf(table)
+		meaning := MeaningOf(table)
 		p.digest = sha256.Sum256(append(p.digest[:], meaning[:]...))
 	}
 	d.check()
@@ -131,8 +132,8 @@ func (d *derivedRows) complete() {
 		refuseNoRows(derived.Notes)
 	}
 	d.note()
-	for _, s := range p.statistics {
-		d.ofRow = append(d.ofRow, s.sensitivity)
+	for _, s := range p.result.Statistics {
+		d.ofRow = append(d.ofRow, s.Sensitivity)
 	}
 	d.scaleSensitivities(1)
 }
@@ -195,8 +196,8 @@ func (d *derivedRows) note() {
 	makesPairs := func(node *cohort.Node) bool {
 		return node.Op == cohort.Join || node.Op == cohort.LeftJoin || node.Op == cohort.FullJoin
 	}
-	countsRows := func(s statistic) bool { return !p.countsPatients(s) }
-	if d.reach.Rows.PerDay > float64(d.dataset.Unit.RowsPerDay) && slices.ContainsFunc(bounding.Nodes(p.Program.Root), makesPairs) && slices.ContainsFunc(p.statistics, countsRows) {
+	countsRows := func(s answer.Statistic) bool { return !p.countsPatients(s) }
+	if d.reach.Rows.PerDay > float64(d.dataset.Unit.RowsPerDay) && slices.ContainsFunc(bounding.Nodes(p.Program.Root), makesPairs) && slices.ContainsFunc(p.result.Statistics, countsRows) {
 		p.note("A join repeats a row for each match, so one patient can have %.0f rows here, and the noise is in proportion. "+
 			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join, or join to one row of each patient, as SELECT DISTINCT ON gives.", d.reach.Rows.Total)
 	}

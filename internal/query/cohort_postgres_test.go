@@ -19,6 +19,7 @@ import (
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 var postgresTypes = map[schema.Type]string{
@@ -134,7 +135,7 @@ func bearsOut(answer [][]string, statement *Statement, err error) bool {
 	return named > 0
 }
 
-func sameRows(got answer, want [][]string) error {
+func sameRows(got clinic.Answer, want [][]string) error {
 	same := func(cell any, text string) bool {
 		if number, err := strconv.ParseFloat(text, 64); err == nil && cell != nil && fmt.Sprint(cell) != text {
 			return math.Abs(cell.(float64)-number) <= 1e-5*(1+math.Abs(number))

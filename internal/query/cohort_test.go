@@ -12,8 +12,10 @@ import (
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestWhatNoPatientCanAnswerAloneIsRefused(t *testing.T) {
@@ -145,8 +147,8 @@ func TestCohortsCanBeDescribedAndRehearsed(t *testing.T) {
 			continue
 		}
 		columns, err := statement.Describe(ward)
-		sameType := func(c Column, o output) bool { return c.Name == o.name && c.Type == o.value.Type }
-		if err != nil || !slices.EqualFunc(columns, plan.outputs, sameType) || len(decodeAnswer(must(plan.Rehearse())).Rows) == 0 {
+		sameType := func(c Column, o answer.Column) bool { return c.Name == o.Name && c.Type == o.Value.Type }
+		if err != nil || !slices.EqualFunc(columns, plan.result.Columns, sameType) || len(clinic.DecodeAnswer(must(plan.Rehearse())).Rows) == 0 {
 			t.Errorf("%s\nis described as %v, %v", randomCohortQuery(seed), columns, err)
 		}
 	}
@@ -169,9 +171,9 @@ func TestUnderACapForOneDayNoDayMovesACohortPastItsSensitivity(t *testing.T) {
 				without = append(without, slices.DeleteFunc(slices.Clone(rows), func(row cohort.Row) bool { return row.Day == days.First+day.Day(try%3) }))
 			}
 			first, second := run(plan, &daily, with), run(plan, &daily, without)
-			for i, s := range plan.statistics {
-				squares, others := 0.0, s.exact(second, plan.Scan.Groups())
-				for group, total := range s.exact(first, plan.Scan.Groups()) {
+			for i, s := range plan.result.Statistics {
+				squares, others := 0.0, s.Exact(second, plan.Scan.Groups())
+				for group, total := range s.Exact(first, plan.Scan.Groups()) {
 					squares += math.Pow(float64(int64(total.Low-others[group].Low)), 2)
 				}
 				if plan.Slice != "" || math.Sqrt(squares) > justOverOne*plan.Noises[i].Sensitivity {

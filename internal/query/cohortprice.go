@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/query/answer"
 	"ration/internal/query/bounding"
 	"ration/internal/scan"
 	"ration/internal/slicing"
@@ -13,7 +14,7 @@ import (
 // docs/privacy.md, under Cohorts, proves what this file does.
 
 // countOf returns what a patient can add to a statistic: so many rows in all, and at most inCell of them to one cell.
-func (d *derivedRows) countOf(s statistic) (rows bounding.Count, inCell float64) {
+func (d *derivedRows) countOf(s answer.Statistic) (rows bounding.Count, inCell float64) {
 	if d.plan.countsPatients(s) {
 		return d.reach.Groups, 1
 	}
@@ -22,7 +23,7 @@ func (d *derivedRows) countOf(s statistic) (rows bounding.Count, inCell float64)
 
 // scaleSensitivities sets each statistic's sensitivity, so that its price is so many times dearer than on the base.
 func (d *derivedRows) scaleSensitivities(dearer float64) {
-	for i, s := range d.plan.statistics {
+	for i, s := range d.plan.result.Statistics {
 		rows, inCell := d.countOf(s)
 		perDay, days := math.Ceil(float64(rows.PerDay*dearer)-0x1p-20), 0.0 // a whole number may have been rounded up
 		switch {
@@ -36,7 +37,7 @@ func (d *derivedRows) scaleSensitivities(dearer float64) {
 		}
 		scaled := d.ofRow[i]
 		scaled.L1, scaled.L2, scaled.Days = scaled.L1*perDay, scaled.L2*math.Sqrt(perDay*inCell/max(1, days)), int(days)
-		d.plan.statistics[i].sensitivity = scaled
+		d.plan.result.Statistics[i].Sensitivity = scaled
 	}
 }
 
@@ -55,7 +56,7 @@ func (d *derivedRows) anchoredSlices() (found []anchoredSlice) {
 			passing.Measures = append(passing.Measures, scan.Measure{Where: read.Stored})
 		}
 		candidate := anchoredSlice{sliceOf(table, passing), anchor.Reads, 1}
-		for _, s := range d.plan.statistics {
+		for _, s := range d.plan.result.Statistics {
 			rows, _ := d.countOf(s)
 			// One row that lets in all of a patient's others would have to pay for them all.
 			if i := slices.IndexFunc(rows.Anchors, anchor.HasSameReads); i < 0 || rows.Anchors[i].Each > rows.PerDay {

@@ -14,6 +14,7 @@ import (
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
+	"ration/internal/testing/clinic"
 )
 
 // run returns a plan's exact result.
@@ -41,16 +42,16 @@ func runParts(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) (results 
 	return results
 }
 
-func runExactly(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) answer {
-	return decodeAnswer(silenced(plan).release(runParts(plan, dataset, rows), privacy.NewSeed(), nil, plan.Notes))
+func runExactly(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) clinic.Answer {
+	return clinic.DecodeAnswer(silenced(plan).release(runParts(plan, dataset, rows), privacy.NewSeed(), nil, plan.Notes))
 }
 
 // lossOverCharge returns what one patient loses to a plan's noise, as a part of what the ledger has them pay for it.
 // Results add up over patients, so the patient's own result is the difference between any two neighbours.
 func lossOverCharge(plan *Plan, dataset *schema.Dataset, patient cohort.Memory) float64 {
 	exact, loss, order := run(plan, dataset, patient), 0.0, dataset.Cap.Order
-	for i, s := range plan.statistics {
-		for _, total := range s.exact(exact, plan.Scan.Groups()) {
+	for i, s := range plan.result.Statistics {
+		for _, total := range s.Exact(exact, plan.Scan.Groups()) {
 			if moved := math.Abs(float64(int64(total.Low))) / plan.Noises[i].Scale; plan.Noises[i].Mechanism == privacy.Gaussian {
 				loss += moved * moved / 2
 			} else {
@@ -224,7 +225,7 @@ func TestCohortsCostNoMoreThanTheyMust(t *testing.T) {
 			slice = table.Name
 		}
 		noise := plan.Noises[0]
-		if price := noise.Sensitivity * noise.Sensitivity * float64(noise.Days); !near(price, c.price) || slice != c.slice {
+		if price := noise.Sensitivity * noise.Sensitivity * float64(noise.Days); !clinic.Near(price, c.price) || slice != c.slice {
 			t.Errorf("%s\nwithin %+v costs %g on %q, want %g on %q", c.sql, c.limits, price, slice, c.price, c.slice)
 		}
 		if worst := worstOverCharge(plan, lonePatients[:100]); worst > justOverOne {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
@@ -82,7 +83,7 @@ func (p *planner) narrowDays(where *expr.Node) {
 	if where == nil {
 		return
 	}
-	mention := where.Find(func(n *expr.Node) bool { return n.Reads == dayVariable })
+	mention := where.Find(func(n *expr.Node) bool { return n.Reads == domain.Day })
 	if mention == nil {
 		return
 	}
@@ -96,6 +97,7 @@ func (p *planner) narrowDays(where *expr.Node) {
 	}
 	p.Days.First = first
 	p.Days.Last, _ = p.outermostDay(where, p.Days, true)
+	p.TableDays = p.Days
 }
 
 // outermostDay returns the earliest or latest of the days on which where may be true.
@@ -105,7 +107,7 @@ func (p *planner) outermostDay(where *expr.Node, days day.Range, latest bool) (d
 	const shortRun = 16
 	if days.Len() == 1 || days.Len() > shortRun {
 		p.spend(where, where.Size)
-		p.ranges[dayVariable] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
+		p.ranges[domain.Day] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
 		if possible := where.Bound(p.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
 			p.recheckDropped(where, !possible)
 			return days.First, possible

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestWhereNarrowsTheDays(t *testing.T) {
@@ -21,8 +22,8 @@ func TestWhereNarrowsTheDays(t *testing.T) {
 		{"EXTRACT(month FROM visit_date) = 2", "2027-02-01 to 2027-02-03", "<nil> <nil>"},
 	} {
 		statement := must(Parse("SELECT COUNT(*) FROM visits WHERE " + c.where))
-		plan := must(Prepare(statement, schema.Of(clinic), clinicDays, hugeRho))
-		first, last, err := statement.Days(schema.Of(clinic))
+		plan := must(Prepare(statement, schema.Of(clinic.Visits), clinic.Days, hugeRho))
+		first, last, err := statement.Days(schema.Of(clinic.Visits))
 		if implied := fmt.Sprint(first, last); plan.Days.String() != c.paying || plan.Scan.Days != plan.Days || implied != c.implied || err != nil {
 			t.Errorf("%s: pays for %v and implies %s (%v), want %s and %s", c.where, plan.Days, implied, err, c.paying, c.implied)
 		}
@@ -31,16 +32,16 @@ func TestWhereNarrowsTheDays(t *testing.T) {
 
 func TestAConditionTooSlowToSearchAsksForTheRange(t *testing.T) {
 	statement := must(Parse("SELECT COUNT(*) FROM visits WHERE epiyear(visit_date) * 100 + epiweek(visit_date) BETWEEN 202651 AND 202702"))
-	if _, _, err := statement.Days(schema.Of(clinic)); err == nil || !strings.Contains(err.Error(), "give from and to") {
+	if _, _, err := statement.Days(schema.Of(clinic.Visits)); err == nil || !strings.Contains(err.Error(), "give from and to") {
 		t.Errorf("got %v", err)
 	}
-	if _, err := Prepare(statement, schema.Of(clinic), clinicDays, hugeRho); err != nil {
+	if _, err := Prepare(statement, schema.Of(clinic.Visits), clinic.Days, hugeRho); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAQueryThatOnlySampler1AcceptsStillImpliesItsDays(t *testing.T) {
-	first, last, err := must(Parse("SELECT COUNT(*) FROM visits WHERE visit_date = '2027-01-05' AND SUBSTRING(diagnosis, '2') = '1'")).Days(schema.Of(clinic))
+	first, last, err := must(Parse("SELECT COUNT(*) FROM visits WHERE visit_date = '2027-01-05' AND SUBSTRING(diagnosis, '2') = '1'")).Days(schema.Of(clinic.Visits))
 	if got := fmt.Sprint(first, last); got != "2027-01-05 2027-01-05" || err != nil {
 		t.Errorf("got %s (%v)", got, err)
 	}

@@ -26,7 +26,7 @@ func describe(name string, value *expr.Node, noisy bool) Column {
 
 // valueOfSlot replaces an aggregate that gives one of its argument's values, such as MAX, by that argument.
 func (p *planner) valueOfSlot(n *expr.Node) *expr.Node {
-	if i := n.Reads - p.firstSlot(); n.Op == expr.Variable && i >= 0 && i < len(p.aggregates) && p.aggregates[i].discrete {
+	if i := n.Reads - p.FirstSlot(); n.Op == expr.Variable && i >= 0 && i < len(p.aggregates) && p.aggregates[i].Discrete {
 		return p.aggregates[i].argument.StandIn(n.Reads)
 	}
 	return nil
@@ -46,8 +46,8 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 	p.unchecked = true
 	p.rowBinder("WHERE").Condition(p.tree.Where)
 	p.bindResult()
-	for _, o := range p.outputs {
-		columns = append(columns, describe(o.name, o.value.Rewrite(p.valueOfSlot), o.noisy))
+	for _, o := range p.result.Columns {
+		columns = append(columns, describe(o.Name, o.Value.Rewrite(p.valueOfSlot), o.Noisy))
 	}
 	return columns, nil
 }
@@ -78,6 +78,3 @@ func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
 	}
 	return columns
 }
-
-// PicksRows reports whether noisy values decide which rows the answer has, so that its intervals are widened.
-func (p *Plan) PicksRows() bool { return p.hasPickedIntervals() }

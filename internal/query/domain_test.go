@@ -22,7 +22,7 @@ func TestTablesAgreeWithEveryCode(t *testing.T) {
 				}
 			}
 		}
-		if next != p.lastCode(key.Reads)+1 {
+		if next != p.LastCode(key.Reads)+1 {
 			t.Errorf("%s: the table ends at %d", text, next)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/scan"
 )
@@ -29,14 +30,14 @@ func (p *planner) filter(n *expr.Node, wanted expr.Truths) *scan.Filter {
 		return noRow
 	case n.Function == expr.Not:
 		return p.filter(n.Args[0], wanted.Negated())
-	case n.Op == expr.In && n.Args[0].Op == expr.Variable && p.isCategory(n.Reads):
+	case n.Op == expr.In && n.Args[0].Op == expr.Variable && p.IsCategory(n.Reads):
 		return p.among(n.Reads, p.listed(n), wanted)
-	case n.Op == expr.In && n.Args[0].Op == expr.Variable && n.Reads > dayVariable:
+	case n.Op == expr.In && n.Args[0].Op == expr.Variable && n.Reads > domain.Day:
 		return p.among(n.Reads, p.listedNumbers(n), wanted)
 	case n.Function == expr.Like && n.Args[0].Op == expr.Variable && isPrefixPattern(n.Args[1].Value.Text()):
 		p.spend(n, p.prefixSteps(n))
 		return p.among(n.Reads, p.prefixed(n), wanted)
-	case (n.Function == expr.Less || n.Function == expr.AtMost) && isPlain(n.Args[0]) && isPlain(n.Args[1]) && n.Reads > dayVariable && !p.isCategory(n.Reads):
+	case (n.Function == expr.Less || n.Function == expr.AtMost) && isPlain(n.Args[0]) && isPlain(n.Args[1]) && n.Reads > domain.Day && !p.IsCategory(n.Reads):
 		return p.among(n.Reads, p.beyondThreshold(n), wanted)
 	case n.Op != expr.And && n.Op != expr.Or && n.Reads != expr.ManyVariables:
 		var set []scan.Span
@@ -96,7 +97,7 @@ func (p *planner) listedNumbers(n *expr.Node) (set []scan.Span) {
 	const stepsPerSearch = 12
 	p.spend(n, stepsPerSearch*len(n.Set))
 	for _, value := range n.Set {
-		code, found := sort.Find(int(p.size(n.Reads)), func(code int) int { return expr.Compare(value, p.decode(n.Reads, uint32(code))) })
+		code, found := sort.Find(int(p.Size(n.Reads)), func(code int) int { return expr.Compare(value, p.Decode(n.Reads, uint32(code))) })
 		if n.Rounds {
 			p.evalAt(n, uint32(code))
 			p.evalAt(n, uint32(max(code-1, 0)))
@@ -114,7 +115,7 @@ func isPlain(n *expr.Node) bool { return n.Op == expr.Variable || n.Op == expr.C
 // constant. They lie at one end, so a binary search finds them.
 func (p *planner) beyondThreshold(n *expr.Node) []scan.Span {
 	p.spend(n, 100)
-	size, atStart := p.size(n.Reads), p.evalAt(n, 0).IsTrue()
+	size, atStart := p.Size(n.Reads), p.evalAt(n, 0).IsTrue()
 	flip := uint32(sort.Search(int(size), func(code int) bool { return p.evalAt(n, uint32(code)).IsTrue() != atStart }))
 	if atStart {
 		return complement(nil, flip)

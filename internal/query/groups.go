@@ -3,6 +3,8 @@ package query
 import (
 	"slices"
 
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -15,7 +17,7 @@ import (
 // mostGroups returns the limit on a plan's groups. Under a LIMIT the answer is small however many there are, so the limit is what a scan can hold.
 // Every group still gets its noise, also an empty one, so which groups are shown tells no more than their noisy values do.
 func (p *Plan) mostGroups() int {
-	if p.limit != syntax.NoLimit && p.rules.Has(expr.Sampler040) {
+	if p.result.Limit != syntax.NoLimit && p.rules.Has(expr.Sampler040) {
 		return scan.MaxCells
 	}
 	return MaxGroups
@@ -36,7 +38,7 @@ func (p *planner) bindKeyTests(keys []*expr.Node) {
 		binder := expr.Binder{Steps: new(maxBindSteps), Spent: p.pauser.count, Rules: &expr.Rules{Sampler: p.rules.Sampler}, CheckCast: func(expr.TextCast) {}}
 		binder.Resolve = func(e *tree.Expr) *expr.Node {
 			if key, isKey := e.Bound.(keyValue); isKey {
-				return keys[key.position].StandIn(p.keySlot(key.position))
+				return keys[key.position].StandIn(p.result.KeySlot(key.position))
 			}
 			return nil
 		}
@@ -51,7 +53,7 @@ func (p *planner) bindKeyTests(keys []*expr.Node) {
 		}
 		syntax.RefuseOnlyIf(func() bool { return false }, func() {
 			if n := binder.Condition(condition); n.Find(isInexact) == nil {
-				p.groupTests = append(p.groupTests, n)
+				p.result.GroupTests = append(p.result.GroupTests, n)
 			}
 		})
 	}
@@ -60,7 +62,7 @@ func (p *planner) bindKeyTests(keys []*expr.Node) {
 // codesWithRows returns a set that holds a variable's code in every row that is counted.
 func (p *planner) codesWithRows(variable int) []scan.Span {
 	codes := p.allowed(p.where, variable)
-	if source, isDerived := p.source.(*derivedRows); isDerived && variable == dayVariable && source.derived.DaysWithRows != nil {
+	if source, isDerived := p.source.(*derivedRows); isDerived && variable == domain.Day && source.derived.DaysWithRows != nil {
 		var days []scan.Span
 		for _, span := range source.derived.DaysWithRows {
 			days = append(days, scan.Span{First: uint32(span.First - int64(p.Days.First)), Last: uint32(span.Last - int64(p.Days.First))})
@@ -71,15 +73,15 @@ func (p *planner) codesWithRows(variable int) []scan.Span {
 }
 
 // someCodes returns the dimension of a plain column, with a group for each of some codes, or false if those are too many.
-func (p *Plan) someCodes(variable int, codes []scan.Span) (d dimension, ok bool) {
-	d.key.Column = variable - 1
+func (p *planner) someCodes(variable int, codes []scan.Span) (d answer.Dimension, ok bool) {
+	d.Key.Column = variable - 1
 	for _, span := range codes {
-		d.key.Bands = append(d.key.Bands, scan.Band{First: span.First, Last: span.Last, Group: uint32(d.key.Groups), Width: 1})
-		if d.key.Groups += int(span.Last-span.First) + 1; d.key.Groups > MaxGroups {
+		d.Key.Bands = append(d.Key.Bands, scan.Band{First: span.First, Last: span.Last, Group: uint32(d.Key.Groups), Width: 1})
+		if d.Key.Groups += int(span.Last-span.First) + 1; d.Key.Groups > MaxGroups {
 			return d, false
 		}
 		for code := span.First; code <= span.Last; code++ {
-			d.values = append(d.values, p.decode(variable, code))
+			d.Values = append(d.Values, p.Decode(variable, code))
 		}
 	}
 	return d, true

@@ -98,9 +98,3 @@ func (s *Statement) compareMeanings(visible *schema.Dataset, others ...*schema.D
 	}
 	return nil
 }
-
-// HasHidden reports whether a shared table is of a hidden table, or has a hidden column.
-func (t *SharedTable) HasHidden(hidden schema.Hidden) bool {
-	isHidden := func(a axis) bool { return hidden.Covers(t.schema.Name, t.schema.Columns[a.column].Name) }
-	return hidden.Covers(t.schema.Name, "") || slices.ContainsFunc(t.axes, isHidden)
-}

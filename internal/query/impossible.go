@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -35,7 +36,7 @@ func (p *planner) refuseImpossible() {
 			syntax.Refuse(syntax.NoRows, p.tree.Where.Offset, "%s", message)
 		}
 		for _, a := range p.aggregates {
-			if p.mayBeMisspelt(a) && (a.kind == averaged && a.low == 0 && a.high == 0 || !p.mayHaveRows(a)) {
+			if p.mayBeMisspelt(a) && (a.Kind == answer.Mean && a.Low == 0 && a.High == 0 || !p.mayHaveRows(a)) {
 				refuseAggregate(a.offset)
 			}
 		}
@@ -48,7 +49,7 @@ func (p *planner) refuseImpossible() {
 // mayBeMisspelt reports whether an aggregate reads a category for which the query has a value that the schema lacks.
 func (p *planner) mayBeMisspelt(a aggregate) bool {
 	isNoted := func(n *expr.Node) bool {
-		return n.Op == expr.Variable && n.Reads < p.firstSlot() && p.isCategory(n.Reads) && p.notesOf[&p.table.Columns[n.Reads-1]] > 0
+		return n.Op == expr.Variable && n.Reads < p.FirstSlot() && p.IsCategory(n.Reads) && p.notesOf[&p.table.Columns[n.Reads-1]] > 0
 	}
 	if p.Program != nil {
 		return p.undeclared.Notes != nil
@@ -58,7 +59,7 @@ func (p *planner) mayBeMisspelt(a aggregate) bool {
 
 // mayHaveRows reports whether some row could add to an aggregate, given that some row can pass WHERE.
 func (p *planner) mayHaveRows(a aggregate) bool {
-	if a.kind == summed && a.low == 0 && a.high == 0 { // as in SUM(CASE WHEN ... THEN 1 ELSE 0 END), if no row can take the 1
+	if a.Kind == answer.Sum && a.Low == 0 && a.High == 0 { // as in SUM(CASE WHEN ... THEN 1 ELSE 0 END), if no row can take the 1
 		return false
 	}
 	rows := p.rowsWithValue(&a, p.condition(a.filter))

@@ -2,13 +2,16 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
@@ -49,7 +52,7 @@ func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
 		"COUNT(age), AVG(age), MEDIAN(age) FROM visits WHERE age IS NULL":      true,
 		"SUM(COALESCE(age, 1)) FROM visits WHERE age IS NULL":                  false,
 	} {
-		_, err := Prepare(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, hugeRho)
+		_, err := Prepare(must(Parse("SELECT "+tail)), schema.Of(clinic.Visits), clinic.Days, hugeRho)
 		if isImpossible(err) != impossible || err != nil && !impossible {
 			t.Errorf("%s: got %v", tail, err)
 		}
@@ -60,8 +63,8 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 	t.Parallel()
 	data, refused := clinicData(2, 8), 0
 	for seed := range uint64(600) {
-		sql := randomQuery(seed)
-		_, err := Prepare(must(Parse(sql)), schema.Of(clinic), clinicDays, hugeRho)
+		sql := clinic.RandomQuery(seed)
+		_, err := Prepare(must(Parse(sql)), schema.Of(clinic.Visits), clinic.Days, hugeRho)
 		if !isImpossible(err) {
 			continue
 		}
@@ -72,12 +75,14 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 			if !strings.Contains(refusal.Message, "of this aggregate") {
 				return true
 			}
-			named := plan.aggregates[slices.IndexFunc(plan.aggregates, func(a aggregate) bool { return utf8.RuneCountInString(sql[:a.offset])+1 == refusal.Position })]
-			if named.kind == ranked {
+			p := newPlanner(must(Parse(sql)), data.Table, data.Days)
+			p.plan()
+			named := p.aggregates[slices.IndexFunc(p.aggregates, func(a aggregate) bool { return utf8.RuneCountInString(sql[:a.offset])+1 == refusal.Position })]
+			if named.Kind == answer.Quantile {
 				bins := plan.Scan.Measures[measure].Bins
 				return bins != nil && bins.Groups > 1 // a value that is always NULL has one bin, which no answer shows
 			}
-			return slices.ContainsFunc(plan.statistics[named.sum].terms, func(part term) bool { return part.measure == measure && part.weight != privacy.Int128{} })
+			return slices.ContainsFunc(plan.result.Statistics[named.Sum].Terms, func(part answer.Term) bool { return part.Measure == measure && part.Weight != privacy.Int128{} })
 		}
 		for exact, i := data.scan(plan), 0; i < len(plan.Scan.Measures); i++ {
 			for _, cell := range exact.Cells(i) {
@@ -117,9 +122,21 @@ func TestAMisspeltValueWithinAPatientIsRefusedIfItEmptiesAnAggregate(t *testing.
 		"f, COUNT(*)" + patients + " GROUP BY 1":                                  false,
 		"COUNT(*) FROM visits t WHERE NOT EXISTS (SELECT" + hers:                  false,
 	} {
-		_, err := Prepare(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, hugeRho)
+		_, err := Prepare(must(Parse("SELECT "+tail)), schema.Of(clinic.Visits), clinic.Days, hugeRho)
 		if isImpossible(err) != impossible || err != nil && (!impossible || !strings.Contains(err.Error(), `"female" is not a declared value`)) {
 			t.Errorf("%s: got %v", tail, err)
+		}
+	}
+}
+
+func TestAStatisticOfValuesThatNoRowCanHaveIsNull(t *testing.T) {
+	data := clinicData(3, 1)
+	for _, tail := range []string{"FROM visits WHERE fever > 42", "FROM visits WHERE fever IS NULL", "FROM visits WHERE false"} {
+		plan := data.plan(t, "SELECT AVG(fever), STDDEV(fever), MEDIAN(fever), AVG(fever * fever) "+tail+" GROUP BY age", privacy.Ask{Rho: "0.01"})
+		for _, row := range clinic.DecodeAnswer(plan.Release(data.scan(plan), clinic.SeedOf(0), nil)).Rows {
+			if fmt.Sprint(row) != "[<nil> <nil> <nil> <nil>]" {
+				t.Fatalf("%s: got %v", tail, row)
+			}
 		}
 	}
 }

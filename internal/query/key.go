@@ -5,34 +5,12 @@ import (
 	"strings"
 	"sync"
 
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 )
-
-// dimension is one key of the scan. The GROUP BY terms that read the same
-// column share a dimension, so that a year and a month, say, are listed only in
-// the pairs that exist.
-type dimension struct {
-	key   scan.Key
-	slots []int
-	// values holds each group's value for each of the slots. It is nil for a
-	// plain column, whose groups are its codes.
-	values []expr.Value
-	// reaches has, by group, the ends whose cut period it can have rows in. It is nil if all can. Only samplers 1 and 2 mark rows by it.
-	reaches []ends
-}
-
-// load sets the dimension's slots to a group's values.
-func (d *dimension) load(p *Plan, variables []expr.Value, group int) {
-	if d.values == nil {
-		variables[d.slots[0]] = p.decode(d.key.Column+1, uint32(group))
-		return
-	}
-	for i, slot := range d.slots {
-		variables[slot] = d.values[group*len(d.slots)+i]
-	}
-}
 
 func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 	cutPeriods := sync.OnceValue(func() [2]scan.Span { return p.cutPeriods(keys, where) })
@@ -49,14 +27,14 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 		var slots []int
 		for j, other := range keys {
 			if alike(other) {
-				together, slots = append(together, other), append(slots, p.keySlot(j))
+				together, slots = append(together, other), append(slots, p.result.KeySlot(j))
 			}
 		}
 		d, ok := dimensionOf(p, together, slots)
-		groups *= d.key.Groups
+		groups *= d.Key.Groups
 		ok = ok && groups <= p.mostGroups()
-		if mayRetry && (!ok || groups > MaxGroups || min(groups, p.limit)*len(p.outputs) > MaxResultCells) {
-			p.omitsGroups, p.dimensions, p.Scan.Keys = true, nil, nil
+		if mayRetry && (!ok || groups > MaxGroups || min(groups, p.result.Limit)*len(p.result.Columns) > MaxResultCells) {
+			p.omitsGroups, p.result.Dimensions, p.Scan.Keys = true, nil, nil
 			p.planKeys(keys, where)
 			return
 		}
@@ -64,25 +42,25 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes too many. The limit is %d, or %d for several keys with a LIMIT: "+
 				"add a LIMIT, keep fewer of a key's values with WHERE, group by fewer columns, or use bands such as FLOOR(cost / 1000)", MaxGroups, scan.MaxCells)
 		}
-		if d.slots = slots; key.Reads == dayVariable {
+		if d.Slots = slots; key.Reads == domain.Day {
 			cutPeriods() // its notes have their place among those of the keys
 		}
-		p.dimensions, p.Scan.Keys = append(p.dimensions, d), append(p.Scan.Keys, d.key)
+		p.result.Dimensions, p.Scan.Keys = append(p.result.Dimensions, d), append(p.Scan.Keys, d.Key)
 	}
-	for i := range p.dimensions {
-		p.markGroups(&p.dimensions[i], cutPeriods())
+	for i := range p.result.Dimensions {
+		p.markGroups(&p.result.Dimensions[i], cutPeriods())
 	}
 }
 
 // dimensionOf returns the groups of keys that read one variable, or of one that reads several. It returns false if they are too many.
-func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d dimension, ok bool) {
+func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d answer.Dimension, ok bool) {
 	variable := keys[0].Reads
 	if len(keys) > 1 || keys[0].Op != expr.Variable {
 		return p.partition(keys, MaxGroups, slots...)
 	}
-	d.key = p.plainKey(variable - 1)
+	d.Key = p.PlainKey(variable - 1)
 	if p.omitsGroups {
-		all := complement(nil, uint32(d.key.Groups))
+		all := complement(nil, uint32(d.Key.Groups))
 		if codes := intersection(all, p.codesWithRows(variable)); len(codes) > 0 && !slices.Equal(codes, all) {
 			return p.someCodes(variable, codes)
 		}
@@ -140,7 +118,7 @@ type class struct {
 // partition groups rows by the values of expressions, in ascending order. They
 // must read one and the same variable, unless there is only one. It returns
 // false if there are more than about most groups. Only keys have slots.
-func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d dimension, ok bool) {
+func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d answer.Dimension, ok bool) {
 	var classes []class
 	variable := nodes[0].Reads
 	if variable >= 0 {
@@ -171,15 +149,15 @@ func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d dimen
 			equal++
 		}
 		group := -1
-		if slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.values == nil {
-			group = d.key.Groups
+		if slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.Values == nil {
+			group = d.Key.Groups
 			for _, v := range sorted[0].tuple {
 				if v.Text() != "" { // which may be a small part of a long text
 					v = expr.String(strings.Clone(v.Text()))
 				}
-				d.values = append(d.values, v)
+				d.Values = append(d.Values, v)
 			}
-			d.key.Groups++
+			d.Key.Groups++
 		}
 		for _, c := range sorted[:equal] {
 			c.group = group
@@ -191,12 +169,12 @@ func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d dimen
 		switch {
 		case c.group < 0:
 		case variable >= 0:
-			d.key.Column, d.key.Bands = variable-1, appendBand(d.key.Bands, c.span, uint32(c.group))
+			d.Key.Column, d.Key.Bands = variable-1, appendBand(d.Key.Bands, c.span, uint32(c.group))
 		default:
-			d.key.Cases = append(d.key.Cases, scan.Case{When: c.when, Group: uint32(c.group)})
+			d.Key.Cases = append(d.Key.Cases, scan.Case{When: c.when, Group: uint32(c.group)})
 		}
 	}
-	return d, d.key.Groups <= most
+	return d, d.Key.Groups <= most
 }
 
 func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class) {
@@ -227,7 +205,7 @@ func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class)
 			}
 		}
 		c.tuple = tuples[len(tuples)-len(nodes):]
-		c.listed = c.listed || c.span.First < p.size(variable) || p.isNullable(variable)
+		c.listed = c.listed || c.span.First < p.Size(variable) || p.IsNullable(variable)
 		classes = append(classes, c)
 	}
 	return classes

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestGroupsComeFromTheSchemaAlone(t *testing.T) {
@@ -110,8 +111,8 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 			"WHEN EXTRACT(isodow FROM visit_date) > 5 THEN 'weekend' ELSE 'open' END = 'open' GROUP BY date_trunc('week', visit_date)": nil,
 	} {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
-		older := must(prepareAs030(must(Parse("SELECT COUNT(*) FROM visits "+tail)), schema.Of(clinic), clinicDays, hugeRho))
-		wasRight := slices.Equal(decodeAnswer(older.Release(data.scan(older), seedOf(0), nil)).Partial, want)
+		older := must(prepareAs030(must(Parse("SELECT COUNT(*) FROM visits "+tail)), schema.Of(clinic.Visits), clinic.Days, hugeRho))
+		wasRight := slices.Equal(clinic.DecodeAnswer(older.Release(data.scan(older), clinic.SeedOf(0), nil)).Partial, want)
 		if reused := older.Fingerprint == data.plan(t, "SELECT COUNT(*) FROM visits "+tail, hugeRho).Fingerprint; reused != wasRight {
 			t.Errorf("%s: whether the answer of sampler 2 is reused is %v", tail, reused)
 		}
@@ -122,7 +123,7 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 }
 
 func TestKeysWithTooManyCasesMayBePartial(t *testing.T) {
-	plan := must(prepare("SELECT COUNT(*) FROM visits GROUP BY EXTRACT(month FROM visit_date), visit_date - stay > '2027-01-01' AND cost > age", clinic, clinicDays, hugeRho))
+	plan := must(prepare("SELECT COUNT(*) FROM visits GROUP BY EXTRACT(month FROM visit_date), visit_date - stay > '2027-01-01' AND cost > age", clinic.Visits, clinic.Days, hugeRho))
 	if !slices.Contains(plan.Notes, mayBePartialNote) {
 		t.Errorf("the notes are %q", plan.Notes)
 	}
@@ -136,7 +137,7 @@ func TestKeysThatANumberCannotHoldAreRefused(t *testing.T) {
 		"SELECT 999999999999 + stay * 0.000001, COUNT(*) FROM visits GROUP BY stay, age",
 		"SELECT 999999999999 + stay * 0.000001, COUNT(*) FROM visits GROUP BY 1",
 	} {
-		_, err := prepare(sql, clinic, clinicDays, hugeRho)
+		_, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); !ok || !strings.Contains(refusal.Message, "cast it to text") {
 			t.Errorf("%s: got %v", sql, err)
 		}

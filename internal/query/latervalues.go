@@ -80,7 +80,7 @@ const (
 // handlings returns that of a plain scan, or those of all of a program's Reads.
 func (p *Plan) handlings(at place, codes scan.Span) (handlings []handling) {
 	if p.Program == nil {
-		if p.table.Position == at.table && rulesOut(p.conditions(), at.column, codes) {
+		if p.table.Position == at.table && rulesOut(p.Conditions(), at.column, codes) {
 			return []handling{dropsRows}
 		}
 		return []handling{usesCodes}

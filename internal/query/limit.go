@@ -82,7 +82,7 @@ func (p *planner) countBinding(steps int) {
 func (p *planner) checkLimits(keys []*expr.Node) {
 	groups := p.Scan.Groups()
 	if !p.statement.isPart {
-		p.checkResultCells(min(groups, p.limit))
+		checkResultCells(min(groups, p.result.Limit), len(p.result.Columns))
 	}
 	terms := filterTerms(MaxFilterTerms)
 	terms.add(p.Scan.Where, 1)
@@ -105,9 +105,9 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 	}
 }
 
-func (p *Plan) checkResultCells(rows int) {
-	if rows*len(p.outputs) > MaxResultCells {
-		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer would have %d rows of %d columns and the limit is %d cells: group more coarsely, or add LIMIT", rows, len(p.outputs), MaxResultCells)
+func checkResultCells(rows, columns int) {
+	if rows*columns > MaxResultCells {
+		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer would have %d rows of %d columns and the limit is %d cells: group more coarsely, or add LIMIT", rows, columns, MaxResultCells)
 	}
 }
 
@@ -115,26 +115,26 @@ func (p *Plan) checkResultCells(rows int) {
 func (p *planner) stepsPerGroup(keys []*expr.Node) int {
 	const perSortKey, perQuantile, termsPerStep = 3, 50, 4
 	steps := len(p.aggregates)
-	for _, o := range p.outputs {
-		steps += o.value.Size
+	for _, o := range p.result.Columns {
+		steps += o.Value.Size
 	}
-	for _, o := range p.order {
-		steps += o.value.Size + perSortKey
+	for _, o := range p.result.Order {
+		steps += o.Value.Size + perSortKey
 	}
 	for _, key := range keys {
 		steps += key.Size
 	}
-	for _, test := range p.groupTests {
+	for _, test := range p.result.GroupTests {
 		steps += test.Size
 	}
-	if p.having != nil {
-		steps += p.having.Size
+	if p.result.Having != nil {
+		steps += p.result.Having.Size
 	}
-	for i := range p.trees {
-		steps += perQuantile * len(p.trees[i].aggregates)
+	for i := range p.result.Trees {
+		steps += perQuantile * len(p.result.Trees[i].Aggregates)
 	}
-	for i := range p.statistics {
-		steps += len(p.statistics[i].terms) / termsPerStep
+	for i := range p.result.Statistics {
+		steps += len(p.result.Statistics[i].Terms) / termsPerStep
 	}
 	return steps
 }

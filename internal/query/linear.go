@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/scan"
 )
@@ -31,11 +32,11 @@ func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 		form.constant = asDecimal(n.Value)
 		return form, form.isExact()
 	case n.Op == expr.Variable:
-		if n.Reads == dayVariable || p.isCategory(n.Reads) {
+		if n.Reads == domain.Day || p.IsCategory(n.Reads) {
 			return form, false
 		}
 		unit := expr.Fraction(1, expr.PowerOfTen(p.table.Columns[n.Reads-1].Places))
-		return linear{p.decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
+		return linear{p.Decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
 	case (n.Function == expr.ToFloat || n.Function == expr.ToNearestFloat || n.Function == expr.ToNumeric) && floats:
 		return p.linearize(n.Args[0], floats)
 	case n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.Times && n.Function != expr.Over && !n.AddsDays():
@@ -129,7 +130,7 @@ func (l linear) widenScale(scale int64) int64 {
 func (p *planner) reach(l linear) float64 {
 	total := math.Abs(l.constant.Float())
 	for _, t := range l.terms {
-		total += float64(math.Abs(t.factor.Float()) * float64(p.size(t.variable)))
+		total += float64(math.Abs(t.factor.Float()) * float64(p.Size(t.variable)))
 	}
 	return total
 }
@@ -138,7 +139,7 @@ func (p *planner) reach(l linear) float64 {
 func (p *planner) defined(l linear) *scan.Filter {
 	filters := make([]*scan.Filter, len(l.terms))
 	for i, t := range l.terms {
-		filters[i] = p.in(t.variable, complement(nil, p.size(t.variable)))
+		filters[i] = p.in(t.variable, complement(nil, p.Size(t.variable)))
 	}
 	return p.all(filters...)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/lab/synth"
+	"ration/internal/testing/clinic"
 )
 
 func TestTheManualsExamplesRun(t *testing.T) {
@@ -17,7 +18,7 @@ func TestTheManualsExamplesRun(t *testing.T) {
 		plan, err := prepare(string(example[1]), synth.Schema(), threeYears, hugeRho)
 		if err != nil {
 			t.Errorf("%s: %v", example[1], err)
-		} else if got := decodeAnswer(must(plan.Rehearse())); len(got.Rows) == 0 {
+		} else if got := clinic.DecodeAnswer(must(plan.Rehearse())); len(got.Rows) == 0 {
 			t.Errorf("%s: no rows", example[1])
 		}
 	}

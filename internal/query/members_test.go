@@ -17,6 +17,7 @@ import (
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
 	"ration/internal/segment"
+	"ration/internal/testing/clinic"
 )
 
 // memberDays have three New Year's Days, and end within a year.
@@ -223,7 +224,7 @@ func TestMembersCostNoMoreThanTheyMust(t *testing.T) {
 		enrolled: 1,
 	} {
 		plan := planMembers(sql)
-		if noise := plan.Noises[0]; !near(noise.Sensitivity*noise.Sensitivity*float64(noise.Days), want) {
+		if noise := plan.Noises[0]; !clinic.Near(noise.Sensitivity*noise.Sensitivity*float64(noise.Days), want) {
 			t.Errorf("%s costs %g, want %g", sql, noise.Sensitivity*noise.Sensitivity*float64(noise.Days), want)
 		}
 	}

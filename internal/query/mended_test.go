@@ -18,6 +18,7 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 // wantOutdated checks that no answer which release 0.4.0 gave to a query can be reused, and that no new job runs under its rules.
@@ -131,7 +132,7 @@ func TestTheIntervalOfASumOfNoisyGroupsHolds(t *testing.T) {
 	plan, misses := must(Prepare(statement, ward, wardDays, privacy.Ask{Epsilon: "5"})), 0
 	exact := runParts(plan, ward, make(cohort.Memory, len(ward.Tables)))
 	for try := range byte(40) {
-		if ends := decodeAnswer(plan.ReleaseParts(exact, sha256.Sum256([]byte{try}), nil)).Intervals[0][0]; *ends[0] > 0 || *ends[1] < 0 {
+		if ends := clinic.DecodeAnswer(plan.ReleaseParts(exact, sha256.Sum256([]byte{try}), nil)).Intervals[0][0]; *ends[0] > 0 || *ends[1] < 0 {
 			misses++
 		}
 	}
@@ -404,7 +405,7 @@ func TestAnOuterQueryCountsNoGroupThatWhereRulesOut(t *testing.T) {
 func TestAnOuterQueryCountsNoBandOfAPlainScanThatWhereRulesOut(t *testing.T) {
 	data := clinicData(7, 1)
 	plan := data.plan(t, "SELECT COUNT(*), SUM(n) FROM (SELECT (age + stay) / 10, COUNT(*) n FROM visits WHERE age + stay BETWEEN 30 AND 49 GROUP BY 1) t", hugeRho)
-	if got := decodeAnswer(plan.ReleaseParts(data.scanParts(plan), privacy.Seed{}, nil)).Rows[0][0]; got != 2.0 {
+	if got := clinic.DecodeAnswer(plan.ReleaseParts(data.scanParts(plan), privacy.Seed{}, nil)).Rows[0][0]; got != 2.0 {
 		t.Errorf("got %v bands", got)
 	}
 }

@@ -8,20 +8,15 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/scan"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
-
-// clinicFor returns the clinic's schema with a cap for patients.
-func clinicFor(limit privacy.Cap, daysPerYear, burst int) *schema.Schema {
-	table := *clinic
-	table.Cap, table.Unit.DaysPerYear, table.Unit.Burst = limit, daysPerYear, burst
-	return &table
-}
 
 func TestOnlyAKeyOfTheDateAloneKeepsDaysApart(t *testing.T) {
 	years := day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2026, 12, 31)}
-	unlimited, limited := clinicFor(clinic.Cap, 365, 1), clinicFor(clinic.Cap, 24, 6)
+	unlimited, limited := clinic.VisitsWith(clinic.Visits.Cap, 365, 1), clinic.VisitsWith(clinic.Visits.Cap, 24, 6)
 	for sql, want := range map[string][2]int{
 		"COUNT(*) FROM visits":                                                                     {1096, 60},
 		"COUNT(DISTINCT patient_id) FROM visits":                                                   {1, 1},
@@ -58,17 +53,17 @@ func randomHistory(random *rand.Rand, unit schema.Unit, days day.Range) (kept []
 
 // shiftsOf returns how far a patient moves each cell of each statistic.
 func shiftsOf(plan *Plan, exact *scan.Partial) (shifts [][]privacy.Int128) {
-	statistics := slices.Clone(plan.statistics)
-	for _, tree := range plan.trees { // at worst, all of a group's rows are under one node of a level
-		for level := range tree.levels {
-			s := &statistics[tree.firstLevel+level]
-			for bin := range tree.bins {
-				s.terms = append(s.terms, term{tree.measure, bin, privacy.Int128Of(1)})
+	statistics := slices.Clone(plan.result.Statistics)
+	for _, tree := range plan.result.Trees { // at worst, all of a group's rows are under one node of a level
+		for level := range tree.Levels {
+			s := &statistics[tree.FirstLevel+level]
+			for bin := range tree.Bins {
+				s.Terms = append(s.Terms, answer.Term{Measure: tree.Measure, Bin: bin, Weight: privacy.Int128Of(1)})
 			}
 		}
 	}
 	for _, s := range statistics {
-		shifts = append(shifts, s.exact(exact, plan.Scan.Groups()))
+		shifts = append(shifts, s.Exact(exact, plan.Scan.Groups()))
 	}
 	return shifts
 }
@@ -93,11 +88,11 @@ func worstLoss(t *testing.T, queries int, chargeOf func(*Plan) privacy.Rho, keep
 	for seed := range uint64(queries) {
 		random := rand.New(rand.NewPCG(seed, 6))
 		perYear := []int{5, 24, 52, 365}[random.IntN(4)]
-		table := clinicFor(limit, perYear, 1+random.IntN(schema.DefaultBurst(perYear)))
-		days := day.Range{First: clinicDays.Last - day.Day([]int{9, 48, 400, 800}[random.IntN(4)]), Last: clinicDays.Last}
-		sql := randomQuery(seed)
+		table := clinic.VisitsWith(limit, perYear, 1+random.IntN(schema.DefaultBurst(perYear)))
+		days := day.Range{First: clinic.Days.Last - day.Day([]int{9, 48, 400, 800}[random.IntN(4)]), Last: clinic.Days.Last}
+		sql := clinic.RandomQuery(seed)
 		if seed%2 == 0 {
-			sql = expand(random, "SELECT <counted> FROM visits v GROUP BY "+[]string{"<date>", "<step>", "to_char(<date>, '<format>')"}[seed%3], 2)
+			sql = clinic.Expand(random, "SELECT <counted> FROM visits v GROUP BY "+[]string{"<date>", "<step>", "to_char(<date>, '<format>')"}[seed%3], 2)
 		}
 		plan, err := prepare(sql, table, days, []privacy.Ask{{Rho: "0.01"}, {Epsilon: "0.02"}, {Epsilon: "2"}}[random.IntN(3)])
 		if err != nil || plan.Cells > 5000 {
@@ -106,9 +101,9 @@ func worstLoss(t *testing.T, queries int, chargeOf func(*Plan) privacy.Rho, keep
 		charge := chargeOf(plan).Float64()
 		for range 4 {
 			kept := randomHistory(random, keeps(table.Unit), plan.Days)
-			rows, changes := slices.Repeat(onePatientDay(random, 0).rows, len(kept)), random.IntN(4) == 0
+			rows, changes := slices.Repeat((*dataset)(clinic.OnePatientDay(random, 0)).Rows, len(kept)), random.IntN(4) == 0
 			for i := 0; changes && i < len(rows); i++ {
-				rows[i] = onePatientDay(random, 0).rows[0]
+				rows[i] = (*dataset)(clinic.OnePatientDay(random, 0)).Rows[0]
 			}
 			exact := scanDays(table, plan.Scan, kept, rows...)
 			loss := 0.0
@@ -128,11 +123,11 @@ func asDeclared(unit schema.Unit) schema.Unit { return unit }
 
 func TestAllOfAPatientsDaysPayForTheOneClock(t *testing.T) {
 	const sql = "SELECT COUNT(*) FROM visits GROUP BY visit_date"
-	table := clinicFor(clinic.Cap, 365, 1)
-	plan := must(prepare(sql, table, clinicDays, hugeRho))
+	table := clinic.VisitsWith(clinic.Visits.Cap, 365, 1)
+	plan := must(prepare(sql, table, clinic.Days, hugeRho))
 	ratio := float64(plan.Scan.Shift(table)) / float64(plan.Scan.Jitter)
-	if days := plan.TimeCost.Float64() / (ratio * ratio / 2); math.Round(days) != float64(clinicDays.Len()) {
-		t.Errorf("time costs %.1f times what one day tells, for a patient with %d days", days, clinicDays.Len())
+	if days := plan.TimeCost.Float64() / (ratio * ratio / 2); math.Round(days) != float64(clinic.Days.Len()) {
+		t.Errorf("time costs %.1f times what one day tells, for a patient with %d days", days, clinic.Days.Len())
 	}
 }
 

@@ -11,17 +11,18 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 // naiveRow maps a column's name to a float64, a string, a bool or nil.
 type naiveRow map[string]any
 
 func (d *dataset) naiveRows() (all []naiveRow) {
-	for offset, rows := range d.rows {
+	for offset, rows := range d.Rows {
 		for r, patient := range rows.Patients {
-			row := naiveRow{"patient_id": float64(patient), "visit_date": (d.days.First + day.Day(offset)).String()}
-			for i := range d.table.Columns {
-				switch c, code := &d.table.Columns[i], rows.Codes[i][r]; {
+			row := naiveRow{"patient_id": float64(patient), "visit_date": (d.Days.First + day.Day(offset)).String()}
+			for i := range d.Table.Columns {
+				switch c, code := &d.Table.Columns[i], rows.Codes[i][r]; {
 				case code == c.Null():
 				case c.Type == schema.Category:
 					row[c.Name] = c.Values[code]
@@ -158,7 +159,7 @@ func TestRandomQueriesAgreeWithANaiveEvaluator(t *testing.T) {
 			for i, want := range append([]float64{float64(len(members[key])), float64(len(patients))}, naiveStatistics(values)...) {
 				value, isNumber := row[len(keys)+i].(float64)
 				binned := measured == "cost" && i == 6 && math.Abs(value-want) <= want/32
-				if isNumber == math.IsNaN(want) || isNumber && !(covers(got.Intervals[r][len(keys)+i], want) && (binned || near(value, want))) {
+				if isNumber == math.IsNaN(want) || isNumber && !(clinic.Covers(got.Intervals[r][len(keys)+i], want) && (binned || clinic.Near(value, want))) {
 					t.Fatalf("%s: group %s has %v in column %d, want %v", sql, key, row[len(keys)+i], len(keys)+i+1, want)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/scan"
 )
@@ -92,7 +93,7 @@ func (p *planner) reachable(part part) []expr.Value {
 }
 
 // narrowed returns the extremes of a linear part, given all that its rows pass. If none can, low is above high.
-func (p *planner) narrowed(part part, b bounds) (low, high int64) {
+func (p *planner) narrowed(part part, b answer.Bounds) (low, high int64) {
 	wideLow, wideHigh := p.extremes(part.form, part.when, b)
 	low, high = p.extremes(part.form, part.rows, b)
 	conditions := []*scan.Filter{part.rows}
@@ -106,7 +107,7 @@ func (p *planner) narrowed(part part, b bounds) (low, high int64) {
 		}
 		// The form's terms are the comparison's times the ratio, so they stop at its bound times the ratio.
 		limit := new(big.Int).Mul(ratio.Num(), big.NewInt(f.Bound))
-		limit.Add(limit.Quo(limit, ratio.Denom()), big.NewInt(b.units(part.form.constant)))
+		limit.Add(limit.Quo(limit, ratio.Denom()), big.NewInt(b.Units(part.form.constant)))
 		switch {
 		case !limit.IsInt64():
 		case ratio.Sign() > 0:
@@ -129,16 +130,16 @@ func (p *planner) narrowed(part part, b bounds) (low, high int64) {
 }
 
 // ratioOf returns what a comparison's terms must be multiplied by to give a form's, in units, or nil.
-func ratioOf(form linear, b bounds, comparison *scan.Filter) (ratio *big.Rat) {
+func ratioOf(form linear, b answer.Bounds, comparison *scan.Filter) (ratio *big.Rat) {
 	if len(comparison.Terms) != len(form.terms) {
 		return nil
 	}
 	for _, t := range form.terms {
 		i := slices.IndexFunc(comparison.Terms, func(other scan.Term) bool { return other.Column == t.variable-1 })
-		if i < 0 || comparison.Terms[i].Factor == 0 || b.units(t.factor) == 0 {
+		if i < 0 || comparison.Terms[i].Factor == 0 || b.Units(t.factor) == 0 {
 			return nil
 		}
-		own := big.NewRat(b.units(t.factor), comparison.Terms[i].Factor)
+		own := big.NewRat(b.Units(t.factor), comparison.Terms[i].Factor)
 		if ratio != nil && ratio.Cmp(own) != 0 {
 			return nil
 		}

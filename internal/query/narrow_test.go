@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ration/internal/lab/synth"
+	"ration/internal/testing/clinic"
 )
 
 func TestConditionsAndCapsNarrowEverySum(t *testing.T) {
@@ -23,7 +24,7 @@ func TestConditionsAndCapsNarrowEverySum(t *testing.T) {
 		"SUM(LEAST(age + 2 * stay, 30)) FROM visits":                              30,
 		"SUM(GREATEST(stay - age, -20)) FROM visits":                              20,
 	} {
-		plan := must(prepare("SELECT "+item, clinic, clinicDays, hugeRho))
+		plan := must(prepare("SELECT "+item, clinic.Visits, clinic.Days, hugeRho))
 		if got := plan.Noises[0].Sensitivity / 3; got != want {
 			t.Errorf("%s: a row adds up to %v, want %v", item, got, want)
 		}

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+
+	"ration/internal/testing/clinic"
 )
 
 func TestAQuotedLiteralInLeadOrLagTakesTheOtherArgumentsType(t *testing.T) {
 	t.Parallel()
 	rows := randomPatients(ward, wardDays, 25, 1)
-	answerOf := func(call, test string) answer {
+	answerOf := func(call, test string) clinic.Answer {
 		sql := fmt.Sprintf("SELECT COUNT(*) FROM (SELECT %s OVER (PARTITION BY patient_id ORDER BY day) AS other FROM labs) t WHERE %s", call, test)
 		return runExactly(must(Prepare(must(Parse(sql)), ward, wardDays, hugeRho)), ward, rows)
 	}

@@ -18,6 +18,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 // Each of rows has a start s, two dates e and f that may be open ends, and a number n. A term is a date.
@@ -426,7 +427,7 @@ func TestAPercentileOfSpansHasFineBins(t *testing.T) {
 		if strings.Contains(sql, "365.25") {
 			slack /= 365
 		}
-		if math.Abs(got.Rows[0][0].(float64)-want) > slack || !covers(got.Intervals[0][0], want) {
+		if math.Abs(got.Rows[0][0].(float64)-want) > slack || !clinic.Covers(got.Intervals[0][0], want) {
 			t.Errorf("%s: got %v in %v, want %v", sql, got.Rows[0][0], got.Intervals[0][0], want)
 		}
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -135,7 +135,7 @@ func prepareChargedParts(statement *Statement, charge Charge) (_ *Plan, err erro
 // forPart returns what the rest of a job's charge paid for its next part. That part's own cost was not stored. It was at least the
 // price of its noises, and a lower cost only gets a longer jitter.
 func (c Charge) forPart(part *Plan) Charge {
-	c.Days, c.Noises = part.Days, c.Noises[:min(len(c.Noises), len(part.statistics))]
+	c.Days, c.Noises = part.Days, c.Noises[:min(len(c.Noises), len(part.result.Statistics))]
 	c.Cost = privacy.Price(part.table.Cap, c.Noises)
 	return c
 }
@@ -143,9 +143,9 @@ func (c Charge) forPart(part *Plan) Charge {
 // combine returns the plan that runs an outer query over its parts.
 func combine(statement *Statement, parts []*Plan) *Plan {
 	s, first := statement.bound, parts[0]
-	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, unitText: first.unitText, digest: s.digest, normalForm: s.normalForm, parts: parts, query: s.Query}
+	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, digest: s.digest, normalForm: s.normalForm, parts: parts}
 	p.rules.Sampler = first.Sampler()
-	outer := s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
+	outer := s.Compile(func(a *tree.Aggregate) int { return parts[slices.Index(s.Aggregates, a)].Scan.Groups() }, s.pauser.count)
 	for _, part := range parts {
 		p.rules.Inherit(&part.rules)
 		hash := part.Hash()
@@ -164,12 +164,17 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 	if outer.ReadsAcrossRows {
 		p.Notes = append(p.Notes, acrossRowsNote)
 	}
-	p.setOuter(outer)
+	p.setOuter(outer, s.Query, first.result.UnitText)
 	return p
 }
 
-func (p *Plan) setOuter(outer *tree.Program) {
-	p.outer = outer
+// setOuter describes the answer of a plan that has its parts, which are in the order of a query's aggregates.
+func (p *Plan) setOuter(outer *tree.Program, q *tree.Query, unitText string) {
+	p.outer = &answer.Outer{Heading: answer.Heading{Unit: &p.table.Unit, UnitText: unitText, Rules: &p.rules}, Program: outer}
+	p.form = p.outer
+	for i, part := range p.parts {
+		p.outer.Parts = append(p.outer.Parts, answer.Part{Select: part.result, Input: q.Aggregates[i]})
+	}
 	for _, c := range outer.Columns {
 		isLong := func(n *expr.Node) bool { return n.Op != expr.Constant && len(n.Args) < 2 && n.MayLoseDigits() }
 		if (!c.Noisy || c.Value.Find(isLong) != nil) && c.Value.MayLoseDigits() && p.rules.Mends(expr.Sampler050) {
@@ -178,20 +183,19 @@ func (p *Plan) setOuter(outer *tree.Program) {
 		if (!c.Noisy || c.Value.Find(isLong) != nil) && c.Value.MayPass(1<<53) && p.rules.Mends(expr.Sampler060) {
 			refuseLongKey(c.Value)
 		}
-		p.outputs = append(p.outputs, output{c.Name, c.Value, c.Noisy})
+		p.outer.Columns = append(p.outer.Columns, answer.Column{Name: c.Name, Value: c.Value, Noisy: c.Noisy})
 	}
-	p.weighParts()
+	p.weighParts(q.Terms)
+	p.outer.Cells = p.Cells
 }
 
-func (p *Plan) partFor(a *tree.Aggregate) *Plan { return p.parts[slices.Index(p.query.Aggregates, a)] }
-
 // weighParts sets the plan's Work. The scans run one after another, and their results are all kept until the release.
-func (p *Plan) weighParts() {
+func (p *Plan) weighParts(terms int) {
 	const cellWithIntervalBytes = 4 * valueBytes
 	w := &p.Work
-	w.AnswerBytes, p.resultSteps = p.answerBytes(p.outer.MostRows), p.outer.Steps
-	w.PlanBytes = int64(p.outer.PublicCells)*valueBytes + int64(p.query.Terms)*nodeBytes
-	w.ReleaseBytes, w.ReleaseTime = int64(p.outer.Cells)*cellWithIntervalBytes+answerCopies*w.AnswerBytes, time.Duration(p.outer.Steps)*stepTime
+	w.AnswerBytes, p.resultSteps = p.outer.MostBytes(p.Notes), p.outer.Program.Steps
+	w.PlanBytes = int64(p.outer.Program.PublicCells)*valueBytes + int64(terms)*nodeBytes
+	w.ReleaseBytes, w.ReleaseTime = int64(p.outer.Program.Cells)*cellWithIntervalBytes+answerCopies*w.AnswerBytes, time.Duration(p.outer.Program.Steps)*stepTime
 	for _, part := range p.parts {
 		own := part.Work
 		w.Scan.Cells, w.Scan.WorkerBytes, w.Scan.Distinct = max(w.Scan.Cells, own.Scan.Cells), max(w.Scan.WorkerBytes, own.Scan.WorkerBytes), w.Scan.Distinct || own.Scan.Distinct
@@ -216,7 +220,7 @@ func (p *Plan) checkOuter(ask privacy.Ask) {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "together the SELECTs are too much work for %d days, and can cover about %d: ask for fewer days, or send them as several jobs",
 			days, p.Work.daysInTime(days))
 	}
-	for _, c := range p.outer.Columns {
+	for _, c := range p.outer.Program.Columns {
 		if ask.Error != "" && c.Noisy && c.Shows == nil {
 			syntax.Refuse(syntax.ErrorTarget, c.Value.Offset, "an error cannot be promised for what an outer query computes: select the aggregates themselves, or give the cost as rho or epsilon")
 		}
@@ -224,20 +228,8 @@ func (p *Plan) checkOuter(ask privacy.Ask) {
 }
 
 func (p *Plan) checkOuterSize() {
-	p.checkResultCells(p.outer.MostRows)
-	checkAnswerBytes(p.Work.AnswerBytes, p.outer.MostRows)
-}
-
-// errorOfParts returns the widest error of the aggregates that an output shows as they are, or nil.
-func (p *Plan) errorOfParts(output int) (widest *float64) {
-	for _, shown := range p.outer.Columns[output].Shows {
-		own := p.partFor(shown.Of.Aggregate).errorOf(shown.Position)
-		if own == nil {
-			return nil
-		}
-		widest = new(max(*own, *cmp.Or(widest, own)))
-	}
-	return widest
+	checkResultCells(p.outer.Program.MostRows, len(p.outer.Columns))
+	checkAnswerBytes(p.Work.AnswerBytes, p.outer.Program.MostRows)
 }
 
 // daysOfParts is Days for a bound statement that has an outer query.

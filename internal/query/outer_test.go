@@ -14,6 +14,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 const (
@@ -24,11 +25,11 @@ const (
 )
 
 func TestAJobPaysForAllOfItsParts(t *testing.T) {
-	data, dataset := clinicData(3, 4), withLookups(clinic)
+	data, dataset := clinicData(3, 4), clinic.WithLookups(clinic.Visits)
 	for sql, sliced := range map[string]bool{rollup: true, twoPeriods: false} {
 		for _, ask := range []privacy.Ask{{Rho: "1000"}, {Rho: "0.01"}, {Epsilon: "0.5"}, {Error: "500"}} {
 			plan := data.plan(t, sql, ask)
-			if price := privacy.Price(clinic.Cap, plan.Noises) + plan.TimeCost; len(plan.Noises) != 2 || price > plan.Cost || ask.Rho != "" && plan.Cost.String() != string(ask.Rho) {
+			if price := privacy.Price(clinic.Visits.Cap, plan.Noises) + plan.TimeCost; len(plan.Noises) != 2 || price > plan.Cost || ask.Rho != "" && plan.Cost.String() != string(ask.Rho) {
 				t.Errorf("%s for %+v: charges %v for %d noises worth %v", sql, ask, plan.Cost, len(plan.Noises), price)
 			}
 			if ask.Rho == "1000" && (plan.Slice != "") != sliced {
@@ -60,7 +61,7 @@ func TestPartsShareNoiseOnlyIfTheyAreOne(t *testing.T) {
 	data := clinicData(3, 4)
 	for other, parts := range map[string]int{"visits": 1, "visits WHERE stay >= 0": 2} {
 		plan := data.plan(t, "SELECT (SELECT SUM(cost) FROM visits) - (SELECT SUM(cost) FROM "+other+")", privacy.Ask{Rho: "0.01"})
-		if got := decodeAnswer(plan.ReleaseParts(data.scanParts(plan), privacy.Seed{}, nil)); len(plan.Parts()) != parts || (got.Rows[0][0] == 0.0) != (parts == 1) {
+		if got := clinic.DecodeAnswer(plan.ReleaseParts(data.scanParts(plan), privacy.Seed{}, nil)); len(plan.Parts()) != parts || (got.Rows[0][0] == 0.0) != (parts == 1) {
 			t.Errorf("%s: %d parts differ by %v", other, len(plan.Parts()), got.Rows[0][0])
 		}
 	}
@@ -86,8 +87,8 @@ func TestIntervalsOfOuterQueriesAndExtremesHold(t *testing.T) {
 		truth, _ := data.exactly(t, sql).Rows[0][0].(float64)
 		exact := data.scanParts(plan)
 		for try := range tries {
-			interval := decodeAnswer(plan.ReleaseParts(exact, privacy.Seed{byte(try)}, nil)).Intervals[0][0]
-			if !covers(interval, truth) || bounded != (interval[0] != nil) {
+			interval := clinic.DecodeAnswer(plan.ReleaseParts(exact, privacy.Seed{byte(try)}, nil)).Intervals[0][0]
+			if !clinic.Covers(interval, truth) || bounded != (interval[0] != nil) {
 				misses++
 			}
 		}
@@ -99,15 +100,15 @@ func TestIntervalsOfOuterQueriesAndExtremesHold(t *testing.T) {
 
 func TestAnExtremeLiesAmongTheRowsAndSaysWhatItIs(t *testing.T) {
 	data := clinicData(3, 40)
-	for _, rows := range data.rows {
+	for _, rows := range data.Rows {
 		for i := range rows.Codes[0] {
 			rows.Codes[0][i] = 40 + rows.Codes[0][i]%20
 		}
 	}
-	data = newDataset(clinic, clinicDays, func(today day.Day) column.Rows { return data.rows[today-clinicDays.First] })
+	data = newDataset(clinic.Visits, clinic.Days, func(today day.Day) column.Rows { return data.Rows[today-clinic.Days.First] })
 	plan := data.plan(t, "SELECT MIN(age), MAX(age), MAX(visit_date) FROM visits", privacy.Ask{Rho: "1"})
 	for try := range 50 {
-		got := decodeAnswer(plan.Release(data.scan(plan), privacy.Seed{byte(try)}, nil))
+		got := clinic.DecodeAnswer(plan.Release(data.scan(plan), privacy.Seed{byte(try)}, nil))
 		if row := got.Rows[0]; row[0] != 40.0 || row[1].(float64) < 58 || row[1].(float64) > 59 || row[2].(string) < "2027-02" || !slices.Contains(got.Notes, extremesNote) {
 			t.Fatalf("got %v, with the notes %q", row, got.Notes)
 		}
@@ -116,10 +117,10 @@ func TestAnExtremeLiesAmongTheRowsAndSaysWhatItIs(t *testing.T) {
 
 func TestAnErrorIsPromisedOnlyForAggregatesAsTheyAre(t *testing.T) {
 	ask := privacy.Ask{Error: "50"}
-	if quoted := must(prepare(rollup, clinic, clinicDays, ask)).Errors(); len(quoted) != 1 || *quoted[0].Error != 50 {
+	if quoted := must(prepare(rollup, clinic.Visits, clinic.Days, ask)).Errors(); len(quoted) != 1 || *quoted[0].Error != 50 {
 		t.Errorf("got %v", quoted)
 	}
-	_, err := prepare("SELECT SUM(n) FROM "+bySex, clinic, clinicDays, ask)
+	_, err := prepare("SELECT SUM(n) FROM "+bySex, clinic.Visits, clinic.Days, ask)
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.ErrorTarget {
 		t.Errorf("got %v", err)
 	}
@@ -132,7 +133,7 @@ func TestGroupsThatWhereRulesOut(t *testing.T) {
 		"(SELECT * FROM visits) v" + where + "age / 5, diagnosis": 2 * 4,
 		"visits" + where + "cost, diagnosis":                      100 * 4,
 	} {
-		if got := must(prepare("SELECT COUNT(*) FROM "+rest, clinic, clinicDays, hugeRho)).Scan.Groups(); got != groups {
+		if got := must(prepare("SELECT COUNT(*) FROM "+rest, clinic.Visits, clinic.Days, hugeRho)).Scan.Groups(); got != groups {
 			t.Errorf("%s: got %d groups, want %d", rest, got, groups)
 		}
 	}
@@ -143,7 +144,7 @@ func TestAnEmptyGroupOfALargeProductCanPassAThreshold(t *testing.T) {
 	const sql = "SELECT age, fever, change, COUNT(*) FROM visits GROUP BY 1, 2, 3 HAVING COUNT(*) > 8 LIMIT 1000"
 	data := clinicData(3, 1)
 	plan := data.plan(t, sql, privacy.Ask{Rho: "1"})
-	got := decodeAnswer(plan.Release(data.scan(plan), privacy.Seed{}, nil))
+	got := clinic.DecodeAnswer(plan.Release(data.scan(plan), privacy.Seed{}, nil))
 	if plan.Scan.Groups() <= MaxGroups || len(data.exactly(t, sql).Rows) > 0 || len(got.Rows) == 0 || !strings.HasPrefix(got.Notes[len(got.Notes)-1], "Rows that may be empty, counted from 1: 1-") {
 		t.Errorf("%d of %d groups are shown, with the notes %q", len(got.Rows), plan.Scan.Groups(), got.Notes)
 	}

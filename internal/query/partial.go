@@ -1,12 +1,13 @@
 package query
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 )
 
@@ -27,47 +28,12 @@ const (
 	mayBePartialNote = "Rows near either end of the range may be partial, even if they are not marked: the keys have too many cases to tell."
 )
 
-// partialRows is the set of an answer's partial rows.
-type partialRows struct {
-	slots []int           // of the keys that decide it
-	names map[string]bool // see appendName
-}
-
-// has reports whether the group with these values of the slots is partial.
-func (rows partialRows) has(values []expr.Value) bool {
-	if len(rows.names) == 0 {
-		return false
-	}
-	name := make([]byte, 0, 64)
-	for _, slot := range rows.slots {
-		name = appendName(name, values[slot])
-	}
-	return rows.names[string(name)]
-}
-
-// appendName adds a value to the name of a list of values. Equal lists have equal names.
-func appendName(name []byte, v expr.Value) []byte {
-	if v.IsNull() {
-		return append(name, 0)
-	}
-	name = append(binary.AppendUvarint(name, uint64(len(v.Text()))+1), v.Text()...)
-	return binary.BigEndian.AppendUint64(name, math.Float64bits(v.Float()))
-}
-
-// ends is a set of the two ends of a range of days.
-type ends uint8
-
-const (
-	firstEnd ends = 1 << iota
-	lastEnd
-)
-
 // cutNotes returns the notes which say that periods are cut short at some ends.
-func (p *Plan) cutNotes(cut ends) (notes []string) {
-	if cut&firstEnd != 0 {
+func (p *Plan) cutNotes(cut answer.RangeEnds) (notes []string) {
+	if cut&answer.FirstEnd != 0 {
 		notes = append(notes, fmt.Sprintf("The first period is partial: its days before %v are not counted.", p.Days.First))
 	}
-	if cut&lastEnd != 0 {
+	if cut&answer.LastEnd != 0 {
 		notes = append(notes, fmt.Sprintf("The last period is partial: its days after %v are not counted.", p.Days.Last))
 	}
 	return notes
@@ -78,25 +44,25 @@ func (p *planner) markPartialRows(keys []*expr.Node, where *expr.Node) {
 	if !slices.ContainsFunc(keys, readsDay) {
 		return
 	}
-	s := periodSearch{planner: p, condition: where, rows: partialRows{names: map[string]bool{}}, kinds: map[day.Day]string{}, periods: map[period]periodDays{}}
+	s := periodSearch{planner: p, condition: where, rows: answer.PartialRows{Names: map[string]bool{}}, kinds: map[day.Day]string{}, periods: map[period]periodDays{}}
 	finished := p.search(maxPartialSteps, func() { s.run(keys) })
 	unchanged := false
-	p.search(maxPartialSteps, func() { unchanged = finished && s.cut == p.cutEnds && p.marksAsBefore(s.rows) })
+	p.search(maxPartialSteps, func() { unchanged = finished && s.cut == p.result.CutEnds && p.marksAsBefore(s.rows) })
 	if !unchanged {
 		p.rules.ChangedIn(expr.Sampler040)
 	}
 	if !p.rules.Has(expr.Sampler040) {
 		return
 	}
-	older := p.cutNotes(p.cutEnds)
+	older := p.cutNotes(p.result.CutEnds)
 	p.Notes = append(slices.DeleteFunc(p.Notes, func(note string) bool { return slices.Contains(older, note) }), p.cutNotes(s.cut)...)
-	if p.partialRows = s.rows; !finished {
+	if p.result.PartialRows = s.rows; !finished {
 		p.note(mayBePartialNote)
 	}
 }
 
 func readsDay(n *expr.Node) bool {
-	return n.Reads == dayVariable || n.Reads == expr.ManyVariables && slices.ContainsFunc(n.Args, readsDay)
+	return n.Reads == domain.Day || n.Reads == expr.ManyVariables && slices.ContainsFunc(n.Args, readsDay)
 }
 
 // periodSearch looks for the periods that reach over an end of the range.
@@ -111,8 +77,8 @@ type periodSearch struct {
 	kinds   map[day.Day]string    // see kindOf
 	periods map[period]periodDays // see daysOf
 
-	rows partialRows
-	cut  ends
+	rows answer.PartialRows
+	cut  answer.RangeEnds
 }
 
 // run searches once for each case of the other columns in the keys, since they can shift a date, as in visit_date + stay.
@@ -121,26 +87,26 @@ func (s *periodSearch) run(keys []*expr.Node) {
 	shifts := singleParts(dated...)
 	for i, key := range keys {
 		if slices.Contains(dated, key) || slices.ContainsFunc(shifts, func(part *expr.Node) bool { return part.Reads == key.Reads }) {
-			s.keys, s.rows.slots = append(s.keys, key), append(s.rows.slots, s.keySlot(i))
+			s.keys, s.rows.Slots = append(s.keys, key), append(s.rows.Slots, s.result.KeySlot(i))
 			s.addParts(key)
 		}
 	}
 	var columnParts []*expr.Node
 	for _, part := range singleParts(s.keys...) {
-		if part.Reads == dayVariable {
+		if part.Reads == domain.Day {
 			s.dateParts = append(s.dateParts, part)
 		} else {
 			columnParts = append(columnParts, part)
 		}
 	}
 	s.forEachWantedCase(columnParts, func() {
-		s.markEnd(firstEnd, s.Days.First, -1)
-		s.markEnd(lastEnd, s.Days.Last, 1)
+		s.markEnd(answer.FirstEnd, s.Days.First, -1)
+		s.markEnd(answer.LastEnd, s.Days.Last, 1)
 	})
 	for _, part := range s.parts {
 		if shiftsDate(part) {
-			s.markOverlap(part, columnParts, firstEnd, s.Days.First, -1)
-			s.markOverlap(part, columnParts, lastEnd, s.Days.Last, 1)
+			s.markOverlap(part, columnParts, answer.FirstEnd, s.Days.First, -1)
+			s.markOverlap(part, columnParts, answer.LastEnd, s.Days.Last, 1)
 		}
 	}
 }
@@ -173,12 +139,12 @@ func (s *periodSearch) forEachWantedCase(parts []*expr.Node, visit func()) {
 
 // unknownRow returns a range for each variable that allows it any value.
 func (s *periodSearch) unknownRow() []expr.Range {
-	return slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, s.firstSlot())
+	return slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, s.FirstSlot())
 }
 
 // markOverlap marks the rows whose shifted date a day outside the range also reaches, by another shift. For example, the
 // first days of visit_date + stay lack the long stays that began before the range, though no run of days is cut.
-func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, end ends, edge, outwards day.Day) {
+func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, end answer.RangeEnds, edge, outwards day.Day) {
 	// place grows outwards. It is NaN for a NULL date, so that every comparison fails.
 	place := func(d day.Day) float64 {
 		if value := s.on(d, date); !value.IsNull() {
@@ -216,7 +182,7 @@ func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, en
 			delete(missing, name)
 			// A row that comes back with the calendar, as a weekday does, is no period.
 			if row := s.nameOn(d, s.keys); row != s.nameOn(d+outwards*calendarDays, s.keys) {
-				s.rows.names[row], s.cut = true, s.cut|end
+				s.rows.Names[row], s.cut = true, s.cut|end
 			}
 		}
 	})
@@ -233,21 +199,21 @@ func (s *periodSearch) addParts(n *expr.Node) {
 
 // isYearOfBirth reports whether n is the year less another column. That describes a patient, and not a period.
 func (s *periodSearch) isYearOfBirth(n *expr.Node) bool {
-	return n.Function == expr.Minus && n.Reads == expr.ManyVariables && n.Args[0].Reads == dayVariable &&
+	return n.Function == expr.Minus && n.Reads == expr.ManyVariables && n.Args[0].Reads == domain.Day &&
 		math.Abs(s.on(s.Days.First, n.Args[0]).Float()-float64(s.Days.First.Time().Year())) <= 1
 }
 
 // on evaluates n on a day, in the present case of the other columns.
 func (s *periodSearch) on(d day.Day, n *expr.Node) expr.Value {
 	s.spend(n, n.Size)
-	s.values[dayVariable] = expr.Whole(int64(d))
+	s.values[domain.Day] = expr.Whole(int64(d))
 	return n.Eval(s.values)
 }
 
 func (s *periodSearch) nameOn(d day.Day, nodes []*expr.Node) string {
 	name := make([]byte, 0, 64)
 	for _, n := range nodes {
-		name = appendName(name, s.on(d, n))
+		name = answer.AppendName(name, s.on(d, n))
 	}
 	return string(name)
 }
@@ -261,7 +227,7 @@ func (s *periodSearch) kindOf(d day.Day) string {
 }
 
 // markEnd marks the rows that have days of one period on both sides of an end. outwards is the step that leaves the range there.
-func (s *periodSearch) markEnd(end ends, edge, outwards day.Day) {
+func (s *periodSearch) markEnd(end answer.RangeEnds, edge, outwards day.Day) {
 	var tried []period
 	for _, part := range s.parts {
 		cut, found := s.periodAcross(part, edge, outwards)
@@ -275,7 +241,7 @@ func (s *periodSearch) markEnd(end ends, edge, outwards day.Day) {
 		}
 		for _, d := range days.missing {
 			if row := s.nameOn(d, s.keys); inside[row] {
-				s.rows.names[row], s.cut = true, s.cut|end
+				s.rows.Names[row], s.cut = true, s.cut|end
 			}
 		}
 	}
@@ -338,7 +304,7 @@ func (s *periodSearch) daysOf(cut period) periodDays {
 // Such a division puts the six days before a start in week 0 of (visit_date - start) / 7, but nobody misses them.
 func (s *periodSearch) isPastZero(d day.Day) bool {
 	return slices.ContainsFunc(s.parts, func(part *expr.Node) bool {
-		if !part.IsWholeDivision() || part.Reads != dayVariable {
+		if !part.IsWholeDivision() || part.Reads != domain.Day {
 			return false
 		}
 		sign := func(d day.Day) int { return expr.Compare(s.on(d, part.Args[0]), expr.Whole(0)) }
@@ -370,7 +336,7 @@ func (s *periodSearch) wantedDays(cut period) func(day.Day) bool {
 		return n.Type == expr.Boolean && n.Op != expr.IsNull && n.Function != expr.Not && readsDay(n)
 	}
 	atEdge := func(n *expr.Node) *expr.Node {
-		if n.Reads != dayVariable {
+		if n.Reads != domain.Day {
 			return nil
 		}
 		return expr.NewConstant(s.on(cut.edge, n), n.Type, n.Offset)
@@ -381,7 +347,7 @@ func (s *periodSearch) wantedDays(cut period) func(day.Day) bool {
 			return n
 		case !isTest(n) || slices.ContainsFunc(n.Args, func(arg *expr.Node) bool { return arg.Find(isTest) != nil }):
 			return nil
-		case n.Reads == dayVariable && variesFrom(cut.First, n) && variesFrom(cut.First-length, n) && variesFrom(cut.First+length, n):
+		case n.Reads == domain.Day && variesFrom(cut.First, n) && variesFrom(cut.First-length, n) && variesFrom(cut.First+length, n):
 			return n
 		}
 		return n.Rewrite(atEdge)
@@ -389,7 +355,7 @@ func (s *periodSearch) wantedDays(cut period) func(day.Day) bool {
 	ranges := s.unknownRow()
 	return func(d day.Day) bool {
 		s.spend(pattern, pattern.Size)
-		ranges[dayVariable] = expr.Only(expr.Whole(int64(d)))
+		ranges[domain.Day] = expr.Only(expr.Whole(int64(d)))
 		return pattern.Bound(ranges).Truths()&expr.True != 0
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/scan"
 )
@@ -13,51 +15,43 @@ import (
 // were charged under those samplers must keep their bytes.
 
 // marksAsBefore reports whether the older rule marks exactly these rows, so that its answers can be reused.
-func (p *planner) marksAsBefore(rows partialRows) bool {
-	values := make([]expr.Value, p.firstSlot()+p.slots)
-	var agree func(dimensions []dimension, cut ends) bool
-	agree = func(dimensions []dimension, cut ends) bool {
+func (p *planner) marksAsBefore(rows answer.PartialRows) bool {
+	values := make([]expr.Value, p.FirstSlot()+p.result.Slots)
+	var agree func(dimensions []answer.Dimension, cut answer.RangeEnds) bool
+	agree = func(dimensions []answer.Dimension, cut answer.RangeEnds) bool {
 		if len(dimensions) == 0 {
-			return rows.has(values) == (cut != 0)
+			return rows.Has(values) == (cut != 0)
 		}
 		d := &dimensions[0]
-		if d.reaches == nil && !slices.Contains(rows.slots, d.slots[0]) {
+		if d.CutEnds == nil && !slices.Contains(rows.Slots, d.Slots[0]) {
 			return agree(dimensions[1:], cut)
 		}
-		for group := range d.key.Groups {
-			p.spend(nowhere, 1+len(d.slots))
-			if d.load(p.Plan, values, group); !agree(dimensions[1:], cut&d.endsReached(group)) {
+		for group := range d.Key.Groups {
+			p.spend(nowhere, 1+len(d.Slots))
+			if p.result.LoadKeys(d, values, group); !agree(dimensions[1:], cut&d.EndsReached(group)) {
 				return false
 			}
 		}
 		return true
 	}
-	return p.cutEnds == 0 && len(rows.names) == 0 || agree(p.dimensions, p.cutEnds)
-}
-
-// endsReached returns the ends whose cut period a group can have rows in.
-func (d *dimension) endsReached(group int) ends {
-	if d.reaches == nil {
-		return firstEnd | lastEnd
-	}
-	return d.reaches[group]
+	return p.result.CutEnds == 0 && len(rows.Names) == 0 || agree(p.result.Dimensions, p.result.CutEnds)
 }
 
 // cutPeriods returns the scanned days of the week, month or year that reaches past each end of
 // the range, if one does. A row is partial if each of its keys allows some day of one such period.
 func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]scan.Span) {
 	p.noteSteps = maxSteps
-	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != dayVariable })
+	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != domain.Day })
 	atFirst, atLast := p.periodsAt(p.Days.First, keys, dated), p.periodsAt(p.Days.Last, keys, dated)
 
-	lastCode := p.lastCode(dayVariable)
+	lastCode := p.LastCode(domain.Day)
 	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.Days.First), 1); days > 0 {
-		p.cutEnds, cut[0] = p.cutEnds|firstEnd, scan.Span{Last: days - 1}
-		p.note("%s", p.cutNotes(firstEnd)[0])
+		p.result.CutEnds, cut[0] = p.result.CutEnds|answer.FirstEnd, scan.Span{Last: days - 1}
+		p.note("%s", p.cutNotes(answer.FirstEnd)[0])
 	}
 	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.Days.Last), -1); days > 0 {
-		p.cutEnds, cut[1] = p.cutEnds|lastEnd, scan.Span{First: lastCode + 1 - days, Last: lastCode}
-		p.note("%s", p.cutNotes(lastEnd)[0])
+		p.result.CutEnds, cut[1] = p.result.CutEnds|answer.LastEnd, scan.Span{First: lastCode + 1 - days, Last: lastCode}
+		p.note("%s", p.cutNotes(answer.LastEnd)[0])
 	}
 	return cut
 }
@@ -65,7 +59,7 @@ func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]scan.S
 // periodsAt returns the parts of the keys that name the period at one end. Those in dated read the date alone.
 func (p *planner) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*expr.Node) {
 	for _, key := range partsOfDate(keys) {
-		parts := key.Periods(dayVariable)
+		parts := key.Periods(domain.Day)
 		if parts == nil {
 			if part := key.Find(func(n *expr.Node) bool { return p.actsAsPeriod(n, end) }); part != nil {
 				parts = append(parts, part)
@@ -92,7 +86,7 @@ func (p *planner) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*e
 // a difference with another column, such as the year less the age, which is no period.
 func partsOfDate(keys []*expr.Node) (parts []*expr.Node) {
 	for _, key := range keys {
-		if key.Reads == dayVariable {
+		if key.Reads == domain.Day {
 			parts = append(parts, key)
 		} else if key.Reads == expr.ManyVariables && key.Function != expr.Minus {
 			parts = append(parts, partsOfDate(key.Args)...)
@@ -109,7 +103,7 @@ func isPeriodic(key *expr.Node) bool {
 // week, month, quarter or year. That finds periods which are made from a date's text, or by arithmetic.
 func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
 	valueOn := func(d day.Day) expr.Value {
-		p.values[dayVariable] = expr.Whole(int64(d))
+		p.values[domain.Day] = expr.Whole(int64(d))
 		return n.Eval(p.values)
 	}
 	holdsFor := func(first, next day.Day) bool {
@@ -130,7 +124,7 @@ func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
 				return holdsFor(day.Date(year, start, 1), day.Date(year, start+months, 1))
 			})
 	}
-	return p.noteSteps >= 0 && n.Reads == dayVariable && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
+	return p.noteSteps >= 0 && n.Reads == domain.Day && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
 }
 
 // weekdays is a set of the remainders of day numbers by 7.
@@ -144,7 +138,7 @@ func weekdayOf(dayNumber int64) weekdays { return 1 << ((dayNumber%7 + 7) % 7) }
 // each of the five weeks around a day rules any out, so neither a holiday nor the end of a range does.
 func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekdays {
 	switch {
-	case n == nil || n.Reads != dayVariable && n.Reads != expr.ManyVariables:
+	case n == nil || n.Reads != domain.Day && n.Reads != expr.ManyVariables:
 		return everyWeekday
 	case n.Function == expr.Not:
 		return p.weekdaysFor(n.Args[0], truth.Negated(), near)
@@ -166,7 +160,7 @@ func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekd
 		if !p.maySearch(n.Size) {
 			return everyWeekday
 		}
-		if ranges[dayVariable] = expr.Only(expr.Whole(d)); n.Bound(ranges).Truths()&truth != 0 {
+		if ranges[domain.Day] = expr.Only(expr.Whole(d)); n.Bound(ranges).Truths()&truth != 0 {
 			may |= weekdayOf(d)
 		} else {
 			mayNot |= weekdayOf(d)
@@ -185,7 +179,7 @@ func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node,
 		return 0
 	}
 	valuesOn := func(dayNumber int64, parts []*expr.Node) (values []expr.Value) {
-		p.values[dayVariable] = expr.Whole(dayNumber)
+		p.values[domain.Day] = expr.Whole(dayNumber)
 		for _, part := range parts {
 			values = append(values, part.Eval(p.values))
 		}
@@ -199,7 +193,7 @@ func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node,
 	}
 	const longestPeriod = 371
 	outside := periodOn(end - inwards)
-	for days < min(p.size(dayVariable), longestPeriod) && slices.Equal(outside, periodOn(end+inwards*int64(days))) {
+	for days < min(p.Size(domain.Day), longestPeriod) && slices.Equal(outside, periodOn(end+inwards*int64(days))) {
 		days++
 	}
 	if days == 0 {
@@ -232,22 +226,22 @@ func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node,
 }
 
 // markGroups notes which groups of a dimension can have rows on the cut days at each end.
-func (p *planner) markGroups(d *dimension, cut [2]scan.Span) {
+func (p *planner) markGroups(d *answer.Dimension, cut [2]scan.Span) {
 	mark := func(group uint32, days ...scan.Span) {
-		for i, end := range []ends{firstEnd, lastEnd} {
+		for i, end := range []answer.RangeEnds{answer.FirstEnd, answer.LastEnd} {
 			if intersection(days, cut[i:i+1]) != nil {
-				d.reaches[group] |= end
+				d.CutEnds[group] |= end
 			}
 		}
 	}
-	if p.cutEnds == 0 || d.key.Cases == nil && (d.key.Column != scan.DayColumn || d.key.Bands == nil) || d.key.Cases != nil && !p.rules.Has(expr.Sampler030) {
+	if p.result.CutEnds == 0 || d.Key.Cases == nil && (d.Key.Column != scan.DayColumn || d.Key.Bands == nil) || d.Key.Cases != nil && !p.rules.Has(expr.Sampler030) {
 		return
 	}
-	d.reaches = make([]ends, d.key.Groups)
-	for _, c := range d.key.Cases {
-		mark(c.Group, p.allowed(c.When, dayVariable)...)
+	d.CutEnds = make([]answer.RangeEnds, d.Key.Groups)
+	for _, c := range d.Key.Cases {
+		mark(c.Group, p.allowed(c.When, domain.Day)...)
 	}
-	for _, band := range d.key.Bands {
+	for _, band := range d.Key.Bands {
 		width := band.Width
 		if width == 0 {
 			width = band.Last - band.First + 1

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"ration/internal/query/answer"
 	"ration/internal/scan"
 )
 
@@ -13,16 +14,16 @@ import (
 // over the rows. But a statistic's parts are disjoint, so its measures of one kind and
 // column can be the bins of a single measure.
 func (p *planner) joinPasses() {
-	if !slices.ContainsFunc(p.statistics, func(s statistic) bool { return len(s.terms) > fewValues }) {
+	if !slices.ContainsFunc(p.result.Statistics, func(s answer.Statistic) bool { return len(s.Terms) > fewValues }) {
 		return
 	}
 	j := joiner{old: p.Scan.Measures, places: map[int]int{}}
-	terms := make([][]term, len(p.statistics))
-	for i := range p.statistics {
-		terms[i] = j.join(p.statistics[i].terms)
+	terms := make([][]answer.Term, len(p.result.Statistics))
+	for i := range p.result.Statistics {
+		terms[i] = j.join(p.result.Statistics[i].Terms)
 	}
-	for i := range p.trees {
-		j.keep(p.trees[i].measure)
+	for i := range p.result.Trees {
+		j.keep(p.result.Trees[i].Measure)
 	}
 	cells := 0
 	for _, m := range j.measures {
@@ -32,11 +33,11 @@ func (p *planner) joinPasses() {
 		return
 	}
 	p.Scan.Measures, p.Cells = j.measures, cells
-	for i := range p.statistics {
-		p.statistics[i].terms = terms[i]
+	for i := range p.result.Statistics {
+		p.result.Statistics[i].Terms = terms[i]
 	}
-	for i := range p.trees {
-		p.trees[i].measure = j.keep(p.trees[i].measure)
+	for i := range p.result.Trees {
+		p.result.Trees[i].Measure = j.keep(p.result.Trees[i].Measure)
 	}
 }
 
@@ -54,17 +55,17 @@ func (j *joiner) keep(old int) int {
 }
 
 // join returns one statistic's terms, as they read the new measures.
-func (j *joiner) join(terms []term) (joined []term) {
+func (j *joiner) join(terms []answer.Term) (joined []answer.Term) {
 	for rest := slices.Clone(terms); len(rest) > 0; {
-		first := j.old[rest[0].measure]
-		isAlike := func(t term) bool {
-			return j.old[t.measure].Kind == first.Kind && j.old[t.measure].Column == first.Column
+		first := j.old[rest[0].Measure]
+		isAlike := func(t answer.Term) bool {
+			return j.old[t.Measure].Kind == first.Kind && j.old[t.Measure].Column == first.Column
 		}
-		alike := slices.DeleteFunc(slices.Clone(rest), func(t term) bool { return !isAlike(t) })
+		alike := slices.DeleteFunc(slices.Clone(rest), func(t answer.Term) bool { return !isAlike(t) })
 		rest = slices.DeleteFunc(rest, isAlike)
 		if len(alike) <= fewValues || first.Kind == scan.Histogram {
 			for _, t := range alike {
-				joined = append(joined, term{j.keep(t.measure), t.bin, t.weight})
+				joined = append(joined, answer.Term{Measure: j.keep(t.Measure), Bin: t.Bin, Weight: t.Weight})
 			}
 			continue
 		}
@@ -73,9 +74,9 @@ func (j *joiner) join(terms []term) (joined []term) {
 			m.Kind = scan.Histogram
 		}
 		for bin, t := range alike {
-			when := cmp.Or(j.old[t.measure].Where, everyRow)
+			when := cmp.Or(j.old[t.Measure].Where, everyRow)
 			m.Bins.Cases = append(m.Bins.Cases, scan.Case{When: when, Group: uint32(bin)})
-			joined = append(joined, term{len(j.measures), bin, t.weight})
+			joined = append(joined, answer.Term{Measure: len(j.measures), Bin: bin, Weight: t.Weight})
 		}
 		j.measures = append(j.measures, m)
 	}

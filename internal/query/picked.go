@@ -3,11 +3,10 @@ package query
 import (
 	"encoding/json"
 	"math"
-	"slices"
 	"strconv"
-	"strings"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
@@ -16,8 +15,6 @@ import (
 // LIMIT or OFFSET. It then tends to show the rows whose noise was largest, which ordinary intervals miss. So
 // its intervals are widened until those of all groups, shown or not, hold together in 95% of answers. They
 // then hold whichever rows are picked. See journal/picked-rows.md.
-
-const pickedNote = "Noisy values pick the rows, so the intervals are widened to hold for all groups at once."
 
 // widenPickedIntervals widens the intervals of a query that picks rows.
 func (p *planner) widenPickedIntervals() {
@@ -29,32 +26,25 @@ func (p *planner) widenPickedIntervals() {
 		return
 	}
 	for i := range p.aggregates {
-		p.aggregates[i].picked, p.aggregates[i].joint = true, p.Scan.Groups()*len(p.aggregates)*max(1, p.statement.jointParts)
+		p.aggregates[i].Picked, p.aggregates[i].Joint = true, p.Scan.Groups()*len(p.aggregates)*max(1, p.statement.jointParts)
 	}
-	p.note(pickedNote)
-}
-
-func (p *Plan) hasPickedIntervals() bool {
-	if p.outer != nil {
-		return p.outer.Joint
-	}
-	return p.shared == nil && p.aggregates[0].picked
+	p.note(answer.PickedNote)
 }
 
 func (p *planner) picksRows() bool {
-	if p.having != nil && p.having.Find(p.isNoisy) != nil {
+	if p.result.Having != nil && p.result.Having.Find(p.result.IsNoisy) != nil {
 		return true
 	}
-	if p.skip == 0 && p.limit >= p.Scan.Groups() {
+	if p.result.Skip == 0 && p.result.Limit >= p.Scan.Groups() {
 		return false
 	}
 	sortedKeys := map[int]bool{}
-	for _, o := range p.order {
-		if o.value.Find(p.isNoisy) != nil {
-			return len(sortedKeys) < p.slots-len(p.aggregates) // after all the keys, no tie is left to break
+	for _, o := range p.result.Order {
+		if o.Value.Find(p.result.IsNoisy) != nil {
+			return len(sortedKeys) < p.result.Slots-len(p.aggregates) // after all the keys, no tie is left to break
 		}
-		if o.value.Op == expr.Variable {
-			sortedKeys[o.value.Reads] = true
+		if o.Value.Op == expr.Variable {
+			sortedKeys[o.Value.Reads] = true
 		}
 	}
 	return false
@@ -64,18 +54,18 @@ func (p *planner) picksRows() bool {
 // are as narrow as the ordinary ones were. It returns the narrowest error that it asked for.
 func (p *planner) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) privacy.Ask {
 	const mostTries = 128
-	promised, quotientError := p.Noises, p.quotientError
+	promised, quotientError := p.Noises, p.result.QuotientError
 	target, _ := ask.Error.Float64() // which pricing has checked
 	byCost := false
 	for range mostTries {
 		shrink, widest := 1.0, 0
 		for i, noise := range p.Noises {
-			if needed := (promised[i].HalfWidth95() + 1) / (math.Floor(p.aggregates[0].margin(noise)) + 1); needed < shrink {
+			if needed := (promised[i].HalfWidth95() + 1) / (math.Floor(p.aggregates[0].Margin(noise)) + 1); needed < shrink {
 				shrink, widest = needed, i
 			}
 		}
 		if shrink == 1 {
-			p.quotientError = quotientError
+			p.result.QuotientError = quotientError
 			return ask
 		}
 		// No error buys less noise than that whose ordinary half-width is 0, so from there on the cost is raised.
@@ -89,38 +79,6 @@ func (p *planner) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) pr
 	}
 	syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "so small an error cannot be promised for rows that HAVING or LIMIT picks by noisy values: raise it, or give the cost as rho or epsilon")
 	return ask
-}
-
-// mayBeEmpty reports whether no interval of a group shows that it has a row.
-func (r *result) mayBeEmpty(group int32) bool {
-	return !slices.ContainsFunc(r.estimators, func(e estimator) bool {
-		interval := e.estimate(int(group)).interval
-		if e.kind == counted || e.kind == summed {
-			return interval.Low.Float() > 0 || e.kind == summed && interval.High.Float() < 0
-		}
-		return !interval.HasNull
-	})
-}
-
-// emptyRowsNotes returns the note that lists the picked rows that may be empty, if there are any. It is a
-// note and not a field, so that every verifier can still hash the answer. Clients read its fixed form.
-func (p *Plan) emptyRowsNotes(rows int, mayBeEmpty func(row int) bool) []string {
-	var runs []string
-	for row := 0; row < rows && p.hasPickedIntervals(); row++ {
-		first := row
-		for row < rows && mayBeEmpty(row) {
-			row++
-		}
-		if row == first+1 {
-			runs = append(runs, strconv.Itoa(row))
-		} else if row > first {
-			runs = append(runs, strconv.Itoa(first+1)+"-"+strconv.Itoa(row))
-		}
-	}
-	if runs == nil {
-		return nil
-	}
-	return []string{"Rows that may be empty, counted from 1: " + strings.Join(runs, ", ") + "."}
 }
 
 // PricedError returns the error that buys the plan's noise if no rows are picked. It is empty if the cost was not given as an error.

@@ -9,21 +9,23 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 // Twelve of 70,000 codes have rows, so the rest of the top 25 are there for their noise alone.
 func TestIntervalsOfTheTopCodesHoldTogether(t *testing.T) {
 	const occupied, rowsEach, answers = 12, 2000, 100
-	table := *clinic
+	table := *clinic.Visits
 	table.Columns = []schema.Column{{Name: "code", Type: schema.Category}}
 	for code := range 70_000 {
 		table.Columns[0].Values = append(table.Columns[0].Values, fmt.Sprintf("%05d", code))
 	}
-	data := newDataset(&table, day.Range{First: clinicDays.First, Last: clinicDays.First}, func(day.Day) column.Rows {
+	data := newDataset(&table, day.Range{First: clinic.Days.First, Last: clinic.Days.First}, func(day.Day) column.Rows {
 		rows := column.Rows{Codes: make([][]uint32, 1)}
 		for patient := range uint32(occupied * rowsEach) {
-			appendRow(&rows, uint64(patient), []uint32{patient % occupied})
+			clinic.AppendRow(&rows, uint64(patient), []uint32{patient % occupied})
 		}
 		return rows
 	})
@@ -36,14 +38,14 @@ func TestIntervalsOfTheTopCodesHoldTogether(t *testing.T) {
 				t.Errorf("the quote is for ± %v", quoted)
 			}
 			for i := range answers {
-				got := decodeAnswer(plan.Release(exact, seedOf(i), nil))
+				got := clinic.DecodeAnswer(plan.Release(exact, clinic.SeedOf(i), nil))
 				holds := slices.Contains(got.Notes, "Rows that may be empty, counted from 1: 13-25.")
 				for r, row := range got.Rows {
 					truth, interval := 0.0, got.Intervals[r][1]
 					if row[0].(string) < table.Columns[0].Values[occupied] {
 						truth = rowsEach
 					}
-					if holds = holds && covers(interval, truth); *interval[1]-*interval[0] != 2*quoted {
+					if holds = holds && clinic.Covers(interval, truth); *interval[1]-*interval[0] != 2*quoted {
 						t.Fatalf("an interval is from %v to %v, and the quote said ± %v", *interval[0], *interval[1], quoted)
 					}
 				}
@@ -75,12 +77,12 @@ func TestOnlyPickedRowsAreWidenedAndMarked(t *testing.T) {
 		plan := data.plan(t, "SELECT "+tail, ask)
 		var notes []string
 		if want != "" {
-			notes = []string{pickedNote, "Rows that may be empty, counted from 1: " + want + "."}
+			notes = []string{answer.PickedNote, "Rows that may be empty, counted from 1: " + want + "."}
 		}
-		if got := decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil)).Notes; !slices.Equal(got, notes) {
+		if got := clinic.DecodeAnswer(plan.Release(data.scan(plan), clinic.SeedOf(0), nil)).Notes; !slices.Equal(got, notes) {
 			t.Errorf("%s: the notes are %q", tail, got)
 		}
-		older := must(prepareAs030(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, ask))
+		older := must(prepareAs030(must(Parse("SELECT "+tail)), schema.Of(clinic.Visits), clinic.Days, ask))
 		if (older.Fingerprint == plan.Fingerprint) != (want == "") || older.Sampler() != 2 || older.IsOutdated() == (want == "") {
 			t.Errorf("%s: an answer of sampler %d is reused wrongly, or not at all", tail, older.Sampler())
 		}
@@ -90,7 +92,7 @@ func TestOnlyPickedRowsAreWidenedAndMarked(t *testing.T) {
 func TestAnErrorHoldsForPickedMeans(t *testing.T) {
 	data := evenData()
 	plan := data.plan(t, "SELECT AVG(age) FROM visits GROUP BY stay ORDER BY 1 LIMIT 5", privacy.Ask{Error: "20", MinGroupSize: 120})
-	got := decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil))
+	got := clinic.DecodeAnswer(plan.Release(data.scan(plan), clinic.SeedOf(0), nil))
 	for r, row := range got.Rows {
 		if mean, ends := row[0].(float64), got.Intervals[r][0]; max(*ends[1]-mean, mean-*ends[0]) > 20 || *plan.Errors()[0].Error != 20 {
 			t.Errorf("%v is from %v to %v", mean, *ends[0], *ends[1])
@@ -101,7 +103,7 @@ func TestAnErrorHoldsForPickedMeans(t *testing.T) {
 func TestATinyErrorHoldsForPickedRows(t *testing.T) {
 	for _, items := range []string{"COUNT(*)", "COUNT(*), SUM(stay)"} {
 		for _, asked := range []json.Number{"1e-9", "0.4", "1", "1.5", "2"} {
-			plan := must(prepare("SELECT "+items+" FROM visits GROUP BY age, sex, stay ORDER BY 1 LIMIT 5", clinic, clinicDays, privacy.Ask{Error: asked}))
+			plan := must(prepare("SELECT "+items+" FROM visits GROUP BY age, sex, stay ORDER BY 1 LIMIT 5", clinic.Visits, clinic.Days, privacy.Ask{Error: asked}))
 			for _, column := range plan.Errors() {
 				if *column.Error > must(asked.Float64()) {
 					t.Errorf("%s within %s: the error of %s is %v", items, asked, column.Column, *column.Error)

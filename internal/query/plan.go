@@ -1,12 +1,9 @@
-// Package query turns SQL into a scan, a cost and noise, and a scan's exact
-// result into a noisy answer. It has no clock, disk or network.
+// Package query turns SQL into a priced plan: a scan, a cost, noises and a description of the answer. It has no clock, disk or network.
 //
-// Every column has a finite, public domain, so the planner never needs a row:
-// it evaluates an expression over the domain (domain.go), and hands the scan
-// plain sets of codes (filter.go) and maps from codes to groups (key.go). An
-// aggregate becomes a few statistics, which are integers with known
-// sensitivities (aggregate.go, quantile.go). Release adds noise to those, and
-// all else in an answer is computed from the noisy integers.
+// Every column has a finite, public domain, so the planner never needs a row: it evaluates an expression over the
+// domain (tabulate.go), and hands the scan plain sets of codes (filter.go) and maps from codes to groups (key.go). An
+// aggregate becomes a few statistics, which are integers with known sensitivities (aggregate.go, quantile.go), and those are priced (price.go).
+// Package answer adds noise to them, and computes all else from the noisy integers. Package free works answers out from released ones.
 package query
 
 import (
@@ -21,6 +18,8 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
@@ -58,59 +57,36 @@ type Plan struct {
 	// Notes tell the analyst what may surprise them.
 	Notes []string
 
-	table         *schema.Schema
-	columns       []place           // see ReadsColumn
-	lookups       []*schema.Lookup  // see ReadsLookup
-	unitText      string            // as the answer describes it, if that is not the table's
-	digest        [sha256.Size]byte // see boundStatement
-	normalForm    [sha256.Size]byte
-	rules         expr.Rules
-	shared        *SharedTable // set if the plan buys one
-	where         *scan.Filter // of the scan, but for its slice
-	dimensions    []dimension
-	statistics    []statistic // one for each of Noises
-	aggregates    []aggregate
-	trees         []quantileTree
-	partialRows   partialRows
-	cutEnds       ends        // at which samplers 1 and 2 find a period cut short
-	quotientError float64     // that was promised for the means and rates, or 0
-	pricedError   json.Number // see PricedError
-	lopsided      bool        // it has a comparison that earlier releases gave to two evaluators, which could leak
+	form answer.Form
+	// result is the answer of the plan's own scan, which is the form of a plain SELECT. It is nil in a plan of parts.
+	result *answer.Select
 
-	// These read the variables from firstSlot on: the aggregates, then the keys.
-	outputs     []output
-	having      *expr.Node   // may be nil
-	groupTests  []*expr.Node // see bindKeyTests
-	ruledOut    []bool       // by group, or nil: see findRuledOut
-	order       []ordering
-	slots       int
-	limit, skip int
-	resultSteps int // the work of a release
+	table       *schema.Schema
+	columns     []place           // see ReadsColumn
+	lookups     []*schema.Lookup  // see ReadsLookup
+	digest      [sha256.Size]byte // see boundStatement
+	normalForm  [sha256.Size]byte
+	rules       expr.Rules
+	where       *scan.Filter // of the scan, but for its slice
+	pricedError json.Number  // see PricedError
+	lopsided    bool         // it has a comparison that earlier releases gave to two evaluators, which could leak
 
+	resultSteps   int // the work of a release
 	planningSteps int
+
 	// Only a plan of parts has these, and it has no Scan. See outer.go.
 	parts []*Plan
-	query *tree.Query
-	outer *tree.Program
-}
-
-type output struct {
-	name  string
-	value *expr.Node
-	noisy bool
-}
-
-type ordering struct {
-	value                  *expr.Node
-	descending, nullsFirst bool
+	outer *answer.Outer
 }
 
 // planner is a Plan under construction. Its methods report faults through
 // syntax.Refuse.
 type planner struct {
+	*Plan
 	filterAlgebra
 	statement   *boundStatement
-	omitsGroups bool // that WHERE rules out
+	aggregates  []aggregate // in the order of the result's
+	omitsGroups bool        // that WHERE rules out
 	keyTests    []tree.KeyTest
 	groupBy     []*expr.Node // each of its terms, also one that repeats another
 
@@ -142,11 +118,16 @@ type planner struct {
 // newPlanner returns the planner of an aggregate whose Input is a Table.
 func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner {
 	table := a.Input.Table
-	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
+	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days}
+	plan.result = &answer.Select{
+		Heading: answer.Heading{Unit: &table.Unit, Rules: &plan.rules}, Variables: domain.Variables{Schema: table, TableDays: days},
+		Limit: a.Select.Limit, Skip: a.Select.Skip,
+	}
+	plan.form = plan.result
 	p := &planner{
-		filterAlgebra: filterAlgebra{plan, allowance{steps: stepsFor(table) * s.stepsFactor(), pauser: s.pauser}},
-		statement:     s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps,
-		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
+		Plan: plan, filterAlgebra: filterAlgebra{&plan.result.Variables, allowance{steps: stepsFor(table) * s.stepsFactor(), pauser: s.pauser}},
+		statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps,
+		values: make([]expr.Value, plan.result.FirstSlot()), ranges: make([]expr.Range, plan.result.FirstSlot()),
 		named: make([]bool, len(table.Columns)),
 	}
 	p.source = storedRows{p}
@@ -236,7 +217,7 @@ func PrepareCharged(statement *Statement, dataset *schema.Dataset, charge Charge
 		return priced, err
 	}
 	mended, err := prepareUnder(expr.Sampler030, statement, dataset, charge)
-	if err == nil && slices.EqualFunc(mended.aggregates, priced.aggregates, sameNoise) {
+	if err == nil && sameNoises(mended, priced) {
 		return mended, nil
 	}
 	if _, refused := errors.AsType[*Error](err); err != nil && !refused && !errors.Is(err, errOtherNoise) {
@@ -265,11 +246,11 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 			return nil, err
 		}
 	}
-	covers := func(noise privacy.Noise, s statistic) bool {
-		bound := s.sensitivity.Bound(noise.Mechanism) // which a later sampler may have narrowed
-		return (noise.Sensitivity == bound || noise.Sensitivity > bound && sampler > charge.Sampler) && noise.Days >= s.sensitivity.Days
+	covers := func(noise privacy.Noise, s answer.Statistic) bool {
+		bound := s.Sensitivity.Bound(noise.Mechanism) // which a later sampler may have narrowed
+		return (noise.Sensitivity == bound || noise.Sensitivity > bound && sampler > charge.Sampler) && noise.Days >= s.Sensitivity.Days
 	}
-	if charge.Sampler < 1 || charge.Sampler > Sampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.statistics, covers) {
+	if charge.Sampler < 1 || charge.Sampler > Sampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.result.Statistics, covers) {
 		return nil, errOtherNoise
 	}
 	if charge.Sampler == 1 { // such a job paid nothing for time, and gets the jitter of the cheapest
@@ -306,48 +287,28 @@ func (p *planner) plan() {
 	p.source.complete()
 }
 
+// Table returns the table that the plan scans, which is a derived one if it has a Program. For a plan of parts it is the first's.
+func (p *Plan) Table() *schema.Schema { return p.table }
+
+// Form describes the plan's answer. Nobody may change it.
+func (p *Plan) Form() answer.Form { return p.form }
+
+// Conditions returns the filters that each row of the plan's Scan must pass, but for its slice.
+func (p *Plan) Conditions() []*scan.Filter {
+	switch {
+	case p.where == everyRow:
+		return nil
+	case p.where.Op == scan.OpAnd:
+		return p.where.Children
+	}
+	return []*scan.Filter{p.where}
+}
+
 // IsOutdated reports whether a later sampler than the plan's mends its answer. No new job may run under such a plan.
 func (p *Plan) IsOutdated() bool { return p.rules.Outdated() }
 
 // Mends reports whether an older sampler answers the plan's query wrongly.
 func (p *Plan) Mends(sampler uint32) bool { return max(sampler, expr.Sampler010) < p.rules.Oldest() }
-
-// ColumnError is the accuracy of a noisy column.
-type ColumnError struct {
-	Column string
-	// Error is the 95% half-width of each cell, or nil if it depends on the answer. That of a
-	// mean or a rate is for groups of the least size that was stated.
-	Error *float64
-}
-
-// Errors returns the accuracy of each noisy column.
-func (p *Plan) Errors() []ColumnError {
-	errors := []ColumnError{}
-	for i, o := range p.outputs {
-		if o.noisy {
-			errors = append(errors, ColumnError{o.name, p.errorOf(i)})
-		}
-	}
-	return errors
-}
-
-func (p *Plan) errorOf(output int) *float64 {
-	if p.outer != nil {
-		return p.errorOfParts(output)
-	} else if i, ok := p.plainTotal(p.outputs[output]); ok {
-		return new(p.aggregates[i].halfWidth(p.Noises) / float64(p.aggregates[i].scale))
-	} else if p.quotientError > 0 {
-		return new(p.quotientError)
-	}
-	return nil
-}
-
-// plainTotal returns the index of the count or sum that an output shows as it
-// is, or false if it shows anything else.
-func (p *Plan) plainTotal(o output) (int, bool) {
-	i := o.value.Reads - p.firstSlot()
-	return i, p.outer == nil && o.noisy && o.value.Op == expr.Variable && (p.aggregates[i].kind == counted || p.aggregates[i].kind == summed)
-}
 
 // maxNotes keeps a long list of misspelt values from swelling the answer. It holds for each
 // column, and under sampler 1 for all notes together.

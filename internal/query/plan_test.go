@@ -13,6 +13,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
+	"ration/internal/testing/clinic"
 )
 
 func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
@@ -56,7 +57,7 @@ func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
 		if marked {
 			position = len([]rune(before)) + 1
 		}
-		_, err := prepare(strings.Replace(c.sql, "▸", "", 1), clinic, clinicDays, hugeRho)
+		_, err := prepare(strings.Replace(c.sql, "▸", "", 1), clinic.Visits, clinic.Days, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != c.code || refusal.Position != position || !strings.Contains(refusal.Message, c.advice) {
 			t.Errorf("%s: got %#v, want %s at %d with %q", c.sql, err, c.code, position, c.advice)
 		}
@@ -70,7 +71,7 @@ func TestExplosiveQueriesAreRefused(t *testing.T) {
 		"age * stay * change * fever > 7",
 		strings.Repeat("age = 1 AND stay = 2 OR ", 2000) + "false",
 	} {
-		_, err := prepare("SELECT COUNT(*) FROM visits WHERE "+condition, clinic, clinicDays, hugeRho)
+		_, err := prepare("SELECT COUNT(*) FROM visits WHERE "+condition, clinic.Visits, clinic.Days, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.TooComplex {
 			t.Errorf("%.60s: got %v", condition, err)
 		}
@@ -80,8 +81,8 @@ func TestExplosiveQueriesAreRefused(t *testing.T) {
 func TestTheCostCoversTheWholeQuery(t *testing.T) {
 	const sql = "SELECT sex, COUNT(*), COUNT(DISTINCT patient_id), SUM(cost), AVG(age), STDDEV(fever), MEDIAN(cost) FROM visits GROUP BY 1"
 	for ask, want := range map[privacy.Ask]string{{Rho: "0.1"}: "0.1", {Rho: "0.007"}: "0.007", {Epsilon: "0.5"}: "0.125"} {
-		plan := must(prepare(sql, clinic, clinicDays, ask))
-		if price := privacy.Price(clinic.Cap, plan.Noises) + plan.TimeCost; plan.Cost.String() != want || price > plan.Cost || price.Float64() < 0.999*plan.Cost.Float64() {
+		plan := must(prepare(sql, clinic.Visits, clinic.Days, ask))
+		if price := privacy.Price(clinic.Visits.Cap, plan.Noises) + plan.TimeCost; plan.Cost.String() != want || price > plan.Cost || price.Float64() < 0.999*plan.Cost.Float64() {
 			t.Errorf("%+v: charges %v for noise worth %v, want %s", ask, plan.Cost, price, want)
 		}
 	}
@@ -90,14 +91,14 @@ func TestTheCostCoversTheWholeQuery(t *testing.T) {
 func TestErrorBuysTheWidestNoiseThatMeetsIt(t *testing.T) {
 	data := clinicData(6, 2)
 	plan := data.plan(t, "SELECT COUNT(*), SUM(cost), SUM(age / 60.0), COUNT(DISTINCT patient_id) FROM visits", privacy.Ask{Error: "500"})
-	got := decodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed(), nil))
+	got := clinic.DecodeAnswer(plan.Release(data.scan(plan), privacy.NewSeed(), nil))
 	for c, quoted := range plan.Errors() {
-		if halfWidth := (*got.Intervals[0][c][1] - *got.Intervals[0][c][0]) / 2; !near(halfWidth, *quoted.Error) || *quoted.Error > 500 || *quoted.Error < 495 {
+		if halfWidth := (*got.Intervals[0][c][1] - *got.Intervals[0][c][0]) / 2; !clinic.Near(halfWidth, *quoted.Error) || *quoted.Error > 500 || *quoted.Error < 495 {
 			t.Errorf("column %d: quoted %v and got %v, want 500", c, *quoted.Error, halfWidth)
 		}
 	}
 	for _, item := range []string{"AVG(age)", "100 * COUNT(*)", "COUNT(*) / SUM(age)"} {
-		_, err := prepare("SELECT "+item+" FROM visits", clinic, clinicDays, privacy.Ask{Error: "500"})
+		_, err := prepare("SELECT "+item+" FROM visits", clinic.Visits, clinic.Days, privacy.Ask{Error: "500"})
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.ErrorTarget {
 			t.Errorf("%s: got %v", item, err)
 		}
@@ -107,17 +108,17 @@ func TestErrorBuysTheWidestNoiseThatMeetsIt(t *testing.T) {
 func TestQuotedNamesAreFoundInAnyCase(t *testing.T) {
 	const sql = `SELECT "VISIT_DATE", "SEX", COUNT(DISTINCT "PATIENT_ID") FROM visits
 		WHERE "VISIT_DATE" > '2027-01-01' GROUP BY "VISIT_DATE", "SEX"`
-	if _, err := prepare(sql, clinic, clinicDays, hugeRho); err != nil {
+	if _, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestFingerprintNamesTheQuestion(t *testing.T) {
 	const sql = "SELECT COUNT(*), SUM(age) FROM visits WHERE sex = 'F'"
-	shorter := clinicDays
+	shorter := clinic.Days
 	shorter.Last--
 	of := func(sql string, ask privacy.Ask) [32]byte {
-		return must(prepare(sql, clinic, clinicDays, ask)).Fingerprint
+		return must(prepare(sql, clinic.Visits, clinic.Days, ask)).Fingerprint
 	}
 	if of(sql, hugeRho) != of("select count( * ),sum(AGE)\nfrom Visits /* all */ where sex='F';", privacy.Ask{Rho: "0.1"}) {
 		t.Error("spelling or cost changed the fingerprint")
@@ -125,7 +126,7 @@ func TestFingerprintNamesTheQuestion(t *testing.T) {
 	seen := [][32]byte{of(sql, hugeRho)}
 	for i, other := range [][32]byte{
 		of(strings.Replace(sql, "'F'", "'f'", 1), hugeRho), of(sql+" LIMIT 0", hugeRho), of(sql, privacy.Ask{Epsilon: "1"}), of(sql, privacy.Ask{Error: "5000"}),
-		must(prepare(sql, clinic, shorter, hugeRho)).Fingerprint,
+		must(prepare(sql, clinic.Visits, shorter, hugeRho)).Fingerprint,
 	} {
 		if slices.Contains(seen, other) {
 			t.Errorf("variant %d has an earlier one's fingerprint", i)
@@ -150,7 +151,7 @@ func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
 		"AVG((sex = 'f')::int) FROM visits":                                   false,
 		"COUNT(*) FROM visits GROUP BY to_char(visit_date, 'YYYY-MM') || sex": false,
 	} {
-		plan := must(prepare("SELECT "+items, clinic, clinicDays, hugeRho))
+		plan := must(prepare("SELECT "+items, clinic.Visits, clinic.Days, hugeRho))
 		question := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(plan.digest[:], uint32(plan.Days.First)), uint32(plan.Days.Last))
 		if first := sha256.Sum256(append(question, privacy.Gaussian...)); (plan.Fingerprint == first) != right {
 			t.Errorf("%s: keeps its fingerprint is %v", items, !right)
@@ -162,13 +163,13 @@ func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
 // valid JSON, with a scan that the column package accepts.
 func FuzzQuery(f *testing.F) {
 	for seed := range uint64(100) {
-		f.Add(randomQuery(seed))
-		f.Add(randomNestedQuery(seed))
+		f.Add(clinic.RandomQuery(seed))
+		f.Add(clinic.RandomNestedQuery(seed))
 	}
 	f.Add("SELECT EXP(COUNT(*) * 1e300) / 0, LN(-COUNT(*)), ROUND(SUM(cost) * 9223372036854775807, -400), COUNT(*) % 0 ^ -1 FROM visits")
 	data := clinicData(7, 1)
 	f.Fuzz(func(t *testing.T, sql string) {
-		plan, err := prepare(sql, clinic, clinicDays, privacy.Ask{Rho: "0.5"})
+		plan, err := prepare(sql, clinic.Visits, clinic.Days, privacy.Ask{Rho: "0.5"})
 		if err != nil {
 			if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Position > len(sql)+1 {
 				t.Fatalf("got %#v", err)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"ration/internal/privacy"
+	"ration/internal/testing/clinic"
 )
 
 // An edit replaces one match of its pattern with one of its forms, in which @ stands for the match. Changes of single bytes seldom pass the parser.
@@ -58,16 +59,16 @@ func FuzzPlanner(f *testing.F) {
 	for seed := range uint64(10 * kinds) {
 		f.Add(uint8(seed), seed, []byte{1, 2, 3}[:seed%4])
 	}
-	withCodes := withLookups(clinic)
+	withCodes := clinic.WithLookups(clinic.Visits)
 	memberRows, clinicRows := randomMembers(5, 1), clinicData(7, 1)
 	f.Fuzz(func(t *testing.T, kind uint8, seed uint64, changes []byte) {
 		var sql string
 		dataset, days, random := members, memberDays, rand.New(rand.NewPCG(seed, 13))
 		switch kind % kinds {
 		case 0:
-			sql, dataset, days = randomQuery(seed), withCodes, clinicDays
+			sql, dataset, days = clinic.RandomQuery(seed), withCodes, clinic.Days
 		case 1:
-			sql, dataset, days = randomNestedQuery(seed), withCodes, clinicDays
+			sql, dataset, days = clinic.RandomNestedQuery(seed), withCodes, clinic.Days
 		case 2:
 			sql, days = randomCohortQuery(seed), wardDays
 		case 3:
@@ -108,7 +109,7 @@ func FuzzPlanner(f *testing.F) {
 		if err != nil || charged.Hash() != plan.Hash() {
 			t.Fatalf("another plan once it is charged: %v", err)
 		}
-		if plan.Question(dataset); plan.Cells >= 5000 {
+		if plan.Cells >= 5000 {
 			return
 		}
 		var text []byte

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"ration/internal/query/syntax"
+	"ration/internal/testing/clinic"
 )
 
 var (
@@ -81,7 +82,7 @@ func (d *dataset) loadScript() string {
 		COPY visits FROM STDIN (FORMAT csv);` + "\n")
 	for _, row := range d.naiveRows() {
 		fmt.Fprintf(&script, "%v,%v", row["patient_id"], row["visit_date"])
-		for _, c := range d.table.Columns {
+		for _, c := range d.Table.Columns {
 			if script.WriteString(","); row[c.Name] != nil {
 				fmt.Fprint(&script, row[c.Name])
 			}
@@ -91,7 +92,7 @@ func (d *dataset) loadScript() string {
 	script.WriteString(`\.
 		CREATE TABLE codes (code text, chapter text, weight int, price numeric(4, 2), chronic boolean, since date);
 		CREATE TABLE sets (name text, code text);`)
-	for _, lookup := range clinicLookups {
+	for _, lookup := range clinic.Lookups {
 		fmt.Fprintf(&script, "COPY %s FROM STDIN (FORMAT csv);\n", lookup.Name)
 		for row := range lookup.Len() {
 			var cells []string
@@ -116,13 +117,13 @@ func sameCell(got any, want, heading string) bool {
 		return want == got
 	}
 	number, err := strconv.ParseFloat(want, 64)
-	return err == nil && near(got.(float64), number) || want == "NULL" && got == 0.0 && heading == "sum"
+	return err == nil && clinic.Near(got.(float64), number) || want == "NULL" && got == 0.0 && heading == "sum"
 }
 
-func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) { compareRandomQueries(t, randomQuery) }
+func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) { compareRandomQueries(t, clinic.RandomQuery) }
 
 func TestRandomLookupsAndOuterQueriesAgreeWithPostgreSQL(t *testing.T) {
-	compareRandomQueries(t, randomNestedQuery)
+	compareRandomQueries(t, clinic.RandomNestedQuery)
 }
 
 func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
@@ -142,7 +143,7 @@ func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 			outcomes["refused by PostgreSQL"]++
 			continue
 		}
-		_, err := prepare(sql, clinic, clinicDays, hugeRho)
+		_, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			// A query may be too much for Ration, but never wrong in its eyes.
 			if outcomes[refusal.Code]++; !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays, syntax.NoRows}, refusal.Code) {
@@ -160,7 +161,7 @@ func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 		for r, row := range got.Rows {
 			for c, cell := range row {
 				number, isNumber := cell.(float64)
-				if interval := got.Intervals[r][c]; !sameCell(cell, want[r+1][c], got.Columns[c]) || isNumber && interval != nil && !covers(interval, number) {
+				if interval := got.Intervals[r][c]; !sameCell(cell, want[r+1][c], got.Columns[c]) || isNumber && interval != nil && !clinic.Covers(interval, number) {
 					t.Errorf("%s\nrow %d, column %d: got %v, want %q", sql, r+1, c+1, row, want[r+1])
 					break rows
 				}

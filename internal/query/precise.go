@@ -3,6 +3,8 @@ package query
 import (
 	"slices"
 
+	"ration/internal/query/answer"
+	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
@@ -43,7 +45,7 @@ func (p *planner) recheck(n *expr.Node, run scan.Span, value expr.Value) piece {
 	if !p.checks(n) {
 		return piece{run, value, nil}
 	}
-	p.ranges[n.Reads] = expr.Only(p.decode(n.Reads, run.First)).Union(expr.Only(p.decode(n.Reads, run.Last)))
+	p.ranges[n.Reads] = expr.Only(p.Decode(n.Reads, run.First)).Union(expr.Only(p.Decode(n.Reads, run.Last)))
 	truth, doubt := n.Recheck(value, p.ranges)
 	p.refuseRounded(n, doubt)
 	return piece{run, value, new(truth)}
@@ -113,7 +115,7 @@ func (p *planner) recheckDropped(where *expr.Node, dropped bool) {
 func (p *planner) recheckBeyond(where *expr.Node) {
 	for _, d := range []int64{int64(p.Days.First) - 1, int64(p.Days.Last) + 1} {
 		if p.checks(where) {
-			p.ranges[dayVariable] = expr.Only(expr.Whole(d))
+			p.ranges[domain.Day] = expr.Only(expr.Whole(d))
 			p.recheckDropped(where, where.Bound(p.ranges).Truths()&expr.True == 0)
 		}
 	}
@@ -121,16 +123,14 @@ func (p *planner) recheckBeyond(where *expr.Node) {
 
 // recheckResults checks what is computed for each group.
 func (p *planner) recheckResults() {
-	p.recheckParts(p.having)
-	for _, o := range p.outputs {
-		p.recheckParts(o.value)
+	p.recheckParts(p.result.Having)
+	for _, o := range p.result.Columns {
+		p.recheckParts(o.Value)
 	}
-	for _, o := range p.order {
-		p.recheckOrder(o.value, p.recheckParts(o.value))
+	for _, o := range p.result.Order {
+		p.recheckOrder(o.Value, p.recheckParts(o.Value))
 	}
 }
-
-func (p *planner) isNoisy(n *expr.Node) bool { return n.Op == expr.Variable && n.Reads < p.keySlot(0) }
 
 // recheckParts checks the largest parts of n, which may be nil, that read only keys. It returns
 // the values of n if that is one. Nothing can be proved of a long constant beside a noisy value, so
@@ -140,26 +140,26 @@ func (p *planner) recheckParts(n *expr.Node) (pieces []piece) {
 		return nil
 	}
 	p.pauser.count(n.Size)
-	if n.Find(p.isNoisy) != nil {
+	if n.Find(p.result.IsNoisy) != nil {
 		for _, arg := range n.Args {
 			p.refuseRounded(arg, expr.Doubt{Wrong: !n.Scales() && arg.Folded.Long && arg.Type.IsNumber() && arg.Type != expr.Float})
 			p.recheckParts(arg)
 		}
 		return nil
 	}
-	read, groups := []*dimension(nil), 1
-	for i := range p.dimensions {
-		if d := &p.dimensions[i]; n.Find(func(v *expr.Node) bool { return slices.Contains(d.slots, v.Reads) }) != nil {
-			read, groups = append(read, d), groups*d.key.Groups
+	read, groups := []*answer.Dimension(nil), 1
+	for i := range p.result.Dimensions {
+		if d := &p.result.Dimensions[i]; n.Find(func(v *expr.Node) bool { return slices.Contains(d.Slots, v.Reads) }) != nil {
+			read, groups = append(read, d), groups*d.Key.Groups
 		}
 	}
-	values, ranges := make([]expr.Value, p.firstSlot()+p.slots), make([]expr.Range, p.firstSlot()+p.slots)
+	values, ranges := make([]expr.Value, p.FirstSlot()+p.result.Slots), make([]expr.Range, p.FirstSlot()+p.result.Slots)
 	for group := 0; group < groups && !p.unchecked; group++ {
 		rest := group
 		for _, d := range read {
-			d.load(p.Plan, values, rest%d.key.Groups)
-			rest /= d.key.Groups
-			for _, slot := range d.slots {
+			p.result.LoadKeys(d, values, rest%d.Key.Groups)
+			rest /= d.Key.Groups
+			for _, slot := range d.Slots {
 				var rounds bool
 				if ranges[slot], rounds = p.keyTruths[slot][values[slot]]; !rounds {
 					ranges[slot] = expr.Only(values[slot])

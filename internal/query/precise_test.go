@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 const (
@@ -82,7 +83,7 @@ var misroundedQueries = []string{
 
 func TestAQueryThatRoundingWouldChangeIsRefused(t *testing.T) {
 	for _, sql := range misroundedQueries {
-		if _, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil || !strings.Contains(err.Error(), "more than 18 digits") {
+		if _, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err == nil || !strings.Contains(err.Error(), "more than 18 digits") {
 			t.Errorf("%s: got %v", sql, err)
 		}
 	}
@@ -91,16 +92,16 @@ func TestAQueryThatRoundingWouldChangeIsRefused(t *testing.T) {
 func TestTheWorkOfADeepConstantDoesNotOverflow(t *testing.T) {
 	for depth := 50; depth <= 64; depth++ {
 		sql := countIf + "age > " + strings.Repeat("ABS(", depth) + "1e-20" + strings.Repeat(")", depth)
-		if _, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil {
+		if _, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err == nil {
 			t.Errorf("a depth of %d is within the allowance", depth)
 		}
 	}
 }
 
 func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
-	like := must(prepare(countIf+"age >= 4", clinic, clinicDays, hugeRho))
+	like := must(prepare(countIf+"age >= 4", clinic.Visits, clinic.Days, hugeRho))
 	for sampler := uint32(1); sampler <= Sampler; sampler++ {
-		plan, err := PrepareCharged(must(Parse(countIf+"age > 3 - 1e-20")), schema.Of(clinic), Charge{Sampler: sampler, Days: clinicDays, Noises: like.Noises, Slice: like.Slice})
+		plan, err := PrepareCharged(must(Parse(countIf+"age > 3 - 1e-20")), schema.Of(clinic.Visits), Charge{Sampler: sampler, Days: clinic.Days, Noises: like.Noises, Slice: like.Slice})
 		if err != nil || !reflect.DeepEqual(plan.Scan.Where, like.Scan.Where) {
 			t.Errorf("sampler %d lost its rows: %v", sampler, err)
 		}
@@ -110,7 +111,7 @@ func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
 func TestAJobThatWaitedThroughAnUpgradeIsToldOfRounding(t *testing.T) {
 	like := planOfSampler(1, countIf+"age > 3")
 	for condition, rounded := range map[string]bool{"age > 3 - 1e-20": true, "age > 3 + 1e-20": false} {
-		plan := must(PrepareCharged(must(Parse(countIf+condition)), schema.Of(clinic), Charge{1, like.Days, like.Noises, true, 0, ""}))
+		plan := must(PrepareCharged(must(Parse(countIf+condition)), schema.Of(clinic.Visits), Charge{1, like.Days, like.Noises, true, 0, ""}))
 		if strings.Contains(strings.Join(plan.Notes, ""), "more than 18 digits") != rounded {
 			t.Errorf("%s has the notes %q", condition, plan.Notes)
 		}
@@ -156,7 +157,7 @@ func TestLongNumbersRunWhereRoundingChangesNothing(t *testing.T) {
 		"SELECT COUNT(*) FROM visits GROUP BY LN(LEAST(FLOOR(cost * " + longPi + "), 9) + 2)",
 		"SELECT SUM(cost) * POWER(1.035, 20) - SUM(age), COUNT(*) * 1e-40 FROM visits",
 	} {
-		if _, err := prepare(sql, clinic, clinicDays, hugeRho); err != nil {
+		if _, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err != nil {
 			t.Errorf("%s: %v", sql, err)
 		}
 	}

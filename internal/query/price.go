@@ -86,7 +86,7 @@ func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "one patient could move this query's running time so far that hiding it would take too long: %s", instead)
 	}
 	sensitivities := p.calibrate(ask, forTime)
-	if ask.Error != "" && p.hasPickedIntervals() {
+	if ask.Error != "" && p.PicksRows() {
 		ask = p.payForPicking(ask, func(narrower privacy.Ask) { sensitivities = p.calibrate(narrower, forTime) })
 	}
 	p.TimeCost, p.Scan.Jitter = forTime.Part(p.Cost), forTime.Jitter(p.Cost)
@@ -96,9 +96,9 @@ func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 
 // calibrate sets the Cost and the Noises, and returns the sensitivities that they are for.
 func (p *planner) calibrate(ask privacy.Ask, forTime privacy.TimePrice) []privacy.Sensitivity {
-	sensitivities := make([]privacy.Sensitivity, len(p.statistics))
-	for i := range p.statistics {
-		sensitivities[i] = p.statistics[i].sensitivity
+	sensitivities := make([]privacy.Sensitivity, len(p.result.Statistics))
+	for i := range p.result.Statistics {
+		sensitivities[i] = p.result.Statistics[i].Sensitivity
 	}
 	p.aimAtError(ask, sensitivities)
 	var err error

@@ -10,23 +10,24 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestEveryJobPaysForItsTime(t *testing.T) {
 	visits := synth.Schema()
-	count := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65 AND visit_type = 'emergency'", visits, clinicDays, privacy.Ask{Error: "100"}))
+	count := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65 AND visit_type = 'emergency'", visits, clinic.Days, privacy.Ask{Error: "100"}))
 	if count.TimeCost == 0 || count.TimeCost > count.Cost/40 {
 		t.Errorf("a count within 100 costs %v, and %v of that is for time", count.Cost, count.TimeCost)
 	}
 	for _, rho := range []json.Number{"1e-4", "0.001", "0.01", "0.1", "100"} {
-		plan := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65", visits, clinicDays, privacy.Ask{Rho: rho}))
+		plan := must(prepare("SELECT COUNT(*) FROM visits WHERE age >= 65", visits, clinic.Days, privacy.Ask{Rho: rho}))
 		ratio := float64(plan.Scan.Shift(visits)) / float64(plan.Scan.Jitter)
-		if told := float64(max(1, mergedDays(visits.Unit, clinicDays, nil))) * ratio * ratio / 2; told > plan.TimeCost.Float64() {
+		if told := float64(max(1, mergedDays(visits.Unit, clinic.Days, nil))) * ratio * ratio / 2; told > plan.TimeCost.Float64() {
 			t.Errorf("at rho = %s, a jitter of %v tells %g, and %v was paid for time", rho, plan.Scan.Jitter, told, plan.TimeCost)
 		}
 	}
 	const products = "SELECT SUM(cost*age), SUM(wait_minutes*age) FROM visits GROUP BY GREATEST(FLOOR(cost/81.92), 540)"
-	_, err := prepare(products, visits, clinicDays, privacy.Ask{Rho: "1e-12"})
+	_, err := prepare(products, visits, clinic.Days, privacy.Ask{Rho: "1e-12"})
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.CostTooLow {
 		t.Errorf("a nearly free job: got %v", err)
 	}

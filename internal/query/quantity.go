@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
@@ -14,15 +15,7 @@ import (
 // Its parts are disjoint, and a row in none of them is left out.
 type quantity struct {
 	parts []part
-	bounds
-}
-
-// bounds limit a quantity. They follow from the schema and the query alone.
-type bounds struct {
-	low, high int64 // in units
-	scale     int64 // units in 1
-	// empty says that no row can have a value, so that there is no mean or percentile.
-	empty bool
+	answer.Bounds
 }
 
 // part gives the rows that pass a filter a linear form, or else the value that
@@ -56,25 +49,25 @@ func (p *planner) quantify(n *expr.Node, when *scan.Filter, squares bool) (q qua
 	if squares {
 		limit = maxSquaredUnits
 	}
-	if q.scale = p.chooseScale(q.parts, limit); q.scale == 0 {
+	if q.Scale = p.chooseScale(q.parts, limit); q.Scale == 0 {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "these values have too many digits to be added exactly: scale or round them inside the aggregate, and scale the result outside it")
 	}
 
-	q.low, q.high = math.MaxInt64, math.MinInt64
+	q.Low, q.High = math.MaxInt64, math.MinInt64
 	for _, part := range q.parts {
 		if part.form.terms != nil {
-			low, high := p.narrowed(part, q.bounds)
-			q.low, q.high = min(q.low, low), max(q.high, high)
+			low, high := p.narrowed(part, q.Bounds)
+			q.Low, q.High = min(q.Low, low), max(q.High, high)
 		}
 		for _, v := range part.constants() {
 			if !v.IsNull() {
-				q.low, q.high = min(q.low, q.units(v)), max(q.high, q.units(v))
+				q.Low, q.High = min(q.Low, q.Units(v)), max(q.High, q.Units(v))
 			}
 		}
 	}
-	if q.low > q.high {
+	if q.Low > q.High {
 		p.rules.ChangedIn(expr.Sampler030)
-		q.low, q.high, q.empty = 0, 0, p.rules.Has(expr.Sampler030)
+		q.Low, q.High, q.Empty = 0, 0, p.rules.Has(expr.Sampler030)
 	}
 	return q
 }
@@ -138,22 +131,10 @@ func (part part) constants() []expr.Value {
 	return []expr.Value{part.form.constant}
 }
 
-func (b bounds) units(v expr.Value) int64 {
-	return expr.Round(expr.Multiply(v, expr.Whole(b.scale))).Int()
-}
-
-// places returns the decimal places that the units can tell apart.
-func (b bounds) places() (places int) {
-	for unit := b.scale; unit >= 10; unit /= 10 {
-		places++
-	}
-	return places
-}
-
 // codeRange returns the declared codes that a variable can have in the rows
 // that pass WHERE and when, or false if there are none.
 func (p *planner) codeRange(variable int, when *scan.Filter) (scan.Span, bool) {
-	set := intersection(complement(nil, p.size(variable)), intersection(p.allowed(p.where, variable), p.allowed(when, variable)))
+	set := intersection(complement(nil, p.Size(variable)), intersection(p.allowed(p.where, variable), p.allowed(when, variable)))
 	if len(set) == 0 {
 		return scan.Span{}, false
 	}
@@ -162,12 +143,12 @@ func (p *planner) codeRange(variable int, when *scan.Filter) (scan.Span, bool) {
 
 // extremes bounds a form on the rows that pass when, in units. A filter on a column narrows its
 // bounds, and so the noise.
-func (p *planner) extremes(form linear, when *scan.Filter, b bounds) (low, high int64) {
-	low = b.units(form.constant)
+func (p *planner) extremes(form linear, when *scan.Filter, b answer.Bounds) (low, high int64) {
+	low = b.Units(form.constant)
 	high = low
 	for _, t := range form.terms {
 		codes, _ := p.codeRange(t.variable, when)
-		first, last := b.units(t.factor)*int64(codes.First), b.units(t.factor)*int64(codes.Last)
+		first, last := b.Units(t.factor)*int64(codes.First), b.Units(t.factor)*int64(codes.Last)
 		low, high = low+min(first, last), high+max(first, last)
 	}
 	return low, high
@@ -207,13 +188,13 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *scan.Filter, squ
 		branches = p.split(n)
 	} else if d, ok := p.partition([]*expr.Node{n}, maxTable); !ok {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "a wide column can be scaled, shifted and capped inside a sum, but not put through this: apply it to the result, or band the column first, as in FLOOR(cost / 100)")
-	} else if d.key.Groups <= fewValues && len(d.key.Bands) < maxBranches/fewValues {
+	} else if d.Key.Groups <= fewValues && len(d.Key.Bands) < maxBranches/fewValues {
 		branches = p.splitOn(n, n)
 	} else {
-		for i, v := range d.values {
-			d.values[i] = asDecimal(v)
+		for i, v := range d.Values {
+			d.Values[i] = asDecimal(v)
 		}
-		return append(parts, part{when: when, bins: new(d.key), table: d.values})
+		return append(parts, part{when: when, bins: new(d.Key), table: d.Values})
 	}
 	for _, b := range branches {
 		parts = p.appendParts(parts, b.value, p.all(when, b.when), squares)

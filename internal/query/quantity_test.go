@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 	"testing"
+
+	"ration/internal/testing/clinic"
 )
 
 func TestSmallWeightsKeepTheirDigits(t *testing.T) {
@@ -20,11 +22,11 @@ func TestSmallWeightsKeepTheirDigits(t *testing.T) {
 		}
 	}
 	const tiny = "SELECT SUM(LN(stay + 2.0) / 1e14) FROM visits"
-	if _, err := prepare(tiny, clinic, clinicDays, hugeRho); err == nil || !strings.Contains(err.Error(), "too many digits") {
+	if _, err := prepare(tiny, clinic.Visits, clinic.Days, hugeRho); err == nil || !strings.Contains(err.Error(), "too many digits") {
 		t.Errorf("values that no unit holds: got %v", err)
 	}
 	for _, sql := range []string{tiny, "SELECT SUM(" + weight + ") FROM visits"} {
-		if scale := planOfSampler(1, sql).aggregates[0].scale; scale != maxScale {
+		if scale := planOfSampler(1, sql).result.Aggregates[0].Scale; scale != maxScale {
 			t.Errorf("%s: sampler 1 has the scale %d", sql, scale)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 )
 
@@ -88,19 +89,19 @@ func (p *planner) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, a
 		return noise.Scale
 	}
 	low, high := 0.0, mechanism.Widest(noise.HalfWidth95())
-	if ask.Error != "" && ask.MinGroupSize == 0 && !p.hasPickedIntervals() {
+	if ask.Error != "" && ask.MinGroupSize == 0 && !p.PicksRows() {
 		return high
 	}
 	// Laplace margins grow faster than Gaussian ones with the intervals that hold together.
-	var alone, joint aggregate
+	var alone, joint answer.Aggregate
 	for _, a := range p.aggregates {
-		joint.joint, joint.picked = max(joint.joint, a.joint), a.picked
+		joint.Joint, joint.Picked = max(joint.Joint, a.Joint), a.Picked
 	}
-	variance, margin, jointMargin := noise.Variance(), alone.margin(noise), joint.margin(noise)
+	variance, margin, jointMargin := noise.Variance(), alone.Margin(noise), joint.Margin(noise)
 	const halvings = 16
 	for try, i := high, 0; i < halvings && low < high; try, i = (low+high)/2, i+1 {
 		other := privacy.Noise{Mechanism: mechanism, Scale: try}
-		if other.Variance() <= variance && alone.margin(other) <= margin && joint.margin(other) <= jointMargin {
+		if other.Variance() <= variance && alone.Margin(other) <= margin && joint.Margin(other) <= jointMargin {
 			low = try
 		} else {
 			high = try

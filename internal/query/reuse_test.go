@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/privacy"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 // answers applies the ledger's rule for reuse.
@@ -28,8 +29,8 @@ func answers(paid, asked *Plan) bool {
 func widths(p *Plan, plainTotals bool) (widths []float64) {
 	for _, noise := range p.Noises {
 		widths = append(widths, noise.HalfWidth95())
-		for i := 0; i < len(p.aggregates) && !plainTotals; i++ {
-			widths = append(widths, p.aggregates[i].margin(noise), noise.Variance())
+		for i := 0; i < len(p.result.Aggregates) && !plainTotals; i++ {
+			widths = append(widths, p.result.Aggregates[i].Margin(noise), noise.Variance())
 		}
 	}
 	return widths
@@ -49,7 +50,7 @@ func TestAnAnswerIsReusedWhenItIsAsAccurateHoweverItsCostWasGiven(t *testing.T) 
 	} {
 		plans := map[privacy.Ask]*Plan{}
 		for _, ask := range asks {
-			if plan, err := prepare("SELECT "+items+" FROM visits", clinic, clinicDays, ask); err == nil {
+			if plan, err := prepare("SELECT "+items+" FROM visits", clinic.Visits, clinic.Days, ask); err == nil {
 				plans[ask] = plan
 			}
 		}
@@ -74,15 +75,15 @@ func TestAnAnswerIsReusedWhenItIsAsAccurateHoweverItsCostWasGiven(t *testing.T) 
 
 // The noises in this file were priced by release 0.3.0 itself.
 func TestARequestThatRelease030AnsweredStaysFree(t *testing.T) {
-	strict := *clinic
+	strict := *clinic.Visits
 	strict.Cap = privacy.Cap{Rho: 50 * privacy.One}
 	for line := range bytes.Lines(must(os.ReadFile("testdata/sampler-2.jsonl"))) {
 		var pinned pinnedAnswer
 		if err := json.Unmarshal(line, &pinned); err != nil {
 			t.Fatal(err)
 		}
-		for _, table := range []*schema.Schema{clinic, &strict} {
-			plan, err := Prepare(must(Parse(pinned.SQL)), schema.Of(table), clinicDays, pinned.Ask)
+		for _, table := range []*schema.Schema{clinic.Visits, &strict} {
+			plan, err := Prepare(must(Parse(pinned.SQL)), schema.Of(table), clinic.Days, pinned.Ask)
 			if err == nil && !privacy.ScalesOf(pinned.Noises).Within(plan.Searches[1].Limits) {
 				t.Errorf("%s for %v: %v is not within %v", pinned.SQL, pinned.Ask, pinned.Noises, plan.Searches[1].Limits)
 			}

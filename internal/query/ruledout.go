@@ -28,7 +28,7 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "the outer query would count empty groups too, and it is too hard to tell which groups the conditions allow: "+
 			"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
 	}
-	if p.ruledOut = ruledOut; !slices.Contains(ruledOut, false) {
+	if p.result.RuledOut = ruledOut; !slices.Contains(ruledOut, false) {
 		refuseNoRows(nil)
 	}
 }
@@ -68,18 +68,18 @@ func (p *planner) listsOfValues(keys []*expr.Node, positions []int, spend func(i
 	for i, position := range positions {
 		terms[i] = p.groupBy[position] // which stays if it is a constant
 		if key := slices.IndexFunc(keys, func(key *expr.Node) bool { return expr.Equal(key, terms[i]) }); key >= 0 {
-			terms[i] = terms[i].StandIn(p.keySlot(key))
+			terms[i] = terms[i].StandIn(p.result.KeySlot(key))
 		}
 	}
-	values, known := make([]expr.Value, p.firstSlot()+p.slots), map[string]int{}
+	values, known := make([]expr.Value, p.FirstSlot()+p.result.Slots), map[string]int{}
 	for group := range p.Scan.Groups() {
 		spend(2 * len(keys))
 		digits := group
-		for _, d := range slices.Backward(p.dimensions) {
-			d.load(p.Plan, values, digits%d.key.Groups)
-			digits /= d.key.Groups
+		for _, d := range slices.Backward(p.result.Dimensions) {
+			p.result.LoadKeys(&d, values, digits%d.Key.Groups)
+			digits /= d.Key.Groups
 		}
-		if !p.passesGroupTests(values) {
+		if !p.result.PassesGroupTests(values) {
 			listOf = append(listOf, -1)
 			continue
 		}
@@ -94,8 +94,4 @@ func (p *planner) listsOfValues(keys []*expr.Node, positions []int, spend func(i
 		listOf = append(listOf, known[string(name)])
 	}
 	return lists, listOf
-}
-
-func (p *Plan) passesGroupTests(values []expr.Value) bool {
-	return !slices.ContainsFunc(p.groupTests, func(test *expr.Node) bool { return !test.Eval(values).IsTrue() })
 }

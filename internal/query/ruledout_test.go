@@ -206,10 +206,10 @@ func TestNoGroupThatIsRuledOutHasARow(t *testing.T) {
 		plan, err := Prepare(statement, dataset, days, hugeRho)
 		if strings.Contains(fmt.Sprint(err), "too hard to tell") {
 			outcomes["too hard"]++
-		} else if outcomes["others"]++; err == nil && plan.ruledOut != nil {
+		} else if outcomes["others"]++; err == nil && plan.result.RuledOut != nil {
 			outcomes["ruled out"]++
-			for group, total := range plan.statistics[0].exact(run(plan, dataset, rows), plan.Scan.Groups())[:len(plan.ruledOut)] {
-				if plan.trees == nil && plan.ruledOut[group] && total.Low != 0 {
+			for group, total := range plan.result.Statistics[0].Exact(run(plan, dataset, rows), plan.Scan.Groups())[:len(plan.result.RuledOut)] {
+				if plan.result.Trees == nil && plan.result.RuledOut[group] && total.Low != 0 {
 					t.Fatalf("%s: group %d has rows", sql, group)
 				}
 			}

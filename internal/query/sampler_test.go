@@ -18,6 +18,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 var writeAnswers = flag.Bool("write-answers", false, "record the answers of a new Sampler")
@@ -33,21 +34,21 @@ type pinnedAnswer struct {
 // evenData uses no floats, so that it is the same on every processor.
 func evenData() *dataset {
 	random := rand.NewPCG(1, 1)
-	return newDataset(clinic, clinicDays, func(day.Day) column.Rows {
-		rows := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}
+	return newDataset(clinic.Visits, clinic.Days, func(day.Day) column.Rows {
+		rows := column.Rows{Codes: make([][]uint32, len(clinic.Visits.Columns))}
 		for patient := range uint64(40) {
 			var codes []uint32
-			for i := range clinic.Columns {
-				codes = append(codes, uint32(random.Uint64()%uint64(clinic.Columns[i].Size())))
+			for i := range clinic.Visits.Columns {
+				codes = append(codes, uint32(random.Uint64()%uint64(clinic.Visits.Columns[i].Size())))
 			}
-			appendRow(&rows, patient+40*(random.Uint64()%9), codes)
+			clinic.AppendRow(&rows, patient+40*(random.Uint64()%9), codes)
 		}
 		return rows
 	})
 }
 
 func (d *dataset) hashOf(t *testing.T, sampler uint32, pinned pinnedAnswer) string {
-	plan, err := PrepareCharged(must(Parse(pinned.SQL)), schema.Of(clinic), Charge{sampler, planOfSampler(sampler, pinned.SQL).Days, pinned.Noises, false, 0, ""})
+	plan, err := PrepareCharged(must(Parse(pinned.SQL)), schema.Of(clinic.Visits), Charge{sampler, planOfSampler(sampler, pinned.SQL).Days, pinned.Noises, false, 0, ""})
 	if err != nil {
 		t.Fatalf("%s: %v", pinned.SQL, err)
 	}
@@ -60,12 +61,12 @@ func recordAnswers(t *testing.T, data *dataset, path string) {
 		"SELECT FLOOR(10 * LN(age + 1)), STDDEV(cost), VARIANCE(stay), MEDIAN(cost) FROM visits GROUP BY 1",
 	}
 	for seed := range uint64(120) {
-		queries = append(queries, randomQuery(seed))
+		queries = append(queries, clinic.RandomQuery(seed))
 	}
 	var text bytes.Buffer
 	for i, sql := range queries {
 		pinned := pinnedAnswer{SQL: sql, Ask: []privacy.Ask{{Rho: "40"}, {Epsilon: "9"}, {Rho: "0.01"}}[i%3]}
-		if plan, err := prepare(sql, clinic, clinicDays, pinned.Ask); err == nil && plan.Cells < 20_000 {
+		if plan, err := prepare(sql, clinic.Visits, clinic.Days, pinned.Ask); err == nil && plan.Cells < 20_000 {
 			pinned.Noises = plan.Noises
 			pinned.SHA256 = data.hashOf(t, Sampler, pinned)
 			fmt.Fprintf(&text, "%s\n", must(json.Marshal(pinned)))
@@ -99,11 +100,11 @@ func TestEverySamplerGivesTheBytesThatItAlwaysGave(t *testing.T) {
 
 func TestNoiseThatWasPricedForAnotherPlanIsRefused(t *testing.T) {
 	count, sum := must(Parse("SELECT COUNT(*) FROM visits")), must(Parse("SELECT SUM(stay) FROM visits"))
-	noises := must(Prepare(count, schema.Of(clinic), clinicDays, hugeRho)).Noises
-	if _, err := PrepareCharged(sum, schema.Of(clinic), Charge{Sampler, clinicDays, noises, false, 0, ""}); err == nil {
+	noises := must(Prepare(count, schema.Of(clinic.Visits), clinic.Days, hugeRho)).Noises
+	if _, err := PrepareCharged(sum, schema.Of(clinic.Visits), Charge{Sampler, clinic.Days, noises, false, 0, ""}); err == nil {
 		t.Error("a sum took a count's noise")
 	}
-	if _, err := PrepareCharged(count, schema.Of(clinic), Charge{Sampler + 1, clinicDays, noises, false, 0, ""}); err == nil {
+	if _, err := PrepareCharged(count, schema.Of(clinic.Visits), Charge{Sampler + 1, clinic.Days, noises, false, 0, ""}); err == nil {
 		t.Error("a later sampler was taken for this one")
 	}
 }
@@ -111,8 +112,8 @@ func TestNoiseThatWasPricedForAnotherPlanIsRefused(t *testing.T) {
 func TestAChargedJobKeepsTheMechanismThatItPaidFor(t *testing.T) {
 	count := must(Parse("SELECT COUNT(*) FROM visits"))
 	for _, ask := range []privacy.Ask{{Rho: "1"}, {Epsilon: "1"}, {Error: "2.99999999999999999999"}} {
-		noises := must(Prepare(count, schema.Of(clinic), clinicDays, ask)).Noises
-		if plan := must(PrepareCharged(count, schema.Of(clinic), Charge{Sampler, clinicDays, noises, false, 0, ""})); plan.Noises[0] != noises[0] {
+		noises := must(Prepare(count, schema.Of(clinic.Visits), clinic.Days, ask)).Noises
+		if plan := must(PrepareCharged(count, schema.Of(clinic.Visits), Charge{Sampler, clinic.Days, noises, false, 0, ""})); plan.Noises[0] != noises[0] {
 			t.Errorf("%v was charged for %v, and gets %v", ask, noises, plan.Noises)
 		}
 	}
@@ -151,14 +152,14 @@ func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 		"SELECT COUNT(*) FROM visits WHERE SUBSTRING(sex, '2') IS NULL":                            1,
 	} {
 		priced := planOfSampler(1, sql)
-		plan := must(PrepareCharged(must(Parse(sql)), schema.Of(clinic), Charge{1, priced.Days, priced.Noises, true, 0, ""}))
-		notes := decodeAnswer(plan.Release(data.scan(plan), seedOf(0), nil)).Notes
+		plan := must(PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, priced.Days, priced.Noises, true, 0, ""}))
+		notes := clinic.DecodeAnswer(plan.Release(data.scan(plan), clinic.SeedOf(0), nil)).Notes
 		if plan.Sampler() != sampler || slices.Contains(notes, earlierRulesNote) != (sampler == 1) {
 			t.Errorf("%s: it has sampler %d, and the notes %q", sql, plan.Sampler(), notes)
 		}
 	}
 	count := planOfSampler(1, "SELECT COUNT(*) FROM visits")
-	if _, err := PrepareCharged(must(Parse("SELECT SUM(stay) FROM visits")), schema.Of(clinic), Charge{1, clinicDays, count.Noises, true, 0, ""}); err == nil {
+	if _, err := PrepareCharged(must(Parse("SELECT SUM(stay) FROM visits")), schema.Of(clinic.Visits), Charge{1, clinic.Days, count.Noises, true, 0, ""}); err == nil {
 		t.Error("a sum took a count's noise")
 	}
 }
@@ -166,7 +167,7 @@ func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 func TestAChargeThatAnEarlierReleaseScannedOtherwiseGetsNoSecondAnswer(t *testing.T) {
 	const sql = "SELECT SUM(CASE WHEN readmitted::int * 16 + 61 < stay * 5 + 576460752303423421 THEN 1 ELSE 1 END) FROM visits"
 	for _, waited := range []bool{false, true} {
-		if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic), Charge{1, clinicDays, planOfSampler(1, sql).Noises, waited, 0, ""}); (err == nil) != waited {
+		if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, clinic.Days, planOfSampler(1, sql).Noises, waited, 0, ""}); (err == nil) != waited {
 			t.Errorf("if it waited is %v, it gets %v", waited, err)
 		}
 	}

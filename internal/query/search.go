@@ -58,7 +58,7 @@ func (p *planner) forEachCase(parts []*expr.Node, visit func()) {
 		}
 		for _, code := range codes[variables[0]] {
 			p.spend(nowhere, 1)
-			p.values[variables[0]] = p.decode(variables[0], code)
+			p.values[variables[0]] = p.Decode(variables[0], code)
 			assign(variables[1:])
 		}
 	}
@@ -73,7 +73,7 @@ func (p *planner) checkCasts() {
 	}
 	finished := p.search(2*stepsFor(p.table), func() {
 		for _, cast := range casts {
-			if cast.From.Find(func(n *expr.Node) bool { return n.Reads >= p.firstSlot() }) == nil {
+			if cast.From.Find(func(n *expr.Node) bool { return n.Reads >= p.FirstSlot() }) == nil {
 				p.forEachCase(singleParts(cast.From), func() {
 					p.spend(cast.From, cast.From.Size)
 					cast.Check(p.values)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
@@ -159,8 +160,8 @@ func slicedPatients(unit schema.Unit, unsliced privacy.Sensitivity) privacy.Sens
 	return unsliced
 }
 
-func (p *Plan) countsPatients(s statistic) bool {
-	return slices.ContainsFunc(s.terms, func(t term) bool { return p.Scan.Measures[t.measure].Kind == scan.Distinct })
+func (p *Plan) countsPatients(s answer.Statistic) bool {
+	return slices.ContainsFunc(s.Terms, func(t answer.Term) bool { return p.Scan.Measures[t.Measure].Kind == scan.Distinct })
 }
 
 // worthwhileSlice returns the slice that a plan which has been priced without one should have, if any.
@@ -173,10 +174,10 @@ func (p *planner) worthwhileSlice() slicing.Slice {
 
 func (p storedRows) bestSlice() slicing.Slice {
 	slice := sliceOf(p.table, p.Scan)
-	for _, s := range p.statistics {
-		dearer := slicedPatients(p.table.Unit, s.sensitivity).L1 / s.sensitivity.L1
+	for _, s := range p.result.Statistics {
+		dearer := slicedPatients(p.table.Unit, s.Sensitivity).L1 / s.Sensitivity.L1
 		// Beside other statistics it would also change how their noises compare, which all plans of one fingerprint must share.
-		if p.countsPatients(s) && dearer > 1 && (leastGain*dearer*breadthOf(p.table, slice) > 1 || len(p.statistics) > 1) {
+		if p.countsPatients(s) && dearer > 1 && (leastGain*dearer*breadthOf(p.table, slice) > 1 || len(p.result.Statistics) > 1) {
 			return ""
 		}
 	}
@@ -194,9 +195,9 @@ func (p storedRows) restrictTo(slice slicing.Slice) error {
 		filter = &scan.Filter{Op: scan.OpAnd, Children: []*scan.Filter{p.Scan.Where, filter}}
 	}
 	p.Slice, p.Scan.Where = slice, filter
-	for i, s := range p.statistics {
+	for i, s := range p.result.Statistics {
 		if p.countsPatients(s) {
-			p.statistics[i].sensitivity = slicedPatients(p.table.Unit, s.sensitivity)
+			p.result.Statistics[i].Sensitivity = slicedPatients(p.table.Unit, s.Sensitivity)
 		}
 	}
 	p.weigh()

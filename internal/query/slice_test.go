@@ -13,9 +13,10 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/slicing"
+	"ration/internal/testing/clinic"
 )
 
-func realClinic() *schema.Schema { return clinicFor(must(privacy.EpsilonCap(10, 1e-7)), 24, 3) }
+func realClinic() *schema.Schema { return clinic.VisitsWith(must(privacy.EpsilonCap(10, 1e-7)), 24, 3) }
 
 func TestAJobsSliceFollowsFromItsRequest(t *testing.T) {
 	table := realClinic()
@@ -35,7 +36,7 @@ func TestAJobsSliceFollowsFromItsRequest(t *testing.T) {
 		"COUNT(DISTINCT patient_id) FROM visits WHERE sex = 'F'":                               "0 []",
 		"COUNT(DISTINCT patient_id), COUNT(*) FROM visits WHERE sex = 'F' GROUP BY readmitted": "2 [{2 2}]",
 	} {
-		plan := must(prepare("SELECT "+sql, table, clinicDays, privacy.Ask{Rho: "0.001"}))
+		plan := must(prepare("SELECT "+sql, table, clinic.Days, privacy.Ask{Rho: "0.001"}))
 		if got := fmt.Sprint(plan.Slice.Column(), plan.Slice.Ranges()); got != want {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
 		}
@@ -44,7 +45,7 @@ func TestAJobsSliceFollowsFromItsRequest(t *testing.T) {
 			t.Errorf("%s: another node would add a jitter of %v, and not %v", sql, again.Scan.Jitter, plan.Scan.Jitter)
 		}
 	}
-	if plan := must(prepare("SELECT COUNT(*) FROM visits WHERE sex = 'F'", clinic, clinicDays, privacy.Ask{Rho: "1"})); plan.Slice != "" {
+	if plan := must(prepare("SELECT COUNT(*) FROM visits WHERE sex = 'F'", clinic.Visits, clinic.Days, privacy.Ask{Rho: "1"})); plan.Slice != "" {
 		t.Error("a millionth of a cap is charged on a slice")
 	}
 }
@@ -53,12 +54,12 @@ func TestAJobsSliceFollowsFromItsRequest(t *testing.T) {
 func TestASliceChangesNoAnswer(t *testing.T) {
 	table, sliced := realClinic(), 0
 	for seed := range uint64(600) {
-		statement, err := Parse(randomQuery(seed))
+		statement, err := Parse(clinic.RandomQuery(seed))
 		if err != nil {
 			continue
 		}
-		plan, err := Prepare(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
-		whole, wholeErr := prepareAs030(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
+		plan, err := Prepare(statement, schema.Of(table), clinic.Days, privacy.Ask{Rho: "0.05"})
+		whole, wholeErr := prepareAs030(statement, schema.Of(table), clinic.Days, privacy.Ask{Rho: "0.05"})
 		if err != nil || wholeErr != nil || plan.Slice == "" || plan.Cells > 5000 {
 			continue
 		}
@@ -67,12 +68,12 @@ func TestASliceChangesNoAnswer(t *testing.T) {
 		for i, p := range []*Plan{plan, whole} {
 			random, days, rows := rand.New(rand.NewPCG(seed, 7)), make([]day.Day, 60), make([]column.Rows, 60)
 			for at := range days {
-				days[at], rows[at] = p.Days.First+day.Day(random.IntN(p.Days.Len())), onePatientDay(random, 0).rows[0]
+				days[at], rows[at] = p.Days.First+day.Day(random.IntN(p.Days.Len())), (*dataset)(clinic.OnePatientDay(random, 0)).Rows[0]
 			}
 			results[i] = shiftsOf(p, scanDays(table, p.Scan, days, rows...))
 		}
 		if !slices.EqualFunc(results[0], results[1], slices.Equal) {
-			t.Errorf("the slice changes the answer to %s", randomQuery(seed))
+			t.Errorf("the slice changes the answer to %s", clinic.RandomQuery(seed))
 		}
 	}
 	if sliced < 50 {
@@ -82,7 +83,7 @@ func TestASliceChangesNoAnswer(t *testing.T) {
 
 // tiny has rows of (a, b), where a may be NULL. A patient keeps two rows a day, on two of the days 0 to 2.
 var tiny = &schema.Schema{
-	Name: "visits", Cap: must(privacy.EpsilonCap(10, 1e-7)), Day: clinic.Day,
+	Name: "visits", Cap: must(privacy.EpsilonCap(10, 1e-7)), Day: clinic.Visits.Day,
 	Unit: schema.Unit{Column: "patient_id", RowsPerDay: 2, DaysPerYear: 2, Burst: 2},
 	Columns: []schema.Column{
 		{Name: "a", Type: schema.Integer, Max: 30, Nullable: true},
@@ -123,7 +124,7 @@ func tinyDay(places [2]int) column.Rows {
 	rows := column.Rows{Codes: make([][]uint32, len(tiny.Columns))}
 	for _, row := range places {
 		if row >= 0 {
-			appendRow(&rows, 1, tinyRows[row])
+			clinic.AppendRow(&rows, 1, tinyRows[row])
 		}
 	}
 	return rows
@@ -217,7 +218,7 @@ func TestPlantedErrorsInSlicesAreCaught(t *testing.T) {
 		"no fold": {asClaimed, 99},
 		"charged before the fold, and read after": {asClaimed, 1},
 		"a count of patients touches one group": {change: func(plan *Plan, claim *budget.Claim) {
-			if plan.countsPatients(plan.statistics[0]) && plan.Scan.Groups() == 1 {
+			if plan.countsPatients(plan.result.Statistics[0]) && plan.Scan.Groups() == 1 {
 				*claim = claim.Cheaper(claim.Cost - claim.Sliced.Cost/2)
 			}
 		}},

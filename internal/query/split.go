@@ -41,7 +41,7 @@ func (p *planner) breadth(n *expr.Node) uint32 {
 	if n.Type == expr.Boolean {
 		return 2
 	}
-	return p.size(n.Reads)
+	return p.Size(n.Reads)
 }
 
 // splitChoice has a branch for each arm. With negate set, the later arms are left the negation of

@@ -2,34 +2,13 @@ package query
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 )
-
-// statistic is one integer for each group, which gets noise of one scale. It
-// is a weighted sum of the scan's cells, and adds up a bounded amount per row.
-// The levels of a tree have no terms, and are drawn in rank.go.
-type statistic struct {
-	terms       []term
-	sensitivity privacy.Sensitivity
-}
-
-type term struct {
-	measure, bin int
-	weight       privacy.Int128
-}
-
-// multiply works modulo 2^128, so a total that fits is exact whatever its terms are.
-func multiply(a, b privacy.Int128) privacy.Int128 {
-	high, low := bits.Mul64(a.Low, b.Low)
-	return privacy.Int128{High: int64(high) + a.High*int64(b.Low) + int64(a.Low)*b.High, Low: low}
-}
-
-func product(a, b int64) privacy.Int128 { return multiply(privacy.Int128Of(a), privacy.Int128Of(b)) }
 
 // perRow is the sensitivity of a statistic to which a row adds at most amount
 // in size, in one group. All the rows of a patient-day can fall in the same
@@ -61,19 +40,19 @@ func (p *planner) sameKey(a, b *scan.Key) bool {
 
 // statistic returns the index of a statistic, which it adds if it is new.
 // Aggregates that need the same one share its noise and its cost.
-func (p *planner) statistic(terms []term, sensitivity privacy.Sensitivity) int {
+func (p *planner) statistic(terms []answer.Term, sensitivity privacy.Sensitivity) int {
 	if len(terms) == 0 { // always 0, but a scan needs a measure and a job has a cost
-		terms = []term{{measure: p.measure(scan.Measure{Kind: scan.Count, Where: everyRow})}}
+		terms = []answer.Term{{Measure: p.measure(scan.Measure{Kind: scan.Count, Where: everyRow})}}
 	}
-	i := slices.IndexFunc(p.statistics, func(s statistic) bool { return s.sensitivity == sensitivity && slices.Equal(s.terms, terms) })
+	i := slices.IndexFunc(p.result.Statistics, func(s answer.Statistic) bool { return s.Sensitivity == sensitivity && slices.Equal(s.Terms, terms) })
 	if i < 0 {
-		i, p.statistics = len(p.statistics), append(p.statistics, statistic{terms, sensitivity})
+		i, p.result.Statistics = len(p.result.Statistics), append(p.result.Statistics, answer.Statistic{Terms: terms, Sensitivity: sensitivity})
 	}
 	return i
 }
 
 func (p *planner) plain(kind scan.Kind, when *scan.Filter, sensitivity privacy.Sensitivity) int {
-	return p.statistic([]term{{measure: p.measure(scan.Measure{Kind: kind, Where: when}), weight: privacy.Int128Of(1)}}, sensitivity)
+	return p.statistic([]answer.Term{{Measure: p.measure(scan.Measure{Kind: kind, Where: when}), Weight: privacy.Int128Of(1)}}, sensitivity)
 }
 
 func (p *planner) countOf(when *scan.Filter) int { return p.plain(scan.Count, when, p.perRow(1)) }
@@ -103,17 +82,17 @@ type polynomial struct {
 func (f polynomial) at(units int64) privacy.Int128 {
 	y := f.slope*units + f.shift
 	if f.squared {
-		return product(2*y, y).Add(product(-f.width, f.width))
+		return answer.Product(2*y, y).Add(answer.Product(-f.width, f.width))
 	}
 	return privacy.Int128Of(y)
 }
 
 // terms expands the total of f over a quantity's rows into counts, sums of
 // codes and sums of their squares.
-func (p *planner) terms(q quantity, f polynomial) (terms []term) {
+func (p *planner) terms(q quantity, f polynomial) (terms []answer.Term) {
 	add := func(m scan.Measure, weight privacy.Int128) {
 		if weight != (privacy.Int128{}) {
-			terms = append(terms, term{measure: p.measure(m), weight: weight})
+			terms = append(terms, answer.Term{Measure: p.measure(m), Weight: weight})
 		}
 	}
 	for _, part := range q.parts {
@@ -121,27 +100,27 @@ func (p *planner) terms(q quantity, f polynomial) (terms []term) {
 			histogram := p.measure(scan.Measure{Kind: scan.Histogram, Where: part.when, Bins: part.bins})
 			for bin, v := range part.table {
 				if !v.IsNull() {
-					terms = append(terms, term{histogram, bin, f.at(q.units(v))})
+					terms = append(terms, answer.Term{Measure: histogram, Bin: bin, Weight: f.at(q.Units(v))})
 				}
 			}
 			continue
 		}
-		constant, rows := q.units(part.form.constant), p.all(part.when, p.defined(part.form))
+		constant, rows := q.Units(part.form.constant), p.all(part.when, p.defined(part.form))
 		add(scan.Measure{Kind: scan.Count, Where: rows}, f.at(constant))
 		if len(part.form.terms) == 1 {
 			rows = part.when // a sum skips its own column's NULL
 		}
 		for _, t := range part.form.terms {
 			// y = a + b·code, so 2y² = 2a² + 4ab·code + 2b²·code².
-			a, b := f.slope*constant+f.shift, f.slope*q.units(t.factor)
+			a, b := f.slope*constant+f.shift, f.slope*q.Units(t.factor)
 			sum := scan.Measure{Kind: scan.Sum, Where: rows, Column: t.variable - 1}
 			if !f.squared {
 				add(sum, privacy.Int128Of(b))
 				continue
 			}
-			add(sum, product(4*a, b))
+			add(sum, answer.Product(4*a, b))
 			sum.Kind = scan.SumOfSquares
-			add(sum, product(2*b, b))
+			add(sum, answer.Product(2*b, b))
 		}
 	}
 	return terms
@@ -160,8 +139,8 @@ func (p *planner) rowsOf(q quantity) int {
 }
 
 func (p *planner) sumOf(q quantity) int {
-	sensitivity := p.perRow(float64(max(-q.low, q.high)))
-	sensitivity.Places = q.places()
+	sensitivity := p.perRow(float64(max(-q.Low, q.High)))
+	sensitivity.Places = q.Places()
 	return p.statistic(p.terms(q, polynomial{slope: 1}), sensitivity)
 }
 
@@ -170,25 +149,10 @@ func (p *planner) sumOf(q quantity) int {
 // the sum's noise. With squared set it sums 2y² − (high − low)², which is y²
 // centred in the same way.
 func (p *planner) centredOf(q quantity, squared bool) int {
-	width := q.high - q.low
+	width := q.High - q.Low
 	amount := float64(width)
 	if squared {
 		amount *= amount
 	}
-	return p.statistic(p.terms(q, polynomial{2, -(q.low + q.high), width, squared}), p.perRow(amount))
-}
-
-// exact returns a statistic's value for each group.
-func (s *statistic) exact(partial *scan.Partial, groups int) []privacy.Int128 {
-	totals := make([]privacy.Int128, groups)
-	clear(totals) // a fresh page that is read first must be mapped twice
-	for _, t := range s.terms {
-		cells := partial.Cells(t.measure)
-		bins := len(cells) / groups
-		for group := range totals {
-			cell := cells[group*bins+t.bin]
-			totals[group] = totals[group].Add(multiply(t.weight, privacy.Int128{High: int64(cell.High), Low: cell.Low}))
-		}
-	}
-	return totals
+	return p.statistic(p.terms(q, polynomial{2, -(q.Low + q.High), width, squared}), p.perRow(amount))
 }

@@ -7,29 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/syntax"
+	"ration/internal/testing/clinic"
 )
-
-// onePatientDay is a dataset of one patient's rows on one day. The rows are
-// often alike, and their codes often extreme or NULL, declared or not.
-func onePatientDay(random *rand.Rand, today day.Day) *dataset {
-	return newDataset(clinic, day.Range{First: today, Last: today}, func(day.Day) column.Rows {
-		rows, codes := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}, []uint32(nil)
-		for i := range clinic.Unit.RowsPerDay {
-			if i == 0 || random.IntN(3) == 0 {
-				codes = randomCodes(random)
-				for c := range codes {
-					size := clinic.Columns[c].Size()
-					codes[c] = []uint32{0, size - 1, size, codes[c], codes[c], codes[c]}[random.IntN(6)]
-				}
-			}
-			appendRow(&rows, 1, codes)
-		}
-		return rows
-	})
-}
 
 // checkSensitivities tries patient-days on a plan, and returns how many changes it checked and how
 // many of them reached their bound. A statistic adds up over patients, so what one patient-day makes
@@ -38,9 +19,9 @@ func checkSensitivities(t *testing.T, random *rand.Rand, sql string, plan *Plan)
 	t.Helper()
 	for range 20 {
 		today := plan.Days.First + day.Day(random.IntN(plan.Days.Len()))
-		partial := must(onePatientDay(random, today).stored().Scan(plan.Scan))
+		partial := must((*dataset)(clinic.OnePatientDay(random, today)).Stored().Scan(plan.Scan))
 		for i, changes := range shiftsOf(plan, partial) {
-			l1, l2, bound := 0.0, 0.0, plan.statistics[i].sensitivity
+			l1, l2, bound := 0.0, 0.0, plan.result.Statistics[i].Sensitivity
 			for _, change := range changes {
 				l1, l2 = l1+math.Abs(change.Float64()), math.Hypot(l2, change.Float64())
 			}
@@ -58,8 +39,8 @@ func checkSensitivities(t *testing.T, random *rand.Rand, sql string, plan *Plan)
 func TestNoPatientDayExceedsASensitivity(t *testing.T) {
 	random, checked, reached := rand.New(rand.NewPCG(5, 5)), 0, 0
 	for seed := range uint64(500) {
-		sql := randomQuery(seed)
-		if plan, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil && plan.Cells <= 5000 {
+		sql := clinic.RandomQuery(seed)
+		if plan, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err == nil && plan.Cells <= 5000 {
 			changes, atBound := checkSensitivities(t, random, sql, plan)
 			checked, reached = checked+changes, reached+atBound
 		}
@@ -76,8 +57,8 @@ func TestSensitivitiesHoldAtTheEdgesOfTheArithmetic(t *testing.T) {
 	planned := uint64(0)
 	for seed := range *edgeQueries {
 		random := rand.New(rand.NewPCG(seed, 7))
-		sql := expand(random, "SELECT <edgeAggregate> FROM visits v <edgeClauses>", 1+random.IntN(2))
-		plan, err := prepare(sql, clinic, clinicDays, hugeRho)
+		sql := clinic.Expand(random, "SELECT <edgeAggregate> FROM visits v <edgeClauses>", 1+random.IntN(2))
+		plan, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho)
 		if err != nil || plan.Cells > 5000 {
 			continue
 		}
@@ -97,7 +78,7 @@ func TestSensitivitiesHoldAtTheEdgesOfTheArithmetic(t *testing.T) {
 func planOfSampler(sampler uint32, sql string) *Plan {
 	var err error
 	defer syntax.Catch(sql, &err)
-	p := newPlanner(must(Parse(sql)), clinic, clinicDays)
+	p := newPlanner(must(Parse(sql)), clinic.Visits, clinic.Days)
 	p.rules.Sampler, p.accepted, p.unchecked = sampler, true, true
 	p.plan()
 	p.price(hugeRho, p.timePrice030())
@@ -118,10 +99,10 @@ func TestAggregatesShareStatistics(t *testing.T) {
 		"sex, COUNT(*) FROM visits GROUP BY 1 HAVING COUNT(*) > 5 ORDER BY COUNT(*) DESC LIMIT 1":                   {1},
 	} {
 		var got []float64
-		for _, noise := range must(prepare("SELECT "+items, clinic, clinicDays, hugeRho)).Noises {
+		for _, noise := range must(prepare("SELECT "+items, clinic.Visits, clinic.Days, hugeRho)).Noises {
 			got = append(got, noise.Sensitivity/3)
 		}
-		if !slices.EqualFunc(got, want, near) {
+		if !slices.EqualFunc(got, want, clinic.Near) {
 			t.Errorf("%s: sensitivities %v, want %v", items, got, want)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 )
@@ -28,27 +29,27 @@ func (p *planner) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivit
 		return
 	}
 	for _, a := range p.aggregates {
-		if a.kind == spread || a.kind == ranked {
+		if a.Kind == answer.Spread || a.Kind == answer.Quantile {
 			syntax.Refuse(syntax.ErrorTarget, a.offset, "an error can be promised for counts, sums, means and rates only, because this one's depends on the data: %s", instead)
 		}
 	}
 	var quotients []quotientOfTotals
-	for _, o := range p.outputs {
-		i, plain := p.plainTotal(o)
-		if plain && p.aggregates[i].centred && ask.MinGroupSize == 0 {
-			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "this sum is derived from the query's mean of the same rows, so its error cannot be promised: "+
+	for _, o := range p.result.Columns {
+		i, plain := p.result.PlainTotal(o)
+		if plain && p.aggregates[i].Centred && ask.MinGroupSize == 0 {
+			syntax.Refuse(syntax.ErrorTarget, o.Value.Offset, "this sum is derived from the query's mean of the same rows, so its error cannot be promised: "+
 				"take the mean out, or %s", instead)
 		}
-		if plain || !o.noisy {
+		if plain || !o.Noisy {
 			continue
 		}
 		q, ok := p.asQuotient(o)
 		if !ok {
-			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "an error can be promised for plain counts and sums, means, and rates such as "+
+			syntax.Refuse(syntax.ErrorTarget, o.Value.Offset, "an error can be promised for plain counts and sums, means, and rates such as "+
 				"100.0 * COUNT(*) FILTER (WHERE ...) / COUNT(*), whose divisor counts all of the dividend's rows: select those and do other arithmetic afterwards, or %s", instead)
 		}
 		if ask.MinGroupSize == 0 {
-			syntax.Refuse(syntax.ErrorTarget, o.value.Offset, "the error of a mean or a rate depends on the size of its group: "+
+			syntax.Refuse(syntax.ErrorTarget, o.Value.Offset, "the error of a mean or a rate depends on the size of its group: "+
 				"give min_group_size, the fewest rows of a group that the error must hold for, or %s", instead)
 		}
 		quotients = append(quotients, q)
@@ -61,7 +62,7 @@ func (p *planner) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivit
 		syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "min_group_size is for means and rates, and the query selects none: leave it out")
 	}
 	setHalfWidths(sensitivities, quotients, target, float64(ask.MinGroupSize))
-	p.quotientError = target
+	p.result.QuotientError = target
 }
 
 // quotientOfTotals is a mean or a rate: one statistic over another that counts rows.
@@ -74,24 +75,24 @@ type quotientOfTotals struct {
 	combined float64
 }
 
-func (p *planner) asQuotient(o output) (q quotientOfTotals, ok bool) {
-	m, ok := o.value.AsMonomial()
-	isKey := func(slot int) bool { return slot >= p.keySlot(0) }
+func (p *planner) asQuotient(o answer.Column) (q quotientOfTotals, ok bool) {
+	m, ok := o.Value.AsMonomial()
+	isKey := func(slot int) bool { return slot >= p.result.KeySlot(0) }
 	if !ok || len(m.Above) != 1 || len(m.Below) > 1 || slices.ContainsFunc(slices.Concat(m.Above, m.Below), isKey) {
 		return q, false
 	}
-	above := &p.aggregates[m.Above[0]-p.firstSlot()]
-	unit := float64(above.scale) / math.Abs(m.Factor)
+	above := &p.aggregates[m.Above[0]-p.FirstSlot()]
+	unit := float64(above.Scale) / math.Abs(m.Factor)
 	if !(unit > 0 && unit < math.Inf(1)) {
 		return q, false
 	}
 	if len(m.Below) == 0 {
-		return quotientOfTotals{above.sum, above.rows, float64(above.high - above.low), 2 * unit, math.Sqrt2}, above.kind == averaged
+		return quotientOfTotals{above.Sum, above.Rows, float64(above.High - above.Low), 2 * unit, math.Sqrt2}, above.Kind == answer.Mean
 	}
-	below := &p.aggregates[m.Below[0]-p.firstSlot()]
-	q = quotientOfTotals{above.sum, below.sum, float64(max(1, -above.low, above.high)), unit, 2}
+	below := &p.aggregates[m.Below[0]-p.FirstSlot()]
+	q = quotientOfTotals{above.Sum, below.Sum, float64(max(1, -above.Low, above.High)), unit, 2}
 	// Rows for each patient have no bound, so they make no rate.
-	return q, below.kind == counted && !above.centred && (above.patients || !below.patients) && p.isAmong(above, below)
+	return q, below.Kind == answer.Count && !above.Centred && (above.Patients || !below.Patients) && p.isAmong(above, below)
 }
 
 // isAmong reports whether every row that adds to a total is one that a count counts.
@@ -99,7 +100,7 @@ func (p *planner) isAmong(total, count *aggregate) bool {
 	counted := p.rowsWithValue(count, p.condition(count.filter))
 	strays := func(rows *scan.Filter) bool { return !p.implies(p.all(p.where, cmp.Or(rows, everyRow)), counted) }
 	// The terms leave out the rows that add 0, but not always those that are NULL.
-	return !slices.ContainsFunc(p.statistics[total.sum].terms, func(t term) bool { return strays(p.Scan.Measures[t.measure].Where) }) ||
+	return !slices.ContainsFunc(p.result.Statistics[total.Sum].Terms, func(t answer.Term) bool { return strays(p.Scan.Measures[t.Measure].Where) }) ||
 		!strays(p.rowsWithValue(total, p.condition(total.filter)))
 }
 

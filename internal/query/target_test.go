@@ -9,18 +9,19 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/testing/clinic"
 )
 
 // The interval of a quotient is widest where the quotient is at an end of its range.
 func TestMeansAndRatesMeetTheirErrorInGroupsOfTheLeastSize(t *testing.T) {
 	const size, draws = 4000, 400
 	random := rand.New(rand.NewPCG(1, 2))
-	data := newDataset(clinic, day.Range{First: clinicDays.First, Last: clinicDays.First}, func(day.Day) column.Rows {
-		rows := column.Rows{Codes: make([][]uint32, len(clinic.Columns))}
+	data := newDataset(clinic.Visits, day.Range{First: clinic.Days.First, Last: clinic.Days.First}, func(day.Day) column.Rows {
+		rows := column.Rows{Codes: make([][]uint32, len(clinic.Visits.Columns))}
 		for patient := range uint64(size) {
-			codes := randomCodes(random)
-			codes[clinic.Index("age")], codes[clinic.Index("readmitted")] = 100, min(1, uint32(patient%10))
-			appendRow(&rows, patient, codes)
+			codes := clinic.RandomCodes(random)
+			codes[clinic.Visits.Index("age")], codes[clinic.Visits.Index("readmitted")] = 100, min(1, uint32(patient%10))
+			clinic.AppendRow(&rows, patient, codes)
 		}
 		return rows
 	})
@@ -31,13 +32,13 @@ func TestMeansAndRatesMeetTheirErrorInGroupsOfTheLeastSize(t *testing.T) {
 		plan := data.plan(t, "SELECT "+item+", SUM(stay) FROM visits", privacy.Ask{Error: "2", MinGroupSize: size})
 		exact, met, covered, reach := data.scan(plan), 0, 0, 0.0
 		for i := range draws {
-			interval := decodeAnswer(plan.Release(exact, privacy.Seed{byte(i), byte(i >> 8)}, nil)).Intervals[0][0]
+			interval := clinic.DecodeAnswer(plan.Release(exact, privacy.Seed{byte(i), byte(i >> 8)}, nil)).Intervals[0][0]
 			halfWidth := (*interval[1] - *interval[0]) / 2
 			reach += halfWidth / draws
 			if halfWidth <= 2 {
 				met++
 			}
-			if covers(interval, truth) {
+			if clinic.Covers(interval, truth) {
 				covered++
 			}
 		}
@@ -54,12 +55,12 @@ func TestAnErrorThatCannotBePromisedIsRefused(t *testing.T) {
 		"1.0 * COUNT(*) / COUNT(*) FILTER (WHERE readmitted)", "1.0 * COUNT(*) FILTER (WHERE sex = 'M') / COUNT(*) FILTER (WHERE sex = 'F')",
 		"1.0 * SUM(change) / COUNT(age)", "1.0 * COUNT(*) FILTER (WHERE readmitted OR age > 5) / COUNT(*) FILTER (WHERE readmitted)",
 	} {
-		_, err := prepare("SELECT "+item+" FROM visits GROUP BY stay", clinic, clinicDays, privacy.Ask{Error: "1", MinGroupSize: 1000})
+		_, err := prepare("SELECT "+item+" FROM visits GROUP BY stay", clinic.Visits, clinic.Days, privacy.Ask{Error: "1", MinGroupSize: 1000})
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.ErrorTarget {
 			t.Errorf("%s: got %v", item, err)
 		}
 	}
-	if _, err := prepare("SELECT AVG(age) FROM visits", clinic, clinicDays, privacy.Ask{Rho: "1", MinGroupSize: 1000}); err == nil {
+	if _, err := prepare("SELECT AVG(age) FROM visits", clinic.Visits, clinic.Days, privacy.Ask{Rho: "1", MinGroupSize: 1000}); err == nil {
 		t.Error("a group size went with rho")
 	}
 }
@@ -73,7 +74,7 @@ func TestARateMayHaveAnyDivisorThatCountsItsRows(t *testing.T) {
 		"COUNT(*) FILTER (WHERE sex = 'F' AND (age > 5 OR readmitted)) / COUNT(*) FILTER (WHERE age > 5 OR readmitted)",
 		"COUNT(DISTINCT patient_id) FILTER (WHERE readmitted) / COUNT(DISTINCT patient_id)", "COUNT(*) / COUNT(*) FILTER (WHERE stay > 0)",
 	} {
-		if _, err := prepare("SELECT 1.0 * "+rate+" FROM visits WHERE stay > 1", clinic, clinicDays, privacy.Ask{Error: "1", MinGroupSize: 1e6}); err != nil {
+		if _, err := prepare("SELECT 1.0 * "+rate+" FROM visits WHERE stay > 1", clinic.Visits, clinic.Days, privacy.Ask{Error: "1", MinGroupSize: 1e6}); err != nil {
 			t.Errorf("%s: %v", rate, err)
 		}
 	}
@@ -81,7 +82,7 @@ func TestARateMayHaveAnyDivisorThatCountsItsRows(t *testing.T) {
 
 func TestASumBesideAHiddenMeanIsPromisedNoError(t *testing.T) {
 	for clause, refused := range map[string]bool{"ORDER BY AVG(cost)": true, "HAVING AVG(cost) > 5": true, "ORDER BY AVG(age)": false} {
-		_, err := prepare("SELECT sex, SUM(cost) FROM visits GROUP BY sex "+clause, clinic, clinicDays, privacy.Ask{Error: "100000"})
+		_, err := prepare("SELECT sex, SUM(cost) FROM visits GROUP BY sex "+clause, clinic.Visits, clinic.Days, privacy.Ask{Error: "100000"})
 		if refusal, ok := errors.AsType[*Error](err); (ok && refusal.Code == syntax.ErrorTarget) != refused {
 			t.Errorf("%s: got %v", clause, err)
 		}

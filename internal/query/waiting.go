@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/privacy"
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/schema"
 )
@@ -30,15 +31,17 @@ func ReplanWaiting(statement *Statement, dataset *schema.Dataset, ask privacy.As
 		mended, err = PrepareCharged(statement, dataset, priced)
 	}
 	if errors.Is(err, errOtherNoise) ||
-		err == nil && (!slices.EqualFunc(mended.Parts(), older.Parts(), sameNoises) || mended.hasPickedIntervals() && ask.Error != "") {
+		err == nil && (!slices.EqualFunc(mended.Parts(), older.Parts(), sameNoises) || mended.PicksRows() && ask.Error != "") {
 		return 0, nil, ErrOutdated
 	}
 	return statement.sampler, today, err
 }
 
-func sameNoises(a, b *Plan) bool { return slices.EqualFunc(a.aggregates, b.aggregates, sameNoise) }
+func sameNoises(a, b *Plan) bool {
+	return slices.EqualFunc(a.result.Aggregates, b.result.Aggregates, sameNoise)
+}
 
 // sameNoise reports whether two aggregates read the same statistics in the same units, so that one's noise fits the other.
-func sameNoise(a, b aggregate) bool {
-	return a.scale == b.scale && a.rows == b.rows && a.sum == b.sum && a.squares == b.squares
+func sameNoise(a, b *answer.Aggregate) bool {
+	return a.Scale == b.Scale && a.Rows == b.Rows && a.Sum == b.Sum && a.Squares == b.Squares
 }

@@ -5,6 +5,7 @@ import (
 
 	"ration/internal/privacy"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func TestAWaitingJobGetsARightSamplerOrNone(t *testing.T) {
@@ -24,7 +25,7 @@ func TestAWaitingJobGetsARightSamplerOrNone(t *testing.T) {
 		{"SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted", hugeRho, 1, 0},
 	} {
 		plan := planOfSampler(c.priced, "SELECT "+c.tail)
-		got, _, err := ReplanWaiting(must(Parse("SELECT "+c.tail)), schema.Of(clinic), c.ask, Charge{Sampler: c.priced, Days: plan.Days, Noises: plan.Noises})
+		got, _, err := ReplanWaiting(must(Parse("SELECT "+c.tail)), schema.Of(clinic.Visits), c.ask, Charge{Sampler: c.priced, Days: plan.Days, Noises: plan.Noises})
 		if got != c.want || (err != nil) != (c.want == 0) {
 			t.Errorf("%v: got sampler %d, %v", c, got, err)
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ration/internal/engine"
-	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 )
@@ -19,16 +18,6 @@ const (
 	// maxProgramBytes is for a new job. The rest of scan.MaxProgramBytes is for a processor
 	// that compiles the scan otherwise, and for jobs that earlier releases charged.
 	maxProgramBytes = scan.MaxProgramBytes / 2
-
-	// The bytes of a number in an answer: a noisy total has up to 39 digits, and
-	// appendNumber keeps any other below 1e60.
-	totalBytes, numberBytes, otherBytes = 42, 64, 16
-	// cellPunctuation is the quotes, brackets and commas of a cell and its interval, or its null.
-	cellPunctuation = 9
-	// rowPunctuation includes the row's place among the partial ones.
-	rowPunctuation = 16
-	// headingBytes fits the unit and the names of the answer's fields.
-	headingBytes = 1 << 10
 
 	// The memory of an expr.Value, an expr.Node with its syntax, a span, and a cell while noise is added.
 	valueBytes, nodeBytes, spanBytes, noisyCellBytes = 32, 256, 16, 48
@@ -61,9 +50,9 @@ type Work struct {
 // weigh sets the plan's Work, and refuses a plan that would take too much.
 func (p *planner) weigh() {
 	groups := p.Scan.Groups()
-	rows := min(groups, p.limit)
+	rows := min(groups, p.result.Limit)
 	p.compile()
-	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.answerBytes(rows)}
+	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.result.MostBytes(p.Notes)}
 	w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
 	if !p.accepted {
 		p.checkWork(w, rows)
@@ -71,26 +60,26 @@ func (p *planner) weigh() {
 
 	w.PlanBytes = p.planBytes(w.Scan)
 	w.ReleaseBytes = int64(p.Cells)*noisyCellBytes + answerCopies*w.AnswerBytes
-	for _, o := range p.order {
-		w.ReleaseBytes += int64(groups) * int64(valueBytes+o.value.Width)
+	for _, o := range p.result.Order {
+		w.ReleaseBytes += int64(groups) * int64(valueBytes+o.Value.Width)
 	}
 	w.ReleaseTime = time.Duration(p.resultSteps)*stepTime + time.Duration(p.Cells)*noisyCellTime +
-		time.Duration(rows*len(p.outputs))*answerCellTime
+		time.Duration(rows*len(p.result.Columns))*answerCellTime
 	p.Work = w
 }
 
 func (p *planner) planBytes(spec scan.Cost) int64 {
 	bytes := p.bound*nodeBytes + spec.Spans*spanBytes + spec.Filters*filterBytes + p.pauser.total*stepBytes + len(p.tree.SQL)
-	for i := range p.dimensions {
-		for _, v := range p.dimensions[i].values {
+	for i := range p.result.Dimensions {
+		for _, v := range p.result.Dimensions[i].Values {
 			bytes += valueBytes + len(v.Text())
 		}
 	}
-	for i := range p.statistics {
-		bytes += cap(p.statistics[i].terms) * termBytes
+	for i := range p.result.Statistics {
+		bytes += cap(p.result.Statistics[i].Terms) * termBytes
 	}
-	for i := range p.trees {
-		bytes += cap(p.trees[i].values) * valueBytes
+	for i := range p.result.Trees {
+		bytes += cap(p.result.Trees[i].Values) * valueBytes
 	}
 	return int64(bytes)
 }
@@ -113,36 +102,6 @@ func (p *Plan) checkWork(w Work, rows int) {
 			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most",
 			p.Days.Len(), w.daysInTime(p.Days.Len()))
 	}
-}
-
-// answerBytes bounds what encode writes for this many rows.
-func (p *Plan) answerBytes(rows int) int64 {
-	heading, row := headingBytes+expr.TextWidth(p.table.Unit.Column), rowPunctuation
-	if p.hasPickedIntervals() { // see emptyRowsNotes
-		heading, row = heading+len(pickedNote), row+len("250000, ")
-	}
-	for _, note := range p.Notes {
-		heading += expr.TextWidth(note) + cellPunctuation
-	}
-	for _, o := range p.outputs {
-		heading += expr.TextWidth(o.name) + cellPunctuation
-		row += p.cellBytes(o) + cellPunctuation
-	}
-	return int64(heading) + int64(rows)*int64(row)
-}
-
-func (p *Plan) cellBytes(o output) int {
-	const withInterval = 3
-	_, plain := p.plainTotal(o)
-	switch {
-	case plain:
-		return withInterval * totalBytes
-	case o.value.Type.IsNumber() && o.noisy:
-		return withInterval * numberBytes
-	case o.value.Type.IsNumber():
-		return numberBytes
-	}
-	return max(o.value.Width, otherBytes)
 }
 
 // compile weighs the scan, and refuses one that would fail only after it had been paid for.

@@ -15,6 +15,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/clinic"
 )
 
 func nest(format, inner string, depth int) string {
@@ -108,11 +109,11 @@ func TestNoAnswerIsLongerThanItsBound(t *testing.T) {
 		`SELECT to_char(visit_date, 'Day Month DDD Q'), visit_date, visit_date::text, COUNT(*) FROM visits GROUP BY 2`,
 	}
 	for seed := range uint64(300) {
-		queries = append(queries, randomQuery(seed))
+		queries = append(queries, clinic.RandomQuery(seed))
 	}
 	answered := 0
 	for i, sql := range queries {
-		plan, err := prepare(sql, clinic, clinicDays, privacy.Ask{Rho: "1"})
+		plan, err := prepare(sql, clinic.Visits, clinic.Days, privacy.Ask{Rho: "1"})
 		if err != nil && i < 3 {
 			t.Errorf("%s: %v", sql, err)
 		}
@@ -187,7 +188,7 @@ func hungryQueries() []string {
 
 func TestAScanTakesTheMemoryThatItsPlanReserves(t *testing.T) {
 	table, today := synth.Schema(), day.Range{First: threeYears.Last, Last: threeYears.Last}
-	stored := newDataset(table, today, func(day.Day) column.Rows { return column.Rows{} }).stored()
+	stored := newDataset(table, today, func(day.Day) column.Rows { return column.Rows{} }).Stored()
 	for _, sql := range hungryQueries() {
 		plan := must(prepare(sql, table, today, hugeRho))
 		var before, after runtime.MemStats

@@ -44,23 +44,23 @@ func noisedIntegers(job *Plan, dataset *schema.Dataset) func(cohort.Memory) [][]
 		for _, part := range job.Parts() {
 			exact, groups := programs[part].Result().NewPartial(), part.Scan.Groups()
 			must(0, programs[part].Add(exact, patient, func() bool { return true }))
-			own := make([][]float64, len(part.statistics))
-			for i, s := range part.statistics {
-				for _, total := range s.exact(exact, groups) {
+			own := make([][]float64, len(part.result.Statistics))
+			for i, s := range part.result.Statistics {
+				for _, total := range s.Exact(exact, groups) {
 					own[i] = append(own[i], total.Float64())
 				}
 			}
-			for _, tree := range part.trees {
-				cells := exact.Cells(tree.measure)
+			for _, tree := range part.result.Trees {
+				cells := exact.Cells(tree.Measure)
 				stride := len(cells) / groups
-				for level, leaves := tree.levels-1, 1; level >= 0; level, leaves = level-1, leaves*tree.fanout {
+				for level, leaves := tree.Levels-1, 1; level >= 0; level, leaves = level-1, leaves*tree.Fanout {
 					nodes := make([]float64, len(cells))
 					for i, cell := range cells {
-						if cell.Low != 0 && i%stride < tree.bins {
+						if cell.Low != 0 && i%stride < tree.Bins {
 							nodes[i-i%stride%leaves] += float64(cell.Low)
 						}
 					}
-					own[tree.firstLevel+level] = nodes
+					own[tree.FirstLevel+level] = nodes
 				}
 			}
 			all = append(all, own...)

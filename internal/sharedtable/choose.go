@@ -12,6 +12,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/schema"
 )
 
@@ -48,7 +49,7 @@ type Request struct {
 // question is a request that some shared table could answer.
 type question struct {
 	Request
-	*query.Question
+	*free.Question
 	cells int     // of the smallest that could
 	stake float64 // its part of its analyst's, once it is answered
 }
@@ -56,15 +57,15 @@ type question struct {
 // declaration is a steward's order, with what it buys on each day that it covers.
 type declaration struct {
 	*budget.Order
-	purchases []query.Purchase
+	purchases []free.Purchase
 }
 
 // isFree reports whether a question would be, if all of its days had some purchases beside those that are declared for them.
-func (q question) isFree(declared []declaration, chosen []query.Purchase) bool {
+func (q question) isFree(declared []declaration, chosen []free.Purchase) bool {
 	has := func(d declaration, of day.Day) bool {
 		return d.Covers(of, q.Newest) && (q.IsErased == nil || !q.IsErased(d.Name, of))
 	}
-	held := make([][]query.Purchase, q.Plan.Days.Len())
+	held := make([][]free.Purchase, q.Plan.Days.Len())
 	for i := range held {
 		of := q.Plan.Days.First + day.Day(i)
 		if i > 0 && !slices.ContainsFunc(declared, func(d declaration) bool { return has(d, of) != has(d, of-1) }) {
@@ -84,7 +85,7 @@ func (q question) isFree(declared []declaration, chosen []query.Purchase) bool {
 
 // candidate is a shared table that may be bought, with the requests that count for it.
 type candidate struct {
-	shared             *query.SharedTable
+	shared             *free.SharedTable
 	requests, answered []question
 	cost               privacy.Rho // for each day
 }
@@ -99,7 +100,7 @@ func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Reque
 	most := spendable(settings.SharedLimit(dayCap))
 	var declared []declaration
 	for _, order := range settings.GetSharing().GetDeclared() {
-		if shared, err := query.ParseSharedTable(order.Name, dataset); err == nil {
+		if shared, err := free.ParseSharedTable(order.Name, dataset); err == nil {
 			declared = append(declared, declaration{order, appendPurchase(nil, shared, privacy.Rho(order.Cost))})
 			most = max(0, most-privacy.Rho(order.Cost))
 		}
@@ -151,7 +152,7 @@ func furthestFirst(a, b question) int { return cmp.Compare(b.reach(), a.reach())
 func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, declared []declaration, requests []Request) []*candidate {
 	byName := map[string]*candidate{}
 	for _, request := range requests {
-		asked := request.Plan.Question(dataset)
+		asked := free.QuestionOf(request.Plan, dataset)
 		if asked == nil || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
 			continue
 		}
@@ -217,17 +218,17 @@ func divide(total privacy.Rho, candidates []*candidate) {
 }
 
 // appendPurchase appends nothing if the cost does not cover the scan's time.
-func appendPurchase(held []query.Purchase, shared *query.SharedTable, cost privacy.Rho) []query.Purchase {
+func appendPurchase(held []free.Purchase, shared *free.SharedTable, cost privacy.Rho) []free.Purchase {
 	plan, err := shared.Prepare(0, cost)
 	if err != nil {
 		return held
 	}
-	return append(held, query.Purchase{Shared: shared, Cost: cost, Variance: plan.Noises[0].Variance()})
+	return append(held, free.Purchase{Shared: shared, Cost: cost, Variance: plan.Noises[0].Variance()})
 }
 
 // findAnswered tries each request as if all its days had every candidate.
 func findAnswered(candidates []*candidate, declared []declaration) {
-	var chosen []query.Purchase
+	var chosen []free.Purchase
 	for _, c := range candidates {
 		chosen = appendPurchase(chosen, c.shared, c.cost)
 	}

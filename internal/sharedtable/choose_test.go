@@ -10,6 +10,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/schema"
 )
 
@@ -103,7 +104,7 @@ func TestAFewAnalystsCannotDrainTheCap(t *testing.T) {
 
 func TestLacks(t *testing.T) {
 	orders := []*budget.Order{{Name: "count", Cost: 400}, {Name: "count by sex", Cost: 200, Days: 7}}
-	counts := []query.Purchase{{Shared: must(query.ParseSharedTable("count", visits)), Cost: 390}}
+	counts := []free.Purchase{{Shared: must(free.ParseSharedTable("count", visits)), Cost: 390}}
 	for name, c := range map[string]struct {
 		Day
 		want string
@@ -142,7 +143,7 @@ func TestChangingRequestsHaveADaySpendNoMoreThanTheirAnalystsJustify(t *testing.
 			requests = append(requests, asking(5+others, "COUNT(*) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.001"})[5:]...)
 			settings.Sharing.Chosen, settings.Sharing.Warrants = Choose(visits, settings, requests)
 			for _, lack := range of.Lacks(settings, settings.Orders()) {
-				of.Purchases = append(of.Purchases, query.Purchase{Shared: must(query.ParseSharedTable(lack.Name, visits)), Cost: lack.Cost})
+				of.Purchases = append(of.Purchases, free.Purchase{Shared: must(free.ParseSharedTable(lack.Name, visits)), Cost: lack.Cost})
 				if of.Spent, of.Shared = of.Spent+lack.Cost, of.Shared+lack.Cost; lack.Name != "count by sex" {
 					theirs += lack.Cost
 				}

@@ -6,7 +6,7 @@ import (
 	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/privacy"
-	"ration/internal/query"
+	"ration/internal/query/free"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 func spendable(left privacy.Rho) privacy.Rho { return left - left/reserveParts }
 
 // IsFilled reports whether a day with these purchases would buy no more for an order, whatever its budget.
-func IsFilled(order *budget.Order, purchases []query.Purchase) bool {
+func IsFilled(order *budget.Order, purchases []free.Purchase) bool {
 	lacking := privacy.Rho(order.Cost)
 	for _, purchase := range purchases {
 		if purchase.Shared.Name == order.Name {
@@ -44,7 +44,7 @@ type Day struct {
 	// Age is how many days older than the newest it is. Days younger than Settling may be loaded again.
 	Age, Settling int
 	// Purchases has those that are of its present rows.
-	Purchases []query.Purchase
+	Purchases []free.Purchase
 	// Declared is the part of Shared that went on the shared tables that are now declared.
 	Declared privacy.Rho
 }

@@ -6,6 +6,7 @@ import (
 	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/schema"
 	"ration/internal/sharedtable"
 )
@@ -13,8 +14,8 @@ import (
 // sharedTables are those of one replay. They are chosen and bought once a day, as a day is loaded.
 type sharedTables struct {
 	dataset *schema.Dataset
-	byName  map[string]*query.SharedTable
-	held    [][]query.Purchase      // by day
+	byName  map[string]*free.SharedTable
+	held    [][]free.Purchase       // by day
 	recent  [][]sharedtable.Request // by analyst
 	today   map[request]tried
 }
@@ -31,7 +32,7 @@ func newSharedTables(w *Workload, settings *budget.Settings) *sharedTables {
 		return nil
 	}
 	return &sharedTables{
-		dataset: w.dataset, byName: map[string]*query.SharedTable{}, recent: make([][]sharedtable.Request, len(w.Analysts)), today: map[request]tried{},
+		dataset: w.dataset, byName: map[string]*free.SharedTable{}, recent: make([][]sharedtable.Request, len(w.Analysts)), today: map[request]tried{},
 	}
 }
 
@@ -41,7 +42,7 @@ func (s *sharedTables) try(asked request) tried {
 		return found
 	}
 	found.plan, _ = asked.plan(s.dataset) // Load has planned it
-	if question, days := found.plan.Question(s.dataset), found.plan.Days; question != nil && int(days.Last) < len(s.held) {
+	if question, days := free.QuestionOf(found.plan, s.dataset), found.plan.Days; question != nil && int(days.Last) < len(s.held) {
 		blend := question.Blend(s.held[days.First : days.Last+1])
 		found.isFree = blend != nil && blend.Suffices()
 	}
@@ -63,7 +64,7 @@ func (r *replay) buySharedTables() {
 		return r.newest-int(job.Newest) > sharedtable.DemandDays
 	}))
 	clear(s.today)
-	s.held = append(s.held, make([][]query.Purchase, r.newest+1-len(s.held))...)
+	s.held = append(s.held, make([][]free.Purchase, r.newest+1-len(s.held))...)
 	settling := max(r.replacedDays, r.lateDays)
 	clear(s.held[max(0, r.newest-settling):])
 	orders := settings.Orders()
@@ -71,11 +72,11 @@ func (r *replay) buySharedTables() {
 		of := sharedtable.Day{Block: block, Age: r.newest - int(block.Day), Settling: settling, Purchases: s.held[block.Day]}
 		for _, lack := range of.Lacks(settings, orders) {
 			if s.byName[lack.Name] == nil {
-				s.byName[lack.Name], _ = query.ParseSharedTable(lack.Name, s.dataset) // Choose has named it
+				s.byName[lack.Name], _ = free.ParseSharedTable(lack.Name, s.dataset) // Choose has named it
 			}
 			plan, err := s.byName[lack.Name].Prepare(block.Day, lack.Cost)
 			if err == nil && r.book.Grant(budget.Claim{Analyst: budget.Buyer, Days: plan.Days, Cost: plan.Cost}) == nil {
-				s.held[block.Day] = append(s.held[block.Day], query.Purchase{Shared: s.byName[lack.Name], Cost: plan.Cost, Variance: plan.Noises[0].Variance()})
+				s.held[block.Day] = append(s.held[block.Day], free.Purchase{Shared: s.byName[lack.Name], Cost: plan.Cost, Variance: plan.Noises[0].Variance()})
 				r.SharedSpend[block.Day] += plan.Cost
 			}
 		}

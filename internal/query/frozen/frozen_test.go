@@ -14,6 +14,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
@@ -49,7 +50,7 @@ type record struct {
 func (j *job) plan(dataset *schema.Dataset) (*query.Plan, error) {
 	charge := query.Charge{Sampler: j.Sampler, Days: j.Days, Noises: j.Noises, Waited: j.Waited, Cost: j.Cost, Slice: slicing.Slice(j.Slice)}
 	if j.Buys {
-		table, err := query.ParseSharedTable(j.SQL, dataset)
+		table, err := free.ParseSharedTable(j.SQL, dataset)
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +97,7 @@ func (r *record) excerpt(dataset *schema.Dataset) (*query.Plan, []byte, error) {
 	}
 	plan, err := r.plan(dataset)
 	if err == nil {
-		answer, err = plan.Excerpt(whole, answer)
+		answer, err = free.Excerpt(plan, whole, answer)
 	}
 	return plan, answer, err
 }

@@ -13,7 +13,7 @@ import (
 	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/privacy"
-	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/schema"
 	"ration/internal/server/pipeline"
 )
@@ -68,7 +68,7 @@ func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change api
 	sharing := settings.Sharing
 	sharing.Percent = *cmp.Or(change.Percent, &sharing.Percent)
 	for _, name := range change.Drop {
-		if shared, err := query.ParseSharedTable(name, dataset); err == nil {
+		if shared, err := free.ParseSharedTable(name, dataset); err == nil {
 			name = shared.Name
 		}
 		if !slices.ContainsFunc(sharing.Declared, isOrderOf(name)) {
@@ -77,7 +77,7 @@ func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change api
 		sharing.Declared = slices.DeleteFunc(sharing.Declared, isOrderOf(name))
 	}
 	for _, declared := range change.Declare {
-		shared, err := query.ParseSharedTable(declared.Name, dataset)
+		shared, err := free.ParseSharedTable(declared.Name, dataset)
 		if err == nil {
 			_, err = shared.Prepare(0, declared.Rho)
 		}
@@ -124,7 +124,7 @@ func forbidColumns(dataset *schema.Dataset, sharing *budget.Sharing, change apit
 		}
 	}
 	sharing.Chosen = slices.DeleteFunc(sharing.Chosen, func(order *budget.Order) bool {
-		shared, err := query.ParseSharedTable(order.Name, dataset)
+		shared, err := free.ParseSharedTable(order.Name, dataset)
 		return err != nil || slices.ContainsFunc(sharing.Forbidden, shared.Has)
 	})
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/query/syntax"
 	"ration/internal/server/pipeline"
 )
@@ -136,7 +137,7 @@ func (s *session) topRows(c cut, q question, outcome pipeline.Outcome) (_ pipeli
 		_ = json.Unmarshal(outcome.Answer, &paid) // a node wrote it
 		ofData := slices.DeleteFunc(paid.Notes, func(note string) bool { return slices.Contains(c.whole.Notes, note) })
 		top, err := s.Jobs.Excerpt(s.request.ctx, c.top, c.whole, outcome.Answer, ofData...)
-		if !errors.Is(err, query.ErrNoExcerpt) {
+		if !errors.Is(err, free.ErrNoExcerpt) {
 			outcome.Answer = top
 			return outcome, true, err
 		}

@@ -15,6 +15,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
+	"ration/internal/query/free"
 )
 
 // An excerpt is an answer that is worked out from one that was paid for, such as its top ten. See journal/excerpts.md.
@@ -56,7 +57,7 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 // stricterWholes returns the search to try once another has found an answer that will not do. It is empty if there is none.
 // A home names only one answer, so one that is nearly accurate enough may hide a better one.
 func (p prepared) stricterWholes(tried client.Search) client.Search {
-	if strict := client.Search(p.AsAccurateWholes(p.dataset.FirstDeclared)); !reflect.DeepEqual(strict, tried) {
+	if strict := client.Search(free.AsAccurateWholes(p.Plan, p.dataset.FirstDeclared)); !reflect.DeepEqual(strict, tried) {
 		return strict
 	}
 	return client.Search{}
@@ -68,7 +69,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 		return nil, nil
 	}
 	plan, err := s.replan(ctx, whole)
-	if err == nil && p.AsExcerptOf(plan, whole.Request.Claim.Cost) == nil {
+	if err == nil && free.AsExcerpt(p.Plan, plan, whole.Request.Claim.Cost) == nil {
 		return nil, nil
 	}
 	var paid client.Answer
@@ -79,7 +80,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	if err == nil {
 		paid.JSON, err = s.Excerpt(ctx, p.Plan, plan, paid.JSON, notes...)
 	}
-	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, client.ErrHopeless) || bug.In(err) {
+	if errors.Is(err, free.ErrNoExcerpt) || errors.Is(err, client.ErrHopeless) || bug.In(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -121,7 +122,7 @@ func (s *Service) quoteExcerpt(ctx context.Context, quote *apitypes.Quote, p pre
 	} else if err != nil {
 		return err
 	}
-	if plan := p.AsExcerptOf(paid, whole.Request.Claim.Cost); plan != nil {
+	if plan := free.AsExcerpt(p.Plan, paid, whole.Request.Claim.Cost); plan != nil {
 		quote.Reused, quote.Errors = true, columnErrors(plan.Errors())
 	}
 	return nil
@@ -170,7 +171,7 @@ func (s *Service) Excerpt(ctx context.Context, plan, whole *query.Plan, answer [
 		return nil, err
 	}
 	ended := s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime+readByteTime*time.Duration(len(answer)), func() {
-		excerpt, err = plan.Excerpt(whole, answer, notes...)
+		excerpt, err = free.Excerpt(plan, whole, answer, notes...)
 	})
 	return excerpt, errors.Join(ended, err)
 }

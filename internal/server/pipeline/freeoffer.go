@@ -10,6 +10,7 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/sharedtable/stock"
 )
 
@@ -21,7 +22,7 @@ func (s *Service) freeOffer(ctx context.Context, p prepared, m *stock.Match, ear
 	}
 	isShared := func(plan *query.Plan) bool { return m != nil && m.SufficesFor(plan) }
 	isFree := func(plan *query.Plan) bool {
-		wholes := plan.AsAccurateWholes(p.dataset.FirstDeclared)
+		wholes := free.AsAccurateWholes(plan, p.dataset.FirstDeclared)
 		return isShared(plan) || len(plan.Searches) > 0 && anyWithin(earlier.Coarser, plan.Searches[0].Limits) || anyWithin(earlier.CoarserWholes, wholes.Limits)
 	}
 	if isFree(p.Plan) { // yet it was not, so that answer cannot be read

@@ -13,6 +13,7 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 	"ration/internal/query/expr"
+	"ration/internal/query/free"
 	"ration/internal/store/scanning"
 )
 
@@ -95,8 +96,8 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if priced.Sampler < expr.Sampler040 { // it has no scales, and is filed as its release would file it
 		job.Fingerprint = plan.Fingerprint[:]
 	} else if later := today.asksTheSameOf(view.DatasetByID(job.Dataset)); later != nil && job.Reuse {
-		first, _ := today.Wholes(dataset.FirstDeclared)
-		wholes, _ := later.Wholes(dataset.FirstDeclared)
+		first, _ := free.Wholes(today.Plan, dataset.FirstDeclared)
+		wholes, _ := free.Wholes(later.Plan, dataset.FirstDeclared)
 		if reflect.DeepEqual(first.Limits, wholes.Limits) {
 			wholes.Fingerprints = append(wholes.Fingerprints, first.Fingerprints...)
 		}

@@ -21,6 +21,7 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 	"ration/internal/store/scanning"
@@ -176,7 +177,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 	request := p.asked
 	var wholes, whole query.Search
 	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
-		if wholes, whole = p.Wholes(p.dataset.FirstDeclared); !request.MayReuse() {
+		if wholes, whole = free.Wholes(p.Plan, p.dataset.FirstDeclared); !request.MayReuse() {
 			wholes = query.Search{}
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/sharedtable"
 	"ration/internal/sharedtable/stock"
 )
@@ -38,11 +38,11 @@ const (
 )
 
 // sharedQuestion returns nil if the job may not be answered from shared tables, or no shared table could answer it.
-func (p prepared) sharedQuestion(user *catalog.User, request apitypes.JobRequest) *query.Question {
+func (p prepared) sharedQuestion(user *catalog.User, request apitypes.JobRequest) *free.Question {
 	if !p.mayShare(user, request) {
 		return nil
 	}
-	return p.Question(p.dataset.Schema)
+	return free.QuestionOf(p.Plan, p.dataset.Schema)
 }
 
 func (p prepared) mayShare(user *catalog.User, request apitypes.JobRequest) bool {
@@ -51,7 +51,7 @@ func (p prepared) mayShare(user *catalog.User, request apitypes.JobRequest) bool
 }
 
 // match returns the best that shared tables can do for a question, which may be nil. It returns nil if they can do nothing.
-func (s *Service) match(ctx context.Context, p prepared, question *query.Question) (m *stock.Match) {
+func (s *Service) match(ctx context.Context, p prepared, question *free.Question) (m *stock.Match) {
 	if question == nil {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (s *Service) match(ctx context.Context, p prepared, question *query.Questio
 }
 
 // unfilledDays spans those of a job's days that may yet buy more of a shared table which fits it.
-func (s *Service) unfilledDays(p prepared, question *query.Question) day.Range {
+func (s *Service) unfilledDays(p prepared, question *free.Question) day.Range {
 	unfilled := day.Range{First: p.Days.Last + 1, Last: p.Days.First - 1}
 	for _, order := range p.dataset.Settings.Orders() {
 		shared := s.stock.Parse(p.dataset.Schema, order.Name)
@@ -98,9 +98,9 @@ func (s *Service) unfilledDays(p prepared, question *query.Question) day.Range {
 
 // expectsPurchase reports whether one of a job's last days has just been loaded, and is about to get a shared
 // table that fits the job. A dashboard that is refreshed as a load ends would otherwise pay.
-func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
+func (s *Service) expectsPurchase(p prepared, question *free.Question) bool {
 	dataset, table := p.dataset, question.Position()
-	fits := func(purchase query.Purchase) bool { return question.Fits(purchase.Shared) }
+	fits := func(purchase free.Purchase) bool { return question.Fits(purchase.Shared) }
 	for of := p.Days.Last; of >= p.Days.First; of-- {
 		if _, loadedAt := dataset.LastLoadOf(table, of); time.Since(loadedAt).Abs() > freshWait || !dataset.HasExpectedSources(table, of) {
 			return false
@@ -119,13 +119,13 @@ func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
 }
 
 // derive answers a job from shared tables, or returns nil if it is to go on as any other job.
-func (s *Service) derive(ctx context.Context, p prepared, question *query.Question) (*freeAnswer, error) {
+func (s *Service) derive(ctx context.Context, p prepared, question *free.Question) (*freeAnswer, error) {
 	_, free, err := s.deriveIf(ctx, p, question, (*stock.Match).Suffices)
 	return free, err
 }
 
 // mayMissPurchases reports whether a question that derive has just failed to answer may yet be free, since some purchases could not be read or listed.
-func (s *Service) mayMissPurchases(p prepared, question *query.Question) bool {
+func (s *Service) mayMissPurchases(p prepared, question *free.Question) bool {
 	if question == nil {
 		return false
 	}
@@ -144,7 +144,7 @@ func (s *Service) mayMissPurchases(p prepared, question *query.Question) bool {
 }
 
 // deriveIf returns the best match that can be read, if any. If that is wanted, it also returns its answer, unless that cannot be kept.
-func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Question, isWanted func(*stock.Match) bool) (*stock.Match, *freeAnswer, error) {
+func (s *Service) deriveIf(ctx context.Context, p prepared, question *free.Question, isWanted func(*stock.Match) bool) (*stock.Match, *freeAnswer, error) {
 	const tries = 2 // the second does without the purchases that could not be read
 	for range tries {
 		restores := client.RestoresOf(s.Catalog.View())
@@ -163,7 +163,7 @@ func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Ques
 	return nil, nil, nil
 }
 
-func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []query.Totals) (free *freeAnswer, err error) {
+func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []free.Totals) (free *freeAnswer, err error) {
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	err = s.Admission.Cores.Compute(ctx, m.Time, func() {
 		derived.Purchases, derived.Keys = m.Names()

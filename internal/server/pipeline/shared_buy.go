@@ -17,6 +17,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/sharedtable"
 	"ration/internal/sharedtable/stock"
 )
@@ -209,7 +210,7 @@ func planPurchase(job *client.Request, dataset *catalog.Dataset, charge query.Ch
 	if err := json.Unmarshal(job.Text, &request); err != nil {
 		return nil, err
 	}
-	shared, err := query.ParseSharedTable(request.Name, dataset.Schema)
+	shared, err := free.ParseSharedTable(request.Name, dataset.Schema)
 	if err != nil {
 		return nil, err
 	}

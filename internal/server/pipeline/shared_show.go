@@ -13,7 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/privacy"
-	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/schema"
 	"ration/internal/sharedtable"
 	"ration/internal/sharedtable/stock"
@@ -35,7 +35,7 @@ func (s *Service) SharedTablesFor(ctx context.Context, user *catalog.User, datas
 	if hidden != nil {
 		list.Forbidden = []string{}
 		list.SharedTables = slices.DeleteFunc(list.SharedTables, func(shown apitypes.SharedTable) bool {
-			shared, err := query.ParseSharedTable(shown.Name, dataset.Schema)
+			shared, err := free.ParseSharedTable(shown.Name, dataset.Schema)
 			return err != nil || shared.HasHidden(hidden)
 		})
 	}
@@ -125,10 +125,10 @@ func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prep
 	return nil, nil
 }
 
-func (s *Service) whyNoMatch(p prepared, question *query.Question) string {
+func (s *Service) whyNoMatch(p prepared, question *free.Question) string {
 	lacking, newest := 0, p.Days.First
 	for i, has := range s.stock.Days(p.dataset, p.Days) {
-		if !slices.ContainsFunc(has.Usable, func(purchase query.Purchase) bool { return question.Fits(purchase.Shared) }) {
+		if !slices.ContainsFunc(has.Usable, func(purchase free.Purchase) bool { return question.Fits(purchase.Shared) }) {
 			lacking, newest = lacking+1, p.Days.First+day.Day(i)
 		}
 	}

@@ -12,39 +12,39 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/query"
+	"ration/internal/query/free"
 )
 
 const (
 	// cellsPatience bounds what a lost answer adds to a job. Its purchase is then passed over for unreadablePause.
 	cellsPatience, unreadablePause = 2 * time.Second, 10 * time.Second
 	// mostCellBytes holds 90 days of 30 shared tables of 3,000 cells. Past it, all cells are dropped. One job may read half.
-	mostCellBytes, cellBytes = 2 * query.MostBlendCells * cellBytes, 8
+	mostCellBytes, cellBytes = 2 * free.MostBlendCells * cellBytes, 8
 	readsAtOnce              = 16
 )
 
 // cells are a purchase's totals, as one revision of the schema lays them out.
 type cells struct {
-	shared *query.SharedTable
-	totals query.Totals
+	shared *free.SharedTable
+	totals free.Totals
 }
 
 // Match is the best that the known purchases can do for a question.
 type Match struct {
-	*query.Blend
+	*free.Blend
 	dataset *catalog.Dataset
 	// Each of these has one entry for each of Places.
 	purchases []*purchase
-	shared    []*query.SharedTable
+	shared    []*free.SharedTable
 }
 
 // Match returns nil if some of the days have no purchase that fits the question.
-func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *query.Question) *Match {
+func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *free.Question) *Match {
 	return s.match(dataset, days, question, (*purchase).isPassedOver)
 }
 
 // AwaitsCells reports whether a question, which may be nil and has just been tried, would be free but for purchases that could not be read.
-func (s *Stock) AwaitsCells(dataset *catalog.Dataset, days day.Range, question *query.Question) bool {
+func (s *Stock) AwaitsCells(dataset *catalog.Dataset, days day.Range, question *free.Question) bool {
 	if question == nil || !isWithin(&s.unreadableAt, 2*unreadablePause) { // a pause may have ended since that try
 		return false
 	}
@@ -58,8 +58,8 @@ func isWithin(unixNanos *atomic.Int64, age time.Duration) bool {
 
 func (p *purchase) isPassedOver() bool { return isWithin(&p.unreadableAt, unreadablePause) }
 
-func (s *Stock) match(dataset *catalog.Dataset, days day.Range, question *query.Question, isLeftOut func(*purchase) bool) *Match {
-	known, usable := s.Days(dataset, days), make([][]query.Purchase, days.Len())
+func (s *Stock) match(dataset *catalog.Dataset, days day.Range, question *free.Question, isLeftOut func(*purchase) bool) *Match {
+	known, usable := s.Days(dataset, days), make([][]free.Purchase, days.Len())
 	someAreUnreadable := isWithin(&s.unreadableAt, unreadablePause)
 	for i := range known {
 		if someAreUnreadable {
@@ -107,8 +107,8 @@ func (m *Match) ChargedMillis() (newest int64) {
 }
 
 // Totals returns the cells of each of a match's places. After an error, the next Match does without those that could not be read.
-func (s *Stock) Totals(ctx context.Context, m *Match) ([]query.Totals, error) {
-	totals := make([]query.Totals, len(m.purchases))
+func (s *Stock) Totals(ctx context.Context, m *Match) ([]free.Totals, error) {
+	totals := make([]free.Totals, len(m.purchases))
 	reads, unfailed := errgroup.WithContext(context.WithoutCancel(ctx))
 	reads.SetLimit(readsAtOnce)
 	for i, p := range m.purchases {
@@ -125,7 +125,7 @@ func (s *Stock) Totals(ctx context.Context, m *Match) ([]query.Totals, error) {
 	return totals, reads.Wait()
 }
 
-func (s *Stock) readCells(ctx context.Context, dataset *catalog.Dataset, p *purchase, shared *query.SharedTable) (totals query.Totals, err error) {
+func (s *Stock) readCells(ctx context.Context, dataset *catalog.Dataset, p *purchase, shared *free.SharedTable) (totals free.Totals, err error) {
 	ctx, cancel := context.WithTimeout(ctx, cellsPatience)
 	defer cancel()
 	answer, err := s.Read(ctx, *p.answer)

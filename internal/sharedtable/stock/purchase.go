@@ -16,7 +16,7 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
-	"ration/internal/query"
+	"ration/internal/query/free"
 )
 
 // Request is that of a job that buys a shared table. Its fields are in canonical order.
@@ -30,11 +30,11 @@ type Request struct {
 }
 
 // NewRequest returns the request that buys a shared table for a day's present rows.
-func NewRequest(dataset *catalog.Dataset, shared *query.SharedTable, of day.Day, cost privacy.Rho) Request {
+func NewRequest(dataset *catalog.Dataset, shared *free.SharedTable, of day.Day, cost privacy.Rho) Request {
 	return Request{of, lastLoad(dataset, shared, of), cost.String(), shared.Name, of}
 }
 
-func lastLoad(dataset *catalog.Dataset, shared *query.SharedTable, of day.Day) string {
+func lastLoad(dataset *catalog.Dataset, shared *free.SharedTable, of day.Day) string {
 	history, _ := dataset.LastLoadOf(shared.Position(), of)
 	return strconv.FormatUint(history, 16)
 }

@@ -15,7 +15,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
-	"ration/internal/query"
+	"ration/internal/query/free"
 	"ration/internal/schema"
 	"ration/internal/sharedtable"
 )
@@ -31,7 +31,7 @@ type Stock struct {
 	Read func(context.Context, client.StoredAnswer) ([]byte, error)
 
 	runs      sync.Map // from a runName to a *runStock
-	parsed    sync.Map // from a revisedName to a *query.SharedTable, which is nil if the name cannot be read
+	parsed    sync.Map // from a revisedName to a *free.SharedTable, which is nil if the name cannot be read
 	cellBytes atomic.Int64
 	// unreadableAt is the latest of its purchases'.
 	unreadableAt atomic.Int64
@@ -70,9 +70,9 @@ type sortedRun struct {
 // Day has one day's purchases.
 type Day struct {
 	// Usable has those that are of its present rows, and that the settings allow.
-	Usable []query.Purchase
+	Usable []free.Purchase
 	// Bought also has those that only an erasure has ended. They are not bought again, or routine erasures would use up the cap.
-	Bought []query.Purchase
+	Bought []free.Purchase
 
 	usable, all []*purchase
 }
@@ -108,13 +108,13 @@ func (d Day) Declared(settings *budget.Settings) (spent privacy.Rho) {
 }
 
 // Parse returns nil for a name that a schema cannot read.
-func (s *Stock) Parse(declared *schema.Dataset, name string) *query.SharedTable {
+func (s *Stock) Parse(declared *schema.Dataset, name string) *free.SharedTable {
 	found, known := s.parsed.Load(revisedName{declared, name})
 	if !known {
-		shared, _ := query.ParseSharedTable(name, declared) // nil after an error
+		shared, _ := free.ParseSharedTable(name, declared) // nil after an error
 		found, _ = s.parsed.LoadOrStore(revisedName{declared, name}, shared)
 	}
-	return found.(*query.SharedTable)
+	return found.(*free.SharedTable)
 }
 
 func (s *Stock) run(dataset uint32, run day.Run) *runStock {
@@ -213,7 +213,7 @@ func (s *Stock) Days(dataset *catalog.Dataset, days day.Range) []Day {
 // IsErased reports whether a day has bought a shared table for its present rows, and an erasure has ended all of that.
 func (s *Stock) IsErased(dataset *catalog.Dataset, name string, of day.Day) bool {
 	has := &s.sorted(dataset, of.Run()).days[of-of.Run().Days().First]
-	isNamed := func(p query.Purchase) bool { return p.Shared.Name == name }
+	isNamed := func(p free.Purchase) bool { return p.Shared.Name == name }
 	return len(has.Usable) < len(has.Bought) && slices.ContainsFunc(has.Bought, isNamed) && !slices.ContainsFunc(has.Usable, isNamed)
 }
 
@@ -231,7 +231,7 @@ func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 		if shared == nil || !s.stillStands(dataset, shared, p) {
 			continue
 		}
-		bought := query.Purchase{Shared: shared, Cost: p.cost, Variance: p.variance}
+		bought := free.Purchase{Shared: shared, Cost: p.cost, Variance: p.variance}
 		if of.Bought = append(of.Bought, bought); !dataset.HasErasedSince(p.version) {
 			of.Usable, of.usable = append(of.Usable, bought), append(of.usable, p)
 		}
@@ -240,7 +240,7 @@ func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 	return sorted
 }
 
-func (s *Stock) stillStands(dataset *catalog.Dataset, shared *query.SharedTable, p *purchase) bool {
+func (s *Stock) stillStands(dataset *catalog.Dataset, shared *free.SharedTable, p *purchase) bool {
 	isAllowed := dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE || sharedtable.IsDeclared(dataset.Settings, p.Name)
 	if !isAllowed || p.answer == nil || dataset.SchemaAt(p.revision) == nil || p.Load != lastLoad(dataset, shared, p.From) {
 		return false
