@@ -16,6 +16,7 @@ import (
 
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/lanes/lanestest"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -112,6 +113,11 @@ func compareAnswers(dataset *schema.Dataset, days day.Range, rows cohort.Memory,
 	charged := must(PrepareCharged(statement, dataset, Charge{Sampler: Sampler, Days: plan.Days, Noises: plan.Noises, Cost: plan.Cost, Slice: plan.Slice}))
 	if charged.Hash() != plan.Hash() || !slices.Equal(charged.Notes, plan.Notes) {
 		return errors.New("another plan once it is charged")
+	}
+	for _, part := range charged.Parts() {
+		if err := lanestest.Agree(dataset, programOf(part), rows); err != nil {
+			return err
+		}
 	}
 	return sameRows(runExactly(charged, dataset, rows), want[1:])
 }

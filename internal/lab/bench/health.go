@@ -16,8 +16,24 @@ import (
 
 var healthSchema = sync.OnceValue(synth.HealthSchema)
 
-// HealthBucket stores a part of the health dataset in memory, in runs of 28 days.
+// HealthRows are a part of the health dataset. The patients have random numbers, as in a bucket.
+type HealthRows struct {
+	Days    day.Range
+	Numbers int            // above every patient's
+	ByDay   []segment.Rows // table by table
+}
+
+// HealthBucket stores a part of the health dataset in memory.
 func HealthBucket(spec synth.HealthSpec) (cohort.Segments, error) {
+	rows, err := NewHealthRows(spec)
+	if err != nil {
+		return nil, err
+	}
+	return rows.Segments()
+}
+
+// NewHealthRows makes them up.
+func NewHealthRows(spec synth.HealthSpec) (*HealthRows, error) {
 	generator, err := synth.NewHealth(spec)
 	if err != nil {
 		return nil, err
@@ -45,14 +61,20 @@ func HealthBucket(spec synth.HealthSpec) (cohort.Segments, error) {
 			}
 		}
 	}
+	return &HealthRows{spec.Days, len(free), byDay}, nil
+}
+
+// Segments stores the rows in runs of 28 days.
+func (r *HealthRows) Segments() (cohort.Segments, error) {
+	tables, byDay := healthSchema().Tables, r.ByDay
 	bucket := make(cohort.Segments, len(tables))
 	for position, table := range tables {
-		for first := spec.Days.First; first <= spec.Days.Last; first += 28 {
-			period, days := spec.Days.Intersect(day.Range{First: first, Last: first + 27}), map[day.Day]segment.Rows{}
+		for first := r.Days.First; first <= r.Days.Last; first += 28 {
+			period, days := r.Days.Intersect(day.Range{First: first, Last: first + 27}), map[day.Day]segment.Rows{}
 			for d := first; d <= period.Last; d++ {
 				days[d], byDay = byDay[0], byDay[1:]
 			}
-			built, err := segment.Build(table, segment.Header{Table: position, Days: period, Patients: uint32(len(free))}, days)
+			built, err := segment.Build(table, segment.Header{Table: position, Days: period, Patients: uint32(r.Numbers)}, days)
 			if err != nil {
 				return nil, err
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -100,6 +101,27 @@ func CohortShapes() (names []string) {
 		names = append(names, shape.name)
 	}
 	return names
+}
+
+// CohortSpelling names the shape of one of the mix's queries, with the number of its spelling if it has several.
+func CohortSpelling(sql string) string {
+	placeholder := regexp.MustCompile(`\\\{(\w+)\\\}`)
+	for _, shape := range cohortShapes {
+		for i, spelling := range shape.spellings {
+			pattern := placeholder.ReplaceAllStringFunc(regexp.QuoteMeta(strings.Join(strings.Fields(spelling), " ")), func(name string) string {
+				if strings.Contains(name, "criteria") {
+					return "EXISTS.*"
+				}
+				return `\S+ \S+ \S+`
+			})
+			if matches := regexp.MustCompile("^" + pattern + "$").MatchString(sql); matches && len(shape.spellings) > 1 {
+				return fmt.Sprint(shape.name, "/", i+1)
+			} else if matches {
+				return shape.name
+			}
+		}
+	}
+	return ""
 }
 
 // askedDiseases are the odds of asking about a disease, by its rank: common diseases are asked about most.
