@@ -8,8 +8,10 @@ import (
 )
 
 // inCalmWorlds runs a test on several clusters, each with no fault so far and with its leaders in place.
-func inCalmWorlds(t *testing.T, test func(*testing.T, *world)) {
-	for seed := range uint64(6) {
+func inCalmWorlds(t *testing.T, test func(*testing.T, *world)) { inManyCalmWorlds(t, 6, test) }
+
+func inManyCalmWorlds(t *testing.T, seeds uint64, test func(*testing.T, *world)) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := &world{random: rand.New(rand.NewPCG(seed, 0)), report: &Report{Counts: map[string]int{}}}
 			defer w.endTasks()
@@ -24,8 +26,9 @@ func inCalmWorlds(t *testing.T, test func(*testing.T, *world)) {
 }
 
 func TestSlowLinksElectALeaderThatStays(t *testing.T) {
-	for _, latency := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond, 1500 * time.Millisecond} {
-		inCalmWorlds(t, func(t *testing.T, w *world) {
+	// At 900 ms, about one world in twelve hands over just as it has an entry to log.
+	for latency, seeds := range map[time.Duration]uint64{600 * time.Millisecond: 6, 900 * time.Millisecond: 60, 1500 * time.Millisecond: 6} {
+		inManyCalmWorlds(t, seeds, func(t *testing.T, w *world) {
 			w.latency = latency
 			w.leader(0).kill(false)
 			w.run(2 * time.Minute)

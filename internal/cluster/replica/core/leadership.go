@@ -29,6 +29,9 @@ type leadership struct {
 	ticksSinceCommit int
 	ticksCutOff      int // for which a follower has reached the vault, and this node has not
 	handingOver      bool
+	// handOverTicks are left of a hand-over, however soon Raft gives it up. An entry that is logged
+	// while the successor's request for votes is on its way would make it lose.
+	handOverTicks int
 	// proposedBytes are since the last of every hotTicks, when isHot was judged.
 	proposedBytes int
 	isHot         bool
@@ -107,7 +110,8 @@ func (r *replica) tickLeadership() {
 	r.assessFollowers()
 	l.chain.ticks, l.chain.barredTicks = l.chain.ticks+1, max(0, l.chain.barredTicks-1)
 	r.tickReserves()
-	if l.handingOver = r.raft.BasicStatus().LeadTransferee != 0; l.handingOver {
+	l.handOverTicks = max(0, l.handOverTicks-1)
+	if l.handingOver = r.raft.BasicStatus().LeadTransferee != 0 || l.handOverTicks > 0; l.handingOver {
 		return
 	}
 	wanted := r.node.wanted(r.group.id)
@@ -205,7 +209,8 @@ func (r *replica) changeMembers(changes []*pb.ConfChangeSingle) {
 
 func (r *replica) handOver(to uint64) {
 	if to != 0 {
-		r.leadership.handingOver = true
+		// It takes a round trip, as this leader's own votes did, and perhaps another for the successor to catch up.
+		r.leadership.handingOver, r.leadership.handOverTicks = true, min(2*r.votingTicks, retryTicks<<maxDoublings)
 		r.leadership.follower(to).fitTicks = -failedHandOver
 		r.raft.TransferLeader(to)
 	}
