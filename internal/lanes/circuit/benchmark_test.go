@@ -49,6 +49,10 @@ var benchmarks = []struct {
 		last := b.RunningLast(b.AndNot(mask, side), Join(day, Yes), No)
 		b.Count(0, b.Any(b.And(mask, side, last.Bit(12), b.Within(b.Subtract(day, last, 12), 0, 30))), Yes)
 	}},
+	{"carry", func(b *Builder, rows int) {
+		mask, day, code := table(b, 0, rows, 1234, 5679)
+		b.Count(0, b.AnyPairs(mask, b.Apply(b.Merge(day, rows/2), code)), Yes)
+	}},
 	{"every-pair", func(b *Builder, rows int) {
 		left, leftDay, _ := table(b, 0, rows, 1234, 5679)
 		right, rightDay, _ := table(b, 3, rows, 777, 999)

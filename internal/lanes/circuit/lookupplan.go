@@ -29,7 +29,7 @@ const (
 )
 
 // maxLowBits keeps the table within the nearest cache.
-const maxLowBits = 9
+const maxLowBits = 8
 
 // A lookupPlanner makes each vector of the table when it is first needed.
 type lookupPlanner struct {

@@ -220,6 +220,10 @@ const (
 	permuteGates = 2
 )
 
+// rowStride returns the vectors from one row of a network to the next. It is odd, so that the rows which the
+// network pairs fall into different sets of the cache.
+func rowStride(bits int) int { return bits | 1 }
+
 type sortStep struct {
 	network        *network
 	key, exchanges int
@@ -231,24 +235,27 @@ func (s *sortStep) gates() int64 { return int64(sortGates * s.bits) }
 func (s *sortStep) run(m *Machine) bool {
 	pairs := s.network.pairs()
 	return m.inSlices(len(pairs), s.gates(), func(from, to int) {
-		m.kernels.Sort(&m.scratch[s.key], (s.bits|1)*VectorBytes, s.bits, pairs[from:to], &m.scratch[s.exchanges+from])
+		m.kernels.Sort(&m.scratch[s.key], rowStride(s.bits)*VectorBytes, s.bits, pairs[from:to], &m.scratch[s.exchanges+from])
 	})
 }
 
 type permuteStep struct {
 	network         *network
 	rows, exchanges int
+	bits            int
 	backwards       bool
 }
 
+func (s *permuteStep) gates() int64 { return int64(permuteGates * s.bits) }
+
 func (s *permuteStep) run(m *Machine) bool {
 	pairs := s.network.pairs()
-	return m.inSlices(len(pairs), permuteGates, func(from, to int) {
+	return m.inSlices(len(pairs), s.gates(), func(from, to int) {
 		first, step := from, 1
 		if s.backwards {
 			first, step = len(pairs)-1-from, -1
 		}
-		m.kernels.Permute(&m.scratch[s.rows], &pairs[first], &m.scratch[s.exchanges+first], to-from, step)
+		m.kernels.Permute(&m.scratch[s.rows], rowStride(s.bits)*VectorBytes, s.bits, &pairs[first], &m.scratch[s.exchanges+first], to-from, step)
 	})
 }
 

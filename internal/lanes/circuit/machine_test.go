@@ -25,9 +25,9 @@ func traced(trace *[]string) *Machine {
 			real.Sort(rows, stride, bits, pairs, exchanges)
 			note("sort", address(rows), stride, bits, pairs, address(exchanges))
 		},
-		Permute: func(rows *Vector, pairs *kernel.Pair, exchanges *Vector, count, step int) {
-			real.Permute(rows, pairs, exchanges, count, step)
-			note("permute", address(rows), unsafe.Pointer(pairs), address(exchanges), count, step)
+		Permute: func(rows *Vector, stride, bits int, pairs *kernel.Pair, exchanges *Vector, count, step int) {
+			real.Permute(rows, stride, bits, pairs, exchanges, count, step)
+			note("permute", address(rows), stride, bits, unsafe.Pointer(pairs), address(exchanges), count, step)
 		},
 		Lookup: func(program *uint32, table, in, out *Vector, bits, rows int) {
 			real.Lookup(program, table, in, out, bits, rows)

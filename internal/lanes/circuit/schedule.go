@@ -46,6 +46,7 @@ type stage struct {
 	tasks    []task
 	operands int
 	buffers  [3]int32 // the kernel's own
+	bits     int      // that a permutation moves
 }
 
 // A task computes a node in a pass, or else copies a wire to a place.
@@ -94,8 +95,7 @@ func (s *schedule) node(id int32, n *node) {
 			h.stage, to = max(h.stage, s.copy(n.args[i], int(rows), to, id)), to.plus(int(rows))
 		}
 	case opSort:
-		// An odd stride spreads the rows that a network pairs over the cache's sets.
-		key := s.gather(n.args, s.networks[n.ref].shape.rows, len(n.args)|1, id)
+		key := s.gather(n.args, s.networks[n.ref].shape.rows, rowStride(len(n.args)), id)
 		h.stage, s.latest = s.kernel(id, key, s.newBuffer(n.rows)), nil
 	case opLookup:
 		program := s.lookups[n.ref]
@@ -106,8 +106,9 @@ func (s *schedule) node(id int32, n *node) {
 		buffer := s.stages[h.stage].buffers[0]
 		h.place = place{buffer: buffer, first: int(n.index), step: s.buffers[buffer].vectors / n.rows}
 	case opPermute:
-		h.place = place{buffer: s.gather(n.args[1:], n.rows, 1, id), step: 1}
-		h.stage = s.kernel(id, h.place.buffer, s.stages[s.homes[n.args[0].node].stage].buffers[1])
+		if !h.place.isSet() {
+			s.permute(id, n)
+		}
 	case opHistogram:
 		h.stage, s.latest = s.kernel(id, s.gather(n.args, n.rows, len(n.args), id)), nil
 	case opRow:
@@ -117,6 +118,29 @@ func (s *schedule) node(id int32, n *node) {
 		s.loop(id, n.ref)
 	}
 }
+
+// permute moves a wire, together with those after it that the same order moves the same way.
+func (s *schedule) permute(first int32, n *node) {
+	var ids []int32
+	var wires []wire
+	for id := first; int(id) < len(s.uses) && len(ids) < maxPermuted; id++ {
+		next := &s.nodes[id]
+		if next.op != opPermute || next.args[0] != n.args[0] || next.index != n.index || next.scope != n.scope || next.args[1].node >= first {
+			break
+		} else if s.uses[id] > 0 {
+			ids, wires = append(ids, id), append(wires, next.args[1])
+		}
+	}
+	rows := s.gather(wires, n.rows, rowStride(len(wires)), first)
+	at := s.kernel(first, rows, s.stages[s.homes[n.args[0].node].stage].buffers[1])
+	s.stages[at].bits = len(wires)
+	for bit, id := range ids {
+		s.homes[id] = home{stage: at, place: place{buffer: rows, first: bit, step: rowStride(len(wires))}}
+	}
+}
+
+// maxPermuted bounds the bits that move together. More share the cost of finding each pair, and fewer stay in the cache.
+const maxPermuted = 7
 
 func (s *schedule) loop(id, ref int32) {
 	l := s.loops[ref]

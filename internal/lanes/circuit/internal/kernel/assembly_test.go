@@ -13,7 +13,7 @@ import (
 // no instruction moves bits from a vector to those, and if scalar instructions read only public memory.
 var (
 	// These write no flag and no general register, and take the same time for any operands.
-	vectorInstructions = strings.Fields(`VMOVDQU VMOVDQU64 VPTERNLOGQ VPAND VPANDQ VPANDN VPOR VPXOR VPXORQ VPADDB VPADDQ
+	vectorInstructions = strings.Fields(`VMOVDQU VMOVDQU64 VPTERNLOGQ VPAND VPANDQ VPANDN VPANDNQ VPOR VPXOR VPXORQ VPADDB VPADDQ
 		VPOPCNTQ VPSADBW VPSHUFB VPSHUFD VPERMQ VSHUFI64X2 VPSLLQ VPSRLQ VPSRLW VPCMPEQD VBROADCASTI128 VZEROUPPER`)
 	scalarInstructions = strings.Fields(`MOVQ MOVL MOVWLZX ADDQ SUBQ IMULQ SHLQ NEGQ DECQ CMPQ TESTQ JMP JGE JB JZ JNZ RET`)
 	// These take an address and don't read what is there into any register.
@@ -27,7 +27,7 @@ var (
 	machineMemory = regexp.MustCompile(`^(\d+\(DI\)\(AX\*8\)|\(DX\)\(AX\*8\)|nextTile<>\(SB\))$`)
 	cursorMemory  = regexp.MustCompile(`^\d*\(BX\)$`)
 	// These are all the ways in which SI, and in the machine DI and DX, get their values.
-	publicPointer = regexp.MustCompile(`^(MOVQ (pairs|pairs_base|program|cursors_base)\+\d+\(FP\)|ADDQ (\$\d+|R8)|MOVQ R14|LEAQ routines\d<>\(SB\)), `)
+	publicPointer = regexp.MustCompile(`^(MOVQ (pairs|pairs_base|program|cursors_base)\+\d+\(FP\)|ADDQ (\$\d+|R11)|MOVQ R14|LEAQ routines\d<>\(SB\)), `)
 )
 
 func findLeak(assembly string) error {

@@ -335,24 +335,51 @@ func (a *assembler) swapLanes(r, first, upper string, bit int) {
 }
 
 // exchange swaps the vectors at two addresses in the lanes that the first registers mark.
-func (a *assembler) exchange(x, y string) {
+// If it compares, it first marks the lanes in which the first is greater, unless the next registers mark them
+// as decided, and then marks there the lanes in which the two differ.
+func (a *assembler) exchange(x, y string, compares bool) {
 	for part := range a.parts {
-		where, first, second, spare := a.reg(part), a.reg(2), a.reg(3), a.reg(4)
+		where, decided, first, second, spare := a.reg(part), a.reg(2+part), a.reg(4), a.reg(5), a.reg(6)
 		a.move(at(x, part), first)
 		a.move(at(y, part), second)
 		if a.parts == 1 {
+			if compares {
+				a.do("VPANDNQ %s, %s, %s", first, second, spare)
+				a.logic(A|B&^C, where, spare, decided)
+				a.logic(A|(B^C), decided, first, second)
+			}
 			a.move(first, spare)
 			a.logic(C&B|A&^C, first, second, where)
 			a.logic(C&B|A&^C, second, spare, where)
 		} else {
-			a.do("VPXOR Y2, Y3, Y4")
-			a.do("VPAND %s, Y4, Y4", where)
-			a.do("VPXOR Y4, Y2, Y2")
-			a.do("VPXOR Y4, Y3, Y3")
+			a.do("VPXOR %s, %s, %s", first, second, spare)
+			if compares {
+				a.do("VPANDN %s, %s, Y7", spare, decided)
+				a.logic(A|B&C, where, "Y7", first)
+				a.logic(A|B, decided, spare, spare)
+			}
+			a.logic(A&B, spare, where, where)
+			a.logic(A^B, first, spare, spare)
+			a.logic(A^B, second, spare, spare)
 		}
 		a.move(first, at(x, part))
 		a.move(second, at(y, part))
 	}
+}
+
+// exchangeRows exchanges the pair of rows at SI, from their highest bits down. DI is the first row, R8 the stride,
+// and R9 the offset of the highest bit.
+func (a *assembler) exchangeRows(compares bool) {
+	for i, row := range []string{"BX", "CX"} {
+		a.do("MOVL %d(SI), %s", 4*i, row)
+		a.do("IMULQ R8, %s", row)
+		a.do("ADDQ DI, %s", row)
+	}
+	a.do("MOVQ R9, AX")
+	a.label("bit")
+	a.exchange("(BX)(AX*1)", "(CX)(AX*1)", compares)
+	a.do("SUBQ $64, AX")
+	a.do("JGE bit")
 }
 
 // repeat writes a loop that runs as often as a register says, which may be never.
@@ -368,36 +395,17 @@ func (a *assembler) repeat(name, counter string, body func()) {
 
 func (a *assembler) sort() {
 	a.function("sort", 56, "rows+0(FP), DI", "stride+8(FP), R8", "bits+16(FP), R9", "pairs_base+24(FP), SI", "pairs_len+32(FP), R10", "exchanges+48(FP), DX")
-	// The rows are addressed from their ends, so that one register is both the offset and the counter.
+	a.do("DECQ R9")
 	a.do("SHLQ $6, R9")
-	a.do("ADDQ R9, DI")
-	a.do("NEGQ R9")
-	eachBit := func(name string, body func()) {
-		a.do("MOVQ R9, AX")
-		a.label(name)
-		body()
-		a.do("ADDQ $64, AX")
-		a.do("JNZ %s", name)
-	}
 	a.repeat("pair", "R10", func() {
-		for i, row := range []string{"BX", "CX"} {
-			a.do("MOVL %d(SI), %s", 4*i, row)
-			a.do("IMULQ R8, %s", row)
-			a.do("ADDQ DI, %s", row)
-		}
 		for part := range a.parts {
 			a.clear(a.reg(part))
+			a.clear(a.reg(2 + part))
 		}
-		eachBit("compare", func() {
-			for part := range a.parts {
-				a.move(at("(BX)(AX*1)", part), a.reg(2))
-				a.logic(B&^C|A&^(B^C), a.reg(part), a.reg(2), at("(CX)(AX*1)", part))
-			}
-		})
+		a.exchangeRows(true)
 		for part := range a.parts {
 			a.move(a.reg(part), at("(DX)", part))
 		}
-		eachBit("exchange", func() { a.exchange("(BX)(AX*1)", "(CX)(AX*1)") })
 		a.do("ADDQ $8, SI")
 		a.do("ADDQ $64, DX")
 	})
@@ -405,19 +413,17 @@ func (a *assembler) sort() {
 }
 
 func (a *assembler) permute() {
-	a.function("permute", 40, "rows+0(FP), DI", "pairs+8(FP), SI", "exchanges+16(FP), DX", "count+24(FP), R10", "step+32(FP), R8")
-	a.do("SHLQ $3, R8")
+	a.function("permute", 56, "rows+0(FP), DI", "stride+8(FP), R8", "bits+16(FP), R9", "pairs+24(FP), SI", "exchanges+32(FP), DX", "count+40(FP), R10", "step+48(FP), R11")
+	a.do("DECQ R9")
+	a.do("SHLQ $6, R9")
+	a.do("SHLQ $3, R11")
 	a.repeat("pair", "R10", func() {
-		for i, row := range []string{"BX", "CX"} {
-			a.do("MOVL %d(SI), %s", 4*i, row)
-			a.do("SHLQ $6, %s", row)
-		}
 		for part := range a.parts {
 			a.move(at("(DX)", part), a.reg(part))
 		}
-		a.exchange("(DI)(BX*1)", "(DI)(CX*1)")
-		a.do("ADDQ R8, SI")
-		a.do("LEAQ (DX)(R8*8), DX")
+		a.exchangeRows(false)
+		a.do("ADDQ R11, SI")
+		a.do("LEAQ (DX)(R11*8), DX")
 	})
 	a.finish()
 }

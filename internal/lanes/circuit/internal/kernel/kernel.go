@@ -27,8 +27,8 @@ type Set struct {
 	// Sort takes rows that are stride bytes apart, each with a key of some bits. Each pair in turn changes places
 	// if the first has the greater key, and a vector of exchanges says where it did.
 	Sort func(rows *Vector, stride, bits int, pairs []Pair, exchanges *Vector)
-	// Permute repeats count exchanges on rows of one bit. It goes forwards if step is 1, and backwards if it is −1.
-	Permute func(rows *Vector, pairs *Pair, exchanges *Vector, count, step int)
+	// Permute repeats count exchanges on other such rows. It goes forwards if step is 1, and backwards if it is −1.
+	Permute func(rows *Vector, stride, bits int, pairs *Pair, exchanges *Vector, count, step int)
 	// Lookup turns each of some rows of bits vectors into a row of results, by a program that uses a table
 	// as its memory. The table starts with zeros and ones, and then has each bit inverted and as it is.
 	//

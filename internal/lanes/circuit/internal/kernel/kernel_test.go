@@ -114,8 +114,8 @@ func TestExchangesEqualTheirTwins(t *testing.T) {
 				set.Sort(&memory[60], stride*VectorBytes, bits, pairs, &memory[1])
 			})
 			compare(t, "a permutation", set, memory, func(set *Set, memory []Vector) {
-				set.Permute(&memory[60], &pairs[0], &memory[1], len(pairs), 1)
-				set.Permute(&memory[80], &pairs[len(pairs)-1], &memory[len(pairs)], len(pairs), -1)
+				set.Permute(&memory[60], stride*VectorBytes, bits, &pairs[0], &memory[1], len(pairs), 1)
+				set.Permute(&memory[80], stride*VectorBytes, bits, &pairs[len(pairs)-1], &memory[len(pairs)], len(pairs), -1)
 			})
 		}
 	})

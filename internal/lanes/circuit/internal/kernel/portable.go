@@ -94,10 +94,13 @@ func sortGo(rows *Vector, stride, bits int, pairs []Pair, exchanges *Vector) {
 	}
 }
 
-func permuteGo(rows *Vector, pairs *Pair, exchanges *Vector, count, step int) {
+func permuteGo(rows *Vector, stride, bits int, pairs *Pair, exchanges *Vector, count, step int) {
 	for p := range count {
 		pair := (*Pair)(unsafe.Add(unsafe.Pointer(pairs), p*step*int(unsafe.Sizeof(*pairs))))
-		exchange(rows.plus(int(pair[0])*VectorBytes), rows.plus(int(pair[1])*VectorBytes), exchanges.plus(p*step*VectorBytes))
+		for bit := range bits {
+			row := rows.plus(bit * VectorBytes)
+			exchange(row.plus(int(pair[0])*stride), row.plus(int(pair[1])*stride), exchanges.plus(p*step*VectorBytes))
+		}
 	}
 }
 

@@ -17,10 +17,10 @@ func Accelerated() (avx512, avx2 *Set) {
 
 func tilesAVX512(code *Instruction, cursors []Cursor, from, to int)
 func sortAVX512(rows *Vector, stride, bits int, pairs []Pair, exchanges *Vector)
-func permuteAVX512(rows *Vector, pairs *Pair, exchanges *Vector, count, step int)
+func permuteAVX512(rows *Vector, stride, bits int, pairs *Pair, exchanges *Vector, count, step int)
 func lookupAVX512(program *uint32, table, in, out *Vector, bits, rows int)
 
 func tilesAVX2(code *Instruction, cursors []Cursor, from, to int)
 func sortAVX2(rows *Vector, stride, bits int, pairs []Pair, exchanges *Vector)
-func permuteAVX2(rows *Vector, pairs *Pair, exchanges *Vector, count, step int)
+func permuteAVX2(rows *Vector, stride, bits int, pairs *Pair, exchanges *Vector, count, step int)
 func lookupAVX2(program *uint32, table, in, out *Vector, bits, rows int)
