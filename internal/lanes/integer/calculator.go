@@ -44,7 +44,7 @@ func (c *Calculator) Eval(e *cohort.Expr, columns []Int) Int {
 		}
 		return x
 	case cohort.Map:
-		return c.look(e, c.Eval(e.Args[0], columns), func() []cohort.Span { return e.Spans })
+		return c.look(e, c.sum(e.Args[0], columns), func() []cohort.Span { return e.Spans })
 	default:
 		v := c.verdict(e, columns)
 		x := FromBit(v.yes)
@@ -187,7 +187,7 @@ func (c *Calculator) verdict(e *cohort.Expr, columns []Int) verdict {
 		if len(e.Spans) == 1 {
 			return c.unlessNull(x.null, c.within(x, max(e.Spans[0].First, x.least), min(e.Spans[0].Last, x.most)))
 		}
-		return c.unlessNull(x.null, c.inSet(e, c.settle(x), func() []cohort.Span {
+		return c.unlessNull(x.null, c.inSet(e, x, func() []cohort.Span {
 			set := slices.Clone(e.Spans)
 			for i := range set {
 				set[i].Value = 0

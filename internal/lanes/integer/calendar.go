@@ -21,7 +21,7 @@ func firstDayOf(month int64) int64 {
 // monthOf computes MonthOf, whose range is known.
 func (c *Calculator) monthOf(days sum, r cohort.Range) sum {
 	if r.Most-r.Least < mostListedMonths {
-		return sumOf(c.look(cohort.MonthOf, c.settle(days), func() (months []cohort.Span) {
+		return sumOf(c.look(cohort.MonthOf, days, func() (months []cohort.Span) {
 			for month := r.Least; month <= r.Most; month++ {
 				months = append(months, cohort.Span{First: firstDayOf(month), Last: firstDayOf(month+1) - 1, Value: month})
 			}
@@ -49,7 +49,7 @@ func (c *Calculator) quarterDivide(days sum, ofFour int64) (periods, left sum) {
 // firstDay computes FirstDayOf, whose range is known.
 func (c *Calculator) firstDay(months sum, r cohort.Range) sum {
 	if months.most-months.least < mostListedMonths {
-		return sumOf(c.look(cohort.FirstDayOf, c.settle(months), func() (days []cohort.Span) {
+		return sumOf(c.look(cohort.FirstDayOf, months, func() (days []cohort.Span) {
 			for month := months.least; month <= months.most; month++ {
 				days = append(days, cohort.Span{First: month, Last: month, Value: firstDayOf(month)})
 			}
@@ -57,7 +57,7 @@ func (c *Calculator) firstDay(months sum, r cohort.Range) sum {
 		}))
 	}
 	years, ofYear := c.floorDivide(months.plus(-monthOfYear0), 12)
-	days := sumOf(c.look(monthStarts{}, c.settle(ofYear), func() (starts []cohort.Span) {
+	days := sumOf(c.look(monthStarts{}, ofYear, func() (starts []cohort.Span) {
 		for month := range int64(12) {
 			starts = append(starts, cohort.Span{First: month, Last: month, Value: (daysIn5Months*month + 2) / 5})
 		}

@@ -98,7 +98,7 @@ type codeTable struct {
 
 func (c *Calculator) in(f *scan.Filter, code Code) circuit.Value {
 	holdsNull := scan.Holds(f.Spans, uint32(code.size))
-	found := c.inSet(codeTable{source: f, size: code.size, stored: code.stored}, code.number, func() []cohort.Span {
+	found := c.inSet(codeTable{source: f, size: code.size, stored: code.stored}, sumOf(code.number), func() []cohort.Span {
 		spans := make([]cohort.Span, 0, len(f.Spans)+1)
 		if holdsNull && code.stored {
 			spans = append(spans, cohort.Span{First: -1, Last: -1})
@@ -161,7 +161,7 @@ func stepOf(band scan.Band) uint32 {
 
 // banded returns the group of a declared code whose band has some step, and otherwise NULL.
 func (c *Calculator) banded(k *scan.Key, bands []scan.Band, step uint32, code Code) Int {
-	looked := c.look(codeTable{source: k, size: code.size, width: int64(step)}, code.number, func() (spans []cohort.Span) {
+	looked := c.look(codeTable{source: k, size: code.size, width: int64(step)}, sumOf(code.number), func() (spans []cohort.Span) {
 		for _, band := range bands {
 			first, last, group, width := int64(band.First), min(int64(band.Last), code.size-1), int64(band.Group), int64(band.Width)
 			switch {

@@ -15,6 +15,15 @@ type Int struct {
 	Null circuit.Value
 	// Least and Most bound the number in every slot that matters.
 	Least, Most int64
+
+	origin *origin // nil unless Bits were made by adding a constant to another value
+}
+
+// An origin lets the next operation start from a value as it was before a constant was added, such as a stored column before
+// it was decoded. That adder is then often dropped. It holds only while the Int has the very bits, so callers may replace them.
+type origin struct {
+	bits, before circuit.Value
+	added        int64
 }
 
 // Width returns the bits of an Int with some range.
@@ -80,6 +89,8 @@ func (c *Calculator) Fit(x Int, least, most int64) Int {
 	switch {
 	case x.AlwaysNull():
 		return Int{Bits: circuit.Const(0, Width(least, most)), Null: circuit.Yes, Least: least, Most: most}
+	case x.Least == least && x.Most == most:
+		return x
 	case x.Least == least:
 		return Int{Bits: x.Bits.Bits(0, Width(least, most)), Null: x.Null, Least: least, Most: most}
 	}

@@ -56,6 +56,11 @@ func (s *rig) column(rows int, r cohort.Range, draw func(slot int) int64) {
 	x := integer.FromBits(s.input(rows, integer.Width(r.Least, r.Most), func(slot int) (uint64, bool) {
 		return uint64(s.slots[slot][position] - r.Least), s.slots[slot][position] != cohort.Null
 	}), r.Least, r.Most)
+	if s.IntN(2) == 0 && -cohort.MaxValue < r.Least { // so that it has an origin, as a stored column has
+		x = s.c.Fit(integer.FromBits(s.input(rows, integer.Width(r.Least-1, r.Most), func(slot int) (uint64, bool) {
+			return uint64(s.slots[slot][position] - r.Least + 1), s.slots[slot][position] != cohort.Null
+		}), r.Least-1, r.Most), r.Least, r.Most)
+	}
 	if r.Nullable {
 		x.Null = s.input(rows, 1, func(slot int) (uint64, bool) { return uint64(truth(s.slots[slot][position] == cohort.Null)), true })
 	}

@@ -26,7 +26,9 @@ type term struct {
 
 func sumOf(x Int) sum {
 	s := sum{constant: x.Least, null: x.Null, least: x.Least, most: x.Most}
-	if x.Bits.Width() > 0 {
+	if o := x.origin; o != nil && x.Bits.Same(o.bits) {
+		s.terms, s.constant = []term{{o.before, 1}}, x.Least+o.added
+	} else if x.Bits.Width() > 0 {
 		s.terms = []term{{x.Bits, 1}}
 	}
 	return s
@@ -108,7 +110,11 @@ func (c *Calculator) Square(x circuit.Value) circuit.Value {
 
 // settle records a sum's gates.
 func (c *Calculator) settle(s sum) Int {
-	return Int{Bits: c.addUp(s.terms, s.constant-s.least, Width(s.least, s.most)), Null: s.null, Least: s.least, Most: s.most}
+	x := Int{Bits: c.addUp(s.terms, s.constant-s.least, Width(s.least, s.most)), Null: s.null, Least: s.least, Most: s.most}
+	if s.isShifted() && s.constant != s.least && s.least < s.most {
+		x.origin = &origin{x.Bits, s.terms[0].bits, s.constant - s.least}
+	}
+	return x
 }
 
 // addUp returns a constant plus some terms, modulo 2 to the width.
@@ -187,11 +193,8 @@ func (c *Calculator) compress(parts []circuit.Value, width int) circuit.Value {
 
 // isNegative is whether a sum is below 0, where it is not NULL.
 func (c *Calculator) isNegative(s sum) circuit.Value {
-	if s.most < 0 || s.least >= 0 || len(s.terms) <= 1 && s.isShifted() {
+	if s.most < 0 || s.least >= 0 || s.isShifted() || s.isMirrored() {
 		return c.within(s, s.least, -1)
-	}
-	if len(s.terms) == 1 && s.terms[0].factor == -1 {
-		return c.within(s.times(-1), 1, -s.least)
 	}
 	sign := bits.Len64(uint64(max(^s.least, s.most)))
 	return c.addUp(s.terms, s.constant, sign+1).Bit(sign)
@@ -199,6 +202,9 @@ func (c *Calculator) isNegative(s sum) circuit.Value {
 
 // isShifted reports whether a sum is one value plus a constant.
 func (s sum) isShifted() bool { return len(s.terms) == 1 && s.terms[0].factor == 1 }
+
+// isMirrored reports whether a sum is a constant less one value.
+func (s sum) isMirrored() bool { return len(s.terms) == 1 && s.terms[0].factor == -1 }
 
 // within is whether a sum lies between two numbers, both included, where it is not NULL.
 func (c *Calculator) within(s sum, low, high int64) circuit.Value {
@@ -209,7 +215,7 @@ func (c *Calculator) within(s sum, low, high int64) circuit.Value {
 		return circuit.Yes
 	case len(s.terms) == 0:
 		return bitOf(low <= s.constant && s.constant <= high)
-	case len(s.terms) == 1 && s.terms[0].factor == -1:
+	case s.isMirrored():
 		return c.within(s.times(-1), -high, -low)
 	case s.isShifted():
 		return c.withinBits(s, low, high)
