@@ -18,6 +18,9 @@ type Rows struct {
 	Most int
 	// Ascending reports whether an expression is never NULL in a real row, and never less than in the real row before.
 	Ascending func(*cohort.Expr) bool
+	// Ties returns 0, unless an expression is never NULL and never falls from one slot to the next, real or not.
+	// Of the slots that share a value, only so many of the last can then be real.
+	Ties func(*cohort.Expr) int
 	// Alike bounds a lane's real rows that agree on all of some expressions. NULL agrees with NULL.
 	Alike func(...*cohort.Expr) int
 }

@@ -27,27 +27,58 @@ func (d *derived) binding() cohort.Limits {
 	}
 }
 
-// limit masks the rows that are past a limit. It finds them in the limits' order, and then takes the mask back to
-// the rows' own slots, so that no other column moves. Masked slots may lie anywhere in that order.
+// limit masks the rows that are past a limit.
 func (d *derived) limit() {
 	l := d.binding()
 	if l == (cohort.Limits{}) {
 		return
 	}
-	b, slots := d.b, d.Mask.Rows()
-	day, group := d.day.Bits.Broadcast(slots), d.group.Bits.Broadcast(slots)
 	// The order within a day matters only if a limit can part its rows.
-	ties := circuit.Zero
+	tieBreak := circuit.Zero
 	if l != (cohort.Limits{Days: l.Days}) && d.mostInDay() > 1 {
-		ties = d.tieBreak()
+		tieBreak = d.tieBreak()
 	}
-	inOrder := ties.Width() == 0 && (isSteady(day) || d.Ascending != nil && d.Ascending(d.program.Day))
-	if inOrder {
+	// With no limit on rows, a few groups can be found with no order at all.
+	slots, place := d.Mask.Rows(), circuit.Join(d.group.Bits, tieBreak, d.day.Bits)
+	takingLeast := int64(min(l.Groups, slots)) * int64(slots) * int64(2*place.Width()+d.group.Bits.Width())
+	if l != (cohort.Limits{Days: l.Days, Groups: l.Groups}) || l.Groups == 0 || d.inOrder(tieBreak) || takingLeast > circuit.SortGates(slots, place.Width(), 2) {
+		d.limitInOrder(l, tieBreak)
+		return
+	}
+	if l.Days > 0 {
+		d.limitInOrder(cohort.Limits{Days: l.Days}, circuit.Zero)
+	}
+	d.Mask = limiter{d.b, l}.firstGroups(d.Mask, d.group.Bits, func(left circuit.Value) circuit.Value {
+		return d.b.Min(left, place).Bits(0, d.group.Bits.Width())
+	})
+}
+
+// inOrder reports whether the real rows are in the limits' order already.
+func (d *derived) inOrder(tieBreak circuit.Value) bool {
+	return tieBreak.Width() == 0 && (isSteady(d.day.Bits) || d.Ascending != nil && d.Ascending(d.program.Day))
+}
+
+// limitInOrder applies limits to the rows in their order, among which masked slots may lie anywhere.
+// It then takes the mask back to the rows' own slots, so that no other column moves.
+func (d *derived) limitInOrder(l cohort.Limits, tieBreak circuit.Value) {
+	b, slots, ties := d.b, d.Mask.Rows(), 0
+	day, group := d.day.Bits.Broadcast(slots), d.group.Bits.Broadcast(slots)
+	if d.inOrder(tieBreak) {
 		d.Mask = limiter{b, l}.keep(d.Mask, day, group)
 		return
 	}
-	order := b.Sort(circuit.Join(ties, day))
-	kept := limiter{b, l}.keep(b.Apply(order, d.Mask), order.Key.Bits(ties.Width(), order.Key.Width()), b.Apply(order, group))
+	if d.program.Day != nil && d.Ties != nil {
+		ties = d.Ties(d.program.Day)
+	}
+	var order circuit.Order
+	if ties > 0 && 4*ties < slots {
+		// Masked slots get their day's least key, so that only the last few slots of a day can be out of place.
+		day = d.c.Eval(d.program.Day, d.Columns).Bits.Broadcast(slots)
+		order = b.SortNear(circuit.Join(b.Mask(d.Mask, tieBreak), day), ties-1)
+	} else {
+		order = b.Sort(circuit.Join(tieBreak, day))
+	}
+	kept := limiter{b, l}.keep(b.Apply(order, d.Mask), order.Key.Bits(tieBreak.Width(), order.Key.Width()), b.Apply(order, group))
 	d.Mask = b.Undo(order, kept)
 }
 
@@ -82,8 +113,9 @@ func (l limiter) keep(mask, day, group circuit.Value) circuit.Value {
 		starts := b.AndNot(mask, b.Equal(before, circuit.Join(circuit.Yes, day)))
 		mask = b.And(mask, l.upTo(l.RowsPerDay, mask, starts), l.upTo(l.Days, starts, circuit.No))
 	}
-	if l.RowsPerGroup == 0 && l.Groups > 0 && l.Groups <= exchangesPerRow(mask.Rows()) {
-		mask = l.firstGroups(mask, group)
+	slots := mask.Rows()
+	if l.RowsPerGroup == 0 && l.Groups > 0 && int64(l.Groups)*int64(slots)*int64(2*group.Width()) <= circuit.SortGates(slots, group.Width()+bits.Len(uint(slots)), 4) {
+		mask = l.firstGroups(mask, group, func(left circuit.Value) circuit.Value { return b.First(left, group) })
 	} else if l.RowsPerGroup > 0 || l.Groups > 0 {
 		mask = l.byGroup(mask, group)
 	}
@@ -101,10 +133,10 @@ func (l limiter) upTo(limit int, marks, restart circuit.Value) circuit.Value {
 }
 
 // firstGroups takes one group in each round: that of the first row which is left.
-func (l limiter) firstGroups(mask, group circuit.Value) circuit.Value {
+func (l limiter) firstGroups(mask, group circuit.Value, first func(left circuit.Value) circuit.Value) circuit.Value {
 	b := l.b
 	left := b.Fold(circuit.Zero.Broadcast(l.Groups), mask, func(left, _ circuit.Value) circuit.Value {
-		return b.AndNot(left, b.Equal(group, b.First(left, group)))
+		return b.AndNot(left, b.Equal(group, first(left)))
 	})
 	return b.AndNot(mask, left)
 }
@@ -133,10 +165,4 @@ func startsOfRuns(b *circuit.Builder, key circuit.Value) circuit.Value {
 func firstInRun(b *circuit.Builder, x, starts circuit.Value) circuit.Value {
 	const isFirst = circuit.A & (circuit.B | ^circuit.C)
 	return b.Gate(isFirst, x, starts.Spread(x.Width()), b.Shift(b.RunningOr(x, starts), 1))
-}
-
-// exchangesPerRow is about what a sorting network of so many rows takes.
-func exchangesPerRow(rows int) int {
-	stages := bits.Len(uint(rows - 1))
-	return (stages*stages - stages + 4) / 4
 }

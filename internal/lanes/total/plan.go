@@ -25,6 +25,7 @@ type Plan struct {
 type tally struct {
 	firstCell, cells int
 	parts            []part
+	marked           bool // whether Count makes it, and not Histogram
 }
 
 type part struct{ measure, width int }
@@ -46,7 +47,7 @@ func (p *Plan) number(t tally) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	at := slices.IndexFunc(p.tallies, func(old tally) bool {
-		return old.firstCell == t.firstCell && old.cells == t.cells && slices.Equal(old.parts, t.parts)
+		return old.firstCell == t.firstCell && old.cells == t.cells && old.marked == t.marked && slices.Equal(old.parts, t.parts)
 	})
 	if at < 0 {
 		at, p.tallies = len(p.tallies), append(p.tallies, t)

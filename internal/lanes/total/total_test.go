@@ -70,8 +70,9 @@ func (s *trial) drawProgram() {
 	}
 	columns := len(p.Columns)
 	p.Scan.Where, p.Scan.Keys = cohorttest.OneOf(m, nil, nil, m.Filter(columns, 1)), cohorttest.Several(m.IntN(3), func() scan.Key { return m.Key(columns) })
-	if m.IntN(10) == 0 {
-		p.Scan.Keys = []scan.Key{{Groups: cohorttest.OneOf(m, 100, 1500, 5000), Column: m.IntN(columns)}}
+	if m.IntN(8) == 0 {
+		p.Columns[0] = cohort.Column{Value: cohort.Apply(cohort.Multiply, cohort.At(m.IntN(width)), cohort.Number(997)), Size: 70_001, Listed: m.IntN(2) == 0}
+		p.Scan.Keys = []scan.Key{{Groups: cohorttest.OneOf(m, 100, 300, 3000, 20_000)}}
 	}
 	p.Scan.Measures = cohorttest.Several(1+m.IntN(4), func() scan.Measure {
 		measure := scan.Measure{Kind: scan.Kind(m.IntN(int(scan.Distinct) + 1)), Column: m.IntN(columns), Where: cohorttest.OneOf(m, nil, nil, m.Filter(columns, 1))}
@@ -100,7 +101,8 @@ func (s *trial) row(r cohort.Row) []int64 {
 // lay puts some patients in lanes, with random bits in the slots between their rows, and gives hints that are as tight as can be.
 func (s *trial) lay(b *circuit.Builder, patients [][]cohort.Row) (rows total.Rows, planes []circuit.Plane) {
 	most := len(slices.MaxFunc(patients, func(x, y []cohort.Row) int { return len(x) - len(y) }))
-	slots, ascending := most+cohorttest.OneOf(s.Maker, 0, 1, 6), s.IntN(3) > 0
+	slots, ascending := most+cohorttest.OneOf(s.Maker, 0, 1, 6, 40), s.IntN(3) > 0
+	asStored := ascending && s.IntN(2) == 0
 	input := func(rows, width int) circuit.Value {
 		planes = append(planes, circuit.NewPlane(rows, width))
 		for i := range planes[len(planes)-1].Vectors {
@@ -129,6 +131,9 @@ func (s *trial) lay(b *circuit.Builder, patients [][]cohort.Row) (rows total.Row
 		if ascending {
 			slices.Sort(places)
 		}
+		if asStored {
+			places = s.storedPlaces(planes[0], lane, own)
+		}
 		for i, r := range own {
 			planes[2*width].Set(lane, places[i], 1)
 			for position, number := range s.row(r) {
@@ -144,8 +149,28 @@ func (s *trial) lay(b *circuit.Builder, patients [][]cohort.Row) (rows total.Row
 	if s.IntN(4) > 0 {
 		rows.Most, rows.Alike = most, func(list ...*cohort.Expr) int { return s.mostAlike(patients, list) }
 		rows.Ascending = func(e *cohort.Expr) bool { return ascending && e.Kind == cohort.Field && e.Value == 0 }
+		rows.Ties = func(e *cohort.Expr) int {
+			if asStored && rows.Ascending(e) {
+				return s.mostAlike(patients, []*cohort.Expr{e})
+			}
+			return 0
+		}
 	}
 	return rows, planes
+}
+
+// storedPlaces puts a lane's empty slots first, with days that ascend, as a slab does.
+func (s *trial) storedPlaces(days circuit.Plane, lane int, own []cohort.Row) (places []int) {
+	for slot := range days.Rows {
+		if slot >= days.Rows-len(own) {
+			places = append(places, slot)
+		} else if len(own) > 0 {
+			days.Set(lane, slot, uint64(min(slot, int(own[0].Day-cohorttest.Days.First))))
+		} else {
+			days.Set(lane, slot, 0)
+		}
+	}
+	return places
 }
 
 func (s *trial) mostAlike(patients [][]cohort.Row, list []*cohort.Expr) (most int) {

@@ -1,0 +1,166 @@
+package total
+
+import (
+	"math/bits"
+
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/integer"
+	"ration/internal/scan"
+)
+
+// counting is a batch on its way to the counts. Each row of the mask adds its amounts to the cell firstCell + key.
+type counting struct {
+	*derived
+	batch
+	mask, key        circuit.Value
+	amounts          []circuit.Value // by measure. If the batch is distinct, each has one bit.
+	firstCell, cells int
+	reached          int // bounds the cells to which one lane adds
+}
+
+// manyCells is where a total's memory starts to matter. From there on circuits pad their counts, so that most share one total.
+const manyCells = 1 << 8
+
+// count picks the method with the fewest gates.
+func (k *counting) count() {
+	slots, width := k.mask.Rows(), circuit.Join(k.amounts...).Width()
+	least, method := circuit.HistogramGates(slots, k.cells, width), func() { k.histogram(1) }
+	consider := func(gates int64, other func()) {
+		if gates < least {
+			least, method = gates, other
+		}
+	}
+	if k.distinct {
+		if k.mostInGroup() > 1 {
+			least, method = least+circuit.SortGates(slots, k.key.Width(), width), k.withoutRepeats
+		}
+		consider(int64(slots)*int64(k.cells)*int64(width)+circuit.HistogramGates(1, k.cells, width), k.marked)
+	}
+	if slots > 1 {
+		consider(k.foldingGates(), k.folded)
+	}
+	method()
+}
+
+// foldedRows returns how many rows' amounts a fold adds up.
+func (k *counting) foldedRows() int {
+	if k.distinct {
+		return 1
+	}
+	return k.Most
+}
+
+func (k *counting) foldingGates() int64 {
+	perSlot, foldedWidth := 0, 0
+	for _, x := range k.amounts {
+		perSlot, foldedWidth = perSlot+x.Width(), foldedWidth+sumWidth(x.Width(), k.foldedRows())
+	}
+	if k.foldedRows() > 1 {
+		perSlot = 3*perSlot + 4*len(k.amounts)
+	}
+	if !isSteady(k.key) {
+		perSlot += min(k.reached, 2) * (k.key.Width() + 1)
+	}
+	return int64(k.reached)*int64(k.mask.Rows())*int64(perSlot) + circuit.HistogramGates(k.reached, k.cells, foldedWidth)
+}
+
+// folded leaves each lane one row for each cell that it can reach, and counts those. Each takes a pass.
+func (k *counting) folded() {
+	b := k.b
+	if k.reached == 1 {
+		k.key, k.amounts = k.anyKey(k.mask), k.fold(k.mask)
+	} else {
+		_, rows := b.Loop(circuit.Zero.Broadcast(k.reached), k.mask, func(left, _ circuit.Value) (_, _ circuit.Value) {
+			key := k.anyKey(left)
+			taken := b.And(left, b.Equal(k.key, key))
+			k.amounts = k.fold(taken)
+			return b.AndNot(left, taken), circuit.Join(key, circuit.Join(k.amounts...))
+		})
+		take := func(like circuit.Value) (x circuit.Value) {
+			x, rows = rows.Bits(0, like.Width()), rows.Bits(like.Width(), rows.Width())
+			return x
+		}
+		k.key = take(k.key)
+		for i, x := range k.amounts {
+			k.amounts[i] = take(x)
+		}
+	}
+	k.mask = circuit.Yes
+	k.histogram(k.foldedRows())
+}
+
+// anyKey returns the key of one of a mask's rows.
+func (k *counting) anyKey(mask circuit.Value) circuit.Value {
+	if isSteady(k.key) {
+		return k.key.Row(0)
+	}
+	return k.b.Last(mask, k.key)
+}
+
+// fold returns what a mask's rows add to each measure, if they all are in one cell.
+func (k *counting) fold(mask circuit.Value) []circuit.Value {
+	folded := make([]circuit.Value, len(k.amounts))
+	for i, x := range k.amounts {
+		if k.foldedRows() == 1 {
+			folded[i] = k.b.AnyPairs(mask, x)
+		} else {
+			folded[i] = k.b.Sum(k.b.Mask(mask, x), sumWidth(x.Width(), k.foldedRows()))
+		}
+	}
+	return folded
+}
+
+// sumWidth returns the bits of a sum over so many rows.
+func sumWidth(width, rows int) int {
+	if width <= 1 {
+		return width * bits.Len(uint(rows))
+	}
+	return width + bits.Len(uint(rows-1))
+}
+
+// marked counts patients by giving each a bit for each cell, at one gate a cell and slot.
+func (k *counting) marked() {
+	b, low := k.b, k.key.Width()/2
+	lows := b.OneHot(circuit.Yes, k.key.Bits(0, low), 1<<low)
+	for i, passes := range k.amounts {
+		highs := b.OneHot(b.And(k.mask, passes), k.key.Bits(low, k.key.Width()), (k.cells-1)>>low+1)
+		b.Count(k.number(tally{k.firstCell, k.cells, []part{{k.measures[i], 1}}, true}), b.AnyPairs(highs, lows).Bits(0, k.cells), circuit.Yes)
+	}
+}
+
+// withoutRepeats counts patients by putting each lane's rows of a cell side by side, and counting only the first.
+func (k *counting) withoutRepeats() {
+	order := k.b.Sort(k.key.Broadcast(k.mask.Rows()))
+	starts := startsOfRuns(k.b, order.Key)
+	for i, passes := range k.amounts {
+		k.amounts[i] = firstInRun(k.b, k.b.Apply(order, k.b.And(k.mask, passes)), starts)
+	}
+	k.key, k.mask = order.Key, circuit.Yes
+	k.histogram(1)
+}
+
+// histogram counts the rows as they are. Each amount is the sum of at most so many of the derived table's.
+func (k *counting) histogram(summed int) {
+	t := tally{firstCell: k.firstCell, cells: k.cells}
+	for i, x := range k.amounts {
+		if k.cells >= manyCells {
+			const step = 4
+			room := (bits.Len(uint(summed-1)) + step - 1) / step * step
+			k.amounts[i] = x.Bits(0, k.widest(&k.program.Scan.Measures[k.measures[i]])+room)
+		}
+		t.parts = append(t.parts, part{k.measures[i], k.amounts[i].Width()})
+	}
+	k.b.Histogram(k.number(t), k.mask, k.key, k.cells, circuit.Join(k.amounts...))
+}
+
+// widest returns the most bits that one row adds to a measure, in any circuit.
+func (p *Plan) widest(m *scan.Measure) int {
+	switch m.Kind {
+	case scan.Sum:
+		return integer.Width(0, int64(p.program.Columns[m.Column].Size)-1)
+	case scan.SumOfSquares:
+		return 2 * integer.Width(0, int64(p.program.Columns[m.Column].Size)-1)
+	default:
+		return 1
+	}
+}
