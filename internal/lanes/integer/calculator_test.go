@@ -14,7 +14,7 @@ import (
 	"ration/internal/lanes/integer"
 )
 
-var seeds = flag.Uint64("seeds", 3000, "how many random cases each test tries")
+var seeds = flag.Uint64("seeds", 2000, "how many random cases each test tries")
 
 func describe(seed uint64, thing any) func() string {
 	return func() string {

@@ -18,8 +18,9 @@ type counting struct {
 	reached          int // bounds the cells to which one lane adds
 }
 
-// manyCells is where a total's memory starts to matter. From there on circuits pad their counts, so that most share one total.
-const manyCells = 1 << 8
+// Each total takes memory for all its cells, and with very many a sort of them all. So from manyCells on, circuits
+// pad their counts to a few sizes, and share those totals.
+const manyCells, veryManyCells = 1 << 8, 1 << 13
 
 // count picks the method with the fewest gates.
 func (k *counting) count() {
@@ -53,7 +54,11 @@ func (k *counting) foldedRows() int {
 func (k *counting) foldingGates() int64 {
 	perSlot, foldedWidth := 0, 0
 	for _, x := range k.amounts {
-		perSlot, foldedWidth = perSlot+x.Width(), foldedWidth+sumWidth(x.Width(), k.foldedRows())
+		if perSlot += x.Width(); k.cells >= manyCells {
+			foldedWidth += x.Width() + k.roomForSums(k.foldedRows())
+		} else {
+			foldedWidth += sumWidth(x.Width(), k.foldedRows())
+		}
 	}
 	if k.foldedRows() > 1 {
 		perSlot = 3*perSlot + 4*len(k.amounts)
@@ -144,13 +149,20 @@ func (k *counting) histogram(summed int) {
 	t := tally{firstCell: k.firstCell, cells: k.cells}
 	for i, x := range k.amounts {
 		if k.cells >= manyCells {
-			const step = 4
-			room := (bits.Len(uint(summed-1)) + step - 1) / step * step
-			k.amounts[i] = x.Bits(0, k.widest(&k.program.Scan.Measures[k.measures[i]])+room)
+			k.amounts[i] = x.Bits(0, k.widest(&k.program.Scan.Measures[k.measures[i]])+k.roomForSums(summed))
 		}
 		t.parts = append(t.parts, part{k.measures[i], k.amounts[i].Width()})
 	}
 	k.b.Histogram(k.number(t), k.mask, k.key, k.cells, circuit.Join(k.amounts...))
+}
+
+// roomForSums returns the bits that adding so many amounts can take, rounded up to one of a few sizes.
+func (k *counting) roomForSums(summed int) int {
+	step := 4
+	if k.cells >= veryManyCells {
+		step = 16
+	}
+	return (bits.Len(uint(summed-1)) + step - 1) / step * step
 }
 
 // widest returns the most bits that one row adds to a measure, in any circuit.

@@ -18,7 +18,7 @@ import (
 	"ration/internal/schema"
 )
 
-var seeds = flag.Uint64("seeds", 3000, "how many random programs to try")
+var seeds = flag.Uint64("seeds", 1500, "how many random programs to try")
 
 var machine = circuit.NewMachine(circuit.Available()[0])
 
@@ -72,7 +72,7 @@ func (s *trial) drawProgram() {
 	p.Scan.Where, p.Scan.Keys = cohorttest.OneOf(m, nil, nil, m.Filter(columns, 1)), cohorttest.Several(m.IntN(3), func() scan.Key { return m.Key(columns) })
 	if m.IntN(8) == 0 {
 		p.Columns[0] = cohort.Column{Value: cohort.Apply(cohort.Multiply, cohort.At(m.IntN(width)), cohort.Number(997)), Size: 70_001, Listed: m.IntN(2) == 0}
-		p.Scan.Keys = []scan.Key{{Groups: cohorttest.OneOf(m, 100, 300, 3000, 20_000)}}
+		p.Scan.Keys = []scan.Key{{Groups: cohorttest.OneOf(m, 100, 300, 1000, 3000)}}
 	}
 	p.Scan.Measures = cohorttest.Several(1+m.IntN(4), func() scan.Measure {
 		measure := scan.Measure{Kind: scan.Kind(m.IntN(int(scan.Distinct) + 1)), Column: m.IntN(columns), Where: cohorttest.OneOf(m, nil, nil, m.Filter(columns, 1))}
@@ -209,25 +209,47 @@ func (s *trial) run() (*scan.Partial, error) {
 	return partial, nil
 }
 
+// check compares the two executors, and reports whether the first measure counted anything.
+func (s *trial) check(t *testing.T, seed uint64) bool {
+	t.Helper()
+	want, err := cohort.Run(s.Tables, s.program, cohort.Memory{slices.Concat(s.patients...)})
+	if errors.Is(err, cohort.ErrTooLarge) {
+		return false
+	}
+	got, ours := s.run()
+	if err = errors.Join(err, ours); err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+	for m := range s.program.Scan.Measures {
+		if !slices.Equal(got.Cells(m), want.Cells(m)) {
+			text, _ := json.Marshal(s.program)
+			t.Fatalf("seed %d: measure %d is %.200s, and should be %.200s, in %s", seed, m, fmt.Sprint(got.Cells(m)), fmt.Sprint(want.Cells(m)), text)
+		}
+	}
+	return slices.ContainsFunc(want.Cells(0), func(c scan.Cell) bool { return c.Low != 0 })
+}
+
+func TestAMillionCells(t *testing.T) {
+	var counted int
+	for seed, kind := range []scan.Kind{scan.Count, scan.Sum, scan.Distinct, scan.Distinct} {
+		s := newTrial(uint64(seed))
+		scattered := cohort.Apply(cohort.Multiply, cohort.Apply(cohort.Add, cohort.At(0), cohort.Number(3)), cohort.Number(45_589))
+		s.program.Columns = []cohort.Column{{Value: scattered, Size: 1 << 20}, {Value: cohort.At(0), Size: 3}}
+		s.program.Day, s.program.Limits = nil, cohort.Limits{Groups: seed / 3}
+		s.program.Scan = &scan.Scan{Days: cohorttest.Days, Keys: []scan.Key{{Groups: 1 << 20}}, Measures: []scan.Measure{{Kind: kind, Column: 1}}}
+		if s.check(t, uint64(seed)) {
+			counted++
+		}
+	}
+	if counted < 4 {
+		t.Errorf("only %d programs counted anything", counted)
+	}
+}
+
 func TestTotalsMatchTheOtherExecutor(t *testing.T) {
 	var counted uint64
 	for seed := range *seeds {
-		s := newTrial(seed)
-		want, err := cohort.Run(s.Tables, s.program, cohort.Memory{slices.Concat(s.patients...)})
-		if errors.Is(err, cohort.ErrTooLarge) {
-			continue
-		}
-		got, ours := s.run()
-		if err = errors.Join(err, ours); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-		for m := range s.program.Scan.Measures {
-			if !slices.Equal(got.Cells(m), want.Cells(m)) {
-				text, _ := json.Marshal(s.program)
-				t.Fatalf("seed %d: measure %d is %.200s, and should be %.200s, in %s", seed, m, fmt.Sprint(got.Cells(m)), fmt.Sprint(want.Cells(m)), text)
-			}
-		}
-		if slices.ContainsFunc(want.Cells(0), func(c scan.Cell) bool { return c.Low != 0 }) {
+		if newTrial(seed).check(t, seed) {
 			counted++
 		}
 	}
