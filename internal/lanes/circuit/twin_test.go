@@ -422,8 +422,10 @@ func TestHistogramsEqualPlainCounts(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if !slices.Equal(totals.Counts(0), want) || !slices.Equal(totals.Counts(0), want) {
-			t.Errorf("%+v with %s: wrong counts", c, k)
+		for reading := range 2 {
+			if !slices.Equal(totals.Counts(0), want) {
+				t.Errorf("%+v with %s: wrong counts in reading %d", c, k, reading)
+			}
 		}
 	}
 }
