@@ -37,5 +37,8 @@ The conditions still left out a `NOT EXISTS` or `MIN` over a join, an outer join
 have no end. So `gaps.go` notes what is left out and which stored columns it reads, and a key that reads one of those is refused. That also refuses some sound queries, such as a mean over months of a cohort
 with a count of visits in the year before. `SUM(n) / 12` runs. Of 750 random cohorts that were made to count their groups, 88 are now refused, so the floor in that test went from a tenth to a fifth.
 
+A second tester found three more that were neither modelled nor noted: `BOOL_AND` and `BOOL_OR`, a gap of 0 between days after `DISTINCT`, and more different values than a category has. Those are now conditions.
+So was, for a while, that a rank above 1 takes an earlier row. But a mean over 1,096 days of second visits was then too hard, and it differs by one day. That is a known issue.
+
 **Limits.** The conditions leave out an order's later keys, and the limits on a patient's rows. A group that only those rule out stays, as any empty group does.
 Bands of a difference of two columns with ten million values each are refused, unless `WHERE` tests that difference.

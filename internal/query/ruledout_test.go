@@ -98,7 +98,7 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 	t.Parallel()
 	const aged, covered = " FROM visits JOIN patients USING (patient_id)", " FROM visits JOIN enrolment USING (patient_id) WHERE day BETWEEN s AND COALESCE(e, '2026-12-31')"
 	const age, without = "EXTRACT(year FROM AGE(day, born))", " WHERE NOT EXISTS (SELECT 1 FROM visits w WHERE w.patient_id = v.patient_id AND "
-	const sinceFirst = "(day - first) / 100, COUNT(*) n FROM visits JOIN "
+	const sinceFirst, visitDays = "(day - first) / 100, COUNT(*) n FROM visits JOIN ", "(SELECT DISTINCT patient_id, day FROM visits) d"
 	const gaps, ofVisits = "gap / 100, COUNT(*) n FROM (SELECT ", " gap FROM visits) g WHERE gap IS NOT NULL GROUP BY 1"
 	for inner, want := range map[string]int{
 		"(day - born) / 3653, COUNT(*) n" + aged + " WHERE day >= born + 7306 GROUP BY 1":                                                                  9,
@@ -128,16 +128,21 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 		gaps + "day - MAX(day) OVER (PARTITION BY patient_id ORDER BY day ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING)" + ofVisits: 11,
 		gaps + "day - (SELECT MIN(day) FROM visits w WHERE w.patient_id = visits.patient_id)" + ofVisits:                        11,
 
-		sinceFirst + "(SELECT patient_id, MIN(day) first FROM visits GROUP BY 1) f USING (patient_id) GROUP BY 1":                                                         11,
-		sinceFirst + "(SELECT patient_id, MIN(day) first FROM visits WHERE region = 'n' GROUP BY 1) f USING (patient_id) GROUP BY 1":                                      21,
-		sinceFirst + "(SELECT DISTINCT ON (patient_id) patient_id, day first FROM visits ORDER BY patient_id, day) f USING (patient_id) GROUP BY 1":                       11,
-		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 1 GROUP BY 1": 11,
-		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 2 GROUP BY 1": 21,
-		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n') GROUP BY 1":                                                                                       1,
-		"region, COUNT(*) n FROM visits WHERE patient_id NOT IN (SELECT patient_id FROM visits WHERE region = 'n') GROUP BY 1":                                            1,
-		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n' AND w.cost > 500) GROUP BY 1":                                                                      2,
-		"date_trunc('month', day), region, COUNT(*) n FROM visits v" + without + "w.day BETWEEN v.day - 180 AND v.day - 1) GROUP BY 1, 2":                                 72,
-		"day, COUNT(*) n FROM visits v" + without + "w.day = v.day AND w.cost > v.cost) GROUP BY 1":                                                                       1096,
+		sinceFirst + "(SELECT patient_id, MIN(day) first FROM visits GROUP BY 1) f USING (patient_id) GROUP BY 1":                                                          11,
+		sinceFirst + "(SELECT patient_id, MIN(day) first FROM visits WHERE region = 'n' GROUP BY 1) f USING (patient_id) GROUP BY 1":                                       21,
+		sinceFirst + "(SELECT DISTINCT ON (patient_id) patient_id, day first FROM visits ORDER BY patient_id, day) f USING (patient_id) GROUP BY 1":                        11,
+		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 1 GROUP BY 1":  11,
+		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 2 GROUP BY 1":  21,
+		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n') GROUP BY 1":                                                                                        1,
+		"region, COUNT(*) n FROM visits WHERE patient_id NOT IN (SELECT patient_id FROM visits WHERE region = 'n') GROUP BY 1":                                             1,
+		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n' AND w.cost > 500) GROUP BY 1":                                                                       2,
+		"date_trunc('month', day), region, COUNT(*) n FROM visits v" + without + "w.day BETWEEN v.day - 180 AND v.day - 1) GROUP BY 1, 2":                                  72,
+		"region, COUNT(*) n FROM visits WHERE patient_id IN (SELECT patient_id FROM visits GROUP BY 1 HAVING BOOL_AND(region = 'n')) GROUP BY 1":                           1,
+		"region, COUNT(*) n FROM visits WHERE patient_id IN (SELECT patient_id FROM visits GROUP BY 1 HAVING NOT BOOL_OR(region = 'n')) GROUP BY 1":                        1,
+		"region, COUNT(*) n FROM visits WHERE patient_id IN (SELECT patient_id FROM visits GROUP BY 1 HAVING BOOL_OR(region = 'n')) GROUP BY 1":                            2,
+		"regions, COUNT(*) n FROM (SELECT COUNT(DISTINCT region) regions FROM visits GROUP BY patient_id) p GROUP BY 1":                                                    3,
+		"LEAST(gap, 5), COUNT(*) n FROM (SELECT day - LAG(day) OVER (PARTITION BY patient_id ORDER BY day) gap FROM " + visitDays + ") v WHERE gap IS NOT NULL GROUP BY 1": 5,
+		"day, COUNT(*) n FROM visits v" + without + "w.day = v.day AND w.cost > v.cost) GROUP BY 1":                                                                        1096,
 	} {
 		if got, _, err := groupsSeen(decades, since2024, "SELECT "+inner, Sampler); got != want {
 			t.Errorf("%s: got %d groups, want %d: %v", inner, got, want, err)
@@ -173,6 +178,14 @@ func TestAnOuterQueryCountsNoGroupThatAllOfAPatientsRowsCouldRuleOut(t *testing.
 			t.Errorf("%s: got %v", inner, err)
 		}
 	}
+}
+
+func TestKnownAnOuterQueryCountsTheDaysThatAreTooEarlyForARank(t *testing.T) {
+	const thirdDays = "SELECT day, COUNT(*) n FROM (SELECT day, DENSE_RANK() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) v WHERE r = 3 GROUP BY 1"
+	if got, _, err := groupsSeen(decades, day.Range{First: since2024.First, Last: since2024.First + 9}, thirdDays, Sampler); got != 10 {
+		t.Fatalf("the bug has gone, so take it out of the README's known issues: %d groups, %v", got, err)
+	}
+	t.Skip("KNOWN BUG: all ten days count, though the first two can be nobody's third")
 }
 
 func TestAnOuterQueryIsRefusedIfItCountsGroupsThatAreTooHardToRuleOut(t *testing.T) {

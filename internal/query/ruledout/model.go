@@ -311,6 +311,9 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 		} else if call.Text == "row_number" || call.Text == "rank" || call.Text == "dense_rank" {
 			r.banEarlier(c.Of.Inputs[0], call.Over.Partition, call.Over.Order, both(when, operator("<=", count, number(1))))
 		}
+		if counted := categoryCounted(call); counted != nil {
+			r.require(when, operator("<=", count, number(len(counted.Values))))
+		}
 		return count
 	case call.Text == "sum" || call.Text == "avg":
 		total := r.total(c)
@@ -342,13 +345,26 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	other := r.another(c, both(when, found))
 	value := other.of(call.Args[0])
 	if r.banBeyond(c, value, both(when, found)); c.Of.Op == tree.Window {
-		r.orderInWindow(call, other, both(when, found))
+		r.orderInWindow(c, other, both(when, found))
 	}
 	if len(call.Args) == 3 { // the default of LAG or LEAD
 		return &tree.Expr{Kind: syntax.Case, Args: []*tree.Expr{found, value, r.of(call.Args[2])}}
 	}
 	r.orderExtremes(c, value)
 	return ifExists(found, value)
+}
+
+// categoryCounted returns the category whose different values a call counts, or nil. The domain of such a count has room for values that are declared later.
+func categoryCounted(call *tree.Expr) *schema.Column {
+	if call.Clauses == nil || !call.Distinct {
+		return nil
+	}
+	if c := tree.ColumnOf(call.Args[0]); c != nil && c.Of.Op == tree.Table && c.Position >= tree.FirstDeclared {
+		if declared := &c.Of.Table.Columns[c.Position-tree.FirstDeclared]; declared.Type == schema.Category {
+			return declared
+		}
+	}
+	return nil
 }
 
 // orderExtremes says that a Group's MIN is at most its MAX, if it has both of one value.

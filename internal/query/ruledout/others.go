@@ -63,9 +63,9 @@ func (r *row) applyBans() {
 	}
 }
 
-// banBeyond says that no row of a group lies beyond its MIN or MAX.
+// banBeyond says that no row of a group lies beyond its MIN or MAX, which BOOL_AND and BOOL_OR are too.
 func (r *row) banBeyond(c *tree.Column, extreme, when *tree.Expr) {
-	order := map[string]string{"min": "<", "max": ">"}[c.Value.Text]
+	order := map[string]string{"min": "<", "bool_and": "<", "every": "<", "max": ">", "bool_or": ">"}[c.Value.Text]
 	if order == "" || r.around != nil {
 		return
 	}
@@ -112,8 +112,8 @@ func (r *row) banEarlier(input *tree.Relation, partition []*tree.Expr, order []s
 }
 
 // orderInWindow says on which side of this row lies the other, whose value a call gives. It goes by the first key of the order.
-func (r *row) orderInWindow(call *tree.Expr, other *row, when *tree.Expr) {
-	over := call.Over
+func (r *row) orderInWindow(c *tree.Column, other *row, when *tree.Expr) {
+	call, over := c.Value, c.Value.Over
 	isBefore := over.To <= 0 || call.Text == "first_value" && over.From <= 0
 	isAfter := over.From >= 0 || call.Text == "last_value" && over.To >= 0
 	if call.Text == "lag" || call.Text == "lead" {
@@ -127,7 +127,22 @@ func (r *row) orderInWindow(call *tree.Expr, other *row, when *tree.Expr) {
 	if isBefore != key.Descending {
 		wrongSide = ">"
 	}
+	if (call.Text == "lag" || call.Text == "lead") && (len(call.Args) == 1 || strings.Trim(call.Args[1].Text, "0") != "") && hasNoTies(c) {
+		wrongSide += "="
+	}
 	r.require(when, isNotTrue(operator(wrongSide, other.of(key.Expr), r.of(key.Expr))))
+}
+
+// hasNoTies reports whether a window's partition and the first key of its order tell all its rows apart, as they do after DISTINCT.
+func hasNoTies(c *tree.Column) bool {
+	over, input := c.Value.Over, c.Of.Inputs[0]
+	for input.Op == tree.Filter || input.Op == tree.Compute || input.Op == tree.Window {
+		input = input.Inputs[0]
+	}
+	return input.Op == tree.Group && !slices.ContainsFunc(input.Columns[:input.Keys], func(key *tree.Column) bool {
+		isKey := func(e *tree.Expr) bool { return tree.ColumnOf(e) == key }
+		return !isKey(over.Order[0].Expr) && !slices.ContainsFunc(over.Partition, isKey)
+	})
 }
 
 func allOf(tests []*tree.Expr) (all *tree.Expr) {
