@@ -482,6 +482,15 @@ func TestAQueryIsRefusedIfItCouldTellARealEndAfterANearMax(t *testing.T) {
 	}
 }
 
+func TestKnownASumWithTermsOfBothSignsTakesARealEndForAnOpenOne(t *testing.T) {
+	const sql = "SELECT COUNT(*) FROM (SELECT 1 FROM spans GROUP BY patient_id HAVING SUM(e - DATE '2030-01-01') > 0) t"
+	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+	if _, err := Prepare(must(Parse(sql)), openSpans, year, hugeRho); err != nil {
+		t.Fatalf("the bug has gone, so take it out of the README's known issues: %v", err)
+	}
+	t.Skip("KNOWN BUG: a member passes whose spans end in 2026 and really on 2030-12-31")
+}
+
 func TestATestOfAnEndThatNamesADateFromMaxOnIsRefused(t *testing.T) {
 	for _, test := range []string{"end_day = '2099-12-31'", "end_day <= '2028-06-30'", "end_day = '2028-06-30'", "COALESCE(end_day, '2099-12-31') < '2099-12-31'", "EXTRACT(year FROM end_day) = 2028"} {
 		if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM enrolment WHERE "+test)), members, memberDays, hugeRho); !strings.Contains(fmt.Sprint(err), "can't tell them apart") {
