@@ -31,6 +31,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Exact quotients within a patient](exact-quotients.md)
 - [The top ten of a large product of keys](large-products.md)
 - [A table of patients, and enrolment](patients-and-enrolment.md)
+- [The shape of a bucket's slabs](shapes.md)
 
 ## The ledger and the scheduler
 
@@ -55,6 +56,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Does the cluster still stop at ten million jobs?](long-history.md)
 - [Auditing a ledger that does not hold still](audit.md)
 - [Rotating the receipt key, and renewing certificates](key-rotation.md)
+- [Doubt never ends in a charge](doubt-never-charges.md)
+- [Storing large free answers](large-free-answers.md)
 
 ## The vault
 
@@ -68,6 +71,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Health and removals under steady loads](health-under-loads.md)
 - [Leads about the vault and membership](leads-about-the-vault.md), and [more](leads-vault.md)
 - [No allowance by default](default-allowance.md)
+- [With no allowance, a restore is a failover](exact-restores.md)
+- [A slow vault is not an outage](slow-vaults.md)
 
 ## Storing rows
 
@@ -84,6 +89,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Sizes that prove nothing](sizes-that-prove-nothing.md)
 - [Paying for every scan of a charge](repeated-scans.md)
 - [Reading only the days that a job pays for](reading-only-paid-days.md)
+- [Dropping the engine of day blocks, and splitting `column`](day-blocks-and-scan.md)
 
 ## Queries and scans
 
@@ -101,6 +107,10 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Running a patient's operators in a bounded time](patients-executor.md)
 - [An index by code](index-by-code.md)
 - [Scans of billions of rows, on many nodes](scans-at-scale.md)
+- [The top code of a span's end is infinity](open-ends.md)
+- [Tests of values that have no exact fraction](precise-tests.md)
+- [Which groups an outer query counts](ruled-out-groups.md)
+- [Can the planner stop forking for each sampler?](samplers.md)
 
 ## Loading
 
@@ -128,6 +138,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Keeping other rows out of what a token is told](what-a-token-is-told.md)
 - [Leads about loads](leads-loads.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
+- [Asking what rows mean, in place of guessing](asking-not-guessing.md)
+- [Whose patient IDs a sender uses](whose-ids.md)
 
 ## The cluster and its disks
 
@@ -153,6 +165,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Two losses that no node can repair](what-no-node-can-know.md)
 - [Running two releases, or refusing to](version-gate.md)
 - [Time to health after a restart](restart-time.md)
+- [A release runs only beside the one before it](one-release-beside.md)
 
 ## Load and faults
 
