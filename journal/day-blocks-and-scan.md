@@ -38,9 +38,10 @@ The rules of [the migration](migration.md) stay, with these changes.
 - **No copy is repaired, so none may be dropped.** This release vouches for no block, and a node of 0.5.0 then keeps its own. A removal asks who has each block, and
   refuses a node that may have the only copy.
 - **A damaged copy is found when it is asked for,** and stays until the migration ends. A file that is put back counts at once.
+- **A node of 0.5.0 removes none meanwhile.** Its check trusts the others' reports, in which this release counts no blocks. In a trial it removed the node with
+  the only copy of a day. So this release reports a fault of its rows to such a node, for as long as a dataset is on blocks.
 
-Still open: while some nodes run 0.5.0 and a dataset has not migrated, such a node may scan blocks for a job that this release priced for segments. And its
-check of a removal trusts reports in which this release counts no blocks. Both end with the upgrade.
+Still open: while some nodes run 0.5.0 and a dataset has not migrated, such a node may scan blocks for a job that this release priced for segments. That ends with the upgrade.
 
 ## Two prices that only looked right
 

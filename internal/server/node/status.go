@@ -65,7 +65,19 @@ type report struct {
 
 func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
-func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
+// seeksBlocks is the question of a node that finds out for itself who has the day blocks. Release 0.5.0 asks with no text.
+const seeksBlocks = "seeks blocks"
+
+// blocksFault keeps a node of release 0.5.0 from removing another while a dataset is on day blocks.
+// It would take this node's report to mean that this node has fetched its share of them.
+func blocksFault(view *catalog.View, question []byte) string {
+	if string(question) == seeksBlocks || !slices.ContainsFunc(view.Datasets(), (*catalog.Dataset).KeepsBlocks) {
+		return ""
+	}
+	return "it is upgraded, and copies none of a dataset that has yet to move to the new format; ask an upgraded node"
+}
+
+func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byte) ([]byte, error) {
 	_, wasUnready := n.Readiness() // the list of replicas is whole only if the node was ready before and after it
 	blocks, view := n.rowsStatus(), n.catalog.View()
 	r := report{ConfigDir: n.configDir, BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
@@ -85,7 +97,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	r.Disk, r.Ended, r.CatalogEpoch = n.host.Disk(), n.host.Ended(), view.EpochOf(catalog.Group)
 	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
 	r.Answers, r.LostDays, r.RowsWhole = n.reportAnswers(), blocks.Lost, blocks.Whole
-	if r.AwaitsMerge = blocks.AwaitsMerge; blocks.Fault != nil {
+	if r.AwaitsMerge, r.RowsFault = blocks.AwaitsMerge, blocksFault(view, question); blocks.Fault != nil {
 		r.RowsFault = diskFault(blocks.Fault)
 	}
 	r.MostCells = scanning.MostCells(n.admission)
@@ -108,7 +120,7 @@ func (n *node) gather(ctx context.Context, view *catalog.View) []report {
 	var calls sync.WaitGroup
 	for id := range view.Peers() {
 		calls.Go(func() {
-			if reply, err := n.transport.Call(ctx, id, transport.Status, nil); err == nil {
+			if reply, err := n.transport.Call(ctx, id, transport.Status, []byte(seeksBlocks)); err == nil {
 				_ = json.Unmarshal(reply, &reports[id-1])
 			}
 		})
