@@ -140,7 +140,7 @@ func (c *compiler) firstRow(in relation, order []key) relation {
 			least = c.b.First(mask, bits)
 		}
 		mask = c.b.And(mask, c.b.Equal(bits, least))
-		return integer.FromSortKey(least, k.Int, k.descending, k.nullsLast)
+		return c.FromSortKey(least, k.Int, k.descending, k.nullsLast)
 	})
 	return relation{mask: c.b.Any(in.mask), whole: in.whole, most: 1, columns: each(in.columns, func(x integer.Int) integer.Int {
 		if at := slices.IndexFunc(keys, func(k key) bool { return sameWires(k.Int, x) }); at >= 0 {

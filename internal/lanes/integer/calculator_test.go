@@ -140,8 +140,13 @@ func TestClampAndChoose(t *testing.T) {
 func TestSortKeysOrderAndGoBack(t *testing.T) {
 	for seed := range *seeds / 10 {
 		s, back := newRig(seed), newRig(seed)
-		s.edgyColumn(s.edgyRange(60))
-		back.edgyColumn(back.edgyRange(60))
+		for _, each := range []*rig{s, back} {
+			if seed&4 == 0 {
+				each.edgyColumn(each.edgyRange(60))
+			} else {
+				each.storedColumn(1+max(0, each.edge(31)), each.edge(8))
+			}
+		}
 		descending, nullsLast := seed&1 == 1, seed&2 == 2
 		keys := s.read(t, s.c.SortKey(s.columns[0], descending, nullsLast))[0]
 		for i := range len(keys) * len(keys) {
@@ -154,7 +159,7 @@ func TestSortKeysOrderAndGoBack(t *testing.T) {
 				t.Fatalf("seed %d: the keys of %d and %d compare as %d", seed, x, y, got)
 			}
 		}
-		x := integer.FromSortKey(back.c.SortKey(back.columns[0], descending, nullsLast), back.columns[0], descending, nullsLast)
+		x := back.c.FromSortKey(back.c.SortKey(back.columns[0], descending, nullsLast), back.columns[0], descending, nullsLast)
 		back.expect(t, x, func(row []int64) int64 { return row[0] }, describe(seed, "a key undone"))
 	}
 }
@@ -165,6 +170,10 @@ func TestWhatCostsNothing(t *testing.T) {
 	later := s.c.Eval(cohort.Apply(cohort.Subtract, cohort.Apply(cohort.Add, cohort.At(0), cohort.Number(30)), cohort.Number(7)), s.columns)
 	if !later.Bits.Same(s.columns[0].Bits) || later.Least != 17190 || later.Nullable() {
 		t.Errorf("adding constants gave %+v", later)
+	}
+	numbers := s.b.Input(9, rigRows, 17)
+	if key := s.c.SortKey(s.c.Read(integer.Stored(numbers, 99_901, 99_901)), false, false); !key.Same(numbers) {
+		t.Error("a stored column is not its own key")
 	}
 	if passes := s.c.Test(cohort.Apply(cohort.Less, cohort.Number(17166), cohort.At(0)), s.columns); !passes.Same(circuit.Yes) {
 		t.Error("a test that the range settles has gates")

@@ -29,7 +29,10 @@ func Stored(numbers circuit.Value, size, most int64) Code {
 // Read returns what a cohort.Read yields for a stored column: its code, or NULL, or Size for a code that was declared later.
 func (c *Calculator) Read(code Code) Int {
 	x := c.Clamp(c.narrowed(code.number, 0, max(0, code.number.Most)), 0, code.size)
-	x.Null = c.isNull(code)
+	if x.Null = c.isNull(code); code.stored && x.origin != nil {
+		marked := *x.origin
+		marked.null, x.origin = x.Null, &marked
+	}
 	return x
 }
 

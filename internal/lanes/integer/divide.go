@@ -57,7 +57,9 @@ func (c *Calculator) divideByConstant(kind cohort.Kind, x sum, divisor int64) su
 func (c *Calculator) floorDivide(x sum, divisor int64) (quotient, remainder sum) {
 	floor := func(n int64) int64 { return (n - (n%divisor+divisor)%divisor) / divisor }
 	least, most := floor(x.least), floor(x.most)
-	if least == most {
+	if divisor == 1 {
+		return x, sumOf(Constant(0))
+	} else if least == most {
 		return sumOf(Constant(least)), x.plus(-least * divisor)
 	}
 	// The divisor's factors of two only move bits.

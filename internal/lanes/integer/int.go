@@ -24,6 +24,16 @@ type Int struct {
 type origin struct {
 	bits, before circuit.Value
 	added        int64
+	null         circuit.Value // has no bits, unless before is a stored column's value numbers. It then marks their zeros.
+}
+
+// Unshifted returns the same number in bits to which no constant has been added, if x has such. Their range may be wider.
+func (x Int) Unshifted() Int {
+	o := x.origin
+	if o == nil || !x.Bits.Same(o.bits) || o.added > 0 {
+		return x
+	}
+	return Int{Bits: o.before.Bits(0, Width(x.Least+o.added, x.Most)), Null: x.Null, Least: x.Least + o.added, Most: x.Most}
 }
 
 // Width returns the bits of an Int with some range.
@@ -157,36 +167,6 @@ func (c *Calculator) Clamp(x Int, least, most int64) Int {
 		clamped.Bits = c.b.Choose(above, circuit.Number(uint64(most-least)), clamped.Bits)
 	}
 	return clamped
-}
-
-// SortKey returns an unsigned value whose ascending order is the asked order of x. Equal numbers have equal keys,
-// and so have all NULLs. The key is x's bits, with one more on top if x can be NULL.
-func (c *Calculator) SortKey(x Int, descending, nullsLast bool) circuit.Value {
-	key, top := x.Bits, x.Null
-	if descending {
-		key = key.Not()
-	}
-	if !x.Nullable() {
-		return key
-	}
-	if !nullsLast {
-		top = top.Not()
-	}
-	return circuit.Join(c.b.Mask(x.Null.Not(), key), top)
-}
-
-// FromSortKey undoes SortKey at no cost, for a key that was made from x and whose rows may have moved since.
-func FromSortKey(key circuit.Value, x Int, descending, nullsLast bool) Int {
-	width := x.Bits.Width()
-	if x.Bits = key.Bits(0, width); descending {
-		x.Bits = x.Bits.Not()
-	}
-	if !x.Nullable() {
-		x.Null = circuit.No
-	} else if x.Null = key.Bit(width); !nullsLast {
-		x.Null = x.Null.Not()
-	}
-	return x
 }
 
 // either is the Or of two masks. It saves the builder's time in the usual case, in which nothing is NULL.

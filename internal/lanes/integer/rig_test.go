@@ -79,6 +79,18 @@ func (s *rig) edgyColumn(r cohort.Range) {
 	})
 }
 
+// storedColumn adds one that is read from value numbers, plus a constant.
+func (s *rig) storedColumn(size, plus int64) {
+	s.edgyColumn(cohort.Range{Most: size})
+	last := len(s.columns) - 1
+	s.columns[last] = s.c.Read(integer.Stored(s.columns[last].Bits, size, size)).Plus(plus)
+	for _, row := range s.slots {
+		if row[last] += plus - 1; row[last] < plus {
+			row[last] = cohort.Null
+		}
+	}
+}
+
 // edge draws a number of at most so many bits, often beside a power of two.
 func (s *rig) edge(mostBits int) int64 {
 	power := int64(1) << s.IntN(mostBits+1)

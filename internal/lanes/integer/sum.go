@@ -110,11 +110,30 @@ func (c *Calculator) Square(x circuit.Value) circuit.Value {
 
 // settle records a sum's gates.
 func (c *Calculator) settle(s sum) Int {
+	s = c.shifted(s)
 	x := Int{Bits: c.addUp(s.terms, s.constant-s.least, Width(s.least, s.most)), Null: s.null, Least: s.least, Most: s.most}
 	if s.isShifted() && s.constant != s.least && s.least < s.most {
-		x.origin = &origin{x.Bits, s.terms[0].bits, s.constant - s.least}
+		x.origin = &origin{bits: x.Bits, before: s.terms[0].bits, added: s.constant - s.least}
 	}
 	return x
+}
+
+// shifted makes one value of the difference of two with many rows, such as the days between two events. The constant
+// stays apart, because adding it would take a second adder, which a test or a table can do without.
+func (c *Calculator) shifted(s sum) sum {
+	if len(s.terms) != 2 {
+		return s
+	}
+	x, y := s.terms[0], s.terms[1]
+	if x.factor < 0 {
+		x, y = y, x
+	}
+	width := max(x.bits.Width(), y.bits.Width()) + 1
+	if x.factor != 1 || y.factor != -1 || x.bits.Rows() == 1 || y.bits.Rows() == 1 || width >= Width(0, cohort.MaxValue) {
+		return s
+	}
+	s.terms, s.constant = []term{{c.b.Add(x.bits, y.bits.Not(), width), 1}}, s.constant-(1<<y.bits.Width()-1)
+	return s
 }
 
 // addUp returns a constant plus some terms, modulo 2 to the width.
@@ -221,6 +240,10 @@ func (c *Calculator) within(s sum, low, high int64) circuit.Value {
 		return c.withinBits(s, low, high)
 	case low == high:
 		return c.isZero(s.plus(-low))
+	case low > s.least && high < s.most:
+		if s = c.shifted(s); s.isShifted() {
+			return c.withinBits(s, low, high)
+		}
 	}
 	return c.b.AndNot(c.isNegative(s.plus(-min(high, s.most)-1)), c.isNegative(s.plus(-max(low, s.least))))
 }

@@ -91,7 +91,7 @@ func newTable(all []cohort.Span, name tableName) *table {
 func (c *Calculator) look(source any, x sum, spans func() []cohort.Span) Int {
 	var argument circuit.Value
 	base := x.least
-	if x.isShifted() && x.terms[0].bits.Width() <= Width(x.least, x.most)+1 {
+	if x = c.shifted(x); x.isShifted() && x.terms[0].bits.Width() <= Width(x.least, x.most)+1 {
 		argument, base = x.terms[0].bits, x.constant
 	} else {
 		argument = c.settle(x).Bits

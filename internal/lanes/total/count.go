@@ -2,6 +2,7 @@ package total
 
 import (
 	"math/bits"
+	"slices"
 
 	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/integer"
@@ -35,7 +36,9 @@ func (k *counting) count() {
 		if k.mostInGroup() > 1 {
 			least, method = least+circuit.SortGates(slots, k.key.Width(), width), k.withoutRepeats
 		}
-		consider(int64(slots)*int64(k.cells)*int64(width)+circuit.HistogramGates(1, k.cells, width), k.marked)
+		if k.cells < veryManyCells { // since each cell takes time to record too
+			consider(int64(slots)*int64(k.cells)*int64(width)+circuit.HistogramGates(1, k.cells, width), k.marked)
+		}
 	}
 	if slots > 1 {
 		consider(k.foldingGates(), k.folded)
@@ -125,13 +128,52 @@ func sumWidth(width, rows int) int {
 
 // marked counts patients by giving each a bit for each cell, at one gate a cell and slot.
 func (k *counting) marked() {
-	b, low := k.b, k.key.Width()/2
-	lows := b.OneHot(circuit.Yes, k.key.Bits(0, low), 1<<low)
+	b := k.b
+	key, places := k.sideBySide()
+	low := key.Width() / 2
+	lows := b.OneHot(circuit.Yes, key.Bits(0, low), 1<<low)
 	for i, passes := range k.amounts {
-		highs := b.OneHot(b.And(k.mask, passes), k.key.Bits(low, k.key.Width()), (k.cells-1)>>low+1)
-		b.Count(k.number(tally{k.firstCell, k.cells, []part{{k.measures[i], 1}}, true}), b.AnyPairs(highs, lows).Bits(0, k.cells), circuit.Yes)
+		highs := b.OneHot(b.And(k.mask, passes), key.Bits(low, key.Width()), slices.Max(places)>>low+1)
+		reached := make([]circuit.Value, k.cells)
+		for cell, place := range places {
+			if reached[cell] = circuit.No; place >= 0 {
+				reached[cell] = b.AnyPairs(highs.Bit(place>>low), lows.Bit(place%(1<<low)))
+			}
+		}
+		b.Count(k.number(tally{k.firstCell, k.cells, []part{{k.measures[i], 1}}, true}), circuit.Join(reached...), circuit.Yes)
 	}
 }
+
+// sideBySide returns a key that takes no adder: the bits of the group's digits, joined. It also returns
+// each cell's number in that key, or −1 if no row can be in the cell.
+func (k *counting) sideBySide() (key circuit.Value, places []int) {
+	key, places = circuit.Zero, make([]int, k.cells)
+	stride := 1
+	for i, digit := range slices.Backward(k.digits) {
+		if unshifted := digit.Unshifted(); unshifted.Bits.Width() <= digit.Bits.Width()+1 {
+			digit = unshifted
+		}
+		radix := k.program.Scan.Keys[i].Groups
+		for cell, place := range places {
+			if group := int64((k.firstCell + cell) / stride % radix); place < 0 || group < digit.Least || group > digit.Most {
+				places[cell] = -1
+			} else {
+				places[cell] |= int(group-digit.Least) << key.Width()
+			}
+		}
+		key, stride = circuit.Join(key, digit.Bits), stride*radix
+	}
+	if key.Width() <= k.key.Width()+mostSpareBits && slices.Max(places) >= 0 {
+		return key, places
+	}
+	for cell := range places {
+		places[cell] = cell
+	}
+	return k.key, places
+}
+
+// mostSpareBits bounds how much wider a key may get to save an adder. Every two bits double its decoding.
+const mostSpareBits = 2
 
 // withoutRepeats counts patients by putting each lane's rows of a cell side by side, and counting only the first.
 func (k *counting) withoutRepeats() {

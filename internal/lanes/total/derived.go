@@ -33,7 +33,8 @@ type derived struct {
 	b      *circuit.Builder
 	day    integer.Int   // less the scan's first
 	values []integer.Int // of the program's Columns, clamped unless they are Listed
-	group  integer.Int   // never NULL
+	digits []integer.Int // the group by each key
+	group  integer.Int   // which those digits make. None of them is NULL in a real row.
 }
 
 // Add records the gates that add some rows to the plan's totals. The Calculator's Err tells whether a number was too large.
@@ -49,7 +50,9 @@ func (p *Plan) Add(c *integer.Calculator, rows Rows) {
 	d.keep(c.Filter(p.program.Scan.Where, d.code))
 	d.group = integer.Constant(0)
 	for i := range p.program.Scan.Keys {
-		d.group = d.withDigit(d.group, &p.program.Scan.Keys[i])
+		key := &p.program.Scan.Keys[i]
+		d.digits = append(d.digits, c.Key(key, d.code))
+		d.group = d.withDigit(d.group, d.digits[i], key.Groups)
 	}
 	d.group = d.known(d.group)
 	d.limit()
@@ -86,10 +89,10 @@ func (d *derived) known(x integer.Int) integer.Int {
 	return x
 }
 
-// withDigit returns the number whose digits are those of an earlier number, and then a key's group.
-func (d *derived) withDigit(earlier integer.Int, k *scan.Key) integer.Int {
-	shifted := cohort.Apply(cohort.Multiply, cohort.At(0), cohort.Number(int64(k.Groups)))
-	return d.c.Eval(cohort.Apply(cohort.Add, shifted, cohort.At(1)), []integer.Int{earlier, d.c.Key(k, d.code)})
+// withDigit returns the number whose digits are those of an earlier number, and then one more.
+func (d *derived) withDigit(earlier, digit integer.Int, radix int) integer.Int {
+	shifted := cohort.Apply(cohort.Multiply, cohort.At(0), cohort.Number(int64(radix)))
+	return d.c.Eval(cohort.Apply(cohort.Add, shifted, cohort.At(1)), []integer.Int{earlier, digit})
 }
 
 // mostAlike bounds a lane's real rows that agree on some expressions.

@@ -31,7 +31,8 @@ func (d *derived) measure() {
 	for _, batch := range d.batches() {
 		cell, cells, reached := d.group, int64(d.result.Groups), d.mostGroups()
 		if batch.bins != nil {
-			cell, cells, reached = d.withDigit(cell, batch.bins), cells*int64(batch.bins.Groups), reached*batch.bins.Groups
+			bins := batch.bins.Groups
+			cell, cells, reached = d.withDigit(cell, d.c.Key(batch.bins, d.code), bins), cells*int64(bins), reached*bins
 		}
 		if cells >= manyCells && 2*(cell.Most-cell.Least) >= cells {
 			cell = d.c.Fit(cell, 0, cells-1)
