@@ -164,6 +164,15 @@ func TestSortKeysOrderAndGoBack(t *testing.T) {
 	}
 }
 
+func TestReplacedBitsForgetTheirOrigin(t *testing.T) {
+	s := newRig(0)
+	s.storedColumn(100, 0)
+	s.edgyColumn(cohort.Range{Most: 99, Nullable: true})
+	x := s.columns[0]
+	x.Bits, x.Null = s.columns[1].Bits, s.columns[1].Null
+	s.expect(t, s.c.Apply(cohort.Add, x.Unshifted(), s.c.Apply(cohort.Multiply, x, integer.Constant(0))), func(row []int64) int64 { return row[1] }, describe(0, "replaced bits"))
+}
+
 func TestWhatCostsNothing(t *testing.T) {
 	s := newRig(0)
 	s.edgyColumn(cohort.Range{Least: 17167, Most: 20818})

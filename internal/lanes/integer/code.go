@@ -53,43 +53,65 @@ func (c *Calculator) declared(code Code) sum {
 func (c *Calculator) Declared(code Code) Int { return c.settle(c.declared(code)) }
 
 // Filter is whether a row passes a checked filter, as one bit. Nil passes every row.
+// A stored code that was declared after the program's revision passes neither a test of its column nor that test's negation.
 func (c *Calculator) Filter(f *scan.Filter, column func(position int) Code) circuit.Value {
-	return (&filtering{Calculator: c, column: column}).filter(f)
+	return (&filtering{Calculator: c, column: column}).filter(f, false)
 }
 
 type filtering struct {
 	*Calculator
 	column func(position int) Code
-	done   map[*scan.Filter]circuit.Value // of the filters with children, since parents may share them
+	done   map[placedFilter]circuit.Value // of the filters with children, since parents may share them
 }
 
-func (c *filtering) filter(f *scan.Filter) circuit.Value {
+// A placedFilter is a filter, and whether an odd number of negations lie above it.
+type placedFilter struct {
+	*scan.Filter
+	negated bool
+}
+
+func (c *filtering) filter(f *scan.Filter, negated bool) circuit.Value {
 	switch {
 	case f == nil:
 		return circuit.Yes
 	case f.Op == scan.OpIn:
-		return c.in(f, c.column(f.Column))
+		return c.orLater(c.in(f, c.column(f.Column)), f.Column, negated)
 	case f.Op == scan.OpAtMost:
-		return c.atMost(f)
+		passes := c.atMost(f)
+		for _, t := range f.Terms {
+			passes = c.orLater(passes, t.Column, negated)
+		}
+		return passes
 	case f.Op == scan.OpNot:
-		return c.filter(f.Children[0]).Not()
+		return c.filter(f.Children[0], !negated).Not()
 	case f.Op == scan.OpTrue || f.Op == scan.OpFalse || len(f.Children) == 0:
 		return bitOf(f.Op == scan.OpTrue || f.Op == scan.OpAnd)
 	}
-	if passes, found := c.done[f]; found {
+	placed := placedFilter{f, negated}
+	if passes, found := c.done[placed]; found {
 		return passes
 	} else if c.done == nil {
-		c.done = map[*scan.Filter]circuit.Value{}
+		c.done = map[placedFilter]circuit.Value{}
 	}
 	children, join := make([]circuit.Value, len(f.Children)), c.b.Or
 	for i, child := range f.Children {
-		children[i] = c.filter(child)
+		children[i] = c.filter(child, negated)
 	}
 	if f.Op == scan.OpAnd {
 		join = c.b.And
 	}
-	c.done[f] = join(children[0], children[1:]...)
-	return c.done[f]
+	c.done[placed] = join(children[0], children[1:]...)
+	return c.done[placed]
+}
+
+// orLater makes a test that will be negated true for the stored codes that were declared later.
+func (c *filtering) orLater(passes circuit.Value, position int, negated bool) circuit.Value {
+	if !negated {
+		return passes
+	} else if code := c.column(position); code.stored {
+		return c.either(passes, c.Within(code.number, code.size, cohort.MaxValue))
+	}
+	return passes
 }
 
 // codeTable names a table that was made from a filter or a key, for one kind of Code.
@@ -129,7 +151,7 @@ func (c *Calculator) Key(k *scan.Key, column func(position int) Code) Int {
 	if len(k.Cases) > 0 {
 		filters := &filtering{Calculator: c, column: column}
 		for _, arm := range k.Cases {
-			tests, arms = append(tests, filters.filter(arm.When)), append(arms, Constant(int64(arm.Group)))
+			tests, arms = append(tests, filters.filter(arm.When, false)), append(arms, Constant(int64(arm.Group)))
 		}
 		return c.firstOf(tests, append(arms, Constant(cohort.Null)))
 	}

@@ -51,8 +51,18 @@ func (s *table) naiveCode(row []int64, position int) (code int64, declared bool)
 	return code, true
 }
 
-func (s *table) passes(f *scan.Filter, row []int64) bool {
-	passes := func(child *scan.Filter) bool { return s.passes(child, row) }
+func (s *table) passes(f *scan.Filter, row []int64) bool { return s.holds(f, row, false) }
+
+// holds takes a test of a stored code that was declared later to be true just if it will be negated.
+func (s *table) holds(f *scan.Filter, row []int64, negated bool) bool {
+	passes := func(child *scan.Filter) bool { return s.holds(child, row, negated != (f.Op == scan.OpNot)) }
+	isLater := func(t scan.Term) bool {
+		code, _ := s.naiveCode(row, t.Column)
+		return code < 0 && s.stored[t.Column-scan.DayColumn]
+	}
+	if f.Op == scan.OpIn && isLater(scan.Term{Column: f.Column}) || slices.ContainsFunc(f.Terms, isLater) {
+		return negated
+	}
 	switch f.Op {
 	case scan.OpIn:
 		code, _ := s.naiveCode(row, f.Column)
@@ -98,6 +108,9 @@ func TestFilters(t *testing.T) {
 				position := s.IntN(4)
 				return scan.Term{Column: position + scan.DayColumn, Factor: cohorttest.OneOf(s.Maker, s.edge(60), 1<<61-1, 1-1<<61) / s.sizes[position]}
 			})...)
+		}
+		if seed%5 == 0 { // one child, with and without a negation
+			f = &scan.Filter{Op: scan.OpOr, Children: []*scan.Filter{f, {Op: scan.OpNot, Children: []*scan.Filter{f}}}}
 		}
 		s.expect(t, integer.FromBit(s.c.Filter(f, s.code)), func(row []int64) int64 { return truth(s.passes(f, row)) }, describe(seed, f))
 	}

@@ -246,6 +246,29 @@ func TestAMillionCells(t *testing.T) {
 	}
 }
 
+// These programs take the methods that random ones seldom reach.
+func TestRareMethods(t *testing.T) {
+	column := func(position int) cohort.Column { return cohort.Column{Value: cohort.At(position), Size: 9000} }
+	for name, p := range map[string]cohort.Program{
+		"a sort within days": {
+			Day: cohort.At(0), Columns: []cohort.Column{column(1), column(2)}, Limits: cohort.Limits{RowsPerDay: 1},
+			Scan: &scan.Scan{Days: cohorttest.Days, Measures: []scan.Measure{{Kind: scan.Sum}, {Kind: scan.Sum, Column: 1}}},
+		},
+		"patients in too many groups to mark": {
+			Columns: []cohort.Column{{Value: cohort.Apply(cohort.Multiply, cohort.At(0), cohort.Number(449)), Size: 9000}},
+			Scan:    &scan.Scan{Days: cohorttest.Days, Keys: []scan.Key{{Groups: 9000}}, Measures: []scan.Measure{{Kind: scan.Distinct}}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds / 8 {
+				s := newTrial(seed)
+				p.Root, s.program = s.program.Root, &p
+				s.check(t, seed)
+			}
+		})
+	}
+}
+
 func TestTotalsMatchTheOtherExecutor(t *testing.T) {
 	var counted uint64
 	for seed := range *seeds {
