@@ -48,6 +48,28 @@ func TestASliceNeverKeepsAJobFromRunning(t *testing.T) {
 	}
 }
 
+func TestASliceNeverMakesAJobWaitLonger(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	c.Run("dataset", "create", c.file("name: clinic\ncap: {rho: 24}\nunit: {column: id, days_per_year: 24}\ntables:\n"+
+		"  visits: {day: {column: date}, rows_per_day: 4, columns: {code: {type: integer, min: 0, max: 999}}}\n"))
+	c.Run("dataset", "policy", "clinic", "--policy", "dpf-t", "--parameter", "1000")
+	days := day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2024, 1, 1)}
+	c.Run(c.load("id,date,code\nP01,2024-01-01,7\n", days)...)
+	request := client.JobRequest{SQL: "SELECT COUNT(DISTINCT id) FROM visits WHERE code = 7", From: days.First, To: days.Last, Error: "10"}
+	locked := quoteOf(t, c.Admin, request)
+	if locked.RunsNow || locked.Price.Slice != nil {
+		t.Errorf("while the day is locked: got %+v", locked)
+	}
+	c.Run("dataset", "policy", "clinic", "--unlock", "immediate")
+	clustertest.Await(t, func() error {
+		if open := quoteOf(t, c.Admin, request); !open.RunsNow || open.Price.Slice == nil {
+			return fmt.Errorf("once it is open: got %+v", open)
+		}
+		return nil
+	})
+}
+
 func TestAPriceAndTheBudgetShowOneShare(t *testing.T) {
 	t.Parallel()
 	cluster, days := start(t, 1, 1, schema.Immediate)

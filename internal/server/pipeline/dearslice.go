@@ -33,7 +33,7 @@ func (s *Service) dropSliceThatHinders(ctx context.Context, user *catalog.User, 
 	return sliced, nil
 }
 
-// runsSooner reports whether one claim runs now and the other does not, or may wait where the other is refused.
+// runsSooner reports whether one claim runs now and the other does not, may wait where the other is refused, or needs fewer unlock steps.
 func runsSooner(one, other *budget.Verdict) bool {
-	return one == nil && other != nil || !one.Final() && other.Final()
+	return other != nil && !one.Final() && (one == nil || other.Final() || one.Steps < other.Steps)
 }
