@@ -20,7 +20,7 @@ Nothing is promised for one year cut out of a longer history. The code is `inter
 Class *c* had 12 × 1.5^*c* × *w* slots in a table. A binary tree of 20 levels counted the patients in each class or above, and up to 16 cuts each counted them afresh. A class cost 1% of ρ for each further year that it takes to reach,
 and the first 16 cost 1/16% more. So a patient of *y* years lost at most 2% × *y* of ρ.
 
-That sum is right for a whole patient under a schema that never changes. The least years must be taken over all tables and with the burst, and must not be rounded up, or the first class takes a whole year's part. The rest did not hold:
+That sum is right for a whole patient under a schema that never changes. The least years must be taken over all tables and with the burst, and must not be rounded up, or the first class takes a whole year's part. The rest did not hold. The percentages are by calculation.
 
 | Fault | What it does | Mend |
 |---|---|---|
@@ -104,7 +104,7 @@ The package can't enforce these. The first three are the open faults.
 ## The model
 
 `loss_test.go` runs the real counter through two neighbouring histories. It knows only each published count's exact part, and which draws are added to it. It solves for the draws that would give the neighbour the same outputs,
-and sums the Rényi divergence of each term by term, at the order of (10, 10⁻⁷). It tries all 6,561 histories of four events of nine kinds, 300 random ones, and five long ones that are worst for some part of the price.
+and sums the Rényi divergence of each term by term, at the order of (10, 10⁻⁷). It tries all 6,561 histories of four events of nine kinds, 300 random ones, and six long ones that are worst for some part of the price.
 
 | Neighbours | The greatest loss, as a part of the reserve |
 |---|---|
@@ -113,7 +113,7 @@ and sums the Rényi divergence of each term by term, at the order of (10, 10⁻�
 | One patient-day | 0.700 |
 
 It catches twelve planted mistakes, among them the first six faults above, apart from the rollback, which has a test of its own. Random histories missed one: that a patient-day can also take from a count.
-It shows only if the day moves each class across the first steps after a cut. Other tests check the tree's parts up to step 2⁴⁰, the variance of real draws, and the sum of the chances of failure. The model has no ledger, clock or processor.
+It shows only if the day moves each class across the first steps after a cut. Other tests check the tree's parts up to step 2⁴⁰, the variance of real draws, and the sum of the chances of failure. The model has no ledger, clock or processor, and no reclaims or merged IDs.
 
 ## Padding
 
@@ -131,7 +131,7 @@ Each cell is after one load, and then after 3,650. I generated 100,000 patients,
 | A reserve of 1% | 19.8; 49 | 3.45; 6.4 | 1.99; 2.58 | 1.79; 2.03 |
 | A reserve of 4% | 19.4; 29 | 3.42; 4.3 | 1.96; 2.18 | 1.78; 1.87 |
 | *s* left at `rows_per_day` | 20.6; 34 | 4.53; 6.0 | 3.18; 3.50 | 3.00; 3.14 |
-| With at most 50, 30 and 150 rows a year, which drops 0.3% or more | 3.9; 12 | 1.84; 2.7 | 1.65; 1.83 | 1.63; 1.71 |
+| With at most 500, 300 and 1,500 rows in the ten years, which drops 0.3% | 3.9; 12 | 1.84; 2.7 | 1.65; 1.83 | 1.63; 1.71 |
 | **Chosen** | **19.7; 36** | **3.43; 5.1** | **1.97; 2.33** | **1.79; 1.93** |
 | In millions of slots | 9.9; 18 | 17; 25 | 49; 58 | 107; 116 |
 | At step 4,095, which adds up the most nodes | 51 | 6.6 | 2.62 | 2.05 |
@@ -165,7 +165,7 @@ This goes after "Sizes" in `docs/privacy.md`. "Many jobs" then says "less the re
 >    so the budgets of all classes that a patient reaches add up to at most *k*.
 > 2. At each load, a bucket counts the patients who first reach each class. It adds those counts up in binary trees, each twice as long as the last, with discrete Gaussian noise on every node. The nodes that have any one load
 >    take 3/4 of the class's budget. A cut counts everybody again, and all cuts together take under 1/4.
-> 3. So does a bucket that has lost every copy of this record. All such later starts share a sixteenth of the budget, and the first has the rest.
+> 3. A bucket that has lost every copy of this record starts again. All such later starts share a sixteenth of the budget, and the first has the rest.
 > 4. The shape has room for each noisy count and a margin. If that is ever too little, it gets room for the exact count. The chance of that is under 3 × 10⁻¹⁴ in a patient's life, and adds to δ.
 >
 > Under a cap for one patient-day, one day can move a patient from some counts to others in every class. So each class has a budget of 1/52 of a reserve.

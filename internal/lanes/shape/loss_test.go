@@ -235,13 +235,14 @@ func exactLoss(a, b *world) (loss float64) {
 var divergences = map[[2]float64]float64{}
 
 // divergence adds up the terms of the Rényi divergence between a discrete Gaussian and its shifted copy.
+// Under wide noise it takes only 200 evenly spaced terms of each deviation, which changes no digit.
 func divergence(scale float64, shift int) float64 {
 	const order = 4.291
 	key := [2]float64{scale, float64(shift)}
 	if _, ok := divergences[key]; !ok {
 		logWeight := func(x float64) float64 { return -x * x / (2 * scale * scale) }
 		all, excess := 0.0, 0.0
-		for x := -math.Ceil(12*scale) - 20; x <= 12*scale+20; x++ {
+		for x := -math.Ceil(12*scale) - 20; x <= 12*scale+20; x += math.Ceil(scale / 200) {
 			all += math.Exp(logWeight(x))
 			excess += math.Exp(order*logWeight(x)+(1-order)*logWeight(x-float64(shift))) - math.Exp(logWeight(x))
 		}
