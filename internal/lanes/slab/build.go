@@ -3,7 +3,6 @@ package slab
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"ration/internal/cohort"
@@ -21,7 +20,7 @@ func Build(l *Layout, source Source, counts Counts, tiers shape.Shape, seed [32]
 	if err != nil {
 		return nil, err
 	}
-	slabs, random := newSlabs(l, tiers), rand.NewChaCha8(seed)
+	slabs, random := newSlabs(l, tiers), newFiller(seed)
 	var rows packedRows
 	for table := range l.Tables {
 		if err := rows.read(l, table, source, counts); err != nil {

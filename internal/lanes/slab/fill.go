@@ -1,10 +1,6 @@
 package slab
 
-import (
-	"math/rand/v2"
-
-	"ration/internal/lanes/circuit"
-)
+import "ration/internal/lanes/circuit"
 
 // A lane is what one patient, or nobody, puts into a table's slots.
 type lane struct {
@@ -15,7 +11,7 @@ type lane struct {
 }
 
 // fill writes the table's planes of one slab, which has these patients in its first lanes.
-func (p *packedRows) fill(slab Slab, patients []uint32, random *rand.ChaCha8) {
+func (p *packedRows) fill(slab Slab, patients []uint32, random *filler) {
 	height, isReal := slab.Heights[p.table], slab.Planes[p.layout.Real(p.table).Position]
 	var lanes [circuit.Lanes]lane
 	for i := range lanes {
@@ -37,24 +33,26 @@ func (p *packedRows) fill(slab Slab, patients []uint32, random *rand.ChaCha8) {
 			p.gather(&square, &lanes, row, word)
 			square.transpose()
 			for i, f := range p.fields {
-				if f.word == word {
-					write(slab.Planes[f.Position], row, square[f.shift:][:f.Bits])
-					if isColumn := i > 0; isColumn {
-						scramble(slab.Planes[f.Position], row, mask, random)
-					}
+				if f.word != word {
+					continue
 				}
+				bits := square[f.shift:][:f.Bits]
+				if isColumn := i > 0; isColumn {
+					random.scramble(bits, mask)
+				}
+				write(slab.Planes[f.Position], row, bits)
 			}
 		}
 	}
 }
 
-func (p *packedRows) newLane(rows []uint64, height int, random *rand.ChaCha8) lane {
+func (p *packedRows) newLane(rows []uint64, height int, random *filler) lane {
 	l, lastDay := lane{rows: rows, empty: height - len(rows)/p.width}, uint64(p.layout.lastDay(p.table))
 	if len(rows) > 0 {
 		lastDay = rows[0] >> p.fields[0].shift
 	}
 	l.dayStep = (lastDay + 1) << 32 / uint64(max(l.empty, 1))
-	l.firstDay = random.Uint64() % l.dayStep
+	l.firstDay = random.word() % l.dayStep
 	return l
 }
 
@@ -75,32 +73,5 @@ func (p *packedRows) gather(s *square, lanes *[circuit.Lanes]lane, row, word int
 func write(plane circuit.Plane, row int, bits []circuit.Vector) {
 	for bit := range bits {
 		*plane.At(row, bit) = bits[bit]
-	}
-}
-
-// scramble sets random bits in the empty slots of a row. Set bits slow a processor a little, so zeros would show how many are empty.
-func scramble(plane circuit.Plane, row int, isReal *circuit.Vector, random *rand.ChaCha8) {
-	for bit := range plane.Bits {
-		vector := plane.At(row, bit)
-		for i := range vector {
-			vector[i] |= random.Uint64() &^ isReal[i]
-		}
-	}
-}
-
-// A square is eight matrices of 64 by 64 bits, side by side.
-type square [64]circuit.Vector
-
-// transpose swaps bit j of word i with bit i of word j, in each matrix. It swaps blocks of 32 by 32 bits, then of 16 by 16, and so on.
-func (s *square) transpose() {
-	for size, low := 32, uint64(1<<32-1); size > 0; size, low = size/2, low^low<<(size/2) {
-		for i := 0; i < len(s); i = (i + size + 1) &^ size {
-			a, b := &s[i&63], &s[(i+size)&63]
-			for w := range a {
-				differing := (a[w]>>(size&63) ^ b[w]) & low
-				a[w] ^= differing << (size & 63)
-				b[w] ^= differing
-			}
-		}
 	}
 }

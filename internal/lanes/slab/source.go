@@ -36,14 +36,18 @@ type Counts struct {
 // Count counts each patient's rows.
 func Count(l *Layout, source Source) (Counts, error) {
 	c := Counts{len(l.Tables), make([]int, source.Patients()*len(l.Tables))}
+	ofTable := make([]uint32, source.Patients()) // which fits the cache better
 	for table := range l.Tables {
 		err := source.Owners(table, func(patients []uint32) {
 			for _, patient := range patients {
-				c.rows[int(patient)*c.tables+table]++
+				ofTable[patient]++
 			}
 		})
 		if err != nil {
 			return Counts{}, fmt.Errorf("count the rows of %s: %w", l.Tables[table].Name, err)
+		}
+		for patient, count := range ofTable {
+			c.rows[patient*c.tables+table], ofTable[patient] = int(count), 0
 		}
 	}
 	return c, nil
