@@ -85,6 +85,10 @@ Suppose that every node of every class is published when its last step is taken.
 | More loaded days | The classes that come into use were counted all along. |
 | Merged IDs | The kept ID rises by its own rows, and the old one stays in the census. The person was under two IDs, so [that limit](../docs/privacy.md#what-is-protected) applies: at most fourfold. |
 
+A second reader checked the sums of the parts, the six steps, δ, and the fit with slices and wide charges, and found no fault. That was by reading only.
+
+A load that a guard stops or holds is no step. So the claim that steps are public has the same exception as the manual's: [whether a load stops](stops-that-leak.md) can follow from one patient.
+
 ## What the nodes must do
 
 The package can't enforce these. The first three are the open faults.

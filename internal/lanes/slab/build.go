@@ -20,10 +20,9 @@ func Build(l *Layout, source Source, counts Counts, tiers shape.Shape, seed [32]
 	if err != nil {
 		return nil, err
 	}
-	slabs, random := newSlabs(l, tiers), newFiller(seed)
-	var rows packedRows
+	slabs, rows, random := newSlabs(l, tiers), newPackedRows(l, counts), newFiller(seed)
 	for table := range l.Tables {
-		if err := rows.read(l, table, source, counts); err != nil {
+		if err := rows.read(table, source, counts); err != nil {
 			return nil, fmt.Errorf("put %s into slabs: %w", l.Tables[table].Name, err)
 		}
 		for i, slab := range slabs {

@@ -22,6 +22,7 @@ type packedRows struct {
 	// A patient's rows are those from starts[patient] up to starts[patient+1].
 	starts []int
 	words  []uint64
+	places []int // in words, of the rows of one batch
 }
 
 var (
@@ -30,16 +31,21 @@ var (
 	errOutOfOrder = errors.New("its days are out of order")
 )
 
-// read replaces the rows with those of a table, in the same memory if that is large enough.
-func (p *packedRows) read(l *Layout, table int, source Source, counts Counts) error {
-	p.layOut(l, table)
-	p.starts = append(p.starts[:0], 0)
-	for patient := range counts.Patients() {
-		p.starts = append(p.starts, p.starts[patient]+counts.Of(patient)[table])
+// newPackedRows returns room for the largest table. Fresh memory is slow, so all tables use it in turn.
+func newPackedRows(l *Layout, counts Counts) *packedRows {
+	p, most := &packedRows{layout: l}, 0
+	for table := range l.Tables {
+		p.layOut(table, counts)
+		most = max(most, p.starts[counts.Patients()]*p.width)
 	}
-	size := p.starts[counts.Patients()] * p.width
-	p.words = slices.Grow(p.words[:0], size)[:size]
+	p.words = make([]uint64, most)
+	return p
+}
 
+// read replaces the rows with those of a table.
+func (p *packedRows) read(table int, source Source, counts Counts) error {
+	p.layOut(table, counts)
+	l := p.layout
 	next, latest := slices.Clone(p.starts[:counts.Patients()]), 0
 	var packed []uint64
 	err := source.Batches(table, func(batch Batch) (err error) {
@@ -64,10 +70,13 @@ func (p *packedRows) read(l *Layout, table int, source Source, counts Counts) er
 	return err
 }
 
-func (p *packedRows) layOut(l *Layout, table int) {
-	p.layout, p.table, p.fields = l, table, nil
+func (p *packedRows) layOut(table int, counts Counts) {
+	p.table, p.fields, p.starts = table, nil, append(p.starts[:0], 0)
+	for patient := range counts.Patients() {
+		p.starts = append(p.starts, p.starts[patient]+counts.Of(patient)[table])
+	}
 	word, free := 0, 64
-	for _, place := range l.places(table)[1:] {
+	for _, place := range p.layout.places(table)[1:] {
 		if place.Bits > free {
 			word, free = word+1, 64
 		}
@@ -100,16 +109,20 @@ func (p *packedRows) pack(buffer []uint64, dayNumber int, batch Batch) ([]uint64
 	return packed, nil
 }
 
-// deal puts each packed row at the next place of its patient.
+// deal puts each packed row at the next place of its patient. Both the patient's entry and the place miss the cache.
+// With a short loop for each, many of those misses overlap.
 func (p *packedRows) deal(packed []uint64, patients []uint32, next []int) error {
-	words, width := p.words, p.width
+	p.places = slices.Grow(p.places[:0], len(patients))[:len(patients)]
+	words, places, width := p.words, p.places, p.width
 	for row, patient := range patients {
 		if int(patient) >= len(next) || next[patient]*width >= len(words) {
 			return errMiscounted
 		}
-		to := next[patient] * width
+		places[row] = next[patient] * width
 		next[patient]++
-		for word := range width {
+	}
+	for word := range width {
+		for row, to := range places {
 			words[to+word] = packed[row*width+word]
 		}
 	}
@@ -123,11 +136,11 @@ func (p *packedRows) sorted(patient uint32) []uint64 {
 		for end = first + width; end < len(rows) && (rows[first]^rows[end])>>dayShift == 0; {
 			end += width
 		}
-		if end == first+width {
-			continue
-		} else if width == 1 {
+		switch {
+		case end == first+width:
+		case width == 1:
 			slices.Sort(rows[first:end])
-		} else {
+		default:
 			sort.Sort(wideRows{rows[first:end], width})
 		}
 	}
