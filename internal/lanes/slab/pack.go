@@ -132,8 +132,9 @@ func (p *packedRows) deal(packed []uint64, patients []uint32, next []int) error 
 // sorted returns a patient's rows, after sorting those of each day.
 func (p *packedRows) sorted(patient uint32) []uint64 {
 	rows, width, dayShift := p.words[p.starts[patient]*p.width:p.starts[patient+1]*p.width], p.width, p.fields[0].shift
-	for first, end := 0, 0; first < len(rows); first = end {
-		for end = first + width; end < len(rows) && (rows[first]^rows[end])>>dayShift == 0; {
+	for first := 0; first < len(rows); {
+		end := first + width
+		for end < len(rows) && (rows[first]^rows[end])>>dayShift == 0 {
 			end += width
 		}
 		switch {
@@ -143,6 +144,7 @@ func (p *packedRows) sorted(patient uint32) []uint64 {
 		default:
 			sort.Sort(wideRows{rows[first:end], width})
 		}
+		first = end
 	}
 	return rows
 }
