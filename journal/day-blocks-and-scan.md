@@ -38,6 +38,7 @@ The rules of [the migration](migration.md) stay, with these changes.
 - **No copy is repaired, so none may be dropped.** This release vouches for no block, and a node of 0.5.0 then keeps its own. A removal asks who has each block, and
   refuses a node that may have the only copy.
 - **A damaged copy is found when it is asked for,** and stays until the migration ends. A file that is put back counts at once.
+- **A hung disk counts as a silent node,** the migrating node's own too. A call to oneself runs in the caller's goroutine, so at first one such disk held a dataset up for good.
 - **A node of 0.5.0 removes none meanwhile.** Its check trusts the others' reports, in which this release counts no blocks. In a trial it removed the node with
   the only copy of a day. So this release reports a fault of its rows to such a node, for as long as a dataset is on blocks.
 

@@ -6,6 +6,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog"
@@ -28,11 +30,15 @@ import (
 // patience bounds a node's silence in a call. One that takes longer to check its files goes on, and knows more at the next call.
 const patience = 20 * time.Second
 
+// mostReaders bounds the threads that a hung disk can keep.
+const mostReaders = 32
+
 // Store is one node's part of the block store. It is safe for concurrent use, except for Sweep.
 type Store struct {
 	transport *transport.Transport
 	view      func() *catalog.View
 	folder    folder
+	readers   *semaphore.Weighted
 	// supplier is the node that had the last block. The next day's is usually there too.
 	supplier atomic.Uint32
 	// swept is how many datasets had migrated when Sweep last succeeded, or -1.
@@ -41,7 +47,7 @@ type Store struct {
 
 // New starts to serve the blocks in a folder to the other nodes.
 func New(dir string, network *transport.Transport, view func() *catalog.View, logger *slog.Logger) *Store {
-	s := &Store{transport: network, view: view, folder: folder{dir: dir, logger: logger}, swept: -1}
+	s := &Store{transport: network, view: view, folder: folder{dir: dir, logger: logger}, readers: semaphore.NewWeighted(mostReaders), swept: -1}
 	s.supplier.Store(uint32(network.Self()))
 	network.Serve(transport.Block, s.serve)
 	return s
@@ -147,9 +153,30 @@ func (s *Store) ask(ctx context.Context, node transport.NodeID, verb blockstorep
 	return reply
 }
 
-// serve also answers nodes of release 0.5.0, which still scan and repair blocks. It names no block for their
+// serve returns when its call ends, even if the disk hangs. A node's call to itself would otherwise outlast all patience.
+func (s *Store) serve(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+	if err := s.readers.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	var reply []byte
+	ended, request := make(chan error, 1), bytes.Clone(payload)
+	go func() {
+		defer s.readers.Release(1)
+		var err error
+		reply, err = s.answer(request)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return reply, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// answer is also for nodes of release 0.5.0, which still scan and repair blocks. It names no block for their
 // other verbs, so they never drop a copy on this node's word.
-func (s *Store) serve(_ context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+func (s *Store) answer(payload []byte) ([]byte, error) {
 	request, view := new(blockstorepb.BlockRequest), s.view()
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err

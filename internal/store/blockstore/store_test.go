@@ -1,13 +1,16 @@
 package blockstore
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"ration/internal/budget"
@@ -82,6 +85,23 @@ func TestOnlyASoundCopyOfTheCommittedRowsCounts(t *testing.T) {
 	}
 	if must(0, c.stores[2].Sweep()); len(must(os.ReadDir(c.stores[2].folder.dir))) != 1 {
 		t.Error("a damaged copy was deleted before the migration")
+	}
+}
+
+func TestAQuestionToTheNodesOwnHungDiskEnds(t *testing.T) {
+	c := newCluster(t)
+	path := filepath.Join(c.stores[1].folder.dir, key{1, 0, 7}.fileName())
+	must(0, syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() {
+		_, err := c.stores[1].Get(ctx, c.dataset, 0)
+		ended <- err
+	}()
+	hung := must(os.OpenFile(path, os.O_WRONLY, 0)) // which returns once the read has begun
+	defer hung.Close()
+	if cancel(); !errors.Is(<-ended, context.Canceled) {
+		t.Error("the question has not ended with its context")
 	}
 }
 
