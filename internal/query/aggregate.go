@@ -7,7 +7,6 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
-	"ration/internal/scan"
 )
 
 var aggregateForms = map[string]answer.Function{
@@ -51,12 +50,12 @@ type aggregate struct {
 }
 
 // bindAggregate returns the slot that will hold a call's value.
-func (p *planner) bindAggregate(call *syntax.Expr, form answer.Function) *expr.Node {
+func (b *selectBinder) bindAggregate(call *syntax.Expr, form answer.Function) *expr.Node {
 	var clauses syntax.Clauses
 	if call.Clauses != nil {
 		clauses = *call.Clauses
 	}
-	binder := p.rowBinder("another aggregate")
+	binder := b.rowBinder("another aggregate")
 	a := aggregate{Aggregate: &answer.Aggregate{Function: form}, offset: call.Offset, filter: binder.Condition(clauses.Filter)}
 	ordered := form.Kind == answer.Quantile && call.Text != "median" && !form.Extreme
 	switch {
@@ -67,33 +66,33 @@ func (p *planner) bindAggregate(call *syntax.Expr, form answer.Function) *expr.N
 	case form.Kind == answer.Count && clauses.Star:
 	case len(call.Args) != 1:
 		syntax.Refuse(syntax.WrongType, call.Offset, "%s takes one argument: give it a column, or write COUNT(*)", call.Text)
-	case form.Kind == answer.Count && (clauses.Distinct || p.isUnit(call.Args[0])):
-		a.Patients, a.argument = clauses.Distinct, p.bindPatients(binder, call.Args[0])
+	case form.Kind == answer.Count && (clauses.Distinct || b.isUnit(call.Args[0])):
+		a.Patients, a.argument = clauses.Distinct, b.bindPatients(binder, call.Args[0])
 	case clauses.Distinct:
-		p.refuseDistinct(call)
+		b.refuseDistinct(call)
 	case ordered:
 		a.Fraction, a.argument, a.Descending = tree.Fraction(binder.Bind(call.Args[0])), binder.Bind(clauses.Within.Expr), clauses.Within.Descending
 	default:
 		a.argument = binder.Bind(call.Args[0])
 	}
 	if a.Extreme {
-		p.note(extremesNote)
-	} else if a.Kind != answer.Count && (!a.Discrete || a.argument.Type == expr.Untyped || !p.rules.Has(expr.Sampler040)) {
+		b.note(extremesNote)
+	} else if a.Kind != answer.Count && (!a.Discrete || a.argument.Type == expr.Untyped || !b.rules.Has(expr.Sampler040)) {
 		a.argument = expr.Number(a.argument)
 	}
 
-	i := slices.IndexFunc(p.aggregates, func(other aggregate) bool { return a.Function == other.Function && a.sameRows(&other) })
+	i := slices.IndexFunc(b.aggregates, func(other aggregate) bool { return a.Function == other.Function && a.sameRows(&other) })
 	if i < 0 {
-		if i = len(p.aggregates); i == MaxAggregates {
+		if i = len(b.aggregates); i == MaxAggregates {
 			syntax.Refuse(syntax.TooComplex, call.Offset, "a query has at most %d aggregates: use GROUP BY in place of many filters", MaxAggregates)
 		}
-		p.aggregates, p.result.Aggregates = append(p.aggregates, a), append(p.result.Aggregates, a.Aggregate)
-		p.bindsWhole(a.argument)
-		p.bindsWhole(a.filter)
+		b.aggregates, b.result.Aggregates = append(b.aggregates, a), append(b.result.Aggregates, a.Aggregate)
+		b.bindsWhole(a.argument)
+		b.bindsWhole(a.filter)
 	}
-	p.recheckSame(a.argument, p.aggregates[i].argument)
-	p.recheckSame(a.filter, p.aggregates[i].filter)
-	slot := expr.NewVariable(p.FirstSlot()+i, a.resultType(), -1, call.Offset)
+	b.recheckSame(a.argument, b.aggregates[i].argument)
+	b.recheckSame(a.filter, b.aggregates[i].filter)
+	slot := expr.NewVariable(b.FirstSlot()+i, a.resultType(), -1, call.Offset)
 	if a.Discrete {
 		slot.Width = a.argument.Width
 	}
@@ -105,27 +104,27 @@ const extremesNote = "MIN and MAX would be one patient's value, so each is a noi
 
 // bindPatients binds the unit, or a CASE that gives either the unit or NULL, as
 // an expression that is NULL on the same rows. It is nil for the unit alone.
-func (p *planner) bindPatients(binder expr.Binder, e *syntax.Expr) *expr.Node {
-	if p.isUnit(e) {
+func (b *selectBinder) bindPatients(binder expr.Binder, e *syntax.Expr) *expr.Node {
+	if b.isUnit(e) {
 		return nil
 	}
 	if e.Kind != syntax.Case {
-		p.refuseDistinct(e)
+		b.refuseDistinct(e)
 	}
 	marked := *e
 	marked.Args = slices.Clone(e.Args)
 	for i, arg := range e.Args {
-		if isResult := i%2 == 1 || i == len(e.Args)-1; isResult && p.isUnit(arg) {
+		if isResult := i%2 == 1 || i == len(e.Args)-1; isResult && b.isUnit(arg) {
 			marked.Args[i] = &syntax.Expr{Kind: syntax.Boolean, Text: "true", Offset: arg.Offset}
 		} else if isResult && arg.Kind != syntax.Null {
-			p.refuseDistinct(arg)
+			b.refuseDistinct(arg)
 		}
 	}
 	return binder.Bind(&marked)
 }
 
-func (p *planner) refuseDistinct(e *syntax.Expr) {
-	syntax.Refuse(syntax.Unsupported, e.Offset, "DISTINCT works only in COUNT(DISTINCT %s): to see which values of a column are common, GROUP BY it", p.table.Unit.Column)
+func (b *selectBinder) refuseDistinct(e *syntax.Expr) {
+	syntax.Refuse(syntax.Unsupported, e.Offset, "DISTINCT works only in COUNT(DISTINCT %s): to see which values of a column are common, GROUP BY it", b.Schema.Unit.Column)
 }
 
 func (a *aggregate) sameRows(other *aggregate) bool {
@@ -142,59 +141,6 @@ func (a *aggregate) resultType() expr.Type {
 		return expr.Float
 	}
 	return expr.Numeric
-}
-
-// planAggregates chooses the measures and statistics.
-func (p *planner) planAggregates() {
-	for i := range p.aggregates {
-		a := &p.aggregates[i]
-		when := p.condition(a.filter)
-		switch a.Kind {
-		case answer.Count:
-			p.planCount(a, when)
-			continue
-		case answer.Quantile:
-			p.planQuantile(i, when)
-			continue
-		}
-		q := p.quantify(a.argument, when, a.Kind == answer.Spread)
-		a.Bounds = q.Bounds
-		// A sum beside a mean of the same rows comes from the mean's statistics, for free.
-		a.Centred = slices.ContainsFunc(p.aggregates, func(other aggregate) bool {
-			return (other.Kind == answer.Mean || other.Kind == answer.Spread) && a.sameRows(&other)
-		})
-		if !a.Centred {
-			a.Sum = p.sumOf(q)
-			continue
-		}
-		if a.Kind == answer.Sum {
-			p.rules.ChangedIn(expr.Sampler030)
-			a.RoundsDown = !p.rules.Has(expr.Sampler030)
-		}
-		if a.Rows, a.Sum = p.rowsOf(q), p.centredOf(q, false); a.Kind == answer.Spread {
-			a.Squares = p.centredOf(q, true)
-		}
-	}
-}
-
-// rowsWithValue returns the rows that pass when, and on which an aggregate's argument is not NULL.
-func (p *planner) rowsWithValue(a *aggregate, when *scan.Filter) *scan.Filter {
-	if a.argument == nil {
-		return when
-	}
-	if form, ok := p.linearize(a.argument, true); ok {
-		return p.all(when, p.defined(form))
-	}
-	return p.all(when, p.filter(expr.NullTest(a.argument), expr.False))
-}
-
-func (p *planner) planCount(a *aggregate, when *scan.Filter) {
-	when = p.rowsWithValue(a, when)
-	if a.Scale = 1; a.Patients {
-		a.Sum = p.distinctOf(when)
-	} else {
-		a.Sum = p.countOf(when)
-	}
 }
 
 // widenJointIntervals finds the columns, such as the greatest of several counts, whose interval
@@ -215,7 +161,7 @@ func (p *planner) widenJointIntervals() {
 			if len(read) > 1 {
 				p.rules.ChangedIn(expr.Sampler030)
 				if p.rules.Has(expr.Sampler030) {
-					p.aggregates[i].Joint = max(p.aggregates[i].Joint, len(read))
+					p.binding.aggregates[i].Joint = max(p.binding.aggregates[i].Joint, len(read))
 				}
 			}
 		}

@@ -245,3 +245,45 @@ func isPermutation[T any](a, b []T, same func(x, y T) bool) bool {
 	}
 	return true
 }
+
+// settled simplifies the rest of a conjunction by its tests of single columns.
+func (x *filterAlgebra) settled(f *scan.Filter) *scan.Filter {
+	if f.Op != scan.OpAnd {
+		return f
+	}
+	children := slices.Clone(f.Children)
+	for i, child := range children {
+		if child.Op == scan.OpOr {
+			children[i] = x.given(child, f.Children)
+		}
+	}
+	return x.all(children...)
+}
+
+// given returns a filter that is the same as f on the rows that pass some facts.
+func (x *filterAlgebra) given(f *scan.Filter, facts []*scan.Filter) *scan.Filter {
+	x.spend(nowhere, 1)
+	switch f.Op {
+	case scan.OpIn:
+		for _, fact := range facts {
+			if fact.Op == scan.OpIn && fact.Column == f.Column {
+				return x.in(f.Column+1, intersection(f.Spans, fact.Spans))
+			}
+		}
+	case scan.OpAnd, scan.OpOr:
+		children := make([]*scan.Filter, len(f.Children))
+		for i, child := range f.Children {
+			children[i] = x.given(child, facts)
+		}
+		if f.Op == scan.OpAnd {
+			return x.all(children...)
+		}
+		return x.any(children...)
+	}
+	return f
+}
+
+func (x *filterAlgebra) sameKey(a, b *scan.Key) bool {
+	return a == b || a != nil && b != nil && a.Groups == b.Groups && a.Column == b.Column && slices.Equal(a.Bands, b.Bands) &&
+		slices.EqualFunc(a.Cases, b.Cases, func(c, d scan.Case) bool { return c.Group == d.Group && x.sameFilter(c.When, d.When) })
+}

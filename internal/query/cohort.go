@@ -45,13 +45,13 @@ func (s *Statement) Within(limits Limits) *Statement {
 
 // derivedRows is the source of a cohort plan.
 type derivedRows struct {
-	plan    *planner // of the derived table
-	dataset *schema.Dataset
-	derived *lower.Derived
-	limits  Limits
-	reach   bounding.Reach
-	checked *cohort.Checked
-	ofRow   []privacy.Sensitivity // of each statistic, to a single derived row
+	plan       *planner // of the derived table
+	dataset    *schema.Dataset
+	derived    *lower.Derived
+	limits     Limits
+	perPatient bounding.Reach
+	checked    *cohort.Checked
+	ofRow      []privacy.Sensitivity // of each statistic, to a single derived row
 }
 
 func (s *boundStatement) needsProgram(a *tree.Aggregate) bool {
@@ -122,13 +122,13 @@ func (d *derivedRows) complete() {
 	p.Work.PlanBytes, p.Work.Scan.Distinct = p.Work.PlanBytes+bytesPerEncoded*int64(len(encoded)), false
 
 	steps, daysInGroup := 0, cmp.Or(mergedDays(dataset.Unit, p.Scan.Days, p.Scan.Keys), p.Scan.Days.Len())
-	d.reach = bounding.New(dataset, func(more int) {
+	d.perPatient = bounding.New(dataset, func(more int) {
 		if steps += more; steps > mostBoundingSteps {
 			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the joins are too intricate to price: use EXISTS where no column of a table is needed")
 		}
 		p.pauser.count(more)
 	}).Reach(program, daysInGroup)
-	if d.reach.Rows.Total == 0 {
+	if d.perPatient.Rows.Total == 0 {
 		refuseNoRows(derived.Notes)
 	}
 	d.note()
@@ -197,9 +197,9 @@ func (d *derivedRows) note() {
 		return node.Op == cohort.Join || node.Op == cohort.LeftJoin || node.Op == cohort.FullJoin
 	}
 	countsRows := func(s answer.Statistic) bool { return !p.countsPatients(s) }
-	if d.reach.Rows.PerDay > float64(d.dataset.Unit.RowsPerDay) && slices.ContainsFunc(bounding.Nodes(p.Program.Root), makesPairs) && slices.ContainsFunc(p.result.Statistics, countsRows) {
+	if d.perPatient.Rows.PerDay > float64(d.dataset.Unit.RowsPerDay) && slices.ContainsFunc(bounding.Nodes(p.Program.Root), makesPairs) && slices.ContainsFunc(p.result.Statistics, countsRows) {
 		p.note("A join repeats a row for each match, so one patient can have %.0f rows here, and the noise is in proportion. "+
-			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join, or join to one row of each patient, as SELECT DISTINCT ON gives.", d.reach.Rows.Total)
+			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join, or join to one row of each patient, as SELECT DISTINCT ON gives.", d.perPatient.Rows.Total)
 	}
 	var limits []string
 	add := func(limit int, name string) {

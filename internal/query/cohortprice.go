@@ -16,9 +16,9 @@ import (
 // countOf returns what a patient can add to a statistic: so many rows in all, and at most inCell of them to one cell.
 func (d *derivedRows) countOf(s answer.Statistic) (rows bounding.Count, inCell float64) {
 	if d.plan.countsPatients(s) {
-		return d.reach.Groups, 1
+		return d.perPatient.Groups, 1
 	}
-	return d.reach.Rows, d.reach.InGroup
+	return d.perPatient.Rows, d.perPatient.InGroup
 }
 
 // scaleSensitivities sets each statistic's sensitivity, so that its price is so many times dearer than on the base.
@@ -50,7 +50,7 @@ type anchoredSlice struct {
 
 // anchoredSlices returns the narrowest slice of each anchor that bounds every statistic.
 func (d *derivedRows) anchoredSlices() (found []anchoredSlice) {
-	for _, anchor := range d.reach.Rows.Anchors {
+	for _, anchor := range d.perPatient.Rows.Anchors {
 		table, passing := d.dataset.Tables[anchor.Reads[0].Table], &scan.Scan{}
 		for _, read := range anchor.Reads {
 			passing.Measures = append(passing.Measures, scan.Measure{Where: read.Stored})

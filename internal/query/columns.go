@@ -9,12 +9,12 @@ import (
 	"ration/internal/schema"
 )
 
-// A place is a declared column, by the positions of its table and of itself. No update moves one.
-type place struct{ table, column int }
+// A storedColumn is a declared column, by the positions of its table and of itself. No update moves one.
+type storedColumn struct{ table, column int }
 
 // ReadsColumn reports whether a plan from Prepare reads a column of a table, whether by name, by position or through *.
 func (p *Plan) ReadsColumn(table *schema.Schema, column int) bool {
-	return slices.Contains(p.columns, place{table.Position, column})
+	return slices.Contains(p.columns, storedColumn{table.Position, column})
 }
 
 // ReadsLookup is ReadsColumn for a lookup.
@@ -23,7 +23,7 @@ func (p *Plan) ReadsLookup(name string) bool {
 }
 
 // columns returns those of the stored tables that the statement reads.
-func (s *boundStatement) columns() (places []place) {
+func (s *boundStatement) columns() (places []storedColumn) {
 	for _, a := range s.Aggregates {
 		terms := a.Terms()
 		met := map[*syntax.Expr]bool{nil: true}
@@ -32,7 +32,7 @@ func (s *boundStatement) columns() (places []place) {
 			if met[e] { // parts are shared
 				continue
 			}
-			if at, isStored := placeOf(e, a.Input.Table); isStored && !slices.Contains(places, at) {
+			if at, isStored := storedColumnOf(e, a.Input.Table); isStored && !slices.Contains(places, at) {
 				places = append(places, at)
 			}
 			if parts := e.Parts(); parts != nil {
@@ -43,13 +43,13 @@ func (s *boundStatement) columns() (places []place) {
 	return places
 }
 
-// placeOf takes a bare name, which only a flat statement has, for a column of its only table.
-func placeOf(e *syntax.Expr, only *schema.Schema) (at place, isStored bool) {
+// storedColumnOf takes a bare name, which only a flat statement has, for a column of its only table.
+func storedColumnOf(e *syntax.Expr, only *schema.Schema) (at storedColumn, isStored bool) {
 	if column := tree.ColumnOf(e); column != nil && column.Of.Op == tree.Table {
-		at = place{column.Of.Table.Position, column.Position - tree.FirstDeclared}
+		at = storedColumn{column.Of.Table.Position, column.Position - tree.FirstDeclared}
 		return at, at.column >= 0
 	} else if column == nil && e.Kind == syntax.Column && only != nil {
-		at = place{only.Position, only.Index(strings.ToLower(e.Text))}
+		at = storedColumn{only.Position, only.Index(strings.ToLower(e.Text))}
 		return at, at.column >= 0
 	}
 	return at, false

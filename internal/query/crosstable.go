@@ -56,7 +56,7 @@ const purchaseSampler = expr.Sampler040
 func (t *CrossTable) Prepare(of day.Day, cost privacy.Rho) (plan *Plan, err error) {
 	defer syntax.Catch("", &err)
 	p := t.plan(of)
-	p.price(privacy.Ask{Rho: json.Number(cost.String())}, p.timePrice())
+	p.pricer().price(privacy.Ask{Rho: json.Number(cost.String())}, p.pricer().timePrice())
 	return p.Plan, nil
 }
 
@@ -70,7 +70,7 @@ func (t *CrossTable) PrepareCharged(charge Charge) (plan *Plan, err error) {
 	if charge.Sampler != purchaseSampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.result.Statistics, covers) {
 		return nil, errOtherNoise
 	}
-	p.Noises, p.Scan.Jitter = charge.Noises, p.timePrice().Jitter(charge.Cost)
+	p.Noises, p.Scan.Jitter = charge.Noises, p.pricer().timePrice().Jitter(charge.Cost)
 	return p.Plan, nil
 }
 
@@ -88,17 +88,17 @@ func (t *CrossTable) plan(of day.Day) *planner {
 		}
 		p.Scan.Keys = append(p.Scan.Keys, key)
 	}
-	p.merged = mergedDays(t.Table.Unit, p.Days, nil)
-	p.countOf(everyRow)
+	s := p.statisticPlanner()
+	s.countOf(everyRow)
 	if t.Measures > 1 {
 		// The count of rows that are not NULL is a measure of its own, so a cell for NULL sums to 0.
 		width := t.Width()
-		rows := p.measure(scan.Measure{Kind: scan.Count, Where: scan.In(t.Summed, scan.Span{Last: uint32(width)})})
-		sum := p.measure(scan.Measure{Kind: scan.Sum, Where: everyRow, Column: t.Summed})
-		p.statistic([]answer.Term{{Measure: rows, Bin: 0, Weight: answer.Product(-1, width)}, {Measure: sum, Bin: 0, Weight: answer.Product(1, 2)}}, p.perRow(t.MostPerRow(1)))
+		rows := s.measure(scan.Measure{Kind: scan.Count, Where: scan.In(t.Summed, scan.Span{Last: uint32(width)})})
+		sum := s.measure(scan.Measure{Kind: scan.Sum, Where: everyRow, Column: t.Summed})
+		s.statistic([]answer.Term{{Measure: rows, Bin: 0, Weight: answer.Product(-1, width)}, {Measure: sum, Bin: 0, Weight: answer.Product(1, 2)}}, s.perRow(t.MostPerRow(1)))
 		if t.Measures > 2 {
-			squares := p.measure(scan.Measure{Kind: scan.SumOfSquares, Where: everyRow, Column: t.Summed})
-			p.statistic([]answer.Term{{Measure: rows, Bin: 0, Weight: answer.Product(width, width)}, {Measure: sum, Bin: 0, Weight: answer.Product(-8, width)}, {Measure: squares, Bin: 0, Weight: answer.Product(1, 8)}}, p.perRow(t.MostPerRow(2)))
+			squares := s.measure(scan.Measure{Kind: scan.SumOfSquares, Where: everyRow, Column: t.Summed})
+			s.statistic([]answer.Term{{Measure: rows, Bin: 0, Weight: answer.Product(width, width)}, {Measure: sum, Bin: 0, Weight: answer.Product(-8, width)}, {Measure: squares, Bin: 0, Weight: answer.Product(1, 8)}}, s.perRow(t.MostPerRow(2)))
 		}
 	}
 	p.Cells = p.Scan.Groups() * len(p.Scan.Measures)

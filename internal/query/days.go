@@ -67,8 +67,8 @@ func (s *boundStatement) allowedDays(searched day.Range) day.Range {
 	}
 	p := s.planner(searched)
 	p.unchecked, p.seeksDays = true, true
-	p.narrowDays(p.rowBinder("WHERE").Condition(p.tree.Where))
-	return p.Days
+	p.narrowDays(p.binding.rowBinder("WHERE").Condition(p.tree.Where))
+	return p.TableDays
 }
 
 func checkRange(days day.Range) {
@@ -78,8 +78,8 @@ func checkRange(days day.Range) {
 }
 
 // narrowDays drops the days at either end on which no row can pass where.
-func (p *planner) narrowDays(where *expr.Node) {
-	checkRange(p.Days)
+func (x *evaluator) narrowDays(where *expr.Node) {
+	checkRange(x.TableDays)
 	if where == nil {
 		return
 	}
@@ -87,29 +87,28 @@ func (p *planner) narrowDays(where *expr.Node) {
 	if mention == nil {
 		return
 	}
-	for i := range p.ranges {
-		p.ranges[i] = expr.Range{HasValue: true, HasNull: true}
+	for i := range x.ranges {
+		x.ranges[i] = expr.Range{HasValue: true, HasNull: true}
 	}
-	p.recheckBeyond(where)
-	first, found := p.outermostDay(where, p.Days, false)
+	x.recheckBeyond(where)
+	first, found := x.outermostDay(where, x.TableDays, false)
 	if !found {
-		syntax.Refuse(syntax.NoDays, mention.Offset, "WHERE allows no day from %v: change the condition or the range", p.Days)
+		syntax.Refuse(syntax.NoDays, mention.Offset, "WHERE allows no day from %v: change the condition or the range", x.TableDays)
 	}
-	p.Days.First = first
-	p.Days.Last, _ = p.outermostDay(where, p.Days, true)
-	p.TableDays = p.Days
+	x.TableDays.First = first
+	x.TableDays.Last, _ = x.outermostDay(where, x.TableDays, true)
 }
 
 // outermostDay returns the earliest or latest of the days on which where may be true.
-func (p *planner) outermostDay(where *expr.Node, days day.Range, latest bool) (day.Day, bool) {
+func (x *evaluator) outermostDay(where *expr.Node, days day.Range, latest bool) (day.Day, bool) {
 	// Short runs go straight to their days, which nearly halves the work on a
 	// condition that has no bounds over a run, such as one on to_char.
 	const shortRun = 16
 	if days.Len() == 1 || days.Len() > shortRun {
-		p.spend(where, where.Size)
-		p.ranges[domain.Day] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
-		if possible := where.Bound(p.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
-			p.recheckDropped(where, !possible)
+		x.spend(where, where.Size)
+		x.ranges[domain.Day] = expr.Between(expr.Whole(int64(days.First)), expr.Whole(int64(days.Last)))
+		if possible := where.Bound(x.ranges).Truths()&expr.True != 0; !possible || days.Len() == 1 {
+			x.recheckDropped(where, !possible)
 			return days.First, possible
 		}
 	}
@@ -118,8 +117,8 @@ func (p *planner) outermostDay(where *expr.Node, days day.Range, latest bool) (d
 	if latest {
 		near, far = far, near
 	}
-	if d, found := p.outermostDay(where, near, latest); found {
+	if d, found := x.outermostDay(where, near, latest); found {
 		return d, true
 	}
-	return p.outermostDay(where, far, latest)
+	return x.outermostDay(where, far, latest)
 }

@@ -25,9 +25,9 @@ func describe(name string, value *expr.Node, noisy bool) Column {
 }
 
 // valueOfSlot replaces an aggregate that gives one of its argument's values, such as MAX, by that argument.
-func (p *planner) valueOfSlot(n *expr.Node) *expr.Node {
-	if i := n.Reads - p.FirstSlot(); n.Op == expr.Variable && i >= 0 && i < len(p.aggregates) && p.aggregates[i].Discrete {
-		return p.aggregates[i].argument.StandIn(n.Reads)
+func (b *selectBinder) valueOfSlot(n *expr.Node) *expr.Node {
+	if i := n.Reads - b.FirstSlot(); n.Op == expr.Variable && i >= 0 && i < len(b.aggregates) && b.aggregates[i].Discrete {
+		return b.aggregates[i].argument.StandIn(n.Reads)
 	}
 	return nil
 }
@@ -44,10 +44,10 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 	}
 	p := bound.planner(day.Range{})
 	p.unchecked = true
-	p.rowBinder("WHERE").Condition(p.tree.Where)
-	p.bindResult()
+	p.binding.rowBinder("WHERE").Condition(p.tree.Where)
+	p.binding.bindResult()
 	for _, o := range p.result.Columns {
-		columns = append(columns, describe(o.Name, o.Value.Rewrite(p.valueOfSlot), o.Noisy))
+		columns = append(columns, describe(o.Name, o.Value.Rewrite(p.binding.valueOfSlot), o.Noisy))
 	}
 	return columns, nil
 }

@@ -64,7 +64,7 @@ func prepare(sql string, table *schema.Schema, days day.Range, ask privacy.Ask) 
 	defer syntax.Catch(sql, &err)
 	p := newPlanner(statement, table, days)
 	p.plan()
-	p.price(ask, p.timePrice())
+	p.pricer().price(ask, p.pricer().timePrice())
 	return p.Plan, nil
 }
 

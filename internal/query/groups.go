@@ -1,10 +1,7 @@
 package query
 
 import (
-	"slices"
-
 	"ration/internal/query/answer"
-	"ration/internal/query/domain"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -16,8 +13,8 @@ import (
 
 // mostGroups returns the limit on a plan's groups. Under a LIMIT the answer is small however many there are, so the limit is what a scan can hold.
 // Every group still gets its noise, also an empty one, so which groups are shown tells no more than their noisy values do.
-func (p *Plan) mostGroups() int {
-	if p.result.Limit != syntax.NoLimit && p.rules.Has(expr.Sampler040) {
+func mostGroups(result *answer.Select) int {
+	if result.Limit != syntax.NoLimit && result.Rules.Has(expr.Sampler040) {
 		return scan.MaxCells
 	}
 	return MaxGroups
@@ -57,38 +54,4 @@ func (p *planner) bindKeyTests(keys []*expr.Node) {
 			}
 		})
 	}
-}
-
-// codesWithRows returns a set that holds a variable's code in every row that is counted.
-func (p *planner) codesWithRows(variable int) []scan.Span {
-	codes := p.allowed(p.where, variable)
-	if source, isDerived := p.source.(*derivedRows); isDerived && variable == domain.Day && source.derived.DaysWithRows != nil {
-		var days []scan.Span
-		for _, span := range source.derived.DaysWithRows {
-			days = append(days, scan.Span{First: uint32(span.First - int64(p.Days.First)), Last: uint32(span.Last - int64(p.Days.First))})
-		}
-		return intersection(codes, days)
-	}
-	return codes
-}
-
-// someCodes returns the dimension of a plain column, with a group for each of some codes, or false if those are too many.
-func (p *planner) someCodes(variable int, codes []scan.Span) (d answer.Dimension, ok bool) {
-	d.Key.Column = variable - 1
-	for _, span := range codes {
-		d.Key.Bands = append(d.Key.Bands, scan.Band{First: span.First, Last: span.Last, Group: uint32(d.Key.Groups), Width: 1})
-		if d.Key.Groups += int(span.Last-span.First) + 1; d.Key.Groups > MaxGroups {
-			return d, false
-		}
-		for code := span.First; code <= span.Last; code++ {
-			d.Values = append(d.Values, p.Decode(variable, code))
-		}
-	}
-	return d, true
-}
-
-// overlaps reports whether a set has any code of a span.
-func overlaps(set []scan.Span, span scan.Span) bool {
-	i, _ := slices.BinarySearchFunc(set, span.First, func(s scan.Span, first uint32) int { return int(s.Last) - int(first) })
-	return i < len(set) && set[i].First <= span.Last
 }

@@ -35,13 +35,13 @@ func (p *planner) refuseImpossible() {
 			}
 			syntax.Refuse(syntax.NoRows, p.tree.Where.Offset, "%s", message)
 		}
-		for _, a := range p.aggregates {
+		for _, a := range p.binding.aggregates {
 			if p.mayBeMisspelt(a) && (a.Kind == answer.Mean && a.Low == 0 && a.High == 0 || !p.mayHaveRows(a)) {
 				refuseAggregate(a.offset)
 			}
 		}
-		if !slices.ContainsFunc(p.aggregates, p.mayHaveRows) {
-			syntax.Refuse(syntax.NoRows, p.aggregates[0].offset, "no row can pass the conditions of any aggregate, %s", instead)
+		if !slices.ContainsFunc(p.binding.aggregates, p.mayHaveRows) {
+			syntax.Refuse(syntax.NoRows, p.binding.aggregates[0].offset, "no row can pass the conditions of any aggregate, %s", instead)
 		}
 	})
 }

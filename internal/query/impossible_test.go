@@ -77,7 +77,7 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 			}
 			p := newPlanner(must(Parse(sql)), data.Table, data.Days)
 			p.plan()
-			named := p.aggregates[slices.IndexFunc(p.aggregates, func(a aggregate) bool { return utf8.RuneCountInString(sql[:a.offset])+1 == refusal.Position })]
+			named := p.binding.aggregates[slices.IndexFunc(p.binding.aggregates, func(a aggregate) bool { return utf8.RuneCountInString(sql[:a.offset])+1 == refusal.Position })]
 			if named.Kind == answer.Quantile {
 				bins := plan.Scan.Measures[measure].Bins
 				return bins != nil && bins.Groups > 1 // a value that is always NULL has one bin, which no answer shows

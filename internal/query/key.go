@@ -2,9 +2,9 @@ package query
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
+	"ration/internal/cohort"
 	"ration/internal/query/answer"
 	"ration/internal/query/domain"
 	"ration/internal/query/expr"
@@ -12,8 +12,17 @@ import (
 	"ration/internal/scan"
 )
 
-func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
-	cutPeriods := sync.OnceValue(func() [2]scan.Span { return p.cutPeriods(keys, where) })
+// keyPlanner turns the keys of GROUP BY into those of the scan, and into the answer's dimensions.
+type keyPlanner struct {
+	draft
+	omitsGroups  bool          // that WHERE rules out
+	isPart       bool          // see boundStatement
+	daysWithRows []cohort.Span // if a derived table has rows only on those; otherwise nil
+}
+
+func (p *keyPlanner) planKeys(keys []*expr.Node, where *expr.Node) {
+	periods := &periods030{draft: p.draft}
+	cutPeriods := sync.OnceValue(func() [2]scan.Span { return periods.cutPeriods(keys, where) })
 	mayRetry := !p.omitsGroups && p.where != everyRow && p.rules.Has(expr.Sampler040)
 	groups := 1
 	for i, key := range keys {
@@ -30,9 +39,9 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 				together, slots = append(together, other), append(slots, p.result.KeySlot(j))
 			}
 		}
-		d, ok := dimensionOf(p, together, slots)
+		d, ok := p.dimensionOf(together, slots)
 		groups *= d.Key.Groups
-		ok = ok && groups <= p.mostGroups()
+		ok = ok && groups <= mostGroups(p.result)
 		if mayRetry && (!ok || groups > MaxGroups || min(groups, p.result.Limit)*len(p.result.Columns) > MaxResultCells) {
 			p.omitsGroups, p.result.Dimensions, p.Scan.Keys = true, nil, nil
 			p.planKeys(keys, where)
@@ -48,15 +57,22 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 		p.result.Dimensions, p.Scan.Keys = append(p.result.Dimensions, d), append(p.Scan.Keys, d.Key)
 	}
 	for i := range p.result.Dimensions {
-		p.markGroups(&p.result.Dimensions[i], cutPeriods())
+		periods.markGroups(&p.result.Dimensions[i], cutPeriods())
 	}
 }
 
 // dimensionOf returns the groups of keys that read one variable, or of one that reads several. It returns false if they are too many.
-func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d answer.Dimension, ok bool) {
+func (p *keyPlanner) dimensionOf(keys []*expr.Node, slots []int) (d answer.Dimension, ok bool) {
 	variable := keys[0].Reads
 	if len(keys) > 1 || keys[0].Op != expr.Variable {
-		return p.partition(keys, MaxGroups, slots...)
+		classes := p.classesOf(keys, MaxGroups)
+		for i := 0; classes != nil && i < len(keys); i++ {
+			p.recheckKey(keys[i], slots[i], i, classes)
+		}
+		if classes != nil && p.omitsGroups {
+			p.omitRuledOut(classes, variable)
+		}
+		return groupClasses(classes, variable, MaxGroups)
 	}
 	d.Key = p.PlainKey(variable - 1)
 	if p.omitsGroups {
@@ -69,7 +85,7 @@ func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d answer.Dimension
 }
 
 // omitRuledOut unlists the classes of which WHERE passes no row.
-func omitRuledOut(p *planner, classes []class, variable int) {
+func (p *keyPlanner) omitRuledOut(classes []class, variable int) {
 	var allowed []scan.Span
 	if variable >= 0 {
 		allowed = p.codesWithRows(variable)
@@ -78,14 +94,14 @@ func omitRuledOut(p *planner, classes []class, variable int) {
 		c := &classes[i]
 		c.listed = c.listed && (overlaps(allowed, c.span) || variable < 0 && p.all(p.where, c.when) != noRow)
 	}
-	if variable == expr.ManyVariables && p.statement.isPart && p.where != everyRow {
+	if variable == expr.ManyVariables && p.isPart && p.where != everyRow {
 		p.omitUnreachable(classes)
 	}
 }
 
 // omitUnreachable also sees that a test of a sum of columns rules out a band of that sum. That takes a search, so it
 // is only for the groups that an outer query would count. A search that is too long leaves the remaining groups in.
-func (p *planner) omitUnreachable(classes []class) {
+func (p *keyPlanner) omitUnreachable(classes []class) {
 	isEmpty, hasRows := make([]bool, len(classes)), map[expr.Value]bool{}
 	p.search(maxSteps/4, func() {
 		for i, c := range classes {
@@ -102,150 +118,36 @@ func (p *planner) omitUnreachable(classes []class) {
 	}
 }
 
-// class is a set of rows that agree on some expressions.
-type class struct {
-	span  scan.Span    // if the expressions read one variable
-	when  *scan.Filter // if not
-	tuple []expr.Value
-	// truths has the bounds of each value with every digit, or is nil if no expression rounds.
-	truths []expr.Range
-	// listed says that the class gets a group even if no other shares its tuple.
-	// It is false where only an undeclared NULL would make the group.
-	listed bool
-	group  int // −1 if none
+// codesWithRows returns a set that holds a variable's code in every row that is counted.
+func (p *keyPlanner) codesWithRows(variable int) []scan.Span {
+	codes := p.allowed(p.where, variable)
+	if variable == domain.Day && p.daysWithRows != nil {
+		var days []scan.Span
+		for _, span := range p.daysWithRows {
+			days = append(days, scan.Span{First: uint32(span.First - int64(p.TableDays.First)), Last: uint32(span.Last - int64(p.TableDays.First))})
+		}
+		return intersection(codes, days)
+	}
+	return codes
 }
 
-// partition groups rows by the values of expressions, in ascending order. They
-// must read one and the same variable, unless there is only one. It returns
-// false if there are more than about most groups. Only keys have slots.
-func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d answer.Dimension, ok bool) {
-	var classes []class
-	variable := nodes[0].Reads
-	if variable >= 0 {
-		classes = p.classesOfCodes(nodes, most)
-	} else {
-		classes = p.classesOfRows(nil, everyRow, nodes[0])
-	}
-	if classes == nil {
-		return d, false
-	}
-	for i, slot := range slots {
-		p.recheckKey(nodes[i], slot, i, classes)
-	}
-
-	if slots != nil && p.omitsGroups {
-		omitRuledOut(p, classes, variable)
-	}
-
-	sorted := make([]*class, len(classes))
-	for i := range classes {
-		sorted[i] = &classes[i]
-	}
-	order := func(a, b *class) int { return slices.CompareFunc(a.tuple, b.tuple, expr.Compare) }
-	slices.SortFunc(sorted, order)
-	for len(sorted) > 0 {
-		equal := 1
-		for equal < len(sorted) && order(sorted[0], sorted[equal]) == 0 {
-			equal++
+// someCodes returns the dimension of a plain column, with a group for each of some codes, or false if those are too many.
+func (p *keyPlanner) someCodes(variable int, codes []scan.Span) (d answer.Dimension, ok bool) {
+	d.Key.Column = variable - 1
+	for _, span := range codes {
+		d.Key.Bands = append(d.Key.Bands, scan.Band{First: span.First, Last: span.Last, Group: uint32(d.Key.Groups), Width: 1})
+		if d.Key.Groups += int(span.Last-span.First) + 1; d.Key.Groups > MaxGroups {
+			return d, false
 		}
-		group := -1
-		if slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.Values == nil {
-			group = d.Key.Groups
-			for _, v := range sorted[0].tuple {
-				if v.Text() != "" { // which may be a small part of a long text
-					v = expr.String(strings.Clone(v.Text()))
-				}
-				d.Values = append(d.Values, v)
-			}
-			d.Key.Groups++
-		}
-		for _, c := range sorted[:equal] {
-			c.group = group
-		}
-		sorted = sorted[equal:]
-	}
-
-	for _, c := range classes {
-		switch {
-		case c.group < 0:
-		case variable >= 0:
-			d.Key.Column, d.Key.Bands = variable-1, appendBand(d.Key.Bands, c.span, uint32(c.group))
-		default:
-			d.Key.Cases = append(d.Key.Cases, scan.Case{When: c.when, Group: uint32(c.group)})
+		for code := span.First; code <= span.Last; code++ {
+			d.Values = append(d.Values, p.Decode(variable, code))
 		}
 	}
-	return d, d.Key.Groups <= most
+	return d, true
 }
 
-func (p *planner) classesOfCodes(nodes []*expr.Node, most int) (classes []class) {
-	tables := make([][]piece, len(nodes))
-	for i, n := range nodes {
-		// Several pieces can share a group, as a week's days do.
-		if tables[i] = p.tabulate(n, max(most, 50_000)); tables[i] == nil {
-			return nil
-		}
-	}
-	variable := nodes[0].Reads
-	classes = make([]class, 0, len(tables[0]))
-	tuples := make([]expr.Value, 0, min(len(tables[0])*len(nodes), p.steps)) // each value takes a step
-	rounds := slices.ContainsFunc(nodes, func(n *expr.Node) bool { return n.Rounds })
-	for len(tables[0]) > 0 {
-		p.spend(nodes[0], len(nodes))
-		c := class{span: tables[0][0].Span}
-		for _, table := range tables {
-			c.span = scan.Span{First: max(c.span.First, table[0].First), Last: min(c.span.Last, table[0].Last)}
-		}
-		for i, table := range tables {
-			tuples, c.listed = append(tuples, table[0].value), c.listed || !table[0].value.IsNull()
-			if rounds {
-				c.truths = append(c.truths, table[0].bounds())
-			}
-			if table[0].Last == c.span.Last {
-				tables[i] = table[1:]
-			}
-		}
-		c.tuple = tuples[len(tuples)-len(nodes):]
-		c.listed = c.listed || c.span.First < p.Size(variable) || p.IsNullable(variable)
-		classes = append(classes, c)
-	}
-	return classes
-}
-
-// classesOfRows splits n until it is constant.
-func (p *planner) classesOfRows(classes []class, when *scan.Filter, n *expr.Node) []class {
-	var branches []branch
-	switch {
-	case when == noRow:
-	case n.Op == expr.Constant:
-		return append(classes, class{when: when, tuple: []expr.Value{n.Value}, truths: []expr.Range{n.Truth()}, listed: !n.Value.IsNull() || p.declared(when)})
-	case n.Type == expr.Boolean:
-		for _, v := range []expr.Value{expr.Bool(false), expr.Bool(true), expr.Null} {
-			branches = append(branches, branch{p.filter(n, v.Truth()), expr.NewConstant(v, n.Type, n.Offset)})
-		}
-	case n.Reads == expr.ManyVariables:
-		branches = p.split(n)
-	default:
-		branches = p.splitOn(n, n)
-	}
-	for _, b := range branches {
-		classes = p.classesOfRows(classes, p.all(when, b.when), b.value)
-	}
-	return classes
-}
-
-// appendBand adds the next span, as one more stride of the last band if it can.
-func appendBand(bands []scan.Band, span scan.Span, group uint32) []scan.Band {
-	width := span.Last - span.First + 1
-	if len(bands) > 0 {
-		last := &bands[len(bands)-1]
-		stride, covered := last.Width, last.Last-last.First+1
-		if stride == 0 {
-			stride = covered
-		}
-		if span.First == last.Last+1 && width <= stride && covered%stride == 0 && group == last.Group+covered/stride {
-			last.Last, last.Width = span.Last, stride
-			return bands
-		}
-	}
-	return append(bands, scan.Band{First: span.First, Last: span.Last, Group: group})
+// overlaps reports whether a set has any code of a span.
+func overlaps(set []scan.Span, span scan.Span) bool {
+	i, _ := slices.BinarySearchFunc(set, span.First, func(s scan.Span, first uint32) int { return int(s.Last) - int(first) })
+	return i < len(set) && set[i].First <= span.Last
 }

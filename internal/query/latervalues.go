@@ -28,14 +28,14 @@ func HasMoreValues(planned, later *schema.Dataset) bool {
 
 // MayMissRows reports whether a plan of a statement could leave out rows that it should count, or count rows that it should not, if they were loaded under a later revision.
 func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset, days day.Range, ask privacy.Ask) bool {
-	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at place) bool { return at.in(later).Groups() == at.in(planned).Groups() })
+	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at storedColumn) bool { return at.in(later).Groups() == at.in(planned).Groups() })
 	if len(grown) == 0 {
 		return false
 	}
 	withValues := *later
 	withValues.Lookups = planned.Lookups
 	knowing, err := Prepare(statement, &withValues, days, ask)
-	return err != nil || slices.ContainsFunc(grown, func(at place) bool {
+	return err != nil || slices.ContainsFunc(grown, func(at storedColumn) bool {
 		// The plan that runs is p, which has no test for a condition that all of its own values pass.
 		size := at.in(planned).Size()
 		last, unknown := at.in(later).Size()-1, size+1
@@ -64,7 +64,7 @@ func (p *Plan) SameUnder(statement *Statement, planned, later *schema.Dataset, a
 	return knowing
 }
 
-func (at place) in(dataset *schema.Dataset) *schema.Column {
+func (at storedColumn) in(dataset *schema.Dataset) *schema.Column {
 	return &dataset.Tables[at.table].Columns[at.column]
 }
 
@@ -78,7 +78,7 @@ const (
 )
 
 // handlings returns that of a plain scan, or those of all of a program's Reads.
-func (p *Plan) handlings(at place, codes scan.Span) (handlings []handling) {
+func (p *Plan) handlings(at storedColumn, codes scan.Span) (handlings []handling) {
 	if p.Program == nil {
 		if p.table.Position == at.table && rulesOut(p.Conditions(), at.column, codes) {
 			return []handling{dropsRows}

@@ -59,6 +59,7 @@ func (s *boundStatement) stepsFactor() int {
 type allowance struct {
 	steps     int  // left
 	seeksDays bool // among all days, as no range was given
+	accepted  bool // the job is stored already, so the limits on a new one do not hold
 	pauser    pauser
 }
 
@@ -71,11 +72,6 @@ func (p *allowance) spend(n *expr.Node, steps int) {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression has too many cases to plan: compare wide columns with constants, and band them with FLOOR or CASE")
 	}
 	p.pauser.count(steps)
-}
-
-func (p *planner) countBinding(steps int) {
-	p.bound += steps
-	p.pauser.count(stepsPerBinding * steps)
 }
 
 // checkLimits counts the Cells, and refuses a plan whose scan or answer would be too large.
@@ -100,7 +96,7 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > max(scan.MaxCells030, p.mostGroups()) || p.resultSteps > maxResultSteps*(p.mostGroups()/MaxGroups) && !p.accepted {
+	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > max(scan.MaxCells030, mostGroups(p.result)) || p.resultSteps > maxResultSteps*(mostGroups(p.result)/MaxGroups) && !p.accepted {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
 }
@@ -114,7 +110,7 @@ func checkResultCells(rows, columns int) {
 // stepsPerGroup weighs the time and memory of a release, in nodes evaluated.
 func (p *planner) stepsPerGroup(keys []*expr.Node) int {
 	const perSortKey, perQuantile, termsPerStep = 3, 50, 4
-	steps := len(p.aggregates)
+	steps := len(p.binding.aggregates)
 	for _, o := range p.result.Columns {
 		steps += o.Value.Size
 	}

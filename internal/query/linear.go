@@ -24,7 +24,7 @@ type linearTerm struct {
 
 // linearize returns n as a linear form, if it is one. With floats set, it takes
 // floating-point arithmetic to be exact.
-func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
+func (x *evaluator) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 	switch {
 	case n.Type == expr.Float && !floats:
 		return form, false
@@ -32,18 +32,18 @@ func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 		form.constant = asDecimal(n.Value)
 		return form, form.isExact()
 	case n.Op == expr.Variable:
-		if n.Reads == domain.Day || p.IsCategory(n.Reads) {
+		if n.Reads == domain.Day || x.IsCategory(n.Reads) {
 			return form, false
 		}
-		unit := expr.Fraction(1, expr.PowerOfTen(p.table.Columns[n.Reads-1].Places))
-		return linear{p.Decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
+		unit := expr.Fraction(1, expr.PowerOfTen(x.Schema.Columns[n.Reads-1].Places))
+		return linear{x.Decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
 	case (n.Function == expr.ToFloat || n.Function == expr.ToNearestFloat || n.Function == expr.ToNumeric) && floats:
-		return p.linearize(n.Args[0], floats)
+		return x.linearize(n.Args[0], floats)
 	case n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.Times && n.Function != expr.Over && !n.AddsDays():
 		return form, false
 	}
-	a, aOK := p.linearize(n.Args[0], floats)
-	b, bOK := p.linearize(n.Args[1], floats)
+	a, aOK := x.linearize(n.Args[0], floats)
+	b, bOK := x.linearize(n.Args[1], floats)
 	switch {
 	case !aOK || !bOK:
 		return form, false
@@ -51,7 +51,7 @@ func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 		form = a.plus(b)
 	case n.AddsDays(): // which is NULL outside the calendar
 		form = a.plus(b)
-		return form, form.isExact() && p.reach(form) < -float64(expr.FirstDay)
+		return form, form.isExact() && x.magnitude(form) < -float64(expr.FirstDay)
 	case n.Function == expr.Minus:
 		form = a.plus(b.times(expr.Whole(-1)))
 	case n.Function == expr.Times && a.terms == nil:
@@ -126,67 +126,67 @@ func (l linear) widenScale(scale int64) int64 {
 	return widenScale(scale, l.constant)
 }
 
-// reach bounds the size of a form, and of every partial sum of its terms.
-func (p *planner) reach(l linear) float64 {
+// magnitude bounds the size of a form, and of every partial sum of its terms.
+func (x *evaluator) magnitude(l linear) float64 {
 	total := math.Abs(l.constant.Float())
 	for _, t := range l.terms {
-		total += float64(math.Abs(t.factor.Float()) * float64(p.Size(t.variable)))
+		total += float64(math.Abs(t.factor.Float()) * float64(x.Size(t.variable)))
 	}
 	return total
 }
 
 // defined returns the rows on which a form is not NULL.
-func (p *planner) defined(l linear) *scan.Filter {
+func (x *evaluator) defined(l linear) *scan.Filter {
 	filters := make([]*scan.Filter, len(l.terms))
 	for i, t := range l.terms {
-		filters[i] = p.in(t.variable, complement(nil, p.Size(t.variable)))
+		filters[i] = x.in(t.variable, complement(nil, x.Size(t.variable)))
 	}
-	return p.all(filters...)
+	return x.all(filters...)
 }
 
 // inequality is filter for a comparison of linear forms, and nil for anything
 // else. Exactly one of true and false must be wanted.
-func (p *planner) inequality(n *expr.Node, wanted expr.Truths) *scan.Filter {
+func (x *evaluator) inequality(n *expr.Node, wanted expr.Truths) *scan.Filter {
 	if n.Function != expr.Less && n.Function != expr.AtMost {
 		return nil
 	}
-	p.spend(n, 4*n.Size)
-	left, leftOK := p.linearize(n.Args[0], false)
-	right, rightOK := p.linearize(n.Args[1], false)
+	x.spend(n, 4*n.Size)
+	left, leftOK := x.linearize(n.Args[0], false)
+	right, rightOK := x.linearize(n.Args[1], false)
 	if !leftOK || !rightOK {
 		return nil
 	}
 	// Which evaluator takes a comparison must not depend on the outcome that is wanted.
 	strict := n.Function == expr.Less
-	f, opposite := p.atMost(left, right, strict), p.atMost(right, left, !strict)
+	f, opposite := x.atMost(left, right, strict), x.atMost(right, left, !strict)
 	if f == nil || opposite == nil {
 		if f != opposite {
-			p.rules.ChangedIn(expr.Sampler030)
-			p.lopsided = true
+			x.rules.ChangedIn(expr.Sampler030)
+			x.isLopsided = true
 		}
 		return nil
 	}
-	p.recheckDecimals(n)
+	x.recheckDecimals(n)
 	if wanted&expr.False != 0 {
 		f = opposite
 	}
 	for _, t := range f.Terms {
 		// The scan builds an adder for each bit that is set in a factor.
 		const stepsPerAdder = 200
-		p.spend(n, stepsPerAdder*bits.OnesCount64(uint64(max(t.Factor, -t.Factor))))
+		x.spend(n, stepsPerAdder*bits.OnesCount64(uint64(max(t.Factor, -t.Factor))))
 	}
 	if wanted&expr.Unknown != 0 {
-		return p.orNull(f)
+		return x.orNull(f)
 	}
 	return f
 }
 
 // atMost returns the rows on which left is at most right, or with strict set below it. It
 // returns nil if the numbers are too large to be compared exactly.
-func (p *planner) atMost(left, right linear, strict bool) *scan.Filter {
+func (x *evaluator) atMost(left, right linear, strict bool) *scan.Filter {
 	difference := left.plus(right.times(expr.Whole(-1)))
 	scale := difference.widenScale(1)
-	if difference = difference.times(expr.Whole(scale)); scale == 0 || !difference.isExact() || p.reach(difference) >= 0x1p59 {
+	if difference = difference.times(expr.Whole(scale)); scale == 0 || !difference.isExact() || x.magnitude(difference) >= 0x1p59 {
 		return nil
 	}
 	f := scan.AtMost(-difference.constant.Int())

@@ -15,7 +15,7 @@ import (
 
 // narrow returns the parts that some row can be in, with only the values of a table that one can have.
 // What it takes out adds nothing to the sum, so the bounds hold whatever the rows are.
-func (p *planner) narrow(parts []part) (kept []part) {
+func (p *quantifier) narrow(parts []part) (kept []part) {
 	for _, part := range parts {
 		part.rows = p.settled(p.all(p.where, part.when, p.defined(part.form)))
 		if part.rows == noRow {
@@ -32,45 +32,8 @@ func (p *planner) narrow(parts []part) (kept []part) {
 	return kept
 }
 
-// settled simplifies the rest of a conjunction by its tests of single columns.
-func (p *planner) settled(f *scan.Filter) *scan.Filter {
-	if f.Op != scan.OpAnd {
-		return f
-	}
-	children := slices.Clone(f.Children)
-	for i, child := range children {
-		if child.Op == scan.OpOr {
-			children[i] = p.given(child, f.Children)
-		}
-	}
-	return p.all(children...)
-}
-
-// given returns a filter that is the same as f on the rows that pass some facts.
-func (p *planner) given(f *scan.Filter, facts []*scan.Filter) *scan.Filter {
-	p.spend(nowhere, 1)
-	switch f.Op {
-	case scan.OpIn:
-		for _, fact := range facts {
-			if fact.Op == scan.OpIn && fact.Column == f.Column {
-				return p.in(f.Column+1, intersection(f.Spans, fact.Spans))
-			}
-		}
-	case scan.OpAnd, scan.OpOr:
-		children := make([]*scan.Filter, len(f.Children))
-		for i, child := range f.Children {
-			children[i] = p.given(child, facts)
-		}
-		if f.Op == scan.OpAnd {
-			return p.all(children...)
-		}
-		return p.any(children...)
-	}
-	return f
-}
-
 // reachable returns a part's table, with NULL for the bins that none of its rows can be in.
-func (p *planner) reachable(part part) []expr.Value {
+func (p *quantifier) reachable(part part) []expr.Value {
 	table, codes := make([]expr.Value, len(part.table)), p.allowed(part.rows, part.bins.Column+1)
 	for _, band := range part.bins.Bands {
 		for len(codes) > 0 && codes[0].Last < band.First {
@@ -93,7 +56,7 @@ func (p *planner) reachable(part part) []expr.Value {
 }
 
 // narrowed returns the extremes of a linear part, given all that its rows pass. If none can, low is above high.
-func (p *planner) narrowed(part part, b answer.Bounds) (low, high int64) {
+func (p *quantifier) narrowed(part part, b answer.Bounds) (low, high int64) {
 	wideLow, wideHigh := p.extremes(part.form, part.when, b)
 	low, high = p.extremes(part.form, part.rows, b)
 	conditions := []*scan.Filter{part.rows}

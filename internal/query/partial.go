@@ -29,12 +29,12 @@ const (
 )
 
 // cutNotes returns the notes which say that periods are cut short at some ends.
-func (p *Plan) cutNotes(cut answer.RangeEnds) (notes []string) {
+func cutNotes(days day.Range, cut answer.RangeEnds) (notes []string) {
 	if cut&answer.FirstEnd != 0 {
-		notes = append(notes, fmt.Sprintf("The first period is partial: its days before %v are not counted.", p.Days.First))
+		notes = append(notes, fmt.Sprintf("The first period is partial: its days before %v are not counted.", days.First))
 	}
 	if cut&answer.LastEnd != 0 {
-		notes = append(notes, fmt.Sprintf("The last period is partial: its days after %v are not counted.", p.Days.Last))
+		notes = append(notes, fmt.Sprintf("The last period is partial: its days after %v are not counted.", days.Last))
 	}
 	return notes
 }
@@ -44,18 +44,20 @@ func (p *planner) markPartialRows(keys []*expr.Node, where *expr.Node) {
 	if !slices.ContainsFunc(keys, readsDay) {
 		return
 	}
-	s := periodSearch{planner: p, condition: where, rows: answer.PartialRows{Names: map[string]bool{}}, kinds: map[day.Day]string{}, periods: map[period]periodDays{}}
+	s := periodSearch{draft: p.draft(), condition: where, rows: answer.PartialRows{Names: map[string]bool{}}, kinds: map[day.Day]string{}, periods: map[period]periodDays{}}
 	finished := p.search(maxPartialSteps, func() { s.run(keys) })
 	unchanged := false
-	p.search(maxPartialSteps, func() { unchanged = finished && s.cut == p.result.CutEnds && p.marksAsBefore(s.rows) })
+	p.search(maxPartialSteps, func() {
+		unchanged = finished && s.cut == p.result.CutEnds && (&periods030{draft: s.draft}).marksAsBefore(s.rows)
+	})
 	if !unchanged {
 		p.rules.ChangedIn(expr.Sampler040)
 	}
 	if !p.rules.Has(expr.Sampler040) {
 		return
 	}
-	older := p.cutNotes(p.result.CutEnds)
-	p.Notes = append(slices.DeleteFunc(p.Notes, func(note string) bool { return slices.Contains(older, note) }), p.cutNotes(s.cut)...)
+	older := cutNotes(p.Days, p.result.CutEnds)
+	p.Notes = append(slices.DeleteFunc(p.Notes, func(note string) bool { return slices.Contains(older, note) }), cutNotes(p.Days, s.cut)...)
 	if p.result.PartialRows = s.rows; !finished {
 		p.note(mayBePartialNote)
 	}
@@ -67,7 +69,7 @@ func readsDay(n *expr.Node) bool {
 
 // periodSearch looks for the periods that reach over an end of the range.
 type periodSearch struct {
-	*planner
+	draft
 	condition *expr.Node // WHERE, or nil
 
 	keys      []*expr.Node // that decide whether a row is partial
@@ -100,13 +102,13 @@ func (s *periodSearch) run(keys []*expr.Node) {
 		}
 	}
 	s.forEachWantedCase(columnParts, func() {
-		s.markEnd(answer.FirstEnd, s.Days.First, -1)
-		s.markEnd(answer.LastEnd, s.Days.Last, 1)
+		s.markEnd(answer.FirstEnd, s.TableDays.First, -1)
+		s.markEnd(answer.LastEnd, s.TableDays.Last, 1)
 	})
 	for _, part := range s.parts {
 		if shiftsDate(part) {
-			s.markOverlap(part, columnParts, answer.FirstEnd, s.Days.First, -1)
-			s.markOverlap(part, columnParts, answer.LastEnd, s.Days.Last, 1)
+			s.markOverlap(part, columnParts, answer.FirstEnd, s.TableDays.First, -1)
+			s.markOverlap(part, columnParts, answer.LastEnd, s.TableDays.Last, 1)
 		}
 	}
 }
@@ -145,8 +147,8 @@ func (s *periodSearch) unknownRow() []expr.Range {
 // markOverlap marks the rows whose shifted date a day outside the range also reaches, by another shift. For example, the
 // first days of visit_date + stay lack the long stays that began before the range, though no run of days is cut.
 func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, end answer.RangeEnds, edge, outwards day.Day) {
-	// place grows outwards. It is NaN for a NULL date, so that every comparison fails.
-	place := func(d day.Day) float64 {
+	// distance grows outwards. It is NaN for a NULL date, so that every comparison fails.
+	distance := func(d day.Day) float64 {
 		if value := s.on(d, date); !value.IsNull() {
 			return value.Float() * float64(outwards)
 		}
@@ -154,14 +156,14 @@ func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, en
 	}
 	forEachMovingCase := func(visit func()) {
 		s.forEachWantedCase(columnParts, func() {
-			if place(edge+outwards) < place(edge+outwards*calendarDays) {
+			if distance(edge+outwards) < distance(edge+outwards*calendarDays) {
 				visit()
 			}
 		})
 	}
 	innermost, outermost := math.Inf(1), math.Inf(-1)
 	forEachMovingCase(func() {
-		reached := place(edge + outwards)
+		reached := distance(edge + outwards)
 		innermost, outermost = min(innermost, reached), max(outermost, reached)
 	})
 	if innermost >= outermost { // every row is shifted alike
@@ -169,12 +171,12 @@ func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, en
 	}
 	rowAndDate, missing := append(slices.Clone(s.keys), date), map[string]bool{}
 	forEachMovingCase(func() {
-		for d := edge + outwards; place(d) < outermost; d += outwards {
+		for d := edge + outwards; distance(d) < outermost; d += outwards {
 			missing[s.nameOn(d, rowAndDate)] = true
 		}
 	})
 	forEachMovingCase(func() {
-		for d := edge; s.Days.Contains(d) && place(d) >= innermost; d -= outwards {
+		for d := edge; s.TableDays.Contains(d) && distance(d) >= innermost; d -= outwards {
 			name := s.nameOn(d, rowAndDate)
 			if !missing[name] {
 				continue
@@ -200,7 +202,7 @@ func (s *periodSearch) addParts(n *expr.Node) {
 // isYearOfBirth reports whether n is the year less another column. That describes a patient, and not a period.
 func (s *periodSearch) isYearOfBirth(n *expr.Node) bool {
 	return n.Function == expr.Minus && n.Reads == expr.ManyVariables && n.Args[0].Reads == domain.Day &&
-		math.Abs(s.on(s.Days.First, n.Args[0]).Float()-float64(s.Days.First.Time().Year())) <= 1
+		math.Abs(s.on(s.TableDays.First, n.Args[0]).Float()-float64(s.TableDays.First.Time().Year())) <= 1
 }
 
 // on evaluates n on a day, in the present case of the other columns.
@@ -290,7 +292,7 @@ func (s *periodSearch) daysOf(cut period) periodDays {
 	inside, missing := map[string]bool{}, map[string]bool{}
 	for d := cut.First; d <= cut.Last; d++ {
 		switch kind := s.kindOf(d); {
-		case s.Days.Contains(d) && !inside[kind]:
+		case s.TableDays.Contains(d) && !inside[kind]:
 			inside[kind], days.inside = true, append(days.inside, d)
 		case (d-cut.edge)*cut.outwards > 0 && !missing[kind] && wants(d) && !s.isPastZero(d):
 			missing[kind], days.missing = true, append(days.missing, d)
@@ -308,7 +310,7 @@ func (s *periodSearch) isPastZero(d day.Day) bool {
 			return false
 		}
 		sign := func(d day.Day) int { return expr.Compare(s.on(d, part.Args[0]), expr.Whole(0)) }
-		first, last, outside := sign(s.Days.First), sign(s.Days.Last), sign(d)
+		first, last, outside := sign(s.TableDays.First), sign(s.TableDays.Last), sign(d)
 		return outside < 0 && min(first, last) >= 0 || outside > 0 && first+last < 0
 	})
 }

@@ -14,8 +14,14 @@ import (
 // This file has the marks of samplers 1 and 2, which partial.go replaces. Do not mend it: jobs that
 // were charged under those samplers must keep their bytes.
 
+// periods030 finds the periods that the range cuts short, as those samplers did.
+type periods030 struct {
+	draft
+	sideSearch
+}
+
 // marksAsBefore reports whether the older rule marks exactly these rows, so that its answers can be reused.
-func (p *planner) marksAsBefore(rows answer.PartialRows) bool {
+func (p *periods030) marksAsBefore(rows answer.PartialRows) bool {
 	values := make([]expr.Value, p.FirstSlot()+p.result.Slots)
 	var agree func(dimensions []answer.Dimension, cut answer.RangeEnds) bool
 	agree = func(dimensions []answer.Dimension, cut answer.RangeEnds) bool {
@@ -39,25 +45,25 @@ func (p *planner) marksAsBefore(rows answer.PartialRows) bool {
 
 // cutPeriods returns the scanned days of the week, month or year that reaches past each end of
 // the range, if one does. A row is partial if each of its keys allows some day of one such period.
-func (p *planner) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]scan.Span) {
-	p.noteSteps = maxSteps
+func (p *periods030) cutPeriods(keys []*expr.Node, where *expr.Node) (cut [2]scan.Span) {
+	p.sideSearch = sideSearch{maxSteps, &p.pauser}
 	dated := slices.DeleteFunc(slices.Clone(keys), func(key *expr.Node) bool { return key.Reads != domain.Day })
-	atFirst, atLast := p.periodsAt(p.Days.First, keys, dated), p.periodsAt(p.Days.Last, keys, dated)
+	atFirst, atLast := p.periodsAt(p.TableDays.First, keys, dated), p.periodsAt(p.TableDays.Last, keys, dated)
 
 	lastCode := p.LastCode(domain.Day)
-	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.Days.First), 1); days > 0 {
+	if days := p.daysOfCutPeriod(atFirst, dated, where, int64(p.TableDays.First), 1); days > 0 {
 		p.result.CutEnds, cut[0] = p.result.CutEnds|answer.FirstEnd, scan.Span{Last: days - 1}
-		p.note("%s", p.cutNotes(answer.FirstEnd)[0])
+		p.note("%s", cutNotes(p.TableDays, answer.FirstEnd)[0])
 	}
-	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.Days.Last), -1); days > 0 {
+	if days := p.daysOfCutPeriod(atLast, dated, where, int64(p.TableDays.Last), -1); days > 0 {
 		p.result.CutEnds, cut[1] = p.result.CutEnds|answer.LastEnd, scan.Span{First: lastCode + 1 - days, Last: lastCode}
-		p.note("%s", p.cutNotes(answer.LastEnd)[0])
+		p.note("%s", cutNotes(p.TableDays, answer.LastEnd)[0])
 	}
 	return cut
 }
 
 // periodsAt returns the parts of the keys that name the period at one end. Those in dated read the date alone.
-func (p *planner) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*expr.Node) {
+func (p *periods030) periodsAt(end day.Day, keys, dated []*expr.Node) (periods []*expr.Node) {
 	for _, key := range partsOfDate(keys) {
 		parts := key.Periods(domain.Day)
 		if parts == nil {
@@ -101,7 +107,7 @@ func isPeriodic(key *expr.Node) bool {
 
 // actsAsPeriod reports whether, around one end of the range, an expression has one value for just a
 // week, month, quarter or year. That finds periods which are made from a date's text, or by arithmetic.
-func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
+func (p *periods030) actsAsPeriod(n *expr.Node, end day.Day) bool {
 	valueOn := func(d day.Day) expr.Value {
 		p.values[domain.Day] = expr.Whole(int64(d))
 		return n.Eval(p.values)
@@ -114,7 +120,7 @@ func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
 		for d <= next && p.maySearch(n.Size) && valueOn(d) == value {
 			d++
 		}
-		return d == next && p.noteSteps >= 0
+		return d == next && p.searchSteps >= 0
 	}
 	around := func(d day.Day) bool {
 		year, month, _ := d.Time().Date()
@@ -124,7 +130,7 @@ func (p *planner) actsAsPeriod(n *expr.Node, end day.Day) bool {
 				return holdsFor(day.Date(year, start, 1), day.Date(year, start+months, 1))
 			})
 	}
-	return p.noteSteps >= 0 && n.Reads == domain.Day && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
+	return p.searchSteps >= 0 && n.Reads == domain.Day && n.Op != expr.Variable && n.Type != expr.Boolean && around(end)
 }
 
 // weekdays is a set of the remainders of day numbers by 7.
@@ -136,7 +142,7 @@ func weekdayOf(dayNumber int64) weekdays { return 1 << ((dayNumber%7 + 7) % 7) }
 
 // weekdaysFor returns the weekdays on which a condition may have some truth. Only a test that comes out the same in
 // each of the five weeks around a day rules any out, so neither a holiday nor the end of a range does.
-func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekdays {
+func (p *periods030) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekdays {
 	switch {
 	case n == nil || n.Reads != domain.Day && n.Reads != expr.ManyVariables:
 		return everyWeekday
@@ -174,7 +180,7 @@ func (p *planner) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) weekd
 
 // daysOfCutPeriod counts the scanned days of the period at one end. It returns 0 unless one of their
 // rows lacks a day of that period, on a weekday that WHERE wants.
-func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node, end, inwards int64) (days uint32) {
+func (p *periods030) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node, end, inwards int64) (days uint32) {
 	if len(periods) == 0 {
 		return 0
 	}
@@ -226,7 +232,7 @@ func (p *planner) daysOfCutPeriod(periods, dated []*expr.Node, where *expr.Node,
 }
 
 // markGroups notes which groups of a dimension can have rows on the cut days at each end.
-func (p *planner) markGroups(d *answer.Dimension, cut [2]scan.Span) {
+func (p *periods030) markGroups(d *answer.Dimension, cut [2]scan.Span) {
 	mark := func(group uint32, days ...scan.Span) {
 		for i, end := range []answer.RangeEnds{answer.FirstEnd, answer.LastEnd} {
 			if intersection(days, cut[i:i+1]) != nil {

@@ -17,7 +17,7 @@ func (p *planner) joinPasses() {
 	if !slices.ContainsFunc(p.result.Statistics, func(s answer.Statistic) bool { return len(s.Terms) > fewValues }) {
 		return
 	}
-	j := joiner{old: p.Scan.Measures, places: map[int]int{}}
+	j := joiner{old: p.Scan.Measures, positions: map[int]int{}}
 	terms := make([][]answer.Term, len(p.result.Statistics))
 	for i := range p.result.Statistics {
 		terms[i] = j.join(p.result.Statistics[i].Terms)
@@ -44,14 +44,14 @@ func (p *planner) joinPasses() {
 // joiner builds the new list of measures.
 type joiner struct {
 	old, measures []scan.Measure
-	places        map[int]int // of the old measures that are kept
+	positions     map[int]int // of the old measures that are kept
 }
 
 func (j *joiner) keep(old int) int {
-	if _, kept := j.places[old]; !kept {
-		j.places[old], j.measures = len(j.measures), append(j.measures, j.old[old])
+	if _, kept := j.positions[old]; !kept {
+		j.positions[old], j.measures = len(j.measures), append(j.measures, j.old[old])
 	}
-	return j.places[old]
+	return j.positions[old]
 }
 
 // join returns one statistic's terms, as they read the new measures.

@@ -25,8 +25,8 @@ func (p *planner) widenPickedIntervals() {
 	if !p.rules.Has(expr.Sampler040) {
 		return
 	}
-	for i := range p.aggregates {
-		p.aggregates[i].Picked, p.aggregates[i].Joint = true, p.Scan.Groups()*len(p.aggregates)*max(1, p.statement.jointParts)
+	for i := range p.binding.aggregates {
+		p.binding.aggregates[i].Picked, p.binding.aggregates[i].Joint = true, p.Scan.Groups()*len(p.binding.aggregates)*max(1, p.statement.jointParts)
 	}
 	p.note(answer.PickedNote)
 }
@@ -41,7 +41,7 @@ func (p *planner) picksRows() bool {
 	sortedKeys := map[int]bool{}
 	for _, o := range p.result.Order {
 		if o.Value.Find(p.result.IsNoisy) != nil {
-			return len(sortedKeys) < p.result.Slots-len(p.aggregates) // after all the keys, no tie is left to break
+			return len(sortedKeys) < p.result.Slots-len(p.binding.aggregates) // after all the keys, no tie is left to break
 		}
 		if o.Value.Op == expr.Variable {
 			sortedKeys[o.Value.Reads] = true
@@ -52,7 +52,7 @@ func (p *planner) picksRows() bool {
 
 // payForPicking takes a plan that is priced for an error, and lowers its noise until the widened intervals
 // are as narrow as the ordinary ones were. It returns the narrowest error that it asked for.
-func (p *planner) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) privacy.Ask {
+func (p *pricer) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) privacy.Ask {
 	const mostTries = 128
 	promised, quotientError := p.Noises, p.result.QuotientError
 	target, _ := ask.Error.Float64() // which pricing has checked
@@ -60,7 +60,7 @@ func (p *planner) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) pr
 	for range mostTries {
 		shrink, widest := 1.0, 0
 		for i, noise := range p.Noises {
-			if needed := (promised[i].HalfWidth95() + 1) / (math.Floor(p.aggregates[0].Margin(noise)) + 1); needed < shrink {
+			if needed := (promised[i].HalfWidth95() + 1) / (math.Floor(p.result.Aggregates[0].Margin(noise)) + 1); needed < shrink {
 				shrink, widest = needed, i
 			}
 		}

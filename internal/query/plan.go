@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,11 +18,8 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/answer"
-	"ration/internal/query/domain"
 	"ration/internal/query/expr"
-	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
-	"ration/internal/query/tree"
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/slicing"
@@ -62,7 +58,7 @@ type Plan struct {
 	result *answer.Select
 
 	table       *schema.Schema
-	columns     []place           // see ReadsColumn
+	columns     []storedColumn    // see ReadsColumn
 	lookups     []*schema.Lookup  // see ReadsLookup
 	digest      [sha256.Size]byte // see boundStatement
 	normalForm  [sha256.Size]byte
@@ -77,61 +73,6 @@ type Plan struct {
 	// Only a plan of parts has these, and it has no Scan. See outer.go.
 	parts []*Plan
 	outer *answer.Outer
-}
-
-// planner is a Plan under construction. Its methods report faults through
-// syntax.Refuse.
-type planner struct {
-	*Plan
-	filterAlgebra
-	statement   *boundStatement
-	aggregates  []aggregate // in the order of the result's
-	omitsGroups bool        // that WHERE rules out
-	keyTests    []tree.KeyTest
-	groupBy     []*expr.Node // each of its terms, also one that repeats another
-
-	tree   *syntax.Select
-	source rowOrigin
-	merged int // see mergedDays
-	// rounded names the columns of a derived table that hold their values only to the nearest unit.
-	rounded    []string
-	undeclared lower.Undeclared
-
-	bindSteps int // left
-	noteSteps int // left, see maySearch
-	values    []expr.Value
-	ranges    []expr.Range
-	named     []bool // by column, see variable
-	bound     int    // steps of binding so far
-	accepted  bool
-
-	expressions []*expr.Node               // all that were bound, whole
-	lists       map[*expr.Node][]scan.Span // the results of listed
-	notesOf     map[*schema.Column]int     // how many, see noteOf
-	casts       []expr.TextCast            // that checkCasts has yet to try
-
-	recheckSteps int                               // taken, see refuseRounded
-	unchecked    bool                              // for rounding
-	keyTruths    map[int]map[expr.Value]expr.Range // by slot, see recheckKey
-}
-
-// newPlanner returns the planner of an aggregate whose Input is a Table.
-func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner {
-	table := a.Input.Table
-	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days}
-	plan.result = &answer.Select{
-		Heading: answer.Heading{Unit: &table.Unit, Rules: &plan.rules}, Variables: domain.Variables{Schema: table, TableDays: days},
-		Limit: a.Select.Limit, Skip: a.Select.Skip,
-	}
-	plan.form = plan.result
-	p := &planner{
-		Plan: plan, filterAlgebra: filterAlgebra{&plan.result.Variables, allowance{steps: stepsFor(table) * s.stepsFactor(), pauser: s.pauser}},
-		statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps,
-		values: make([]expr.Value, plan.result.FirstSlot()), ranges: make([]expr.Range, plan.result.FirstSlot()),
-		named: make([]bool, len(table.Columns)),
-	}
-	p.source = storedRows{p}
-	return p
 }
 
 // Prepare plans and prices a statement over the days asked for.
@@ -155,11 +96,11 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 func prepareScan(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
 	var onBase privacy.Rho // stays 0 unless a slice is tried
 	plan, err := planThen(statement, dataset, asked, func(p *planner) {
-		p.price(ask, p.timePrice())
-		if slice := p.worthwhileSlice(); slice != "" && !statement.unsliced {
+		p.pricer().price(ask, p.pricer().timePrice())
+		if slice := p.pricer().worthwhileSlice(); slice != "" && !statement.unsliced {
 			onBase = p.Cost
 			syntax.Abandon(p.source.restrictTo(slice))
-			p.price(ask, p.timePrice())
+			p.pricer().price(ask, p.pricer().timePrice())
 			p.SliceIsDearer = p.Cost > onBase
 		}
 	})
@@ -236,7 +177,7 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 	defer syntax.Catch(statement.tree.SQL, &err)
 	p := statement.bind(dataset).planner(charge.Days)
 	p.rules.Sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
-	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
+	p.accepted, p.binding.stepsLeft, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
 	if p.statement.isPart {
 		charge = charge.forPart(p.Plan)
@@ -256,35 +197,8 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 	if charge.Sampler == 1 { // such a job paid nothing for time, and gets the jitter of the cheapest
 		charge.Cost = 0
 	}
-	p.Noises, p.Scan.Jitter = charge.Noises, p.chargedJitter(charge)
+	p.Noises, p.Scan.Jitter = charge.Noises, p.pricer().chargedJitter(charge)
 	return p.Plan, nil
-}
-
-func (p *planner) plan() {
-	where := p.rowBinder("WHERE").Condition(p.tree.Where)
-	p.checkCasts()
-	p.narrowDays(where)
-	p.bindsWhole(where)
-	keys := p.bindResult()
-	p.checkCasts()
-
-	p.where = p.condition(where)
-	p.Scan = &scan.Scan{Days: p.Days, Where: orNil(p.where)}
-	p.planKeys(keys, where)
-	p.bindKeyTests(keys)
-	p.findRuledOut(keys)
-	p.checkDigits()
-	p.recheckResults()
-	p.findTinyResults()
-	p.merged = mergedDays(p.table.Unit, p.Days, p.Scan.Keys)
-	p.planAggregates()
-	p.widenJointIntervals()
-	p.noteUndeclared()
-	p.markPartialRows(keys, where)
-	p.widenPickedIntervals()
-	p.checkLimits(keys)
-	p.joinPasses()
-	p.source.complete()
 }
 
 // Table returns the table that the plan scans, which is a derived one if it has a Program. For a plan of parts it is the first's.
@@ -309,39 +223,3 @@ func (p *Plan) IsOutdated() bool { return p.rules.Outdated() }
 
 // Mends reports whether an older sampler answers the plan's query wrongly.
 func (p *Plan) Mends(sampler uint32) bool { return max(sampler, expr.Sampler010) < p.rules.Oldest() }
-
-// maxNotes keeps a long list of misspelt values from swelling the answer. It holds for each
-// column, and under sampler 1 for all notes together.
-const maxNotes = 8
-
-// note reports whether it added a note.
-func (p *planner) note(format string, args ...any) bool {
-	text := fmt.Sprintf(format, args...)
-	if slices.Contains(p.Notes, text) {
-		return false
-	}
-	if len(p.Notes) >= maxNotes {
-		p.rules.ChangedIn(expr.Sampler030)
-		if !p.rules.Has(expr.Sampler030) {
-			return false
-		}
-	}
-	p.Notes = append(p.Notes, text)
-	return true
-}
-
-// noteOf notes a value or a pattern that a category lacks.
-func (p *planner) noteOf(c *schema.Column, format string, args ...any) {
-	if p.notesOf[c] > maxNotes {
-		return
-	}
-	if p.notesOf[c] == maxNotes && !slices.Contains(p.Notes, fmt.Sprintf(format, args...)) {
-		format, args = "Further values or patterns match no declared value of %s.", []any{c.Name}
-	}
-	if p.notesOf == nil {
-		p.notesOf = map[*schema.Column]int{}
-	}
-	if p.note(format, args...) {
-		p.notesOf[c]++
-	}
-}

@@ -35,25 +35,36 @@ func (p storedRows) exposure() privacy.Exposure {
 	return privacy.Exposure{Shift: p.Scan.Shift(p.table), Days: mergedDays(p.table.Unit, p.Days, nil)}
 }
 
-// timePrice returns the rule that gives the part of a charge that pays for the scan's time.
-func (p *planner) timePrice() privacy.TimePrice { return p.timePriceOf(p.source.exposure()) }
+// pricer gives a plan that has its scan and its statistics a cost, noises and a jitter, and names the stored answers that would do as well.
+type pricer struct {
+	*Plan
+	source rowOrigin
+	target errorTarget
+}
 
-func (p *planner) timePriceOf(exposure privacy.Exposure) privacy.TimePrice {
+func (p *planner) pricer() *pricer {
+	return &pricer{p.Plan, p.source, errorTarget{p.draft(), p.binding.aggregates}}
+}
+
+// timePrice returns the rule that gives the part of a charge that pays for the scan's time.
+func (p *pricer) timePrice() privacy.TimePrice { return p.timePriceOf(p.source.exposure()) }
+
+func (p *pricer) timePriceOf(exposure privacy.Exposure) privacy.TimePrice {
 	return exposure.Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice)).Reserving(p.table.Sizing())
 }
 
 // exposureOnBlocks returns what earlier releases took a scan of day blocks to expose.
-func (p *planner) exposureOnBlocks() privacy.Exposure {
+func (p *pricer) exposureOnBlocks() privacy.Exposure {
 	exposure := p.source.exposure()
 	exposure.Shift = p.Scan.ShiftOnBlocks(p.table)
 	return exposure
 }
 
 // timePrice030 returns the rule of release 0.3.0, which had only day blocks.
-func (p *planner) timePrice030() privacy.TimePrice { return p.exposureOnBlocks().BriefPrice() }
+func (p *pricer) timePrice030() privacy.TimePrice { return p.exposureOnBlocks().BriefPrice() }
 
 // dearestTimePrice030 allows for the instructions of day blocks, which can no longer be counted, and were a few more than those of segments.
-func (p *planner) dearestTimePrice030() privacy.TimePrice {
+func (p *pricer) dearestTimePrice030() privacy.TimePrice {
 	exposure, onBlocks := p.source.exposure(), *p.Scan
 	onBlocks.Instructions += onBlocks.Instructions / 4
 	exposure.Shift = onBlocks.ShiftOnBlocks(p.table)
@@ -62,7 +73,7 @@ func (p *planner) dearestTimePrice030() privacy.TimePrice {
 
 // chargedJitter returns the jitter that a charge paid for. One from before its dataset's
 // migration paid for the shift of day blocks, and that of segments can be larger.
-func (p *planner) chargedJitter(charge Charge) time.Duration {
+func (p *pricer) chargedJitter(charge Charge) time.Duration {
 	jitter := p.timePrice().Jitter(charge.Cost)
 	switch {
 	case p.Program != nil:
@@ -77,7 +88,7 @@ func (p *planner) chargedJitter(charge Charge) time.Duration {
 }
 
 // price sets the plan's cost, and the noise and the jitter that the cost pays for.
-func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
+func (p *pricer) price(ask privacy.Ask, forTime privacy.TimePrice) {
 	if forTime.TooSlow() {
 		instead := "ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most"
 		if p.Program != nil {
@@ -95,12 +106,12 @@ func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 }
 
 // calibrate sets the Cost and the Noises, and returns the sensitivities that they are for.
-func (p *planner) calibrate(ask privacy.Ask, forTime privacy.TimePrice) []privacy.Sensitivity {
+func (p *pricer) calibrate(ask privacy.Ask, forTime privacy.TimePrice) []privacy.Sensitivity {
 	sensitivities := make([]privacy.Sensitivity, len(p.result.Statistics))
 	for i := range p.result.Statistics {
 		sensitivities[i] = p.result.Statistics[i].Sensitivity
 	}
-	p.aimAtError(ask, sensitivities)
+	p.target.aimAtError(ask, sensitivities)
 	var err error
 	p.Cost, p.Noises, err = privacy.Calibrate(p.table.Cap, ask, sensitivities, forTime)
 	if errors.As(err, new(privacy.TooLittle)) {

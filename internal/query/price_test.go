@@ -100,7 +100,7 @@ func TestAJobThatWasChargedBeforeItsDatasetMigratedLosesNoMoreThanItPaid(t *test
 			statement := must(Parse(sql))
 			var paid privacy.Rho
 			priced := must(planThen(statement, schema.Of(visits), threeYears, func(p *planner) {
-				p.price(privacy.Ask{Rho: rho}, p.timePriceOf(p.exposureOnBlocks()))
+				p.pricer().price(privacy.Ask{Rho: rho}, p.pricer().timePriceOf(p.pricer().exposureOnBlocks()))
 				paid = p.TimeCost
 			}))
 			scan := must(PrepareCharged(statement, schema.Of(visits), Charge{Sampler: priced.Sampler(), Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost})).Scan

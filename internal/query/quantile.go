@@ -18,7 +18,7 @@ const (
 	maxTreeCells     = 1 << 20
 )
 
-func (p *planner) planQuantile(index int, when *scan.Filter) {
+func (p *statisticPlanner) planQuantile(index int, when *scan.Filter) {
 	a := &p.aggregates[index]
 	most := p.binsPerTree()
 	var t answer.QuantileTree
@@ -30,13 +30,13 @@ func (p *planner) planQuantile(index int, when *scan.Filter) {
 			p.rules.ChangedIn(expr.Sampler030)
 			a.Empty = p.rules.Has(expr.Sampler030)
 		}
-		key = bandedKey(codes, most, p.table.Columns[variable-1].Min >= 0)
+		key = bandedKey(codes, most, p.Schema.Columns[variable-1].Min >= 0)
 		key.Column, t.Bands, t.Origin, t.Step = variable-1, key.Bands, form.constant, form.terms[0].factor
-		if slices.Contains(p.rounded, p.table.Columns[variable-1].Name) && p.rules.Mends(expr.Sampler050) {
+		if slices.Contains(p.rounded, p.Schema.Columns[variable-1].Name) && p.rules.Mends(expr.Sampler050) {
 			t.Slack = form.terms[0].factor.Float() / 2
 		}
 	} else {
-		d, ok := p.partition([]*expr.Node{a.argument}, maxBins)
+		d, ok := p.partition(a.argument, maxBins)
 		if !ok {
 			syntax.Refuse(syntax.TooComplex, a.argument.Offset, "this has more than %d values: take the percentile of the plain column, and apply the rest to the result", maxBins)
 		}
@@ -77,7 +77,7 @@ func (p *planner) planQuantile(index int, when *scan.Filter) {
 }
 
 // binsPerTree shares out the cells, leaving a quarter of a scan's to other aggregates.
-func (p *planner) binsPerTree() int {
+func (p *statisticPlanner) binsPerTree() int {
 	trees := 0
 	for i := range p.aggregates {
 		if a := &p.aggregates[i]; a.Kind == answer.Quantile && !slices.ContainsFunc(p.aggregates[:i], func(other aggregate) bool { return other.Kind == answer.Quantile && a.sameRows(&other) }) {

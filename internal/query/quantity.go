@@ -41,9 +41,12 @@ const (
 	fewValues = 4
 )
 
+// quantifier turns the argument of a sum into a quantity.
+type quantifier struct{ draft }
+
 // quantify plans n on the rows that pass when. With squares set, no part has
 // more than one column, since a scan does not multiply columns.
-func (p *planner) quantify(n *expr.Node, when *scan.Filter, squares bool) (q quantity) {
+func (p *quantifier) quantify(n *expr.Node, when *scan.Filter, squares bool) (q quantity) {
 	q.parts = p.narrow(p.appendParts(nil, n, when, squares))
 	limit := float64(maxUnits)
 	if squares {
@@ -75,11 +78,11 @@ func (p *planner) quantify(n *expr.Node, when *scan.Filter, squares bool) (q qua
 // chooseScale returns units in which the parts are whole and within limit. If
 // there are none, as for logarithms, it returns the finest decimal units within
 // limit, to which they are rounded, or 0 if those are too coarse.
-func (p *planner) chooseScale(parts []part, limit float64) int64 {
+func (p *quantifier) chooseScale(parts []part, limit float64) int64 {
 	scale, reach, leastFactor := int64(1), 0.0, 1.0
 	for _, part := range parts {
 		if part.form.terms != nil {
-			scale, reach = part.form.widenScale(scale), max(reach, p.reach(part.form))
+			scale, reach = part.form.widenScale(scale), max(reach, p.magnitude(part.form))
 		}
 		for _, t := range part.form.terms {
 			if factor := math.Abs(t.factor.Float()); factor > 0 {
@@ -133,8 +136,8 @@ func (part part) constants() []expr.Value {
 
 // codeRange returns the declared codes that a variable can have in the rows
 // that pass WHERE and when, or false if there are none.
-func (p *planner) codeRange(variable int, when *scan.Filter) (scan.Span, bool) {
-	set := intersection(complement(nil, p.Size(variable)), intersection(p.allowed(p.where, variable), p.allowed(when, variable)))
+func (d *draft) codeRange(variable int, when *scan.Filter) (scan.Span, bool) {
+	set := intersection(complement(nil, d.Size(variable)), intersection(d.allowed(d.where, variable), d.allowed(when, variable)))
 	if len(set) == 0 {
 		return scan.Span{}, false
 	}
@@ -143,7 +146,7 @@ func (p *planner) codeRange(variable int, when *scan.Filter) (scan.Span, bool) {
 
 // extremes bounds a form on the rows that pass when, in units. A filter on a column narrows its
 // bounds, and so the noise.
-func (p *planner) extremes(form linear, when *scan.Filter, b answer.Bounds) (low, high int64) {
+func (p *quantifier) extremes(form linear, when *scan.Filter, b answer.Bounds) (low, high int64) {
 	low = b.Units(form.constant)
 	high = low
 	for _, t := range form.terms {
@@ -154,7 +157,7 @@ func (p *planner) extremes(form linear, when *scan.Filter, b answer.Bounds) (low
 	return low, high
 }
 
-func (p *planner) appendParts(parts []part, n *expr.Node, when *scan.Filter, squares bool) []part {
+func (p *quantifier) appendParts(parts []part, n *expr.Node, when *scan.Filter, squares bool) []part {
 	p.spend(n, 4*n.Size)
 	if len(parts) > maxMeasures {
 		refuseMeasures(n.Offset)
@@ -186,7 +189,7 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *scan.Filter, squ
 		branches = p.splitChoice(n, choice, true)
 	} else if n.Reads == expr.ManyVariables {
 		branches = p.split(n)
-	} else if d, ok := p.partition([]*expr.Node{n}, maxTable); !ok {
+	} else if d, ok := p.partition(n, maxTable); !ok {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "a wide column can be scaled, shifted and capped inside a sum, but not put through this: apply it to the result, or band the column first, as in FLOOR(cost / 100)")
 	} else if d.Key.Groups <= fewValues && len(d.Key.Bands) < maxBranches/fewValues {
 		branches = p.splitOn(n, n)
@@ -204,7 +207,7 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *scan.Filter, squ
 
 // cappedFactor returns the narrower side of a product of two columns inside LEAST or GREATEST, or nil.
 // Were the cap split first, each value of that side would carry a filter with all of its values.
-func (p *planner) cappedFactor(n *expr.Node) *expr.Node {
+func (p *quantifier) cappedFactor(n *expr.Node) *expr.Node {
 	isProduct := func(part *expr.Node) bool {
 		return part.Function == expr.Times && part.Reads == expr.ManyVariables && part.Args[0].Reads >= 0 && part.Args[1].Reads >= 0
 	}

@@ -38,7 +38,7 @@ func (p *Plan) fingerprint(mechanism privacy.Mechanism, division string) [32]byt
 }
 
 // nameQuestion sets the Searches and the Fingerprint of a plan that has been priced.
-func (p *planner) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity, forTime privacy.TimePrice) {
+func (p *pricer) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity, forTime privacy.TimePrice) {
 	question := p.fingerprint("", "")
 	present := Search{Fingerprints: [][]byte{question[:]}, Limits: p.limitsOf(p.Noises, ask)}
 
@@ -73,7 +73,7 @@ func (p *planner) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity, 
 }
 
 // limitsOf returns, under each mechanism, the widest scales that are as accurate as some noises.
-func (p *planner) limitsOf(noises []privacy.Noise, ask privacy.Ask) (limits privacy.Scales) {
+func (p *pricer) limitsOf(noises []privacy.Noise, ask privacy.Ask) (limits privacy.Scales) {
 	for _, mechanism := range mechanisms {
 		for _, noise := range noises {
 			limits.Add(mechanism, p.asAccurate(mechanism, noise, ask))
@@ -84,7 +84,7 @@ func (p *planner) limitsOf(noises []privacy.Noise, ask privacy.Ask) (limits priv
 
 // asAccurate returns the largest scale of a mechanism that would widen no interval if it took a
 // noise's place. Unless an error was asked of plain totals, the variance may not grow either.
-func (p *planner) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, ask privacy.Ask) float64 {
+func (p *pricer) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, ask privacy.Ask) float64 {
 	if mechanism == noise.Mechanism {
 		return noise.Scale
 	}
@@ -94,7 +94,7 @@ func (p *planner) asAccurate(mechanism privacy.Mechanism, noise privacy.Noise, a
 	}
 	// Laplace margins grow faster than Gaussian ones with the intervals that hold together.
 	var alone, joint answer.Aggregate
-	for _, a := range p.aggregates {
+	for _, a := range p.result.Aggregates {
 		joint.Joint, joint.Picked = max(joint.Joint, a.Joint), a.Picked
 	}
 	variance, margin, jointMargin := noise.Variance(), alone.Margin(noise), joint.Margin(noise)

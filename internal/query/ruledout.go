@@ -66,7 +66,7 @@ func (p *planner) searchGroups(keys []*expr.Node, ruledOut []bool, isDecided *bo
 func (p *planner) listsOfValues(keys []*expr.Node, positions []int, spend func(int)) (lists [][]expr.Value, listOf []int) {
 	terms := make([]*expr.Node, len(positions))
 	for i, position := range positions {
-		terms[i] = p.groupBy[position] // which stays if it is a constant
+		terms[i] = p.binding.groupBy[position] // which stays if it is a constant
 		if key := slices.IndexFunc(keys, func(key *expr.Node) bool { return expr.Equal(key, terms[i]) }); key >= 0 {
 			terms[i] = terms[i].StandIn(p.result.KeySlot(key))
 		}

@@ -176,7 +176,7 @@ func TestAChargeThatAnEarlierReleaseScannedOtherwiseGetsNoSecondAnswer(t *testin
 // prepareAs030 plans a job as release 0.3.0 did, with no slice and no searches.
 func prepareAs030(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
 	return planThen(statement.Under(expr.Sampler030), dataset, asked, func(p *planner) {
-		p.price(ask, p.timePrice030())
+		p.pricer().price(ask, p.pricer().timePrice030())
 		p.Searches = nil
 	})
 }

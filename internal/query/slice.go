@@ -165,7 +165,7 @@ func (p *Plan) countsPatients(s answer.Statistic) bool {
 }
 
 // worthwhileSlice returns the slice that a plan which has been priced without one should have, if any.
-func (p *planner) worthwhileSlice() slicing.Slice {
+func (p *pricer) worthwhileSlice() slicing.Slice {
 	if p.Cost <= p.table.DayCap()/plentyOfJobs {
 		return ""
 	}

@@ -6,20 +6,87 @@ import (
 
 	"ration/internal/privacy"
 	"ration/internal/query/answer"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 )
 
+// statisticPlanner chooses the scan's measures, and the statistics that the aggregates are estimated from. The scan must have its keys.
+type statisticPlanner struct {
+	draft
+	aggregates []aggregate
+	merged     int // see mergedDays
+	// rounded names the columns of a derived table that hold their values only to the nearest unit.
+	rounded []string
+}
+
+func (p *planner) statisticPlanner() *statisticPlanner {
+	return &statisticPlanner{p.draft(), p.binding.aggregates, mergedDays(p.table.Unit, p.Days, p.Scan.Keys), p.rounded}
+}
+
+// planAggregates chooses the measures and statistics.
+func (p *statisticPlanner) planAggregates() {
+	for i := range p.aggregates {
+		a := &p.aggregates[i]
+		when := p.condition(a.filter)
+		switch a.Kind {
+		case answer.Count:
+			p.planCount(a, when)
+			continue
+		case answer.Quantile:
+			p.planQuantile(i, when)
+			continue
+		}
+		q := (&quantifier{p.draft}).quantify(a.argument, when, a.Kind == answer.Spread)
+		a.Bounds = q.Bounds
+		// A sum beside a mean of the same rows comes from the mean's statistics, for free.
+		a.Centred = slices.ContainsFunc(p.aggregates, func(other aggregate) bool {
+			return (other.Kind == answer.Mean || other.Kind == answer.Spread) && a.sameRows(&other)
+		})
+		if !a.Centred {
+			a.Sum = p.sumOf(q)
+			continue
+		}
+		if a.Kind == answer.Sum {
+			p.rules.ChangedIn(expr.Sampler030)
+			a.RoundsDown = !p.rules.Has(expr.Sampler030)
+		}
+		if a.Rows, a.Sum = p.rowsOf(q), p.centredOf(q, false); a.Kind == answer.Spread {
+			a.Squares = p.centredOf(q, true)
+		}
+	}
+}
+
+// rowsWithValue returns the rows that pass when, and on which an aggregate's argument is not NULL.
+func (x *evaluator) rowsWithValue(a *aggregate, when *scan.Filter) *scan.Filter {
+	if a.argument == nil {
+		return when
+	}
+	if form, ok := x.linearize(a.argument, true); ok {
+		return x.all(when, x.defined(form))
+	}
+	return x.all(when, x.filter(expr.NullTest(a.argument), expr.False))
+}
+
+func (p *statisticPlanner) planCount(a *aggregate, when *scan.Filter) {
+	when = p.rowsWithValue(a, when)
+	if a.Scale = 1; a.Patients {
+		a.Sum = p.distinctOf(when)
+	} else {
+		a.Sum = p.countOf(when)
+	}
+}
+
 // perRow is the sensitivity of a statistic to which a row adds at most amount
 // in size, in one group. All the rows of a patient-day can fall in the same
 // group, so the L2 bound is no smaller than the L1 bound.
-func (p *planner) perRow(amount float64) privacy.Sensitivity {
-	bound := amount * float64(p.table.Unit.RowsPerDay)
+func (p *statisticPlanner) perRow(amount float64) privacy.Sensitivity {
+	bound := amount * float64(p.Schema.Unit.RowsPerDay)
 	return privacy.Sensitivity{L1: bound, L2: bound, Days: p.merged}
 }
 
 // measure returns the index of a measure, which it adds to the scan if it is new.
-func (p *planner) measure(m scan.Measure) int {
+func (p *statisticPlanner) measure(m scan.Measure) int {
 	m.Where = orNil(p.beyondWhere(m.Where))
 	i := slices.IndexFunc(p.Scan.Measures, func(other scan.Measure) bool {
 		return m.Kind == other.Kind && m.Column == other.Column && p.sameKey(m.Bins, other.Bins) && p.sameFilter(m.Where, other.Where)
@@ -33,14 +100,9 @@ func (p *planner) measure(m scan.Measure) int {
 	return i
 }
 
-func (p *planner) sameKey(a, b *scan.Key) bool {
-	return a == b || a != nil && b != nil && a.Groups == b.Groups && a.Column == b.Column && slices.Equal(a.Bands, b.Bands) &&
-		slices.EqualFunc(a.Cases, b.Cases, func(x, y scan.Case) bool { return x.Group == y.Group && p.sameFilter(x.When, y.When) })
-}
-
 // statistic returns the index of a statistic, which it adds if it is new.
 // Aggregates that need the same one share its noise and its cost.
-func (p *planner) statistic(terms []answer.Term, sensitivity privacy.Sensitivity) int {
+func (p *statisticPlanner) statistic(terms []answer.Term, sensitivity privacy.Sensitivity) int {
 	if len(terms) == 0 { // always 0, but a scan needs a measure and a job has a cost
 		terms = []answer.Term{{Measure: p.measure(scan.Measure{Kind: scan.Count, Where: everyRow})}}
 	}
@@ -51,17 +113,19 @@ func (p *planner) statistic(terms []answer.Term, sensitivity privacy.Sensitivity
 	return i
 }
 
-func (p *planner) plain(kind scan.Kind, when *scan.Filter, sensitivity privacy.Sensitivity) int {
+func (p *statisticPlanner) plain(kind scan.Kind, when *scan.Filter, sensitivity privacy.Sensitivity) int {
 	return p.statistic([]answer.Term{{Measure: p.measure(scan.Measure{Kind: kind, Where: when}), Weight: privacy.Int128Of(1)}}, sensitivity)
 }
 
-func (p *planner) countOf(when *scan.Filter) int { return p.plain(scan.Count, when, p.perRow(1)) }
+func (p *statisticPlanner) countOf(when *scan.Filter) int {
+	return p.plain(scan.Count, when, p.perRow(1))
+}
 
 // distinctOf counts patients. Without one of their days, a patient leaves at
 // most one group for each of that day's rows, and leaves each only once.
 // A cell counts a patient once however many days they have, so days never merge.
-func (p *planner) distinctOf(when *scan.Filter) int {
-	touched := p.table.Unit.RowsPerDay
+func (p *statisticPlanner) distinctOf(when *scan.Filter) int {
+	touched := p.Schema.Unit.RowsPerDay
 	groups := 1
 	for _, key := range p.Scan.Keys {
 		if key.Column != scan.DayColumn { // the rows of a day agree on it
@@ -89,7 +153,7 @@ func (f polynomial) at(units int64) privacy.Int128 {
 
 // terms expands the total of f over a quantity's rows into counts, sums of
 // codes and sums of their squares.
-func (p *planner) terms(q quantity, f polynomial) (terms []answer.Term) {
+func (p *statisticPlanner) terms(q quantity, f polynomial) (terms []answer.Term) {
 	add := func(m scan.Measure, weight privacy.Int128) {
 		if weight != (privacy.Int128{}) {
 			terms = append(terms, answer.Term{Measure: p.measure(m), Weight: weight})
@@ -127,7 +191,7 @@ func (p *planner) terms(q quantity, f polynomial) (terms []answer.Term) {
 }
 
 // rowsOf counts the rows on which a quantity is not NULL.
-func (p *planner) rowsOf(q quantity) int {
+func (p *statisticPlanner) rowsOf(q quantity) int {
 	filters := make([]*scan.Filter, len(q.parts))
 	for i, part := range q.parts {
 		if part.bins != nil {
@@ -138,7 +202,7 @@ func (p *planner) rowsOf(q quantity) int {
 	return p.countOf(p.any(filters...))
 }
 
-func (p *planner) sumOf(q quantity) int {
+func (p *statisticPlanner) sumOf(q quantity) int {
 	sensitivity := p.perRow(float64(max(-q.Low, q.High)))
 	sensitivity.Places = q.Places()
 	return p.statistic(p.terms(q, polynomial{slope: 1}), sensitivity)
@@ -148,7 +212,7 @@ func (p *planner) sumOf(q quantity) int {
 // A mean needs a count anyway, and for a range that starts at 0 this halves
 // the sum's noise. With squared set it sums 2y² − (high − low)², which is y²
 // centred in the same way.
-func (p *planner) centredOf(q quantity, squared bool) int {
+func (p *statisticPlanner) centredOf(q quantity, squared bool) int {
 	width := q.High - q.Low
 	amount := float64(width)
 	if squared {

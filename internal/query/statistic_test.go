@@ -81,7 +81,7 @@ func planOfSampler(sampler uint32, sql string) *Plan {
 	p := newPlanner(must(Parse(sql)), clinic.Visits, clinic.Days)
 	p.rules.Sampler, p.accepted, p.unchecked = sampler, true, true
 	p.plan()
-	p.price(hugeRho, p.timePrice030())
+	p.pricer().price(hugeRho, p.pricer().timePrice030())
 	return p.Plan
 }
 

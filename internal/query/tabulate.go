@@ -22,18 +22,18 @@ type piece struct {
 // Numbers and days are bisected until n's bounds show that it is constant, so a
 // step function of a column with millions of codes takes a few dozen
 // evaluations a step, or two if the steps are of one width.
-func (p *planner) tabulate(n *expr.Node, most int) []piece {
-	t := tabulation{planner: p, node: n, most: most, pieces: make([]piece, 0, 8)}
-	if n.Op != expr.Apply || n.Name() == "" || n.Args[0].Op != expr.Variable || !p.IsCategory(n.Reads) || n.Rounds {
+func (x *evaluator) tabulate(n *expr.Node, most int) []piece {
+	t := tabulation{evaluator: x, node: n, most: most, pieces: make([]piece, 0, 8)}
+	if n.Op != expr.Apply || n.Name() == "" || n.Args[0].Op != expr.Variable || !x.IsCategory(n.Reads) || n.Rounds {
 		return t.all()
 	}
-	stepsAfter := p.steps - n.Size*int(p.Size(n.Reads))
-	pieces := memoryOf(&p.table.Columns[n.Reads-1]).functions.Get(n.Name(), func() ([]piece, int) {
+	stepsAfter := x.steps - n.Size*int(x.Size(n.Reads))
+	pieces := memoryOf(&x.Schema.Columns[n.Reads-1]).functions.Get(n.Name(), func() ([]piece, int) {
 		t.most = math.MaxInt
 		pieces := t.all()
 		return pieces, len(pieces)
 	})
-	if p.spend(n, p.steps-stepsAfter); len(pieces)-1 > most {
+	if x.spend(n, x.steps-stepsAfter); len(pieces)-1 > most {
 		return nil
 	}
 	return slices.Clone(pieces)
@@ -50,15 +50,15 @@ func (t *tabulation) all() []piece {
 	return t.pieces
 }
 
-func (p *planner) evalAt(n *expr.Node, code uint32) expr.Value { return p.pieceAt(n, code).value }
+func (x *evaluator) evalAt(n *expr.Node, code uint32) expr.Value { return x.pieceAt(n, code).value }
 
-func (p *planner) pieceAt(n *expr.Node, code uint32) piece {
-	p.values[n.Reads] = p.Decode(n.Reads, code)
-	return p.recheck(n, scan.Span{First: code, Last: code}, n.Eval(p.values))
+func (x *evaluator) pieceAt(n *expr.Node, code uint32) piece {
+	x.values[n.Reads] = x.Decode(n.Reads, code)
+	return x.recheck(n, scan.Span{First: code, Last: code}, n.Eval(x.values))
 }
 
 type tabulation struct {
-	*planner
+	*evaluator
 	node    *expr.Node
 	most    int
 	pieces  []piece

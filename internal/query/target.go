@@ -18,9 +18,15 @@ import (
 // maxGroupSize is far above any dataset's rows, and exact as a JSON number.
 const maxGroupSize = 1_000_000_000_000
 
+// errorTarget works out how much noise each statistic may have for an error that was asked for.
+type errorTarget struct {
+	draft
+	aggregates []aggregate
+}
+
 // aimAtError refuses a query whose error cannot be known in advance. If the ask has a
 // least group size, it gives each of the statistics' sensitivities its HalfWidth.
-func (p *planner) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivity) {
+func (p *errorTarget) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivity) {
 	const instead = "give the cost as rho or epsilon instead"
 	if ask.MinGroupSize < 0 || ask.MinGroupSize > maxGroupSize || ask.MinGroupSize > 0 && ask.Error == "" {
 		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "min_group_size is a number of rows from 1 to %d, and goes only with error", maxGroupSize)
@@ -67,15 +73,15 @@ func (p *planner) aimAtError(ask privacy.Ask, sensitivities []privacy.Sensitivit
 
 // quotientOfTotals is a mean or a rate: one statistic over another that counts rows.
 type quotientOfTotals struct {
-	sum, rows int     // indexes of statistics
-	reach     float64 // the most that a row adds to sum, in size
-	unit      float64 // what 1 in the result comes to in sum/rows
+	sum, rows  int     // indexes of statistics
+	mostPerRow float64 // the most that a row adds to sum, in size
+	unit       float64 // what 1 in the result comes to in sum/rows
 	// combined says how two equal margins add up in the result's interval: as squares
 	// for a mean (see centredMeans), and plainly for a rate (see appendDerived).
 	combined float64
 }
 
-func (p *planner) asQuotient(o answer.Column) (q quotientOfTotals, ok bool) {
+func (p *errorTarget) asQuotient(o answer.Column) (q quotientOfTotals, ok bool) {
 	m, ok := o.Value.AsMonomial()
 	isKey := func(slot int) bool { return slot >= p.result.KeySlot(0) }
 	if !ok || len(m.Above) != 1 || len(m.Below) > 1 || slices.ContainsFunc(slices.Concat(m.Above, m.Below), isKey) {
@@ -96,7 +102,7 @@ func (p *planner) asQuotient(o answer.Column) (q quotientOfTotals, ok bool) {
 }
 
 // isAmong reports whether every row that adds to a total is one that a count counts.
-func (p *planner) isAmong(total, count *aggregate) bool {
+func (p *errorTarget) isAmong(total, count *aggregate) bool {
 	counted := p.rowsWithValue(count, p.condition(count.filter))
 	strays := func(rows *scan.Filter) bool { return !p.implies(p.all(p.where, cmp.Or(rows, everyRow)), counted) }
 	// The terms leave out the rows that add 0, but not always those that are NULL.
@@ -118,12 +124,12 @@ func setHalfWidths(sensitivities []privacy.Sensitivity, quotients []quotientOfTo
 	}
 	for _, q := range quotients {
 		allowed := float64(target * q.unit)
-		margin := allowed * size / (float64(q.combined*q.reach) + float64(2*allowed))
+		margin := allowed * size / (float64(q.combined*q.mostPerRow) + float64(2*allowed))
 		if !(margin >= 2) {
 			syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "groups of %.0f rows are too small for this error, which would need exact counts: raise the error or min_group_size", size)
 		}
 		narrow(q.rows, margin)
-		narrow(q.sum, max(1, q.reach)*margin)
+		narrow(q.sum, max(1, q.mostPerRow)*margin)
 	}
 	widest := 0.0
 	for _, s := range sensitivities {

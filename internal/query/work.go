@@ -69,7 +69,7 @@ func (p *planner) weigh() {
 }
 
 func (p *planner) planBytes(spec scan.Cost) int64 {
-	bytes := p.bound*nodeBytes + spec.Spans*spanBytes + spec.Filters*filterBytes + p.pauser.total*stepBytes + len(p.tree.SQL)
+	bytes := p.binding.stepsTaken*nodeBytes + spec.Spans*spanBytes + spec.Filters*filterBytes + p.pauser.total*stepBytes + len(p.tree.SQL)
 	for i := range p.result.Dimensions {
 		for _, v := range p.result.Dimensions[i].Values {
 			bytes += valueBytes + len(v.Text())

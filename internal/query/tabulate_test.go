@@ -14,7 +14,7 @@ func TestTablesAgreeWithEveryCode(t *testing.T) {
 		"date_trunc('week', visit_date)", "to_char(visit_date, 'YYYY-MM')", `to_char(visit_date, 'IYYY-"W"IW')`, `to_char(visit_date, 'YYYY-"Q"Q')`,
 	} {
 		p := newPlanner(must(Parse("SELECT COUNT(*) FROM visits GROUP BY "+text)), synth.Schema(), threeYears)
-		key, next := p.bindResult()[0], uint32(0)
+		key, next := p.binding.bindResult()[0], uint32(0)
 		for _, piece := range p.tabulate(key, math.MaxInt) {
 			for code := piece.First; code <= piece.Last; code, next = code+1, next+1 {
 				if want := p.evalAt(key, code); code != next || piece.value != want {
