@@ -159,10 +159,10 @@ func (p *periods030) weekdaysFor(n *expr.Node, truth expr.Truths, near int64) we
 		}
 		return inAny
 	}
-	const reach = 17
+	const daysAround = 17
 	var may, mayNot weekdays
 	ranges := slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, len(p.ranges))
-	for d := near - reach; d <= near+reach; d++ {
+	for d := near - daysAround; d <= near+daysAround; d++ {
 		if !p.maySearch(n.Size) {
 			return everyWeekday
 		}

@@ -79,10 +79,10 @@ func (p *quantifier) quantify(n *expr.Node, when *scan.Filter, squares bool) (q 
 // there are none, as for logarithms, it returns the finest decimal units within
 // limit, to which they are rounded, or 0 if those are too coarse.
 func (p *quantifier) chooseScale(parts []part, limit float64) int64 {
-	scale, reach, leastFactor := int64(1), 0.0, 1.0
+	scale, magnitude, leastFactor := int64(1), 0.0, 1.0
 	for _, part := range parts {
 		if part.form.terms != nil {
-			scale, reach = part.form.widenScale(scale), max(reach, p.magnitude(part.form))
+			scale, magnitude = part.form.widenScale(scale), max(magnitude, p.magnitude(part.form))
 		}
 		for _, t := range part.form.terms {
 			if factor := math.Abs(t.factor.Float()); factor > 0 {
@@ -91,24 +91,24 @@ func (p *quantifier) chooseScale(parts []part, limit float64) int64 {
 		}
 		for _, v := range part.constants() {
 			if !v.IsNull() {
-				scale, reach = widenScale(scale, v), max(reach, math.Abs(v.Float()))
+				scale, magnitude = widenScale(scale, v), max(magnitude, math.Abs(v.Float()))
 			}
 		}
 	}
-	if scale = nearPowerOfTen(scale); scale > 0 && reach*float64(scale) <= limit {
+	if scale = nearPowerOfTen(scale); scale > 0 && magnitude*float64(scale) <= limit {
 		return scale
 	}
-	if scale = maxScale; reach*maxScale < ampleUnits {
+	if scale = maxScale; magnitude*maxScale < ampleUnits {
 		p.rules.ChangedIn(expr.Sampler030)
 		if p.rules.Has(expr.Sampler030) {
-			for scale < finestScale && reach*float64(scale) < ampleUnits {
+			for scale < finestScale && magnitude*float64(scale) < ampleUnits {
 				scale *= 10
 			}
-			leastFactor = min(leastFactor, reach)
+			leastFactor = min(leastFactor, magnitude)
 		}
 	}
 	for ; leastFactor*float64(scale) >= minRoundedUnits; scale /= 10 {
-		if reach*float64(scale) <= limit {
+		if magnitude*float64(scale) <= limit {
 			return scale
 		}
 	}

@@ -56,8 +56,8 @@ func (h *Heading) encode(count int, notes []string, write rowWriter) []byte {
 			rows = slices.Grow(rows, 256+int(times*float64(len(rows)-headingBytes+len(intervals))))
 			intervals = slices.Grow(intervals, int(times*float64(len(intervals))))
 		}
-		values, ends, isPartial := write(append(rows, '['), append(intervals, '['), row)
-		if rows, intervals = append(closeList(values), ','), append(closeList(ends), ','); isPartial {
+		values, rowIntervals, isPartial := write(append(rows, '['), append(intervals, '['), row)
+		if rows, intervals = append(closeList(values), ','), append(closeList(rowIntervals), ','); isPartial {
 			partial = append(strconv.AppendInt(partial, int64(row), 10), ',')
 		}
 	}
@@ -141,8 +141,8 @@ func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []b
 		estimate := w.total.total(group, w.total.halfWidth)
 		return w.heading.appendNumber(rows, estimate.value), w.heading.appendEnds(intervals, estimate.interval)
 	}
-	units, reach := int64(total.Low), int64(w.total.halfWidth)
-	return expr.AppendDecimal(rows, units, w.places), appendDecimalEnds(intervals, units-reach, units+reach, w.places)
+	units, halfWidth := int64(total.Low), int64(w.total.halfWidth)
+	return expr.AppendDecimal(rows, units, w.places), appendDecimalEnds(intervals, units-halfWidth, units+halfWidth, w.places)
 }
 
 // appendDerived gives n the interval of the values that it takes while each

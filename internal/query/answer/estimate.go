@@ -148,8 +148,8 @@ func (e *estimator) total(group int, halfWidth float64) estimate {
 	if halfWidth >= 0x1p61 {
 		return estimate{value, expr.Between(expr.Real(value.Float()-halfWidth/scale), expr.Real(value.Float()+halfWidth/scale))}
 	}
-	reach := int64(halfWidth)
-	return estimate{value, expr.Between(quotient(units.Add(privacy.Int128Of(-reach)), scale), quotient(units.Add(privacy.Int128Of(reach)), scale))}
+	margin := int64(halfWidth)
+	return estimate{value, expr.Between(quotient(units.Add(privacy.Int128Of(-margin)), scale), quotient(units.Add(privacy.Int128Of(margin)), scale))}
 }
 
 // floatSlack widens an interval, relative to the largest value, by more than
@@ -229,9 +229,9 @@ func (e *estimator) variance(group int) estimate {
 			lowMean, highMean := e.centredMeans(rows, sum, width)
 			drift := max(highMean-mean, mean-lowMean)
 			byRows := (float64(2*mean*mean) - centredSquares/(2*rows)) * e.rowsMargin
-			reach := portable.Hypot(portable.Hypot(e.squaresMargin/2, 2*mean*e.sumMargin), byRows) / fewRows
+			margin := portable.Hypot(portable.Hypot(e.squaresMargin/2, 2*mean*e.sumMargin), byRows) / fewRows
 			slack := float64(floatSlack * width * width)
-			low, high = variance-reach-slack, variance+reach+float64(drift*drift)+slack
+			low, high = variance-margin-slack, variance+margin+float64(drift*drift)+slack
 		}
 	}
 	return within(value, finish(low, manyRows), finish(high, fewRows), fewRows < fewest)

@@ -151,18 +151,18 @@ func (t *noisyTree) quantile(a *Aggregate, nodeMargin float64) estimate {
 	// whose variance is at most a quarter of the family's.
 	side := max(a.Fraction, 1-a.Fraction)
 	bridges := float64(float64(len(t.levels)-1) / 4)
-	reach := float64(nodeMargin * math.Sqrt(float64(t.Fanout)*(float64(side*side)+bridges)))
-	if low := math.Floor(rank - reach); low >= 0 {
+	margin := float64(nodeMargin * math.Sqrt(float64(t.Fanout)*(float64(side*side)+bridges)))
+	if low := math.Floor(rank - margin); low >= 0 {
 		interval.Low = t.search(low, rows, firstCrossing)
 	}
-	if high := math.Ceil(rank + reach); high < rows {
+	if high := math.Ceil(rank + margin); high < rows {
 		interval.High = t.search(high, rows, lastCrossing)
 	}
 	if t.Slack > 0 {
 		interval.Low, interval.High = expr.Real(interval.Low.Float()-t.Slack), expr.Real(interval.High.Float()+t.Slack)
 	}
-	if a.Extreme { // a rank within the noise's reach of an end would often be found among the empty bins
-		inwards := min(math.Ceil(2*reach), math.Floor((rows-1)/2))
+	if a.Extreme { // a rank within the noise's margin of an end would often be found among the empty bins
+		inwards := min(math.Ceil(2*margin), math.Floor((rows-1)/2))
 		rank = clamp(rank, inwards, rows-1-inwards)
 	}
 	value := t.search(math.Floor(rank), rows, middleCrossing)

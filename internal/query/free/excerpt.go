@@ -31,8 +31,8 @@ func (p *selectPlan) noisesIn(whole *selectPlan) (noises []privacy.Noise) {
 	if p == nil || whole == nil || !whole.isWhole() {
 		return nil
 	}
-	theirs := whole.shape()
-	for _, statistic := range p.shape().statistics {
+	theirs := whole.signature()
+	for _, statistic := range p.signature().statistics {
 		same := slices.Index(theirs.statistics, statistic)
 		if same < 0 {
 			return nil
@@ -49,7 +49,7 @@ func Excerpt(plan, wholePlan *query.Plan, text []byte, notes ...string) ([]byte,
 	if noises == nil {
 		return nil, ErrNoExcerpt
 	}
-	own, theirs := p.shape(), whole.shape()
+	own, theirs := p.signature(), whole.signature()
 	groups := p.groupsIn(whole, own, theirs)
 	if groups == nil {
 		return nil, ErrNoExcerpt
@@ -63,7 +63,7 @@ func Excerpt(plan, wholePlan *query.Plan, text []byte, notes ...string) ([]byte,
 
 // groupsIn returns, for each of the plan's groups, the same group of a whole plan, or −1 if WHERE leaves it no row.
 // It returns nil if the whole plan adds up something else.
-func (p *selectPlan) groupsIn(whole *selectPlan, own, theirs shape) []int {
+func (p *selectPlan) groupsIn(whole *selectPlan, own, theirs signature) []int {
 	openedKey, codes := -1, []int(nil)
 	meaning := p.meaningSince(whole.table, p.table)
 	name := theirs.name(whole, query.MeaningOf(whole.table))

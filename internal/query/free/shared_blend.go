@@ -26,16 +26,16 @@ type Purchase struct {
 	Variance float64 // of each count's noise
 }
 
-// PurchasePlace names a purchase that an answer reads.
-type PurchasePlace struct {
+// UsedPurchase names a purchase that an answer reads.
+type UsedPurchase struct {
 	Day   int // counted from the question's first
 	Index int // among that day's purchases
 }
 
 // Blend is a way to answer a question from purchases. Its weights follow from the sizes of their noises, and from no cell.
 type Blend struct {
-	// Places are in order of day.
-	Places []PurchasePlace
+	// Used is in order of day.
+	Used []UsedPurchase
 	// Time estimates the work of Release.
 	Time time.Duration
 
@@ -43,7 +43,7 @@ type Blend struct {
 	variances []float64       // by statistic; no group has more
 	steps     []steps         // likewise
 	noises    []privacy.Noise // likewise
-	// addUp writes each statistic of each group, given the totals of each of Places.
+	// addUp writes each statistic of each group, given the totals of each of Used.
 	addUp func(totals []Totals, results [][]float64)
 }
 
@@ -62,7 +62,7 @@ func (q *Question) blendAll(held [][]Purchase) *Blend {
 	if q.box != nil {
 		blend = b.blendByLeastSquares
 	}
-	if !blend(held) || len(b.Places) == 0 {
+	if !blend(held) || len(b.Used) == 0 {
 		return nil
 	}
 	rules := *q.plan.result.Rules // a copy, since the plan's paid answers are as they were
@@ -87,15 +87,15 @@ func (s *steps) include(step float64) {
 // widen returns a variance whose margin, which allows for steps of 1, covers a noise that moves in these steps.
 // That reaches half a step further than a smooth noise. If it is shown as it is and all steps are equal, it ends on one.
 func (s steps) widen(variance float64, isShown bool) float64 {
-	reach := float64(answer.Normal95*math.Sqrt(variance)) + float64(s.largest/2)
+	halfWidth := float64(answer.Normal95*math.Sqrt(variance)) + float64(s.largest/2)
 	if isShown && s.least == s.largest {
-		reach = float64(math.Floor(reach/s.largest) * s.largest)
+		halfWidth = float64(math.Floor(halfWidth/s.largest) * s.largest)
 	}
-	return max(variance, float64(reach*reach)/(answer.Normal95*answer.Normal95))
+	return max(variance, float64(halfWidth*halfWidth)/(answer.Normal95*answer.Normal95))
 }
 
-func (b *Blend) addPlace(day, index, addends int) {
-	b.Places, b.Time = append(b.Places, PurchasePlace{day, index}), b.Time+addendTime*time.Duration(addends)
+func (b *Blend) use(day, index, addends int) {
+	b.Used, b.Time = append(b.Used, UsedPurchase{day, index}), b.Time+addendTime*time.Duration(addends)
 }
 
 // Suffices reports whether every statistic is at least as accurate as the job would have paid for.
@@ -129,7 +129,7 @@ func (b *Blend) Errors() []answer.ColumnError {
 	return result.Errors(b.noises)
 }
 
-// Release returns the answer, as Plan.Release does, from the totals of each of Places.
+// Release returns the answer, as Plan.Release does, from the totals of each of Used.
 // It reads nothing but what was released before, and draws no noise.
 func (b *Blend) Release(totals []Totals, notes ...string) []byte {
 	plan := b.question.plan

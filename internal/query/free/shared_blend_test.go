@@ -65,7 +65,7 @@ func TestABlendDoesWithoutPurchasesThatAreTooLargeToRead(t *testing.T) {
 			t.Errorf("%s reads %d cells a day", selected, large.Shared.Cells)
 		}
 		got := blendOf(large, noisy, good)
-		if got == nil || got.variances[0] != blendOf(good).variances[0] || slices.ContainsFunc(got.Places, func(p PurchasePlace) bool { return p.Index != 2 }) {
+		if got == nil || got.variances[0] != blendOf(good).variances[0] || slices.ContainsFunc(got.Used, func(p UsedPurchase) bool { return p.Index != 2 }) {
 			t.Errorf("%s does not read the best that it can", selected)
 		}
 	}

@@ -29,15 +29,15 @@ type box struct {
 	cells int
 }
 
-// A side has a place for each group of its column's key, or just one if it has no key. Its last
-// place, after those, is for the subsets without the column.
+// A side has a level for each group of its column's key, or just one if it has no key. Its last
+// level, after those, is for the subsets without the column.
 type side struct {
 	column     int
 	conditions []*scan.Filter
 	key        *scan.Key
 	groups     int
 	groupFrom  []int // for each of the question's starts in the column: the group of the codes from there on, or −1
-	// stride is the distance between two places in the box, and groupStride that in the answer.
+	// stride is the distance between two levels in the box, and groupStride that in the answer.
 	stride, groupStride int
 }
 
@@ -61,7 +61,7 @@ func (q *Question) findBox() *box {
 		}
 		own.conditions = append(own.conditions, condition)
 	}
-	if !b.placeKeys(spec) {
+	if !b.assignKeys(spec) {
 		return nil
 	}
 	for i := range b.sides {
@@ -88,7 +88,7 @@ func (s *side) findGroups(starts, codes []uint32) {
 	}
 }
 
-func (b *box) placeKeys(spec *scan.Scan) bool {
+func (b *box) assignKeys(spec *scan.Scan) bool {
 	stride := spec.Groups()
 	for i := range spec.Keys {
 		key := &spec.Keys[i]
@@ -129,7 +129,7 @@ func filterReads(f *scan.Filter, index int) bool {
 		slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return filterReads(child, index) }))
 }
 
-// pairs calls visit for each cell of a box that is at one of the side's groups, with the cell at the side's last place.
+// pairs calls visit for each cell of a box that is at one of the side's groups, with the cell at the side's last level.
 func (s *side) pairs(cells []float64, visit func(group int, own, last *float64)) {
 	for block := 0; block < len(cells); block += s.stride * (s.groups + 1) {
 		for first := block; first < block+s.stride; first++ {
@@ -187,7 +187,7 @@ func (q *Question) findParts(p *projection) {
 func (q *Question) findRuns(p *projection) {
 	p.runs = []cellRun{{1, int32(q.box.cells - 1)}}
 	for _, a := range slices.Backward(p.shared.axes) {
-		moves := make([]int32, len(a.starts)) // by class, from its side's last place
+		moves := make([]int32, len(a.starts)) // by class, from its side's last level
 		if i := slices.IndexFunc(q.box.sides, func(s side) bool { return s.column == a.column }); i >= 0 {
 			q.eachRange(p, i, func(first, end, group int) {
 				for class := first; class < end; class++ {

@@ -31,8 +31,8 @@ type addend struct {
 func (b *Blend) blendCells(held [][]Purchase) bool {
 	q, statistics := b.question, len(b.question.plan.result.Statistics)
 	known := map[*SharedTable]*cellSum{}
-	var sums []*cellSum               // by place
-	var weights []float64             // by place and statistic
+	var sums []*cellSum               // by purchase
+	var weights []float64             // by purchase and statistic
 	variances := map[[2]int]float64{} // by offset and statistic
 	for d, offset := range q.offsets {
 		if offset < 0 {
@@ -48,7 +48,7 @@ func (b *Blend) blendCells(held [][]Purchase) bool {
 			if sum == nil {
 				continue
 			}
-			b.addPlace(d, index, len(sum.addends))
+			b.use(d, index, len(sum.addends))
 			sums = append(sums, sum)
 			for _, spread := range sum.spread {
 				weights = append(weights, 1/(purchase.Variance*spread))
@@ -62,17 +62,17 @@ func (b *Blend) blendCells(held [][]Purchase) bool {
 			b.variances[i] = max(b.variances[i], variances[[2]int{offset, i}])
 		}
 	}
-	for place, sum := range sums {
+	for used, sum := range sums {
 		for i, own := range sum.steps {
-			b.steps[i].include(weights[place*statistics+i] * own.least)
-			b.steps[i].include(weights[place*statistics+i] * own.largest)
+			b.steps[i].include(weights[used*statistics+i] * own.least)
+			b.steps[i].include(weights[used*statistics+i] * own.largest)
 		}
 	}
 	b.addUp = func(totals []Totals, results [][]float64) {
-		for place, sum := range sums {
-			offset, weights := q.offsets[b.Places[place].Day], weights[place*statistics:]
+		for used, sum := range sums {
+			offset, weights := q.offsets[b.Used[used].Day], weights[used*statistics:]
 			for _, a := range sum.addends {
-				results[a.statistic][offset+int(a.group)] += float64(weights[a.statistic] * a.weight * totals[place][a.measure][a.cell])
+				results[a.statistic][offset+int(a.group)] += float64(weights[a.statistic] * a.weight * totals[used][a.measure][a.cell])
 			}
 		}
 	}

@@ -10,8 +10,8 @@ import (
 const MostBlendCells = 4 << 20
 
 func (b *Blend) cellsOf(held [][]Purchase) (cells int) {
-	for _, place := range b.Places {
-		cells += held[place.Day][place.Index].Shared.Cells
+	for _, used := range b.Used {
+		cells += held[used.Day][used.Index].Shared.Cells
 	}
 	return cells
 }
@@ -47,8 +47,8 @@ func (q *Question) blendFewer(held [][]Purchase) *Blend {
 	}
 	b := q.blendAll(fewer)
 	if b != nil {
-		for i, place := range b.Places {
-			b.Places[i].Index = indexes[place.Day][place.Index]
+		for i, used := range b.Used {
+			b.Used[i].Index = indexes[used.Day][used.Index]
 		}
 	}
 	return b

@@ -37,9 +37,9 @@ type squares struct {
 	used  []*projection
 	parts [][]float64  // f, by side and group
 	days  [][]weighted // empty for a day that is left out
-	// kinds has one group, as its place on each side, for each variance that groups can have.
+	// kinds has one group, as its level on each side, for each variance that groups can have.
 	kinds [][]int
-	// kindSteps has, by side and place, what that adds to a group's position in kinds.
+	// kindSteps has, by side and level, what that adds to a group's position in kinds.
 	kindSteps [][]int
 }
 
@@ -59,14 +59,14 @@ func (b *Blend) blendByLeastSquares(held [][]Purchase) bool {
 			return false
 		}
 		for i := range s.days[d] {
-			b.addPlace(d, s.days[d][i].index, s.days[d][i].shared.Cells+s.box.cells*len(s.box.sides))
+			b.use(d, s.days[d][i].index, s.days[d][i].shared.Cells+s.box.cells*len(s.box.sides))
 		}
 	}
 	if s.used == nil {
 		return false
 	}
 	if !s.findKinds() {
-		b.Places = nil
+		b.Used = nil
 		return b.blendCells(held)
 	}
 	for _, group := range s.kinds {
@@ -200,8 +200,8 @@ func meanProducts(f, m float64) (neither, one, both float64) {
 // The meanProducts of different columns multiply.
 func (s *squares) varianceFrom(w *weighted, group []int) float64 {
 	products, subsets, meanSquare := w.weights, 1<<len(group), 0.0
-	for i, place := range group {
-		neither, one, both := meanProducts(s.parts[i][place], w.parts[i][place])
+	for i, level := range group {
+		neither, one, both := meanProducts(s.parts[i][level], w.parts[i][level])
 		products.multiply(i, len(group), neither, one, both)
 	}
 	for subset := range subsets {
@@ -215,9 +215,9 @@ func (s *squares) addUp(totals []Totals, results [][]float64) {
 	subsets, groups, kinds := make([]int, s.box.cells), make([]int, s.box.cells), make([]int, s.box.cells) // by cell
 	for cell := range subsets {
 		for i := range sides {
-			if place := cell / sides[i].stride % (sides[i].groups + 1); place < sides[i].groups {
-				subsets[cell], groups[cell] = subsets[cell]|1<<i, groups[cell]+place*sides[i].groupStride
-				kinds[cell] += s.kindSteps[i][place]
+			if level := cell / sides[i].stride % (sides[i].groups + 1); level < sides[i].groups {
+				subsets[cell], groups[cell] = subsets[cell]|1<<i, groups[cell]+level*sides[i].groupStride
+				kinds[cell] += s.kindSteps[i][level]
 			}
 		}
 	}

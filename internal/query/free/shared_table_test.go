@@ -87,8 +87,8 @@ func fromTables(d *querytest.Data, plan *query.Plan, seed int, tables ...bought)
 	}
 	blend := questionOf(plan).Blend(held)
 	var totals []Totals
-	for _, place := range blend.Places {
-		table, at := tables[place.Index], int(plan.Days.First-d.Days.First)+place.Day
+	for _, used := range blend.Used {
+		table, at := tables[used.Index], int(plan.Days.First-d.Days.First)+used.Day
 		buying := table.plans[at]
 		if seed == 0 {
 			buying = querytest.Silenced(buying)
@@ -199,18 +199,18 @@ func TestLeastSquaresStatesItsExactVariance(t *testing.T) {
 		held = append(held, Purchase{Shared: must(ParseSharedTable(name, onlyOf(plan.Table()))), Variance: float64(10 + i)})
 	}
 	blend := questionOf(plan).Blend([][]Purchase{held})
-	totals, variances := make([]Totals, len(blend.Places)), make([]float64, plan.Scan.Groups())
-	for i, place := range blend.Places {
-		totals[i] = Totals{make([]float64, held[place.Index].Shared.Cells)}
+	totals, variances := make([]Totals, len(blend.Used)), make([]float64, plan.Scan.Groups())
+	for i, used := range blend.Used {
+		totals[i] = Totals{make([]float64, held[used.Index].Shared.Cells)}
 	}
-	for i, place := range blend.Places {
+	for i, used := range blend.Used {
 		for cell := range totals[i][0] {
 			weights := make([]float64, len(variances))
 			totals[i][0][cell] = 1
 			blend.addUp(totals, [][]float64{weights})
 			totals[i][0][cell] = 0
 			for group, weight := range weights {
-				variances[group] += weight * weight * held[place.Index].Variance
+				variances[group] += weight * weight * held[used.Index].Variance
 			}
 		}
 	}
@@ -281,7 +281,7 @@ func TestAQuestionPassesOverTheSharedTablesOfAnotherTable(t *testing.T) {
 	for own, table := range []string{"labs", "visits"} {
 		for _, sql := range []string{"SELECT COUNT(*) FROM t", "SELECT code, COUNT(*) FROM t GROUP BY code", "SELECT SUM(code) FROM t"} {
 			plan := must(query.Prepare(must(query.Parse(strings.Replace(sql, "FROM t", "FROM "+table, 1))), health, day.Range{}, privacy.Ask{Rho: "1"}))
-			if got := QuestionOf(plan, health).Blend([][]Purchase{held}).Places; !slices.Equal(got, []PurchasePlace{{Index: own}}) {
+			if got := QuestionOf(plan, health).Blend([][]Purchase{held}).Used; !slices.Equal(got, []UsedPurchase{{Index: own}}) {
 				t.Errorf("%s on %s reads %v", sql, table, got)
 			}
 		}

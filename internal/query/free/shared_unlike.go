@@ -10,8 +10,8 @@ import "slices"
 
 // isUnlike reports whether the shared tables in use have different parts of their classes in a group.
 func (s *squares) isUnlike(group []int) bool {
-	for i, place := range group {
-		if slices.ContainsFunc(s.used, func(p *projection) bool { return p.sides&(1<<i) != 0 && p.parts[i][place] != s.parts[i][place] }) {
+	for i, level := range group {
+		if slices.ContainsFunc(s.used, func(p *projection) bool { return p.sides&(1<<i) != 0 && p.parts[i][level] != s.parts[i][level] }) {
 			return true
 		}
 	}
@@ -79,8 +79,8 @@ func (s *squares) weighFor(group []int, purchases []weighted) []weighted {
 
 // timesInverse returns C⁻¹x, with 0 for each component that the purchase does not estimate.
 func (s *squares) timesInverse(w *weighted, group []int, x bySubset) bySubset {
-	for i, place := range group {
-		f, m := s.parts[i][place], w.parts[i][place]
+	for i, level := range group {
+		f, m := s.parts[i][level], w.parts[i][level]
 		switch neither, one, both := meanProducts(f, m); {
 		case w.sides&(1<<i) == 0:
 			x.multiply(i, len(group), 1/neither, 0, 0)

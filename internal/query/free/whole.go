@@ -32,13 +32,13 @@ func sortedDigests(digests []digest) []digest {
 	return slices.SortedFunc(slices.Values(digests), func(a, b digest) int { return bytes.Compare(a[:], b[:]) })
 }
 
-// shape is what a scan adds up, whatever the words of its query. Each list is in the plan's own order.
-type shape struct {
+// signature is what a scan adds up, whatever the words of its query. Each list is in the plan's own order.
+type signature struct {
 	conditions, keys, statistics, aggregates []digest
 }
 
-// name is the same for shapes that differ only in order.
-func (s shape) name(p *selectPlan, meaning digest) []byte {
+// name is the same for signatures that differ only in order.
+func (s signature) name(p *selectPlan, meaning digest) []byte {
 	text := binary.BigEndian.AppendUint32(append([]byte("whole"), meaning[:]...), uint32(p.Days.First))
 	text = binary.BigEndian.AppendUint32(text, uint32(p.Days.Last))
 	for _, list := range [][]digest{s.conditions, s.keys, s.aggregates} {
@@ -107,7 +107,7 @@ func wholes(plan *query.Plan, firstOf func(table int) *schema.Schema, mostSlack 
 	if p == nil || p.Program != nil || len(p.Searches) == 0 { // a derived table's columns mean nothing outside its plan
 		return search, filed
 	}
-	own := p.shape()
+	own := p.signature()
 	inOrder := func(scales []float64, times float64) (ordered []float64) {
 		for _, statistic := range sortedDigests(own.statistics[:len(scales)]) {
 			ordered = append(ordered, times*scales[slices.Index(own.statistics, statistic)])
@@ -115,19 +115,19 @@ func wholes(plan *query.Plan, firstOf func(table int) *schema.Schema, mostSlack 
 		return ordered
 	}
 	meaning := p.meaningSince(firstOf(p.table.Position), p.table)
-	shapes := []shape{own}
+	signatures := []signature{own}
 	if p.isWhole() {
 		scales := privacy.ScalesOf(p.Noises)
 		filed = query.Search{Fingerprints: [][]byte{own.name(p, meaning)}, Limits: privacy.Scales{Gaussian: inOrder(scales.Gaussian, 1), Laplace: inOrder(scales.Laplace, 1)}}
 	}
 	slack := 1.0
 	for _, condition := range p.openable() {
-		if shapes = append(shapes, p.opened(own, condition)); p.PricedError() == "" {
+		if signatures = append(signatures, p.opened(own, condition)); p.PricedError() == "" {
 			slack = mostSlack
 		}
 	}
 	for _, meaning := range slices.Compact([]digest{meaning, query.MeaningOf(p.table)}) { // release 0.4.0 filed answers under the second
-		for _, s := range shapes {
+		for _, s := range signatures {
 			search.Fingerprints = append(search.Fingerprints, s.name(p, meaning))
 		}
 	}
@@ -178,8 +178,8 @@ func (p *selectPlan) codesOfGroups(f *scan.Filter) []int {
 	return codes
 }
 
-// opened returns a shape with one condition turned into a key. That key is the last, unless it takes another's place.
-func (p *selectPlan) opened(own shape, condition int) shape {
+// opened returns a signature with one condition turned into a key. That key is the last, unless it takes another's place.
+func (p *selectPlan) opened(own signature, condition int) signature {
 	index := p.Conditions()[condition].Column
 	key := p.result.PlainKey(index)
 	own.conditions, own.keys = slices.Delete(slices.Clone(own.conditions), condition, condition+1), slices.Clone(own.keys)
@@ -191,7 +191,7 @@ func (p *selectPlan) opened(own shape, condition int) shape {
 	return own
 }
 
-func (p *selectPlan) shape() (s shape) {
+func (p *selectPlan) signature() (s signature) {
 	for _, f := range p.Conditions() {
 		s.conditions = append(s.conditions, sha256.Sum256(appendFilter(nil, f)))
 	}

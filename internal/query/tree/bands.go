@@ -15,7 +15,7 @@ const mostBands = 40
 // bands is for a join of one stored column to a few public rows on something other than equality, such as age BETWEEN low AND high.
 // It writes the conditions out for each public row. It returns whether any matches and, as a CASE, each column of the row that does.
 // It returns nil if the join needs those columns and a value might match two rows.
-func (b *binder) bands(join *Relation) (matches *Expr, values []*Expr) {
+func (b *builder) bands(join *Relation) (matches *Expr, values []*Expr) {
 	right, condition := join.Inputs[1], And(join.Conditions...)
 	var subject *Column
 	readsTwo := condition.Find(func(part *Expr) bool {
@@ -48,30 +48,30 @@ func (b *binder) bands(join *Relation) (matches *Expr, values []*Expr) {
 	return operator("or", tests...), values
 }
 
-func (b *binder) constantsOf(public *Relation, row []expr.Value) (constants []*Expr) {
+func (cc *compiler) constantsOf(public *Relation, row []expr.Value) (constants []*Expr) {
 	for i, column := range public.Columns {
-		constants = append(constants, b.constantLike(column.At(public.Offset), row[i]))
+		constants = append(constants, cc.constantLike(column.At(public.Offset), row[i]))
 	}
 	return constants
 }
 
 // areDisjoint reports whether it can show that no value of a stored column passes two tests. It tries each value of
 // a category, and halves any other range until at most one test may hold in it. It gives up when half of the steps are gone.
-func (b *binder) areDisjoint(tests []formula, column *Column) bool {
+func (cc *compiler) areDisjoint(tests []formula, column *Column) bool {
 	declared := &schema.Column{Min: int64(expr.FirstDay), Max: int64(expr.LastDay)}
 	if column.Position >= FirstDeclared {
 		declared = &column.Of.Table.Columns[column.Position-FirstDeclared]
 	}
-	b.allowFor(len(declared.Values))
-	reserve := b.steps / 2
+	cc.allowFor(len(declared.Values))
+	reserve := cc.steps / 2
 	overlap := func(low, high expr.Value) bool {
 		possible, ranges := 0, []expr.Range{expr.Between(low, high)}
 		for _, test := range tests {
-			if b.spend(test.Offset, test.Size); test.Bound(ranges).Truths()&expr.True != 0 {
+			if cc.spend(test.Offset, test.Size); test.Bound(ranges).Truths()&expr.True != 0 {
 				possible++
 			}
 		}
-		return possible > 1 || b.steps < reserve
+		return possible > 1 || cc.steps < reserve
 	}
 	if declared.Type == schema.Category {
 		return !slices.ContainsFunc(declared.Values, func(value string) bool { return overlap(expr.String(value), expr.String(value)) })

@@ -8,14 +8,14 @@ import (
 )
 
 // finish completes the Query from a simplified result over noisy ones.
-func (b *binder) finish(outer *Result, statement *syntax.Select) {
-	readers := &pruner{binder: b, read: map[*Column]bool{}}
+func (sim *simplifier) finish(outer *Result, statement *syntax.Select) {
+	readers := &pruner{simplifier: sim, read: map[*Column]bool{}}
 	readers.note(outer.expressions()...)
-	for place := range outer.Input.places() {
-		readers.note(*place)
+	for field := range outer.Input.expressionFields() {
+		readers.note(*field)
 	}
 	// An aggregate that stands in the query twice is paid for once, with the calls that either place reads.
-	q, known, read := b.query, map[string]*Aggregate{}, map[*syntax.Item]bool{}
+	q, known, read := sim.query, map[string]*Aggregate{}, map[*syntax.Item]bool{}
 	for r := range outer.Input.Walk {
 		if r.Op != Noisy {
 			continue
@@ -44,10 +44,10 @@ func (b *binder) finish(outer *Result, statement *syntax.Select) {
 		if !slices.ContainsFunc(a.Select.Items, func(item syntax.Item) bool { return IsAggregate(item.Expr) }) {
 			refuseOccurring(offset)
 		}
-		b.simplifyAggregate(a)
+		sim.simplifyAggregate(a)
 		a.Select.SQL, a.Select.Digest = statement.SQL, statement.Digest
 	}
-	if !b.absorb(outer) {
+	if !sim.absorb(outer) {
 		q.Outer = outer
 	}
 }
@@ -57,12 +57,12 @@ func refuseOccurring(offset int) {
 }
 
 // simplifyAggregate takes an Aggregate that has only its keys and calls, as its Items, to the form that its type describes.
-func (b *binder) simplifyAggregate(a *Aggregate) {
+func (sim *simplifier) simplifyAggregate(a *Aggregate) {
 	rows := &Result{a.Input, a.Select.Items}
-	if b.simplify(rows); b.countPatients(rows, a.keys) || b.countDistinctRows(rows, a.keys) {
-		b.simplify(rows)
+	if sim.simplify(rows); sim.countPatients(rows, a.keys) || sim.countDistinctRows(rows, a.keys) {
+		sim.simplify(rows)
 	}
-	if group := rows.Input.Find(func(r *Relation) bool { return r.Op == Group && b.crossesPatients(r) }); group != nil {
+	if group := rows.Input.Find(func(r *Relation) bool { return r.Op == Group && sim.crossesPatients(r) }); group != nil {
 		refuseOccurring(group.Offset)
 	}
 	if !rows.Input.has(Table) {
@@ -75,7 +75,7 @@ func (b *binder) simplifyAggregate(a *Aggregate) {
 
 // countPatients turns counts of a Group that has one row for each patient and key, as in
 // SELECT COUNT(*) FROM (SELECT DISTINCT patient_id FROM ...), into counts of distinct patients. Pruning then removes the Group.
-func (b *binder) countPatients(rows *Result, keys int) bool {
+func (sim *simplifier) countPatients(rows *Result, keys int) bool {
 	group, values := rows.Input, rows.expressions()
 	for group.Op == Filter || group.Op == Join && group.Kind >= Semi {
 		group = group.Inputs[0]
@@ -83,8 +83,8 @@ func (b *binder) countPatients(rows *Result, keys int) bool {
 	if group.Op != Group || len(group.Columns) > group.Keys {
 		return false
 	}
-	others := slices.DeleteFunc(group.all().expressions(), func(e *Expr) bool { return b.indexOf(values[:keys], e) >= 0 })
-	if len(others) != 1 || RoleOf(others[0]) != Patient || b.mayBeNull(others[0]) || slices.ContainsFunc(values, func(e *Expr) bool {
+	others := slices.DeleteFunc(group.all().expressions(), func(e *Expr) bool { return sim.indexOf(values[:keys], e) >= 0 })
+	if len(others) != 1 || RoleOf(others[0]) != Patient || sim.mayBeNull(others[0]) || slices.ContainsFunc(values, func(e *Expr) bool {
 		return IsAggregate(e) && (e.Text != "count" || len(e.Args) > 0 && !Same(e.Args[0], others[0]))
 	}) {
 		return false
@@ -94,13 +94,13 @@ func (b *binder) countPatients(rows *Result, keys int) bool {
 }
 
 // countDistinctRows turns such as COUNT(DISTINCT (patient_id, day)) into COUNT(*) of a Group, if it is the only aggregate.
-func (b *binder) countDistinctRows(rows *Result, keys int) bool {
+func (sim *simplifier) countDistinctRows(rows *Result, keys int) bool {
 	values := rows.expressions()
 	count := values[keys]
 	if len(values) > keys+1 || formOf(count) != (form{distinct: true, args: 1}) || count.Text != "count" || !isOperator(count.Args[0], "row") {
 		return false
 	}
-	group := b.newGroup(rows.Input, append(values[:keys], count.Args[0].Args...), nil)
+	group := sim.newGroup(rows.Input, append(values[:keys], count.Args[0].Args...), nil)
 	for i := range keys {
 		rows.Items[i].Expr = group.Items[i].Expr
 	}
@@ -122,7 +122,7 @@ func recount(rows *Result, clauses syntax.Clauses, args []*Expr) {
 }
 
 // absorb moves an outer query that only filters, computes, sorts and cuts one noisy result into that result's own SELECT.
-func (b *binder) absorb(outer *Result) bool {
+func (sim *simplifier) absorb(outer *Result) bool {
 	top := &Relation{Limit: syntax.NoLimit, Inputs: []*Relation{outer.Input}}
 	if outer.Input.Op == Top && outer.Input.Partition == nil {
 		top = outer.Input
@@ -133,12 +133,12 @@ func (b *binder) absorb(outer *Result) bool {
 	}
 	s := noisy.Aggregate.Select
 	values := (&Result{Items: s.Items}).expressions()
-	s.Items, s.Having, s.Limit, s.Skip = outer.Items, b.substitute(And(conditions...), noisy, values), top.Limit, top.Skip
+	s.Items, s.Having, s.Limit, s.Skip = outer.Items, sim.substitute(And(conditions...), noisy, values), top.Limit, top.Skip
 	for i, item := range s.Items {
-		s.Items[i].Expr = b.substitute(item.Expr, noisy, values)
+		s.Items[i].Expr = sim.substitute(item.Expr, noisy, values)
 	}
 	for _, term := range top.Order {
-		if term.Expr = b.substitute(term.Expr, noisy, values); term.Expr.Kind != syntax.Number {
+		if term.Expr = sim.substitute(term.Expr, noisy, values); term.Expr.Kind != syntax.Number {
 			s.OrderBy = append(s.OrderBy, term)
 		}
 	}

@@ -55,9 +55,12 @@ type ProgramColumn struct {
 	Shows []*Column
 }
 
+// stepCompiler turns relations of public or noisy rows into the steps that compute them.
+type stepCompiler struct{ *compiler }
+
 // Compile prepares the query's Outer, given the number of rows that each Aggregate will have.
 func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Program {
-	b := &binder{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, terms: maxTerms, steps: maxSteps, isOuter: true}
+	b := &stepCompiler{&compiler{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, steps: maxSteps, isOuter: true}}
 	last := b.stepOf(q.Outer.Input, rows)
 	items := b.project(last, q.Outer.expressions())
 	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Rules: b.rules, Run: last.run}
@@ -96,8 +99,8 @@ func refuseLarge(offset int) {
 }
 
 // project makes a step give the values of some expressions in place of its rows.
-func (b *binder) project(s *step, expressions []*Expr) []formula {
-	formulas, input := b.compile(&s.layout, expressions...), s.run
+func (cc *stepCompiler) project(s *step, expressions []*Expr) []formula {
+	formulas, input := cc.compile(&s.layout, expressions...), s.run
 	s.work, s.cells = s.work+s.rows*stepsOf(formulas...), s.cells+s.rows*len(formulas)
 	s.run = func(results Results) (rows []Row) {
 		for _, row := range input(results) {
@@ -108,11 +111,11 @@ func (b *binder) project(s *step, expressions []*Expr) []formula {
 	return formulas
 }
 
-func (b *binder) stepOf(r *Relation, rows func(*Aggregate) int) *step {
+func (cc *stepCompiler) stepOf(r *Relation, rows func(*Aggregate) int) *step {
 	// It starts as its inputs side by side, with the rows of the first.
 	s, inputs := &step{}, make([]*step, len(r.Inputs))
 	for i, input := range r.Inputs {
-		in := b.stepOf(input, rows)
+		in := cc.stepOf(input, rows)
 		inputs[i], s.work, s.cells = in, s.work+in.work, s.cells+in.cells
 		s.layout = layout{slices.Concat(s.columns, in.columns), slices.Concat(s.noises, in.noises), s.paid || in.paid, s.doubtful || in.doubtful, s.joint || in.joint, nil}
 		s.rows = inputs[0].rows
@@ -126,7 +129,7 @@ func (b *binder) stepOf(r *Relation, rows func(*Aggregate) int) *step {
 			}
 			return rows
 		}
-		if b.isOuter {
+		if cc.isOuter {
 			s.known = r.Rows
 		}
 		return s
@@ -134,19 +137,19 @@ func (b *binder) stepOf(r *Relation, rows func(*Aggregate) int) *step {
 		s.noises, s.paid, s.rows = noisesOf(r), true, rows(r.Aggregate)
 		s.run = func(results Results) []Row { return results(r.Aggregate) }
 	case Filter:
-		b.filterStep(r, s, inputs[0])
+		cc.filterStep(r, s, inputs[0])
 	case Compute:
-		b.computeStep(r, s, inputs[0])
+		cc.computeStep(r, s, inputs[0])
 	case Top:
-		b.topStep(r, s, inputs[0])
+		cc.topStep(r, s, inputs[0])
 	case Union:
-		b.unionStep(r, s, inputs)
+		cc.unionStep(r, s, inputs)
 	case Join:
-		b.joinStep(r, s, inputs[0], inputs[1])
+		cc.joinStep(r, s, inputs[0], inputs[1])
 	case Group:
-		b.groupStep(r, s, inputs[0])
+		cc.groupStep(r, s, inputs[0])
 	case Window:
-		b.windowStep(r, s, inputs[0])
+		cc.windowStep(r, s, inputs[0])
 	}
 	if s.columns = r.Visible(); r.Op != Filter {
 		cells := s.rows * max(1, len(s.columns))
@@ -176,8 +179,8 @@ func (l *layout) choosesBy(formulas ...formula) {
 	}
 }
 
-func (b *binder) filterStep(r *Relation, s, input *step) {
-	test := b.compileCondition(&s.layout, r.Offset, r.Conditions...)
+func (cc *stepCompiler) filterStep(r *Relation, s, input *step) {
+	test := cc.compileCondition(&s.layout, r.Offset, r.Conditions...)
 	s.choosesBy(test)
 	s.work += s.rows * test.Size
 	s.run = func(results Results) (rows []Row) {
@@ -190,8 +193,8 @@ func (b *binder) filterStep(r *Relation, s, input *step) {
 	}
 }
 
-func (b *binder) computeStep(r *Relation, s, input *step) {
-	formulas := b.compile(&s.layout, r.definitions()...)
+func (cc *stepCompiler) computeStep(r *Relation, s, input *step) {
+	formulas := cc.compile(&s.layout, r.definitions()...)
 	for _, f := range formulas {
 		s.noises = append(s.noises, f.noise)
 	}
@@ -204,8 +207,8 @@ func (b *binder) computeStep(r *Relation, s, input *step) {
 	}
 }
 
-func (b *binder) topStep(r *Relation, s, input *step) {
-	sorted := b.newSorter(&s.layout, r.Partition, r.Order)
+func (cc *stepCompiler) topStep(r *Relation, s, input *step) {
+	sorted := cc.newSorter(&s.layout, r.Partition, r.Order)
 	if !r.onlySorts() {
 		s.choosesBy(sorted.keys...)
 	}
@@ -223,10 +226,10 @@ func (b *binder) topStep(r *Relation, s, input *step) {
 	}
 }
 
-func (b *binder) unionStep(r *Relation, s *step, inputs []*step) {
+func (cc *stepCompiler) unionStep(r *Relation, s *step, inputs []*step) {
 	s.rows, s.work, s.noises = 0, 0, make([]noise, len(r.Columns))
 	for i, input := range inputs {
-		for position, f := range b.project(input, r.Arms[i]) {
+		for position, f := range cc.project(input, r.Arms[i]) {
 			s.noises[position] = max(s.noises[position], f.noise)
 		}
 		s.rows, s.work, s.joint = s.rows+input.rows, s.work+input.work, s.joint || input.joint

@@ -22,7 +22,7 @@ type aggregator struct {
 	bounded bool
 }
 
-func (b *binder) newAggregator(l *layout, call *Expr) *aggregator {
+func (cc *stepCompiler) newAggregator(l *layout, call *Expr) *aggregator {
 	a, subject, filter := &aggregator{name: call.Text, fraction: 0.5}, subjectOf(call), []*Expr(nil)
 	if subject == nil {
 		subject = boolean(true, call.Offset)
@@ -32,13 +32,13 @@ func (b *binder) newAggregator(l *layout, call *Expr) *aggregator {
 			filter = append(filter, call.Filter)
 		}
 		if call.Within != nil {
-			a.fraction, a.descending = Fraction(b.typeOf(call.Args[0])), call.Within.Descending
+			a.fraction, a.descending = Fraction(cc.typeOf(call.Args[0])), call.Within.Descending
 		}
 	}
-	a.inputs = append(b.compile(l, subject), b.compileCondition(l, call.Offset, filter...))
+	a.inputs = append(cc.compile(l, subject), cc.compileCondition(l, call.Offset, filter...))
 	a.bounded = !l.doubtful && !a.distinct && !isNoisy(a.inputs[1]) && !a.isSpread()
 	if a.inputs[0].noise == additive && a.bounded && (a.name == "sum" || a.name == "avg") {
-		a.noise, b.addsNoise = additive, true
+		a.noise, cc.addsNoise = additive, true
 	} else if l.doubtful || isNoisy(a.inputs...) {
 		a.noise, l.joint = derived, l.joint || a.bounded
 	}
@@ -187,8 +187,8 @@ func (a *aggregator) of(rows []*keyedRow) Row {
 	return t.row()
 }
 
-func (b *binder) groupStep(r *Relation, s, input *step) {
-	sorted := b.newSorter(&s.layout, r.definitions()[:r.Keys], nil)
+func (cc *stepCompiler) groupStep(r *Relation, s, input *step) {
+	sorted := cc.newSorter(&s.layout, r.definitions()[:r.Keys], nil)
 	s.choosesBy(sorted.keys...)
 	var aggregators []*aggregator
 	var noises []noise
@@ -196,7 +196,7 @@ func (b *binder) groupStep(r *Relation, s, input *step) {
 		noises = append(noises, key.noise)
 	}
 	for _, call := range r.definitions()[r.Keys:] {
-		a := b.newAggregator(&s.layout, call)
+		a := cc.newAggregator(&s.layout, call)
 		aggregators, noises, s.work = append(aggregators, a), append(noises, a.noise), s.work+s.rows*a.steps()
 	}
 	if s.noises, s.work = noises, s.work+s.rows*sorted.steps(); r.Keys == 0 {

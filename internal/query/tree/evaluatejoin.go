@@ -20,21 +20,21 @@ type hashJoin struct {
 // join may run on to overrunCells, so that its answer stays the same. Past that its job fails, before its node would.
 const overrunCells = 4 * maxCells
 
-func (b *binder) joinStep(r *Relation, s, left, right *step) {
-	equal, rest := b.equalities(r.Conditions, r.Inputs[1])
-	j := &hashJoin{kind: r.Kind, test: b.compileCondition(&s.layout, r.Offset, rest...)}
+func (cc *stepCompiler) joinStep(r *Relation, s, left, right *step) {
+	equal, rest := cc.equalities(r.Conditions, r.Inputs[1])
+	j := &hashJoin{kind: r.Kind, test: cc.compileCondition(&s.layout, r.Offset, rest...)}
 	j.noLeft.Values, j.noRight.Values = make([]expr.Value, len(left.columns)), make([]expr.Value, len(right.columns))
 	pairs := left.rows * right.rows
 	for _, e := range equal {
-		both := b.unified(e.own, e.other)
-		j.rightKeys, j.leftKeys = append(j.rightKeys, b.compile(&right.layout, both[0])...), append(j.leftKeys, b.compile(&left.layout, both[1])...)
+		both := cc.unified(e.own, e.other)
+		j.rightKeys, j.leftKeys = append(j.rightKeys, cc.compile(&right.layout, both[0])...), append(j.leftKeys, cc.compile(&left.layout, both[1])...)
 		if r.Inputs[1].Op == Public {
-			pairs = min(pairs, left.rows*b.indexBy(r.Inputs[1], both[0]).most)
+			pairs = min(pairs, left.rows*cc.indexBy(r.Inputs[1], both[0]).most)
 		}
 	}
-	if b.matchesOnce(r.Inputs[1], r.Conditions) {
+	if cc.matchesOnce(r.Inputs[1], r.Conditions) {
 		pairs = min(pairs, left.rows)
-	} else if b.matchesOnce(r.Inputs[0], r.Conditions) {
+	} else if cc.matchesOnce(r.Inputs[0], r.Conditions) {
 		pairs = min(pairs, right.rows)
 	}
 	j.mostPairs = max(pairs, overrunCells/max(1, len(left.columns)+len(right.columns)))

@@ -20,11 +20,11 @@ type windowed struct {
 	doubtful bool
 }
 
-func (b *binder) windowStep(r *Relation, s, input *step) {
+func (cc *stepCompiler) windowStep(r *Relation, s, input *step) {
 	var calls []*windowed
 	var noises []noise
 	for _, call := range r.definitions() {
-		w := b.newWindowed(&s.layout, call)
+		w := cc.newWindowed(&s.layout, call)
 		own, frame := exact, 1
 		if a := w.aggregator; a != nil {
 			// A frame that starts at the first row only grows, so one tally serves all rows.
@@ -56,27 +56,27 @@ func (b *binder) windowStep(r *Relation, s, input *step) {
 	}
 }
 
-func (b *binder) newWindowed(l *layout, call *Expr) *windowed {
-	w := &windowed{Window: call.Over, name: call.Text, sorted: b.newSorter(l, call.Over.Partition, call.Over.Order), amount: 1}
+func (cc *stepCompiler) newWindowed(l *layout, call *Expr) *windowed {
+	w := &windowed{Window: call.Over, name: call.Text, sorted: cc.newSorter(l, call.Over.Partition, call.Over.Order), amount: 1}
 	w.doubtful = l.doubtful || isNoisy(w.sorted.keys...)
-	isDistance := func(place int) bool { return place != 0 && max(place, -place) != syntax.Unbounded }
+	isDistance := func(distance int) bool { return distance != 0 && max(distance, -distance) != syntax.Unbounded }
 	if !w.Rows && (isDistance(w.From) || isDistance(w.To)) {
 		syntax.Refuse(syntax.Unsupported, call.Offset, "over a noisy result, which has a row for every group, give the frame in ROWS rather than as a RANGE")
 	}
 	amount := func(e *Expr, least int64) {
-		n := expr.Coerce(b.typeOf(e), expr.Integer)
+		n := expr.Coerce(cc.typeOf(e), expr.Integer)
 		if w.amount = int(n.Value.Int()); n.Op != expr.Constant || n.Value.IsNull() || n.Value.Int() < least {
 			syntax.Refuse(syntax.WrongType, e.Offset, "%s needs a constant here: write a whole number from %d on", w.name, least)
 		}
 	}
 	switch {
 	case !signatures[w.name].needsWindow:
-		w.aggregator = b.newAggregator(l, call)
+		w.aggregator = cc.newAggregator(l, call)
 	case w.name == "ntile":
 		amount(call.Args[0], 1)
 	case len(call.Args) > 0:
 		fallback := append(slices.Clone(call.Args), null(call.Offset), null(call.Offset))[2]
-		if w.values = b.compile(l, b.unified(call.Args[0], fallback)...); len(call.Args) > 1 {
+		if w.values = cc.compile(l, cc.unified(call.Args[0], fallback)...); len(call.Args) > 1 {
 			amount(call.Args[1], 0)
 		}
 	}
@@ -86,7 +86,7 @@ func (b *binder) newWindowed(l *layout, call *Expr) *windowed {
 // extend appends the rows of a partition, each with one more value.
 func (w *windowed) extend(rows []Row, partition []*keyedRow) []Row {
 	running, tallied, latest := tally{aggregator: w.aggregator}, -1, Row{}
-	at := place{size: len(partition)}
+	at := partitionRow{size: len(partition)}
 	for ties := range runs(partition, func(a, b *keyedRow) bool { return w.sorted.compare(a.keys, b.keys) == 0 }) {
 		at.firstTie, at.afterTies, at.denseRank = at.row, at.row+len(ties), at.denseRank+1
 		for ; at.row < at.afterTies; at.row++ {
@@ -112,11 +112,11 @@ func (w *windowed) extend(rows []Row, partition []*keyedRow) []Row {
 	return rows
 }
 
-// place is that of a row in its sorted partition. All but denseRank count from 0.
-type place struct{ row, firstTie, afterTies, denseRank, size int }
+// partitionRow is that of a row in its sorted partition. All but denseRank count from 0.
+type partitionRow struct{ row, firstTie, afterTies, denseRank, size int }
 
 // frame returns the first row of a frame, and the one after its last.
-func (w *windowed) frame(at place) (start, end int) {
+func (w *windowed) frame(at partitionRow) (start, end int) {
 	if start, end = at.firstTie, at.afterTies; w.Rows {
 		start, end = at.row, at.row+1
 	}
@@ -139,7 +139,7 @@ func (w *windowed) otherRow(partition []*keyedRow, row, start, end int) Row {
 	return evaluate(w.values[:1], partition[other].Row)
 }
 
-func (w *windowed) rank(at place) expr.Value {
+func (w *windowed) rank(at partitionRow) expr.Value {
 	switch w.name {
 	case "row_number":
 		return expr.Whole(int64(at.row + 1))

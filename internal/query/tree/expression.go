@@ -110,10 +110,10 @@ func directions(terms ...syntax.Order) (text string) {
 	return text
 }
 
-func (b *binder) indexOf(list []*Expr, e *Expr) int {
+func (cc *compiler) indexOf(list []*Expr, e *Expr) int {
 	return slices.IndexFunc(list, func(other *Expr) bool {
-		if b.spend(e.Offset, 1); other.Kind == e.Kind && other.Text == e.Text {
-			b.spend(e.Offset, sizeOf(e)/4)
+		if cc.spend(e.Offset, 1); other.Kind == e.Kind && other.Text == e.Text {
+			cc.spend(e.Offset, sizeOf(e)/4)
 		}
 		return Same(e, other)
 	})
@@ -132,26 +132,26 @@ func isConstant(e *Expr) bool {
 }
 
 // mayBeNull is false only for a table's patient or day, where no outer join can have padded it.
-func (b *binder) mayBeNull(e *Expr) bool { return b.mayBeNullUnder(e, 0) }
+func (cc *compiler) mayBeNull(e *Expr) bool { return cc.mayBeNullUnder(e, 0) }
 
 // eitherSide is the Bound of a column of FULL JOIN ... USING. That join never pads both of its sides.
 type eitherSide struct{}
 
 // mayBeNullUnder is mayBeNull before the last few outer joins.
-func (b *binder) mayBeNullUnder(e *Expr, joins int) bool {
+func (cc *compiler) mayBeNullUnder(e *Expr, joins int) bool {
 	switch column := ColumnOf(e); {
 	case e.Bound == eitherSide{}:
-		return b.mayBeNullUnder(e.Args[0], joins+1) || b.mayBeNullUnder(e.Args[1], joins+1)
+		return cc.mayBeNullUnder(e.Args[0], joins+1) || cc.mayBeNullUnder(e.Args[1], joins+1)
 	case column == nil || column.paddings > joins:
 		return true
 	case column.Of.Op == Table:
 		return column.Position >= FirstDeclared
 	case column.Of.Op == Union:
-		return slices.ContainsFunc(column.Of.Arms, func(arm []*Expr) bool { return b.mayBeNull(arm[column.Position]) })
+		return slices.ContainsFunc(column.Of.Arms, func(arm []*Expr) bool { return cc.mayBeNull(arm[column.Position]) })
 	case column.Of.Op == Compute:
-		return b.mayBeNullUnder(column.Value, joins) || column.inSets && b.rules.Mends(expr.Sampler050)
+		return cc.mayBeNullUnder(column.Value, joins) || column.inSets && cc.rules.Mends(expr.Sampler050)
 	default:
-		return column.Of.Op != Group || b.mayBeNull(column.Value)
+		return column.Of.Op != Group || cc.mayBeNull(column.Value)
 	}
 }
 

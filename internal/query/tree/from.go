@@ -160,7 +160,7 @@ func (b *binder) merge(s *syntax.FromItem, left, right []syntax.Item) (columns [
 
 // pad prepares a relation whose rows an outer join can replace with NULLs. An expression such as 1 AS flag must then
 // be NULL too, so it can no longer be written out above the join, and becomes a column of a Compute.
-func (b *binder) pad(r *Relation, names *scope) *Relation {
+func (b *builder) pad(r *Relation, names *scope) *Relation {
 	r = b.materialize(r, names, func(e *Expr) bool { return isNullWhenPadded(e, r) })
 	for _, column := range r.Visible() {
 		column.paddings++
@@ -169,7 +169,7 @@ func (b *binder) pad(r *Relation, names *scope) *Relation {
 }
 
 // materialize makes each name of a scope stand for a new column of a Compute, unless its expression may stay.
-func (b *binder) materialize(r *Relation, names *scope, mayStay func(*Expr) bool) *Relation {
+func (b *builder) materialize(r *Relation, names *scope, mayStay func(*Expr) bool) *Relation {
 	r, conditions := unfiltered(r)
 	compute, computed := b.relation(Compute, r.Offset, r), map[*Expr]*Expr{}
 	for _, table := range append([]namedTable{{columns: names.columns}}, names.tables...) {

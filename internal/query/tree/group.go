@@ -62,7 +62,7 @@ func (k *selectBinder) group(s *syntax.Select, outer *scope, calls []*Expr) {
 const Ungrouped = "this column has many values in a group: add it to GROUP BY, or put it inside an aggregate"
 
 // reading returns a replacement of some expressions of rows by their values in a group. It refuses any other column of the rows.
-func (b *binder) reading(rows *Relation, expressions, values []*Expr, refusal string) func(*Expr) *Expr {
+func (b *builder) reading(rows *Relation, expressions, values []*Expr, refusal string) func(*Expr) *Expr {
 	return func(e *Expr) *Expr {
 		if i := b.indexOf(expressions, e); i >= 0 && (e == expressions[i] || !isConstant(e) || IsAggregate(e)) {
 			return b.useAt(values[i], e.Offset)
@@ -115,7 +115,7 @@ func (k *selectBinder) grouping(call *Expr, keys []*Expr) *Expr {
 
 // newGroup returns a Group, or the result of an Aggregate if the group can have the rows of several patients.
 // With no call it is always a Group, since simplifying may yet remove it.
-func (b *binder) newGroup(input *Relation, keys, calls []*Expr) *Result {
+func (b *builder) newGroup(input *Relation, keys, calls []*Expr) *Result {
 	values := slices.Concat(keys, calls)
 	group := b.relation(Group, input.Offset, input)
 	if group.Keys = len(keys); values != nil {
@@ -136,6 +136,6 @@ func (b *binder) newGroup(input *Relation, keys, calls []*Expr) *Result {
 }
 
 // crossesPatients reports whether a Group of patients' rows has no key that belongs to one patient, and is not correlated.
-func (b *binder) crossesPatients(group *Relation) bool {
-	return group.has(Table) && !b.isCorrelated(group) && !slices.ContainsFunc(group.Columns[:group.Keys], func(key *Column) bool { return key.Role != Plain })
+func (cc *compiler) crossesPatients(group *Relation) bool {
+	return group.has(Table) && !cc.isCorrelated(group) && !slices.ContainsFunc(group.Columns[:group.Keys], func(key *Column) bool { return key.Role != Plain })
 }

@@ -39,20 +39,20 @@ func newIndex(values []expr.Value) *index {
 
 const stepsPerIndexedRow = 10
 
-func (b *binder) indexBy(r *Relation, key *Expr) *index {
+func (cc *compiler) indexBy(r *Relation, key *Expr) *index {
 	if column := ColumnOf(key); column != nil && r.lookup != nil {
 		return r.lookup.indexes[column.Position]()
 	}
-	b.spend(key.Offset, stepsPerIndexedRow*len(r.Rows))
-	return newIndex(b.eachRow(r, key))
+	cc.spend(key.Offset, stepsPerIndexedRow*len(r.Rows))
+	return newIndex(cc.eachRow(r, key))
 }
 
 // inPublic returns the test for being among the values of a public subquery.
-func (b *binder) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
-	both := b.unified(operand, rows.Items[0].Expr)
+func (sim *simplifier) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
+	both := sim.unified(operand, rows.Items[0].Expr)
 	rows.Items[0].Expr = both[1]
-	x := b.indexBy(b.compute(rows))
-	b.checkingSpelling(func(b *binder) { b.refuseRespelt(both[0], func() *index { return x }) })
+	x := sim.indexBy(sim.compute(rows))
+	sim.checkingSpelling(func(cc *spellingCheck) { cc.refuseRespelt(both[0], func() *index { return x }) })
 	switch test := x.set.Of(operand.Offset, both[0]); {
 	case len(rows.Input.Rows) == 0: // not even a NULL is among none
 		return call("coalesce", test, boolean(false, operand.Offset))
@@ -67,19 +67,19 @@ func (b *binder) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
 // one row or only matching matters. It replaces the join's other columns, and returns the conditions that take its place.
 //
 // JOIN codes c ON c.code = v.diagnosis becomes the test that v.diagnosis is in a set, and c.chapter a function of v.diagnosis.
-func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok bool) {
+func (sim *simplifier) dissolve(join *Relation, padded bool) (conditions []*Expr, ok bool) {
 	right := join.Inputs[1]
-	equal, rest := b.equalities(join.Conditions, right)
+	equal, rest := sim.equalities(join.Conditions, right)
 	var values []*Expr // of the right row that can match
 	matches := boolean(true, join.Offset)
-	mayGoOn := func(c *Column) bool { return len(c.Later) > 0 && b.rules.Mends(expr.Sampler050) }
+	mayGoOn := func(c *Column) bool { return len(c.Later) > 0 && sim.rules.Mends(expr.Sampler050) }
 	if right.isOneRow() && (!padded || right.Columns == nil) && !slices.ContainsFunc(right.Columns, mayGoOn) {
-		values, equal, rest, ok = b.constantsOf(right, right.Rows[0]), nil, join.Conditions, true
+		values, equal, rest, ok = sim.constantsOf(right, right.Rows[0]), nil, join.Conditions, true
 	}
 	for _, e := range equal {
-		both := b.unified(e.own, e.other)
-		x := b.indexBy(right, both[0])
-		onlyMatches := join.Kind >= Semi && len(equal) == 1 && !slices.ContainsFunc(rest, func(e *Expr) bool { return b.reads(e, right) })
+		both := sim.unified(e.own, e.other)
+		x := sim.indexBy(right, both[0])
+		onlyMatches := join.Kind >= Semi && len(equal) == 1 && !slices.ContainsFunc(rest, func(e *Expr) bool { return sim.reads(e, right) })
 		// Where an outer join pads the left row with NULLs, a function of it must be NULL too.
 		isFunction := x.most <= 1 && (!padded || needs(e.other, func(c *Column) bool { return join.contains(c.Of) }))
 		if ok || !onlyMatches && !isFunction {
@@ -87,32 +87,32 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 			continue
 		}
 		if matches, ok = x.set.Of(join.Offset, both[1]), true; !onlyMatches {
-			values = b.functionsOf(right, x, both[0], both[1])
+			values = sim.functionsOf(right, x, both[0], both[1])
 			if key := ColumnOf(both[0]); key != nil && join.Kind == Inner && key.Variable.Type == expr.Text && RoleOf(both[1]) == Plain {
 				values[key.Position] = both[1]
 			}
 		}
 	}
 	if !ok {
-		if matches, values = b.bands(join); matches == nil {
+		if matches, values = sim.bands(join); matches == nil {
 			return nil, false
 		}
 		rest = nil
 	}
 	rest = slices.Clone(rest)
 	for i := range rest {
-		rest[i] = b.substitute(rest[i], right, values)
+		rest[i] = sim.substitute(rest[i], right, values)
 	}
 	matched := call("coalesce", And(append(rest, matches)...), boolean(false, join.Offset))
 	for i, value := range values {
 		if join.Kind == Left && len(rest) > 0 {
 			value = &Expr{Kind: syntax.Case, Offset: join.Offset, Args: []*Expr{And(rest...), value, null(join.Offset)}}
 		}
-		b.replaced[right.Columns[i]] = value
+		sim.replaced[right.Columns[i]] = value
 	}
 	switch join.Kind {
 	case Mark:
-		b.replaced[join.Columns[0]] = matched
+		sim.replaced[join.Columns[0]] = matched
 	case Anti:
 		conditions = []*Expr{operator("not", matched)}
 	case Inner, Semi:
@@ -122,7 +122,7 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 }
 
 // functionsOf returns each column of a Public relation as a function of the value that its unique key is to have.
-func (b *binder) functionsOf(r *Relation, x *index, key, argument *Expr) (values []*Expr) {
+func (b *builder) functionsOf(r *Relation, x *index, key, argument *Expr) (values []*Expr) {
 	rows, names := r.Rows, newPrinter()
 	table := names.relation(r) + names.expression(key)
 	for position, column := range r.Columns {

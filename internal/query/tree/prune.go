@@ -4,7 +4,7 @@ import "slices"
 
 // pruner drops the columns and operators that nothing reads. It goes from the top down, so that it has met every reader of a relation before that relation.
 type pruner struct {
-	*binder
+	*simplifier
 	read    map[*Column]bool
 	changed bool
 	paired  bool // a join above makes pairs of the rows, so it pays to have fewer

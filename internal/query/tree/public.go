@@ -80,7 +80,7 @@ func (r *Relation) digest() string {
 }
 
 // oneRow returns what a SELECT without FROM reads.
-func (b *binder) oneRow(offset int) *Relation {
+func (b *builder) oneRow(offset int) *Relation {
 	r := b.relation(Public, offset)
 	r.Rows = make([][]expr.Value, 1)
 	return r
@@ -129,18 +129,18 @@ func (b *binder) series(written *Expr, name string, beside *scope) *Result {
 	}
 	args := b.constants(written.Args, beside, "a series can depend on a row only if it starts at date_trunc of a declared date, and steps by that unit: join one of constants, as in JOIN "+example+" g(m) ON m BETWEEN ... AND ...")
 	args = append(args, &Expr{Kind: syntax.Number, Offset: written.Offset, Text: "1"})
-	r, ends := b.relation(Public, written.Offset), [][]*Expr{{args[0]}, {args[1]}, {args[2]}}
+	r, arguments := b.relation(Public, written.Offset), [][]*Expr{{args[0]}, {args[1]}, {args[2]}}
 	if b.typeOf(args[0]).Type.IsNumber() {
-		b.addCommonColumn(r, name, ends, 0)
+		b.addCommonColumn(r, name, arguments, 0)
 	} else {
 		for i, to := range []string{"timestamp", "timestamp", "interval"} {
 			if args[i].Kind != syntax.Cast || args[i].Text != to {
-				ends[i][0] = &Expr{Kind: syntax.Cast, Offset: args[i].Offset, Text: to, Args: args[i : i+1]}
+				arguments[i][0] = &Expr{Kind: syntax.Cast, Offset: args[i].Offset, Text: to, Args: args[i : i+1]}
 			}
 		}
-		b.addCommonColumn(r, name, ends[:2], 0)
+		b.addCommonColumn(r, name, arguments[:2], 0)
 	}
-	nodes := b.compile(layoutOf(r.Columns), ends[0][0], ends[1][0], operator("+", r.Columns[0].At(r.Offset), ends[2][0]))
+	nodes := b.compile(layoutOf(r.Columns), arguments[0][0], arguments[1][0], operator("+", r.Columns[0].At(r.Offset), arguments[2][0]))
 	row, last, next := []expr.Value{nodes[0].Value}, nodes[1].Value, nodes[2]
 	direction := expr.Compare(next.Eval(row), row[0])
 	for ; !last.IsNull() && !next.Eval(row).IsNull() && direction*expr.Compare(row[0], last) <= 0; row = []expr.Value{next.Eval(row)} {
@@ -153,14 +153,14 @@ func (b *binder) series(written *Expr, name string, beside *scope) *Result {
 }
 
 // isPublic reports whether a result can be computed at once.
-func (b *binder) isPublic(result *Result) bool {
+func (cc *compiler) isPublic(result *Result) bool {
 	r := result.Input
-	return !r.has(Table) && !r.has(Noisy) && !b.isCorrelated(r) && b.readsOnly(operator("row", result.expressions()...), r)
+	return !r.has(Table) && !r.has(Noisy) && !cc.isCorrelated(r) && cc.readsOnly(operator("row", result.expressions()...), r)
 }
 
 // compute returns a public result's rows, and its first column.
-func (b *binder) compute(result *Result) (*Relation, *Expr) {
-	b.simplify(result)
+func (sim *simplifier) compute(result *Result) (*Relation, *Expr) {
+	sim.simplify(result)
 	if result.Input.Op != Public {
 		refuseLateral(result.Input.Offset)
 	}
@@ -168,32 +168,32 @@ func (b *binder) compute(result *Result) (*Relation, *Expr) {
 }
 
 // eachRow computes an expression for each row of a Public relation.
-func (b *binder) eachRow(r *Relation, e *Expr) []expr.Value {
-	node, values := b.compile(layoutOf(r.Columns), e)[0], make([]expr.Value, len(r.Rows))
+func (cc *compiler) eachRow(r *Relation, e *Expr) []expr.Value {
+	node, values := cc.compile(layoutOf(r.Columns), e)[0], make([]expr.Value, len(r.Rows))
 	for i, row := range r.Rows {
-		b.spend(e.Offset, stepsOf(node))
+		cc.spend(e.Offset, stepsOf(node))
 		values[i] = node.on(row)
 	}
 	return values
 }
 
 // computed returns the rows of an operator all of whose inputs are Public, and any other relation as it is.
-func (b *binder) computed(r *Relation) *Relation {
-	if r.Inputs == nil || slices.ContainsFunc(r.Inputs, func(input *Relation) bool { return input.Op != Public }) || b.isCorrelated(r) {
+func (sim *simplifier) computed(r *Relation) *Relation {
+	if r.Inputs == nil || slices.ContainsFunc(r.Inputs, func(input *Relation) bool { return input.Op != Public }) || sim.isCorrelated(r) {
 		return r
 	}
 	if columns := r.Inputs[0].Columns; r.Op == Filter && len(columns) == 1 && columns[0].Until != nil {
-		b.filterLater(columns[0], r.Conditions)
+		sim.filterLater(columns[0], r.Conditions)
 	}
 	whole := r.Inputs[0].lookup
 	filtersLookup := r.Op == Filter && whole != nil && whole.filtered != nil
 	var name [sha256.Size]byte
 	if filtersLookup {
 		name = sha256.Sum256([]byte(newPrinter().relation(r)))
-		b.narrow(r.Inputs[0], r.Conditions)
+		sim.narrow(r.Inputs[0], r.Conditions)
 	}
-	step := b.stepOf(r, nil)
-	b.spend(r.Offset, step.work)
+	step := (&stepCompiler{&sim.compiler}).stepOf(r, nil)
+	sim.spend(r.Offset, step.work)
 	public := &Relation{Op: Public, Offset: r.Offset, Columns: step.columns}
 	for position, column := range public.Columns {
 		column.Of, column.Position, column.Value = public, position, nil
@@ -213,13 +213,13 @@ func (b *binder) computed(r *Relation) *Relation {
 		return newParsedLookup(rows, whole.variables), len(rows)
 	})
 	public.Rows = public.lookup.rows
-	b.spend(r.Offset, stepsPerIndexedRow*len(public.Rows))
+	sim.spend(r.Offset, stepsPerIndexedRow*len(public.Rows))
 	return public
 }
 
 // narrow drops rows of a lookup that a condition such as set_name = 'asthma' rules out, without reading them.
-func (b *binder) narrow(r *Relation, conditions []*Expr) {
-	for _, test := range b.compile(layoutOf(r.Columns), conditions...) {
+func (cc *compiler) narrow(r *Relation, conditions []*Expr) {
+	for _, test := range cc.compile(layoutOf(r.Columns), conditions...) {
 		if test.Op != expr.In || test.Args[0].Op != expr.Variable {
 			continue
 		}
@@ -227,7 +227,7 @@ func (b *binder) narrow(r *Relation, conditions []*Expr) {
 		for _, value := range slices.Compact(slices.Clone(test.Set)) {
 			kept = append(kept, r.lookup.indexes[test.Reads]().rows[value]...)
 		}
-		b.spend(r.Offset, len(test.Set)+len(kept))
+		cc.spend(r.Offset, len(test.Set)+len(kept))
 		slices.Sort(kept)
 		r.Rows = make([][]expr.Value, len(kept))
 		for i, row := range kept {

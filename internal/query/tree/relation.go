@@ -88,8 +88,8 @@ func (r *Relation) isOneRow() bool {
 	return (r.Op == Group || r.Op == Noisy) && r.Keys == 0 || r.Op == Public && len(r.Rows) == 1
 }
 
-// places yields where each expression of r and the relations under it is kept.
-func (r *Relation) places() iter.Seq[**Expr] {
+// expressionFields yields where each expression of r and the relations under it is kept.
+func (r *Relation) expressionFields() iter.Seq[**Expr] {
 	var places []**Expr
 	for under := range r.Walk {
 		for _, list := range append([][]*Expr{under.Conditions, under.Partition}, under.Arms...) {
@@ -109,60 +109,60 @@ func (r *Relation) places() iter.Seq[**Expr] {
 
 // rewrite changes each expression of r and the relations under it. A call of an aggregate stays one: only its parts change.
 func (r *Relation) rewrite(change func(*Expr) *Expr) {
-	for place := range r.places() {
-		if IsAggregate(*place) {
-			*place = (*place).Map(change)
+	for field := range r.expressionFields() {
+		if IsAggregate(*field) {
+			*field = (*field).Map(change)
 		} else {
-			*place = change(*place)
+			*field = change(*field)
 		}
 	}
 }
 
 // readsAny reports whether e reads a column that is in r, or with inside false, one that is not.
-func (b *binder) readsAny(e *Expr, r *Relation, inside bool) bool {
+func (cc *compiler) readsAny(e *Expr, r *Relation, inside bool) bool {
 	steps := 0
 	found := e.Find(func(part *Expr) bool {
 		column := ColumnOf(part)
 		steps++
 		return column != nil && inside == (r.Find(func(under *Relation) bool { steps++; return under == column.Of }) != nil)
 	})
-	b.spend(e.Offset, 1+steps/8)
+	cc.spend(e.Offset, 1+steps/8)
 	return found != nil
 }
 
-func (b *binder) reads(e *Expr, r *Relation) bool { return b.readsAny(e, r, true) }
+func (cc *compiler) reads(e *Expr, r *Relation) bool { return cc.readsAny(e, r, true) }
 
-func (b *binder) readsOnly(e *Expr, r *Relation) bool { return !b.readsAny(e, r, false) }
+func (cc *compiler) readsOnly(e *Expr, r *Relation) bool { return !cc.readsAny(e, r, false) }
 
 func (r *Relation) hasExpression(matches func(*Expr) bool) bool {
-	for place := range r.places() {
-		if matches(*place) {
+	for field := range r.expressionFields() {
+		if matches(*field) {
 			return true
 		}
 	}
 	return false
 }
 
-func (b *binder) relationReads(reader, r *Relation) bool {
-	return reader.hasExpression(func(e *Expr) bool { return b.reads(e, r) })
+func (cc *compiler) relationReads(reader, r *Relation) bool {
+	return reader.hasExpression(func(e *Expr) bool { return cc.reads(e, r) })
 }
 
 // isCorrelated reports whether r reads a column of a query around it.
-func (b *binder) isCorrelated(r *Relation) bool {
-	return r.hasExpression(func(e *Expr) bool { return !b.readsOnly(e, r) })
+func (cc *compiler) isCorrelated(r *Relation) bool {
+	return r.hasExpression(func(e *Expr) bool { return !cc.readsOnly(e, r) })
 }
 
 // equality is a condition that equates an expression of one relation with one that does not read it.
 type equality struct{ own, other *Expr }
 
 // equalities splits conditions into those that are an equality for r, and the rest.
-func (b *binder) equalities(conditions []*Expr, r *Relation) (equal []equality, rest []*Expr) {
+func (cc *compiler) equalities(conditions []*Expr, r *Relation) (equal []equality, rest []*Expr) {
 	for _, e := range conditions {
 		own := -1
 		if isOperator(e, "=") {
-			own = slices.IndexFunc(e.Args, func(side *Expr) bool { return b.reads(side, r) })
+			own = slices.IndexFunc(e.Args, func(side *Expr) bool { return cc.reads(side, r) })
 		}
-		if own >= 0 && b.readsOnly(e.Args[own], r) && !b.reads(e.Args[1-own], r) {
+		if own >= 0 && cc.readsOnly(e.Args[own], r) && !cc.reads(e.Args[1-own], r) {
 			equal = append(equal, equality{e.Args[own], e.Args[1-own]})
 		} else {
 			rest = append(rest, e)
@@ -172,13 +172,13 @@ func (b *binder) equalities(conditions []*Expr, r *Relation) (equal []equality, 
 }
 
 // matchesOnce reports whether at most one row of r can pass some conditions, for any values of the other columns that they read.
-func (b *binder) matchesOnce(r *Relation, conditions []*Expr) bool {
-	return b.seemsToMatchOnce(r, conditions, false) && (b.seemsToMatchOnce(r, conditions, true) || !b.rules.Mends(expr.Sampler050))
+func (cc *compiler) matchesOnce(r *Relation, conditions []*Expr) bool {
+	return cc.seemsToMatchOnce(r, conditions, false) && (cc.seemsToMatchOnce(r, conditions, true) || !cc.rules.Mends(expr.Sampler050))
 }
 
 // seemsToMatchOnce is matchesOnce if it is strict. Otherwise it has the fault of the samplers before Sampler050.
-func (b *binder) seemsToMatchOnce(r *Relation, conditions []*Expr, strict bool) bool {
-	equal, _ := b.equalities(conditions, r)
+func (cc *compiler) seemsToMatchOnce(r *Relation, conditions []*Expr, strict bool) bool {
+	equal, _ := cc.equalities(conditions, r)
 	isLoose := func(key *Expr) bool {
 		return !slices.ContainsFunc(equal, func(e equality) bool { return Same(e.own, key) })
 	}
@@ -188,7 +188,7 @@ func (b *binder) seemsToMatchOnce(r *Relation, conditions []*Expr, strict bool) 
 	case Union:
 		return false
 	case Public:
-		return len(r.Rows) <= 1 || slices.ContainsFunc(equal, func(e equality) bool { return b.indexBy(r, e.own).most <= 1 })
+		return len(r.Rows) <= 1 || slices.ContainsFunc(equal, func(e equality) bool { return cc.indexBy(r, e.own).most <= 1 })
 	case Group, Noisy:
 		return !slices.ContainsFunc(r.all().expressions()[:r.Keys], isLoose)
 	case Top:
@@ -198,13 +198,13 @@ func (b *binder) seemsToMatchOnce(r *Relation, conditions []*Expr, strict bool) 
 	case Filter:
 		conditions = slices.Concat(conditions, r.Conditions)
 	case Join:
-		if r.Kind == Full || r.Kind < Semi && !b.seemsToMatchOnce(r.Inputs[1], r.Conditions, strict) {
+		if r.Kind == Full || r.Kind < Semi && !cc.seemsToMatchOnce(r.Inputs[1], r.Conditions, strict) {
 			return false
 		}
 	}
 	// A column that r adds, such as a window's value, differs among the input's rows. So a condition that reads one fixes nothing there.
 	input := r.Inputs[0]
-	isAdded := func(e *Expr) bool { return ColumnOf(e) != nil && b.reads(e, r) && !b.reads(e, input) }
+	isAdded := func(e *Expr) bool { return ColumnOf(e) != nil && cc.reads(e, r) && !cc.reads(e, input) }
 	below := slices.DeleteFunc(slices.Clone(conditions), func(e *Expr) bool { return strict && e.Find(isAdded) != nil })
-	return b.seemsToMatchOnce(input, below, strict)
+	return cc.seemsToMatchOnce(input, below, strict)
 }

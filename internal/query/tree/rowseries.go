@@ -56,11 +56,11 @@ func monthsAfter(date expr.Value) (starts []expr.Value) {
 }
 
 // filterLater tries a filter of a row's series on the months after its Latest.
-func (b *binder) filterLater(series *Column, conditions []*Expr) {
+func (cc *compiler) filterLater(series *Column, conditions []*Expr) {
 	if series.Later == nil {
 		series.Later = monthsAfter(series.Latest)
 	}
-	apart := *b // so that a job of an earlier sampler keeps all of its steps
+	apart := *cc // so that a job of an earlier sampler keeps all of its steps
 	apart.steps = maxSteps
 	for _, test := range apart.compile(layoutOf([]*Column{series}), conditions...) {
 		series.Later = slices.DeleteFunc(series.Later, func(date expr.Value) bool { return !test.on([]expr.Value{date}).IsTrue() })
@@ -81,7 +81,7 @@ func startsOnItsStep(first, step *Expr) bool {
 }
 
 // declaredRange bounds a date that is computed from stored columns of type date. Its ends are NULL for any other expression.
-func (b *binder) declaredRange(e *Expr) expr.Range {
+func (cc *compiler) declaredRange(e *Expr) expr.Range {
 	var columns []*Column
 	var ranges []expr.Range
 	isOther := func(part *Expr) bool {
@@ -97,8 +97,8 @@ func (b *binder) declaredRange(e *Expr) expr.Range {
 		columns, ranges = append(columns, c), append(ranges, bounds)
 		return declared.Type != schema.Date
 	}
-	if e.Find(isOther) != nil || e.Find(IsAggregate) != nil || b.typeOf(e).Type != expr.Date {
+	if e.Find(isOther) != nil || e.Find(IsAggregate) != nil || cc.typeOf(e).Type != expr.Date {
 		return expr.Only(expr.Null)
 	}
-	return b.compile(layoutOf(columns), e)[0].Bound(ranges)
+	return cc.compile(layoutOf(columns), e)[0].Bound(ranges)
 }

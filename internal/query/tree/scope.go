@@ -77,12 +77,3 @@ func RefuseUnknownColumn(e *Expr, table string, names []string) {
 	}
 	syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s has no column %.40q: use one of %.2000s; text goes in single quotes", table, e.Text, strings.Join(names, ", "))
 }
-
-// useAt is use for a name that stands at a place. A refusal of a plain column then points there.
-func (b *binder) useAt(e *Expr, offset int) *Expr {
-	own := *e
-	if e.Kind == syntax.Column {
-		own.Offset = offset
-	}
-	return b.use(&own)
-}

@@ -35,7 +35,7 @@ func (b *binder) combination(c *syntax.Combination, outer *scope) *Result {
 	return &k.Result
 }
 
-func (b *binder) notDistinct(left, right *Expr) *Expr {
+func (b *builder) notDistinct(left, right *Expr) *Expr {
 	if b.mayBeNull(left) && b.mayBeNull(right) {
 		return operator("not", operator("is distinct from", left, right))
 	}
@@ -43,7 +43,7 @@ func (b *binder) notDistinct(left, right *Expr) *Expr {
 }
 
 // union returns the rows of all results, under the names of the first.
-func (b *binder) union(offset int, results ...*Result) *Result {
+func (b *builder) union(offset int, results ...*Result) *Result {
 	union := b.relation(Union, offset)
 	for _, result := range results {
 		if inner := result.Input; inner.Op == Union && slices.EqualFunc(result.expressions(), inner.all().expressions(), Same) {
@@ -60,7 +60,7 @@ func (b *binder) union(offset int, results ...*Result) *Result {
 }
 
 // addCommonColumn gives a relation a column that can hold one field of some rows, and casts that field to its type.
-func (b *binder) addCommonColumn(r *Relation, name string, rows [][]*Expr, field int) {
+func (b *builder) addCommonColumn(r *Relation, name string, rows [][]*Expr, field int) {
 	values := make([]*Expr, len(rows))
 	for i, row := range rows {
 		values[i] = row[field]

@@ -6,15 +6,23 @@ import (
 	"ration/internal/query/syntax"
 )
 
+// simplifier rewrites relations into fewer that mean the same, and computes the public ones.
+type simplifier struct {
+	builder
+	// replaced has what took the place of the columns of each operator that was simplified away.
+	replaced      map[*Column]*Expr
+	spellingSteps int // taken, see checkingSpelling
+}
+
 // simplify brings a result to its normal form. Two passes take turns, as each can give the other more to do:
 // push moves conditions down and computes what is public, and prune drops what nothing reads.
-func (b *binder) simplify(result *Result) {
+func (sim *simplifier) simplify(result *Result) {
 	const mostRounds = 4
 	for round := 1; ; round++ {
-		result.Input = b.push(result.Input, nil, false)
-		b.settle(result)
+		result.Input = sim.push(result.Input, nil, false)
+		sim.settle(result)
 		samePatients(result)
-		p := &pruner{binder: b, read: map[*Column]bool{}}
+		p := &pruner{simplifier: sim, read: map[*Column]bool{}}
 		p.note(result.expressions()...)
 		if round == mostRounds {
 			return
@@ -23,43 +31,33 @@ func (b *binder) simplify(result *Result) {
 		if result.Input = p.prune(result.Input, isAggregate && ignoreDuplicates(result.expressions())); !p.changed {
 			return
 		}
-		b.settle(result)
+		sim.settle(result)
 	}
 }
 
 // settle writes out what has replaced columns.
-func (b *binder) settle(result *Result) {
-	result.Input.rewrite(b.current)
+func (sim *simplifier) settle(result *Result) {
+	result.Input.rewrite(sim.current)
 	for i, item := range result.Items {
-		result.Items[i].Expr = b.current(item.Expr)
+		result.Items[i].Expr = sim.current(item.Expr)
 	}
 }
 
-func (b *binder) current(e *Expr) *Expr {
-	b.spend(e.Offset, 1+sizeOf(e)/4)
+func (sim *simplifier) current(e *Expr) *Expr {
+	sim.spend(e.Offset, 1+sizeOf(e)/4)
 	return e.Rewrite(func(part *Expr) *Expr {
-		if replacement := b.replaced[ColumnOf(part)]; replacement != nil {
-			return b.current(b.useAt(replacement, part.Offset))
+		if replacement := sim.replaced[ColumnOf(part)]; replacement != nil {
+			return sim.current(sim.useAt(replacement, part.Offset))
 		}
 		return nil
 	})
 }
 
-func (b *binder) currentConditions(conditions []*Expr) (current []*Expr) {
+func (sim *simplifier) currentConditions(conditions []*Expr) (current []*Expr) {
 	for _, e := range conditions {
-		current = append(current, conjuncts(b.current(e))...)
+		current = append(current, conjuncts(sim.current(e))...)
 	}
 	return current
-}
-
-// substitute puts values in place of a relation's own columns.
-func (b *binder) substitute(e *Expr, r *Relation, values []*Expr) *Expr {
-	return e.Rewrite(func(part *Expr) *Expr {
-		if column := ColumnOf(part); column != nil && column.Of == r {
-			return b.useAt(values[column.Position], part.Offset)
-		}
-		return nil
-	})
 }
 
 func (r *Relation) definitions() (values []*Expr) {
@@ -71,46 +69,46 @@ func (r *Relation) definitions() (values []*Expr) {
 
 // push returns r under some conditions, with each of those and of its own as low as it can stand.
 // padded says that an outer join above r can put NULLs in place of its rows.
-func (b *binder) push(r *Relation, conditions []*Expr, padded bool) *Relation {
-	conditions = b.currentConditions(conditions)
+func (sim *simplifier) push(r *Relation, conditions []*Expr, padded bool) *Relation {
+	conditions = sim.currentConditions(conditions)
 	switch r.Op {
 	case Table:
 		conditions = slices.DeleteFunc(conditions, func(e *Expr) bool {
 			return slices.ContainsFunc(r.Columns[:FirstDeclared], func(c *Column) bool { return isOperator(e, "not") && Same(e.Args[0], operator("is null", c.At(0))) })
 		})
 	case Filter:
-		return b.push(r.Inputs[0], slices.Concat(r.Conditions, conditions), padded)
+		return sim.push(r.Inputs[0], slices.Concat(r.Conditions, conditions), padded)
 	case Join:
-		return b.pushJoin(r, conditions, padded)
+		return sim.pushJoin(r, conditions, padded)
 	case Union:
 		for i, arm := range r.Arms {
 			var own []*Expr
 			for _, e := range conditions {
-				own = append(own, b.substitute(b.use(e), r, arm))
+				own = append(own, sim.substitute(sim.use(e), r, arm))
 			}
-			r.Inputs[i] = b.push(r.Inputs[i], own, false)
+			r.Inputs[i] = sim.push(r.Inputs[i], own, false)
 		}
 		conditions = nil
 	case Compute, Group, Window, Top:
-		if top, rest := b.firstRows(r, conditions); top != nil {
+		if top, rest := sim.firstRows(r, conditions); top != nil {
 			r, conditions = top, rest
 		}
 		var below []*Expr
 		conditions = slices.DeleteFunc(conditions, func(e *Expr) bool {
 			passes := r.letsPass(e)
 			if passes {
-				below = append(below, b.substitute(e, r, r.definitions()))
+				below = append(below, sim.substitute(e, r, r.definitions()))
 			}
 			return passes
 		})
-		r.Inputs[0] = b.push(r.Inputs[0], below, padded && r.Op != Group)
+		r.Inputs[0] = sim.push(r.Inputs[0], below, padded && r.Op != Group)
 		if r.Op == Compute && !padded {
-			return b.inline(r)
+			return sim.inline(r)
 		}
 		r = mergeTops(r)
 	}
-	r.rewriteOwn(b.current)
-	return b.computed(b.filter(b.computed(r), b.currentConditions(conditions)...))
+	r.rewriteOwn(sim.current)
+	return sim.computed(sim.filter(sim.computed(r), sim.currentConditions(conditions)...))
 }
 
 // rewriteOwn changes only r's own expressions.
@@ -121,9 +119,9 @@ func (r *Relation) rewriteOwn(change func(*Expr) *Expr) {
 }
 
 // inline removes an operator, and has its columns replaced by their values.
-func (b *binder) inline(r *Relation) *Relation {
+func (sim *simplifier) inline(r *Relation) *Relation {
 	for _, column := range r.Columns {
-		b.replaced[column] = column.Value
+		sim.replaced[column] = column.Value
 	}
 	return r.Inputs[0]
 }
@@ -150,17 +148,17 @@ func (r *Relation) onlySorts() bool { return r.Limit == syntax.NoLimit && r.Skip
 
 // firstRows turns a Window of ROW_NUMBER() under the condition that this is 1 into the Top that DISTINCT ON gives.
 // It returns that and the other conditions, or nil.
-func (b *binder) firstRows(r *Relation, conditions []*Expr) (*Relation, []*Expr) {
+func (sim *simplifier) firstRows(r *Relation, conditions []*Expr) (*Relation, []*Expr) {
 	if r.Op != Window || len(r.Columns) != 1 || r.Columns[0].Value.Text != "row_number" {
 		return nil, nil
 	}
 	number, one := r.Columns[0], &Expr{Kind: syntax.Number, Offset: r.Offset, Text: "1"}
-	i := b.indexOf(conditions, operator("=", number.At(r.Offset), one))
+	i := sim.indexOf(conditions, operator("=", number.At(r.Offset), one))
 	if i < 0 {
 		return nil, nil
 	}
-	b.replaced[number] = b.unified(one, number.At(r.Offset))[0]
-	top := b.top(r.Inputs[0], slices.Clone(number.Value.Over.Partition), slices.Clone(number.Value.Over.Order), 1, 0)
+	sim.replaced[number] = sim.unified(one, number.At(r.Offset))[0]
+	top := sim.top(r.Inputs[0], slices.Clone(number.Value.Over.Partition), slices.Clone(number.Value.Over.Order), 1, 0)
 	top.Offset = r.Offset
 	return top, slices.Delete(conditions, i, i+1)
 }

@@ -4,14 +4,14 @@ import (
 	"slices"
 )
 
-func (b *binder) pushJoin(join *Relation, above []*Expr, padded bool) *Relation {
-	join.Conditions = b.currentConditions(join.Conditions)
-	above = b.currentConditions(b.narrowKind(join, above))
+func (sim *simplifier) pushJoin(join *Relation, above []*Expr, padded bool) *Relation {
+	join.Conditions = sim.currentConditions(join.Conditions)
+	above = sim.currentConditions(sim.narrowKind(join, above))
 	isPublic := func(r *Relation) bool { return !r.has(Table) && !r.has(Noisy) }
 	left, right := join.Inputs[0], join.Inputs[1]
 	if join.Kind == Inner {
 		join.Conditions, above = slices.Concat(join.Conditions, above), nil
-		if isPublic(left) && !isPublic(right) && !b.relationReads(right, left) {
+		if isPublic(left) && !isPublic(right) && !sim.relationReads(right, left) {
 			left, right = right, left
 		}
 	}
@@ -27,49 +27,49 @@ func (b *binder) pushJoin(join *Relation, above []*Expr, padded bool) *Relation 
 		})
 	}
 	ignoresRight := func(e *Expr) bool {
-		return !b.reads(e, right) && e.Find(func(part *Expr) bool { return slices.Contains(join.Columns, ColumnOf(part)) }) == nil
+		return !sim.reads(e, right) && e.Find(func(part *Expr) bool { return slices.Contains(join.Columns, ColumnOf(part)) }) == nil
 	}
 	if move(&above, &ofLeft, ignoresRight); join.Kind == Inner || join.Kind == Semi {
 		move(&join.Conditions, &ofLeft, ignoresRight)
 	}
-	move(&join.Conditions, &ofRight, func(e *Expr) bool { return b.readsOnly(e, right) || !b.reads(e, left) && !isPublic(right) })
+	move(&join.Conditions, &ofRight, func(e *Expr) bool { return sim.readsOnly(e, right) || !sim.reads(e, left) && !isPublic(right) })
 
-	right = b.push(right, ofRight, join.Kind == Left || join.Kind == Full || join.Kind == Inner && padded)
-	join.Inputs, join.Conditions = []*Relation{left, right}, b.currentConditions(join.Conditions)
-	if join.scalar && !b.matchesOnce(right, join.Conditions) {
+	right = sim.push(right, ofRight, join.Kind == Left || join.Kind == Full || join.Kind == Inner && padded)
+	join.Inputs, join.Conditions = []*Relation{left, right}, sim.currentConditions(join.Conditions)
+	if join.scalar && !sim.matchesOnce(right, join.Conditions) {
 		refuseManyRows(join.Offset)
 	}
 	join.scalar = false
 	checkSpelling := func() {
 		if !join.spelt {
 			join.spelt = true
-			b.checkSpelling(slices.Concat(join.Conditions, above))
+			sim.checkSpelling(slices.Concat(join.Conditions, above))
 		}
 	}
 	if !isPublic(left) { // whose own conditions are applied first
 		checkSpelling()
 	}
 	if right.Op == Public && join.Kind != Full && !left.has(Noisy) {
-		if conditions, ok := b.dissolve(join, padded); ok {
-			return b.push(left, slices.Concat(ofLeft, conditions, above), padded)
+		if conditions, ok := sim.dissolve(join, padded); ok {
+			return sim.push(left, slices.Concat(ofLeft, conditions, above), padded)
 		}
 	}
-	left = b.push(left, ofLeft, padded || join.Kind == Full)
-	join.Inputs[0], join.Conditions = left, b.currentConditions(join.Conditions)
+	left = sim.push(left, ofLeft, padded || join.Kind == Full)
+	join.Inputs[0], join.Conditions = left, sim.currentConditions(join.Conditions)
 	checkSpelling()
-	right.rewrite(b.current)
+	right.rewrite(sim.current)
 	if left.Columns == nil && left.isOneRow() && join.Conditions == nil && (join.Kind == Inner || join.Kind == Left && right.isOneRow()) {
-		return b.push(right, above, padded)
+		return sim.push(right, above, padded)
 	}
-	join.Lateral = b.relationReads(right, left)
+	join.Lateral = sim.relationReads(right, left)
 	if join.Lateral && !right.has(Table) && slices.ContainsFunc([]Op{Group, Window, Top}, right.has) && left.has(Table) {
 		refuseLateral(join.Offset)
 	}
-	return b.computed(b.filter(b.computed(join), b.currentConditions(above)...))
+	return sim.computed(sim.filter(sim.computed(join), sim.currentConditions(above)...))
 }
 
 // narrowKind gives a join the simplest kind that the conditions above it allow, and returns those that it still needs.
-func (b *binder) narrowKind(join *Relation, above []*Expr) []*Expr {
+func (sim *simplifier) narrowKind(join *Relation, above []*Expr) []*Expr {
 	right := join.Inputs[1]
 	isRight := func(c *Column) bool { return right.contains(c.Of) }
 	if join.scalar {
@@ -85,16 +85,16 @@ func (b *binder) narrowKind(join *Relation, above []*Expr) []*Expr {
 		}
 		switch {
 		case join.Kind == Mark && ColumnOf(e) == join.Columns[0]:
-			b.replaced[join.Columns[0]] = boolean(!negated, e.Offset)
+			sim.replaced[join.Columns[0]] = boolean(!negated, e.Offset)
 			if join.Kind, join.Columns = Semi, nil; negated {
 				join.Kind = Anti
 			}
 		case join.Kind == Left && !negated && isOperator(e, "is null") && isNullOnlyIfPadded(e.Args[0], join):
 			for _, column := range right.Visible() {
-				b.replaced[column] = b.nullLike(column.At(e.Offset))
+				sim.replaced[column] = sim.nullLike(column.At(e.Offset))
 			}
 			join.Kind = Anti
-			b.renew(join)
+			sim.renew(join)
 		default:
 			continue
 		}
@@ -113,7 +113,7 @@ func isNullOnlyIfPadded(e *Expr, join *Relation) bool {
 }
 
 // renew gives a join's right input new columns in place of those that it passed on, which are about to be replaced everywhere else.
-func (b *binder) renew(join *Relation) {
+func (b *builder) renew(join *Relation) {
 	renewed := map[*Column]*Column{}
 	for _, column := range join.Inputs[1].Visible() {
 		renewed[column] = new(*column)

@@ -96,24 +96,27 @@ type codes struct {
 	values     func() []string
 }
 
-// checkingSpelling runs a check on a binder of its own, and passes its refusal on unless the sampler is an earlier one.
-func (b *binder) checkingSpelling(check func(*binder)) {
-	checker := *b
-	checker.steps = maxSpellingSteps - b.spellingSteps
-	syntax.RefuseOnlyIf(func() bool { return b.rules.Mends(expr.Sampler050) }, func() { check(&checker) })
-	b.spellingSteps = maxSpellingSteps - checker.steps
+// spellingCheck has a compiler of its own, so that it takes no steps from planning.
+type spellingCheck struct{ compiler }
+
+// checkingSpelling runs a check and passes its refusal on unless the sampler is an earlier one.
+func (sim *simplifier) checkingSpelling(check func(*spellingCheck)) {
+	checker := spellingCheck{sim.compiler}
+	checker.steps = maxSpellingSteps - sim.spellingSteps
+	syntax.RefuseOnlyIf(func() bool { return sim.rules.Mends(expr.Sampler050) }, func() { check(&checker) })
+	sim.spellingSteps = maxSpellingSteps - checker.steps
 }
 
 // checkSpelling checks each test in some conditions that equates a public text with a category.
-func (b *binder) checkSpelling(conditions []*Expr) {
-	b.checkingSpelling(func(b *binder) {
+func (sim *simplifier) checkSpelling(conditions []*Expr) {
+	sim.checkingSpelling(func(cc *spellingCheck) {
 		for _, condition := range conditions {
 			condition.Find(func(test *Expr) bool {
 				for side := 0; side < 2 && isOperator(test, "=", "<>", "is distinct from", "in"); side++ {
 					for _, other := range test.Args[1:] {
 						pair := []*Expr{test.Args[0], other}
 						if public := onlyPublicOf(pair[side]); public != nil {
-							b.refuseRespelt(pair[1-side], func() *index { return b.indexBy(public, pair[side]) })
+							cc.refuseRespelt(pair[1-side], func() *index { return cc.indexBy(public, pair[side]) })
 						}
 					}
 				}
@@ -137,15 +140,15 @@ func onlyPublicOf(e *Expr) *Relation {
 }
 
 // refuseRespelt refuses to look an expression up among public values that have one of its codes only in another spelling.
-func (b *binder) refuseRespelt(sought *Expr, among func() *index) {
-	for _, source := range b.codesOf(sought) {
+func (cc *spellingCheck) refuseRespelt(sought *Expr, among func() *index) {
+	for _, source := range cc.codesOf(sought) {
 		x := among()
 		respelt := x.respelt[source.reading]()
 		if len(respelt) == 0 && !source.ignoresCase && !source.hasUnusual {
 			continue
 		}
 		values := source.values()
-		b.spend(sought.Offset, 2*len(values))
+		cc.spend(sought.Offset, 2*len(values))
 		isListed := func(code string) bool { return x.rows[expr.String(code)] != nil }
 		for _, code := range values {
 			if isListed(code) {
@@ -154,7 +157,7 @@ func (b *binder) refuseRespelt(sought *Expr, among func() *index) {
 			key := looseKey(code, reading{source.ignoresCase, true})
 			// Two declared values can differ only in spelling, and loading then keeps them apart.
 			if twin := cmp.Or(respelt[key], key); isListed(twin) {
-				if b.spend(sought.Offset, len(values)/8); !slices.Contains(values, twin) {
+				if cc.spend(sought.Offset, len(values)/8); !slices.Contains(values, twin) {
 					refuseTwin(sought.Offset, source.category, code, twin)
 				}
 			}
@@ -171,13 +174,13 @@ func refuseTwin(offset int, category, code, twin string) {
 }
 
 // codesOf follows an expression of text back to the stored categories that it is made from.
-func (b *binder) codesOf(e *Expr) (sources []codes) {
+func (cc *spellingCheck) codesOf(e *Expr) (sources []codes) {
 	if column := ColumnOf(e); column != nil {
-		return b.codesOfColumn(column)
-	} else if b.typeOf(e).Type != expr.Text {
+		return cc.codesOfColumn(column)
+	} else if cc.typeOf(e).Type != expr.Text {
 		return nil
 	} else if IsAggregate(e) || isWindow(e) {
-		return b.codesOf(subjectOf(e))
+		return cc.codesOf(subjectOf(e))
 	}
 	var read []*Column
 	e.Find(func(part *Expr) bool {
@@ -187,11 +190,11 @@ func (b *binder) codesOf(e *Expr) (sources []codes) {
 		return false
 	})
 	for position, column := range read {
-		for _, source := range b.codesOfColumn(column) {
+		for _, source := range cc.codesOfColumn(column) {
 			sources = append(sources, codes{source.reading, source.category, source.hasUnusual, func() (results []string) {
-				node, row := b.compile(layoutOf(read), e)[0], slices.Repeat([]expr.Value{expr.Null}, len(read))
+				node, row := cc.compile(layoutOf(read), e)[0], slices.Repeat([]expr.Value{expr.Null}, len(read))
 				for _, code := range source.values() {
-					b.spend(e.Offset, stepsOf(node))
+					cc.spend(e.Offset, stepsOf(node))
 					row[position] = expr.String(code)
 					if result := node.on(row); !result.IsNull() {
 						results = append(results, result.Text())
@@ -204,20 +207,20 @@ func (b *binder) codesOf(e *Expr) (sources []codes) {
 	return sources
 }
 
-func (b *binder) codesOfColumn(c *Column) (sources []codes) {
-	switch b.spend(c.Of.Offset, 1); {
+func (cc *spellingCheck) codesOfColumn(c *Column) (sources []codes) {
+	switch cc.spend(c.Of.Offset, 1); {
 	case c.Role != Plain || c.Variable.Type != expr.Text:
 	case c.Of.Op == Table:
 		declared := &c.Of.Table.Columns[c.Position-FirstDeclared]
 		spelt := spellingOf(declared)
 		return []codes{{reading{declared.IgnoresCase(c.Of.Table.Unit.IDRules), spelt.hasPoints}, c.Name, spelt.hasUnusual, func() []string { return declared.Values }}}
 	case c.Of.Op == Noisy:
-		return b.codesOf(c.Of.Aggregate.Select.Items[c.Position].Expr)
+		return cc.codesOf(c.Of.Aggregate.Select.Items[c.Position].Expr)
 	case c.Value != nil:
-		return b.codesOf(c.Value)
+		return cc.codesOf(c.Value)
 	default:
 		for _, arm := range c.Of.Arms {
-			sources = append(sources, b.codesOf(arm[c.Position])...)
+			sources = append(sources, cc.codesOf(arm[c.Position])...)
 		}
 	}
 	return sources

@@ -57,8 +57,8 @@ func (a *Aggregate) FindOuterStep(isRounded func(position int) bool) *Expr {
 		return nil
 	}
 	exprs := a.query.Outer.expressions()
-	for place := range a.query.Outer.Input.places() {
-		exprs = append(exprs, *place)
+	for field := range a.query.Outer.Input.expressionFields() {
+		exprs = append(exprs, *field)
 	}
 	return FindStep(func(e *Expr) bool {
 		column := ColumnOf(e)

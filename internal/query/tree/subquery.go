@@ -127,7 +127,7 @@ func (k *selectBinder) any(e *Expr, wanted interest) *Expr {
 }
 
 // notFalse returns a condition that is true where no comparison of a row is false.
-func (b *binder) notFalse(test *Expr) *Expr {
+func (b *builder) notFalse(test *Expr) *Expr {
 	comparisons := conjuncts(test)
 	for i, comparison := range comparisons {
 		for _, side := range comparison.Args {
@@ -164,7 +164,7 @@ func refuseManyRows(offset int) {
 }
 
 // attach gives a subquery's join its left input.
-func (b *binder) attach(subquery, left *Relation) *Relation {
+func (b *builder) attach(subquery, left *Relation) *Relation {
 	return b.join(subquery, left, subquery.Inputs[0])
 }
 

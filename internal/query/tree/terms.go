@@ -9,8 +9,8 @@ func (a *Aggregate) Terms() []*Expr {
 	for _, order := range a.Select.OrderBy {
 		terms = append(terms, order.Expr)
 	}
-	for place := range a.Input.places() {
-		terms = append(terms, *place)
+	for field := range a.Input.expressionFields() {
+		terms = append(terms, *field)
 	}
 	return terms
 }

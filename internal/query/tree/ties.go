@@ -19,7 +19,7 @@ func DependsOnTies(call *Expr) bool {
 }
 
 // breakTiesAlike takes a statement that has not been simplified, in which copies still have the same shape.
-func (b *binder) breakTiesAlike(result *Result) {
+func (b *builder) breakTiesAlike(result *Result) {
 	// A place in the text can have several operators, but then one is above the other.
 	type origin struct {
 		op                     Op
@@ -57,7 +57,7 @@ func (b *binder) breakTiesAlike(result *Result) {
 }
 
 // breakTies adds a last term to the order of a Top, or of those calls of a Window that depend on it.
-func (b *binder) breakTies(r *Relation, term *Expr) {
+func (b *builder) breakTies(r *Relation, term *Expr) {
 	extend := func(partition []*Expr, order []syntax.Order) []syntax.Order {
 		if b.indexOf(slices.Concat(partition, SortKeys(order)), term) >= 0 || !b.rules.Mends(expr.Sampler050) {
 			return order

@@ -44,16 +44,16 @@ func IsAggregate(e *Expr) bool {
 	return known && !s.needsWindow
 }
 
-func refuseWindows(e *Expr, place string) {
+func refuseWindows(e *Expr, clause string) {
 	if window := e.Find(isWindow); window != nil {
-		syntax.Refuse(syntax.Misplaced, window.Offset, "a window function cannot stand in %s: select it in a subquery, and use that column", place)
+		syntax.Refuse(syntax.Misplaced, window.Offset, "a window function cannot stand in %s: select it in a subquery, and use that column", clause)
 	}
 }
 
-func refuseAggregates(e *Expr, place string) {
-	refuseWindows(e, place)
+func refuseAggregates(e *Expr, clause string) {
+	refuseWindows(e, clause)
 	if aggregate := e.Find(IsAggregate); aggregate != nil {
-		syntax.Refuse(syntax.Misplaced, aggregate.Offset, "an aggregate cannot stand in %s: test it with HAVING, or select it in a subquery", place)
+		syntax.Refuse(syntax.Misplaced, aggregate.Offset, "an aggregate cannot stand in %s: test it with HAVING, or select it in a subquery", clause)
 	}
 }
 
@@ -75,8 +75,8 @@ func isTimestamp(e *Expr) bool {
 }
 
 // typer returns a binder of expressions, which gets the variable for each column from a function.
-func (b *binder) typer(variable func(*Column) *expr.Node) expr.Binder {
-	typer := expr.Binder{Steps: &b.steps, Spent: b.spent, Rules: &expr.Rules{Sampler: expr.Sampler040}, OfQuery: b.rules}
+func (cc *compiler) typer(variable func(*Column) *expr.Node) expr.Binder {
+	typer := expr.Binder{Steps: &cc.steps, Spent: cc.spent, Rules: &expr.Rules{Sampler: expr.Sampler040}, OfQuery: cc.rules}
 	typer.Resolve = func(e *Expr) *expr.Node {
 		if column := ColumnOf(e); column != nil {
 			n := variable(column)
@@ -84,7 +84,7 @@ func (b *binder) typer(variable func(*Column) *expr.Node) expr.Binder {
 			return n
 		}
 		if s, known := signatures[e.Text]; known {
-			if s.result == expr.Boolean && len(e.Args) == 1 && e.Args[0].Kind == syntax.String && b.rules.Mends(expr.Sampler050) {
+			if s.result == expr.Boolean && len(e.Args) == 1 && e.Args[0].Kind == syntax.String && cc.rules.Mends(expr.Sampler050) {
 				syntax.Refuse(syntax.WrongType, e.Offset, "%s takes no text: write TRUE or FALSE without quotes", e.Text)
 			}
 			return resultOf(e, typer)
@@ -95,10 +95,10 @@ func (b *binder) typer(variable func(*Column) *expr.Node) expr.Binder {
 }
 
 // typeOf returns a node with e's type. It is a constant if e is.
-func (b *binder) typeOf(e *Expr) *expr.Node {
+func (cc *compiler) typeOf(e *Expr) *expr.Node {
 	const stepsPerPart = 4
-	b.spend(e.Offset, stepsPerPart*sizeOf(e))
-	return b.typer(func(c *Column) *expr.Node { return c.Variable.StandIn(c.Number) }).Bind(e)
+	cc.spend(e.Offset, stepsPerPart*sizeOf(e))
+	return cc.typer(func(c *Column) *expr.Node { return c.Variable.StandIn(c.Number) }).Bind(e)
 }
 
 // resultOf checks a call of an aggregate or a window function, and returns a variable of its type.
@@ -141,10 +141,10 @@ func resultOf(e *Expr, typer expr.Binder) *expr.Node {
 }
 
 // variableFor returns a variable that can hold any of some values.
-func (b *binder) variableFor(values ...*Expr) *expr.Node {
+func (cc *compiler) variableFor(values ...*Expr) *expr.Node {
 	nodes := make([]*expr.Node, len(values))
 	for i, value := range values {
-		nodes[i] = b.typeOf(value)
+		nodes[i] = cc.typeOf(value)
 	}
 	return expr.Common(nodes...)
 }
@@ -158,10 +158,10 @@ func cast(e *Expr, to expr.Type) *Expr {
 }
 
 // unified casts some values to the one type that fits them all.
-func (b *binder) unified(values ...*Expr) []*Expr {
-	common, values := b.variableFor(values...).Type, slices.Clone(values)
+func (cc *compiler) unified(values ...*Expr) []*Expr {
+	common, values := cc.variableFor(values...).Type, slices.Clone(values)
 	for i, value := range values {
-		if b.typeOf(value).Type != common {
+		if cc.typeOf(value).Type != common {
 			values[i] = cast(value, common)
 		}
 	}
@@ -169,12 +169,12 @@ func (b *binder) unified(values ...*Expr) []*Expr {
 }
 
 // constantLike returns a constant with e's type.
-func (b *binder) constantLike(e *Expr, v expr.Value) *Expr {
-	constant := expr.ComputedValue(v, b.variableFor(e))
+func (cc *compiler) constantLike(e *Expr, v expr.Value) *Expr {
+	constant := expr.ComputedValue(v, cc.variableFor(e))
 	constant.Timestamp = isTimestamp(e)
 	return constant.Of(e.Offset)
 }
 
-func (b *binder) nullLike(e *Expr) *Expr { return b.constantLike(e, expr.Null) }
+func (cc *compiler) nullLike(e *Expr) *Expr { return cc.constantLike(e, expr.Null) }
 
-func (b *binder) isNull(e *Expr) bool { return isConstant(e) && b.typeOf(e).Value.IsNull() }
+func (cc *compiler) isNull(e *Expr) bool { return isConstant(e) && cc.typeOf(e).Value.IsNull() }

@@ -71,9 +71,9 @@ func (s *Stock) match(dataset *catalog.Dataset, days day.Range, question *free.Q
 	if m.Blend == nil {
 		return nil
 	}
-	for _, place := range m.Places {
-		shared := usable[place.Day][place.Index].Shared
-		m.purchases, m.shared = append(m.purchases, known[place.Day].usable[place.Index]), append(m.shared, shared)
+	for _, used := range m.Used {
+		shared := usable[used.Day][used.Index].Shared
+		m.purchases, m.shared = append(m.purchases, known[used.Day].usable[used.Index]), append(m.shared, shared)
 	}
 	return m
 }

@@ -113,8 +113,8 @@ func (p *errorTarget) isAmong(total, count *aggregate) bool {
 // setHalfWidths makes the interval of each quotient reach at most target to either side, in groups
 // of so many rows. Totals that no quotient reads get the widest noise that any other has for its size.
 //
-// If rows has a margin of m and sum one of reach·m, the interval reaches at most
-// combined·reach·m / (size − 2m), as long as the noises stay within those margins.
+// If rows has a margin of m and sum one of mostPerRow·m, the interval reaches at most
+// combined·mostPerRow·m / (size − 2m), as long as the noises stay within those margins.
 func setHalfWidths(sensitivities []privacy.Sensitivity, quotients []quotientOfTotals, target, size float64) {
 	narrow := func(statistic int, margin float64) {
 		halfWidth := math.Floor(margin) - 1 // the function margin adds up to 1

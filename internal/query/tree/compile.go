@@ -8,6 +8,34 @@ import (
 	"ration/internal/query/syntax"
 )
 
+// compiler types expressions, compiles them for public or noisy rows, and says what they read. It makes no relation.
+// A copy has allowances of its own.
+type compiler struct {
+	rules *expr.Rules
+	spent func(steps int)
+
+	steps        int // left
+	longest      int // see allowFor
+	castSteps    int // taken, see checkCasts
+	recheckSteps int // taken, see checkRounding
+
+	isOuter   bool // see Query.Compile
+	addsNoise bool // see Program
+}
+
+func (cc *compiler) spend(offset, steps int) {
+	if cc.steps -= steps; cc.steps < 0 {
+		syntax.Refuse(syntax.TooComplex, offset, "this would take too long to plan: use fewer subqueries, and join public tables only on equal columns")
+	}
+	cc.spent(steps)
+}
+
+// allowFor adds the steps for a lookup or a list of codes of some length, if it is the longest so far.
+func (cc *compiler) allowFor(length int) {
+	cc.steps += stepsPerLookupRow * max(0, length-cc.longest)
+	cc.longest = max(cc.longest, length)
+}
+
 // Row is a row of a public table, of a noisy result, or of what an operator made of those. It holds nothing exact about patients.
 type Row struct {
 	Values []expr.Value
@@ -74,12 +102,12 @@ type formula struct {
 	noise noise
 	casts []expr.TextCast // to be checked on each row
 	// checker, unless it is nil, is to check each value against what every digit would give.
-	checker *binder
+	checker *compiler
 }
 
-func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
-	typer := b.typer(func(c *Column) *expr.Node {
-		b.spend(syntax.Nowhere, len(l.columns)/32)
+func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
+	typer := cc.typer(func(c *Column) *expr.Node {
+		cc.spend(syntax.Nowhere, len(l.columns)/32)
 		if !slices.Contains(l.columns, c) {
 			refuseLateral(c.Of.Offset)
 		}
@@ -94,17 +122,17 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 				syntax.Refuse(syntax.Unsupported, cast.From.Offset, "text cannot be cast, nor a float made text, at this level: do it in the subquery that reads the table")
 			}
 		}
-		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long || f.Find(outgrowsFraction) != nil && b.rules.Mends(expr.Sampler060) {
+		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long || f.Find(outgrowsFraction) != nil && cc.rules.Mends(expr.Sampler060) {
 			syntax.Refuse(syntax.Unsupported, e.Offset, "this needs more than 18 digits: shorten its constants")
 		}
-		if b.checkCasts(*f, l.known); f.Rounds && f.Op != expr.Variable && !b.isOuter { // nothing may fail once the job is paid for
-			f.checker = b
+		if cc.checkCasts(*f, l.known); f.Rounds && f.Op != expr.Variable && !cc.isOuter { // nothing may fail once the job is paid for
+			f.checker = cc
 		}
 		if f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
 		} else if f.Find(isNoisy) != nil {
 			combines := f.Reads == expr.ManyVariables && f.Type.IsNumber()
-			f.noise, l.joint, b.addsNoise = derived, l.joint || combines && !f.IsSmooth(isNoisy), b.addsNoise || combines
+			f.noise, l.joint, cc.addsNoise = derived, l.joint || combines && !f.IsSmooth(isNoisy), cc.addsNoise || combines
 		}
 	}
 	return formulas
@@ -112,22 +140,22 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 
 func outgrowsFraction(n *expr.Node) bool { return len(n.Args) > 0 && n.MayPass(1<<62) }
 
-func (b *binder) checkCasts(f formula, rows [][]expr.Value) {
+func (cc *compiler) checkCasts(f formula, rows [][]expr.Value) {
 	if f.casts == nil {
 		return
 	}
-	if b.castSteps += len(rows) * f.Size; b.castSteps > maxOuterSteps {
+	if cc.castSteps += len(rows) * f.Size; cc.castSteps > maxOuterSteps {
 		refuseLarge(f.Offset)
 	}
 	for _, row := range rows {
-		b.spent(f.Size)
+		cc.spent(f.Size)
 		f.on(row)
 	}
 }
 
 // compileCondition returns the conjunction of some conditions.
-func (b *binder) compileCondition(l *layout, offset int, conditions ...*Expr) formula {
-	return b.compile(l, operator("and", append([]*Expr{boolean(true, offset)}, conditions...)...))[0]
+func (cc *compiler) compileCondition(l *layout, offset int, conditions ...*Expr) formula {
+	return cc.compile(l, operator("and", append([]*Expr{boolean(true, offset)}, conditions...)...))[0]
 }
 
 func refuseLateral(offset int) {
@@ -147,13 +175,13 @@ func (f formula) on(values []expr.Value) expr.Value {
 }
 
 // checkRounding refuses a query if going on in floats can have changed its result for a public row.
-func (b *binder) checkRounding(n *expr.Node, result expr.Value, values []expr.Value) {
-	if b.recheckSteps > maxOuterSteps {
+func (cc *compiler) checkRounding(n *expr.Node, result expr.Value, values []expr.Value) {
+	if cc.recheckSteps > maxOuterSteps {
 		return // an older sampler's job goes on
 	}
 	_, doubt := n.Recheck(result, Row{Values: values}.Intervals())
-	b.spent(n.Size + doubt.Work)
-	if b.recheckSteps += n.Size + doubt.Work; (doubt.Wrong || b.recheckSteps > maxOuterSteps) && b.rules.Mends(expr.Sampler060) {
+	cc.spent(n.Size + doubt.Work)
+	if cc.recheckSteps += n.Size + doubt.Work; (doubt.Wrong || cc.recheckSteps > maxOuterSteps) && cc.rules.Mends(expr.Sampler060) {
 		syntax.Refuse(syntax.Unsupported, n.Offset, "this needs more than 18 digits, and rounding could put a row on the wrong side of a boundary: ROUND its parts, or compute with floats")
 	}
 }
@@ -218,8 +246,8 @@ type keyedRow struct {
 	keys []expr.Value
 }
 
-func (b *binder) newSorter(l *layout, partition []*Expr, order []syntax.Order) sorter {
-	return sorter{b.compile(l, slices.Concat(partition, SortKeys(order))...), len(partition), append(make([]syntax.Order, len(partition)), order...)}
+func (cc *compiler) newSorter(l *layout, partition []*Expr, order []syntax.Order) sorter {
+	return sorter{cc.compile(l, slices.Concat(partition, SortKeys(order))...), len(partition), append(make([]syntax.Order, len(partition)), order...)}
 }
 
 // steps returns the work for each row.
