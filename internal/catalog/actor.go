@@ -30,7 +30,7 @@ func revokedAtOf(ctx context.Context) *uint64 {
 }
 
 // refusalOfActor returns nil unless the standing of a change's author is out of date.
-func (v *View) refusalOfActor(entry *catalogpb.Entry) *Error {
+func (v *access) refusalOfActor(entry *catalogpb.Entry) *Error {
 	if entry.ActorRevokedAt == nil {
 		return nil
 	}

@@ -18,7 +18,7 @@ type bars struct {
 }
 
 // userRevokedBy returns the user whose tokens a change would revoke, or nil.
-func (v *View) userRevokedBy(entry *catalogpb.Entry) *User {
+func (v *access) userRevokedBy(entry *catalogpb.Entry) *User {
 	name := entry.GetRevokeTokens().GetUser()
 	if entry.GetAddToken().GetReplace() {
 		name = entry.GetAddToken().User
@@ -29,7 +29,7 @@ func (v *View) userRevokedBy(entry *catalogpb.Entry) *User {
 	return v.UserNamed(name)
 }
 
-func (v *View) revokesTokens(entry *catalogpb.Entry) bool {
+func (v *access) revokesTokens(entry *catalogpb.Entry) bool {
 	user := v.userRevokedBy(entry)
 	return user != nil && len(user.Tokens) > 0
 }
@@ -74,7 +74,7 @@ func (b *bars) passOn(view *View, reply *catalogpb.Exchange) {
 	}
 }
 
-func (v *View) hasRevocation(hash tokenHash, revokedBefore uint64) bool {
+func (v *access) hasRevocation(hash tokenHash, revokedBefore uint64) bool {
 	user := v.indexed(hash)
 	if user != nil && !user.IsLocal() {
 		return user.RevokedAt > revokedBefore

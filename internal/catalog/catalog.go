@@ -58,26 +58,17 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// Catalog is one node's copy of the catalog. It is safe for concurrent use.
+// Catalog is one node's copy of the catalog, and the changes that the node can propose. It is safe for concurrent use.
 type Catalog struct {
-	config      Config
-	propose     atomic.Pointer[func(proposal []byte)] // nil until Start
-	unannounced chan struct{}                         // holds a value while announceUsers has work
-	proposing   sync.Map                              // from a chan decision to the ID of the proposal that it awaits
-	bars        bars
+	follower
+	healer
+}
 
-	view        atomic.Pointer[View]
-	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
-	pulsedAt    atomic.Pointer[time.Time] // when the process was last seen to run
-	inTouchAt   atomic.Pointer[time.Time] // when it started, or last met every majority
-	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
-	heardAt     atomic.Pointer[time.Time] // when it last asked a peer that proved to have a recent copy
-	forked      atomic.Bool               // the copy has entries that the group has lost to a rollback
-	regaining   regaining
-
-	searches *errand[transport.NodeID]
-	barriers *errand[bool]
-	fetches  sync.Map // from a peer to its *errand[time.Duration]
+// localCopy is the log as this node has it, on disk and folded into a View. It asks no peer for anything.
+type localCopy struct {
+	config Config
+	view   atomic.Pointer[View]
+	forked atomic.Bool // the copy has entries that the group has lost to a rollback
 
 	// accepting is held to change the copy, and until the disk has the change. A disk may hang, so no reader takes it.
 	accepting sync.Mutex
@@ -94,6 +85,12 @@ type Catalog struct {
 	loops   sync.WaitGroup
 }
 
+func newCatalog(config Config, entries entryLog) *Catalog {
+	c := &Catalog{}
+	c.config, c.entries, c.healer.follower = config, entries, &c.follower
+	return c
+}
+
 // Open reads the node's copy from disk and offers it to peers.
 func Open(config Config) (*Catalog, error) {
 	founding := encode(config.Founding)
@@ -106,18 +103,16 @@ func Open(config Config) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the catalog: %w", err)
 	}
-	c := &Catalog{
-		config: config, file: file, whole: whole,
-		changed: make(chan struct{}), unannounced: make(chan struct{}, 1),
-	}
+	c := newCatalog(config, entries)
+	c.file, c.whole = file, whole
+	c.changed, c.unannounced = make(chan struct{}), make(chan struct{}, 1)
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.entries = entries
 	c.entries.file = file
 	c.show(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
 	c.heardAt.Store(new(time.Time))
-	c.searches = newErrand(c, 0, func() transport.NodeID { return c.search(c.ctx) })
-	c.barriers = newErrand(c, barrierInterval, func() bool { return c.submitBarrier() == nil })
+	c.searches = newSharedCall(&c.localCopy, 0, func() transport.NodeID { return c.search(c.ctx) })
+	c.barriers = newSharedCall(&c.localCopy, barrierInterval, func() bool { return c.submitBarrier() == nil })
 	config.Network.Handle(transport.Catalog, c.decided)
 	config.Network.Serve(transport.Catalog, c.serve)
 	return c, nil
@@ -139,7 +134,7 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 }
 
 // Close stops the watchers and syncs the copy.
-func (c *Catalog) Close() error {
+func (c *localCopy) Close() error {
 	c.closing.Lock()
 	c.stop()
 	c.closing.Unlock()
@@ -150,14 +145,14 @@ func (c *Catalog) Close() error {
 }
 
 // View returns the newest version that this node has.
-func (c *Catalog) View() *View { return c.view.Load() }
+func (c *localCopy) View() *View { return c.view.Load() }
 
 // FirstView returns the catalog as the cluster began.
-func (c *Catalog) FirstView() *View { return new(View).replay(c.config.Founding) }
+func (c *localCopy) FirstView() *View { return new(View).replay(c.config.Founding) }
 
 // Watch calls watcher with the current View before it returns, and then with
 // newer ones from a goroutine of its own. A slow watcher skips versions.
-func (c *Catalog) Watch(watcher func(*View)) {
+func (c *localCopy) Watch(watcher func(*View)) {
 	view := c.View()
 	watcher(view)
 	c.loops.Go(func() {
@@ -169,7 +164,7 @@ func (c *Catalog) Watch(watcher func(*View)) {
 }
 
 // Await returns once View has reached a version that is known to be committed.
-func (c *Catalog) Await(ctx context.Context, version uint64) error {
+func (c *follower) Await(ctx context.Context, version uint64) error {
 	if c.View().Version >= version {
 		return nil
 	}
@@ -179,7 +174,7 @@ func (c *Catalog) Await(ctx context.Context, version uint64) error {
 	return c.awaitLocal(ctx, version)
 }
 
-func (c *Catalog) awaitLocal(ctx context.Context, version uint64) error {
+func (c *localCopy) awaitLocal(ctx context.Context, version uint64) error {
 	for {
 		c.mutex.Lock()
 		reached, changed := c.View().Version >= version, c.changed
@@ -198,7 +193,7 @@ func (c *Catalog) awaitLocal(ctx context.Context, version uint64) error {
 // accept adds those of some committed entries that continue this node's copy. They take
 // effect at once, and are synced before it, or any other call of it, returns.
 // It reports whether they are of another history than the copy, and then adds none.
-func (c *Catalog) accept(entries [][]byte) (differs bool) {
+func (c *localCopy) accept(entries [][]byte) (differs bool) {
 	c.accepting.Lock()
 	defer c.accepting.Unlock()
 	view, log := c.View(), c.log()
@@ -242,7 +237,7 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 }
 
 // show makes a view the node's own, and shuts out the nodes that it has removed.
-func (c *Catalog) show(view *View) {
+func (c *localCopy) show(view *View) {
 	if before := c.view.Swap(view); before != nil && before.Arranged == view.Arranged {
 		return
 	}
@@ -256,7 +251,7 @@ func (c *Catalog) show(view *View) {
 }
 
 // persist notes the copy's date soon after it changes, and renews it now and then.
-func (c *Catalog) persist() {
+func (c *follower) persist() {
 	var savedVersion uint64
 	var savedAt time.Time
 	for running := true; running; {
@@ -270,14 +265,14 @@ func (c *Catalog) persist() {
 	}
 }
 
-func (c *Catalog) save(version uint64, at time.Time) {
+func (c *localCopy) save(version uint64, at time.Time) {
 	if err := c.file.confirm(version, at); err != nil {
 		c.config.Logger.Error("cannot sync the catalog", "error", err)
 	}
 }
 
 // sleep waits, and reports whether the catalog is still open.
-func (c *Catalog) sleep(duration time.Duration) bool {
+func (c *localCopy) sleep(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return true

@@ -19,7 +19,7 @@ func (c *Catalog) RenewCertificate(ctx context.Context, actor string, renewal *c
 // Renewals returns a node's renewals, oldest first.
 func (v *View) Renewals(node transport.NodeID) []*catalogpb.RenewCertificate { return v.renewals[node] }
 
-func (v *View) renewCertificate(change *catalogpb.RenewCertificate) error {
+func (v *draft) renewCertificate(change *catalogpb.RenewCertificate) error {
 	id := transport.NodeID(change.Node)
 	if node := v.Node(id); node == nil || node.State == Removed {
 		return refuse(CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)

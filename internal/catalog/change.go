@@ -25,7 +25,7 @@ const (
 // Found returns the first entry of a new cluster's catalog, and the token of
 // its first user, "admin", who has every role. Node IDs count from 1.
 func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, adminToken string, err error) {
-	arrangement, err := (&View{Shards: shards, Replicas: replicas}).arrangement(nodes)
+	arrangement, err := (&View{Members: Members{Shards: shards, Replicas: replicas}}).arrangement(nodes)
 	if err != nil {
 		return nil, "", err
 	}
@@ -149,7 +149,7 @@ func (c *Catalog) UnlockEarly(ctx context.Context, actor, dataset string, days d
 }
 
 // commit returns once the entry is committed and every reachable node would act on it.
-func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
+func (c *follower) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
 	if version, err = c.submit(ctx, signed(ctx, actor, entry), decideTimeout); err == nil {
 		c.publish(ctx, entry, version)
 	}
@@ -164,7 +164,7 @@ func signed(ctx context.Context, actor string, entry *catalogpb.Entry) *catalogp
 }
 
 // submit has the group decide a proposal, and returns once this node has the version that follows.
-func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout time.Duration) (uint64, error) {
+func (c *follower) submit(ctx context.Context, entry *catalogpb.Entry, timeout time.Duration) (uint64, error) {
 	if err := c.View().checkProposable(entry); err != nil {
 		return 0, err
 	}
@@ -204,7 +204,7 @@ func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout ti
 }
 
 // withPatience bounds a wait for the group.
-func (c *Catalog) withPatience(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (c *localCopy) withPatience(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if c.config.Patience != nil {
 		timeout += c.config.Patience()
 	}
@@ -217,7 +217,7 @@ type decision struct {
 }
 
 // decided takes the leader's reply to a proposal from this node.
-func (c *Catalog) decided(leader transport.NodeID, payload []byte) {
+func (c *follower) decided(leader transport.NodeID, payload []byte) {
 	outcome := new(catalogpb.Outcome)
 	if proto.Unmarshal(payload, outcome) != nil {
 		return // the proposal is resent

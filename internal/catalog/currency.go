@@ -29,7 +29,7 @@ const (
 // it first catches up on revocations that a pause may have hidden. Afterwards,
 // unless the node is cut off, View has every change confirmed before the call
 // but for other new users. Whatever needs more than that calls Confirm.
-func (c *Catalog) Authenticate(token string) (*User, error) {
+func (c *follower) Authenticate(token string) (*User, error) {
 	c.catchUpAfterPause()
 	now := time.Now()
 	if err := c.Current(); err != nil {
@@ -54,7 +54,7 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 }
 
 // catchUpAfterPause asks the peers for what the node has missed, if it has just woken or started.
-func (c *Catalog) catchUpAfterPause() {
+func (c *follower) catchUpAfterPause() {
 	woke := time.Now()
 	if woke.Sub(*c.pulsedAt.Load()) <= pauseLength {
 		woke = *c.wokeAt.Load()
@@ -70,7 +70,7 @@ func (c *Catalog) catchUpAfterPause() {
 
 // Confirm returns nil once View has every change that was confirmed before the call. It needs
 // a majority of the group, and outlasts an election.
-func (c *Catalog) Confirm(ctx context.Context) error {
+func (c *follower) Confirm(ctx context.Context) error {
 	ctx, cancel := c.withPatience(ctx, decideTimeout)
 	defer cancel()
 	for !c.passBarrier(ctx) {
@@ -86,7 +86,7 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 // still missing, an error means that it may exist all the same. Only a majority of the
 // group, asked after the call began, can show that it does not: a copy that was the
 // newest a moment ago may lack what was confirmed since.
-func (c *Catalog) Recheck(ctx context.Context, what string) error {
+func (c *follower) Recheck(ctx context.Context, what string) error {
 	ctx, cancel := c.withPatience(ctx, recheckTimeout)
 	defer cancel()
 	if !c.IsRecent() {
@@ -101,13 +101,13 @@ func (c *Catalog) Recheck(ctx context.Context, what string) error {
 
 // passBarrier reports whether View has every change confirmed before the call. A barrier
 // is a proposal that brings the node up to date with all that came before it.
-func (c *Catalog) passBarrier(ctx context.Context) bool {
+func (c *follower) passBarrier(ctx context.Context) bool {
 	passed, _ := c.barriers.await(ctx)
 	return passed
 }
 
 // pulse notices pauses of the whole process.
-func (c *Catalog) pulse() {
+func (c *follower) pulse() {
 	for c.sleep(pulseInterval) {
 		now := time.Now()
 		if now.Sub(*c.pulsedAt.Load()) > pauseLength {
@@ -121,7 +121,7 @@ func (c *Catalog) pulse() {
 }
 
 // meetsEveryMajority reports whether no change could be committed without a member that this node reaches.
-func (c *Catalog) meetsEveryMajority() bool {
+func (c *follower) meetsEveryMajority() bool {
 	members, reached := c.View().Placement[Group], 0
 	for _, id := range members {
 		if id == c.config.Self || c.config.Network.Up(id) {
@@ -132,20 +132,20 @@ func (c *Catalog) meetsEveryMajority() bool {
 }
 
 // CutOffFor returns for how long a majority may have been changing the catalog out of this running node's sight.
-func (c *Catalog) CutOffFor() time.Duration { return min(c.Age(), time.Since(*c.inTouchAt.Load())) }
+func (c *follower) CutOffFor() time.Duration { return min(c.Age(), time.Since(*c.inTouchAt.Load())) }
 
 // Age returns how long ago View was last known to be the newest. It is the
 // largest duration if that has never been so.
-func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load()) }
+func (c *follower) Age() time.Duration { return time.Since(*c.confirmedAt.Load()) }
 
 // IsRecent reports whether View was known to be the newest a moment ago.
-func (c *Catalog) IsRecent() bool { return c.Age() <= recentAge }
+func (c *follower) IsRecent() bool { return c.Age() <= recentAge }
 
 // AdviceOnFounding is for the operator of a node that knows of no founded cluster.
 const AdviceOnFounding = `A new cluster needs all of its first nodes, and "ration disk new --found" on each. If every disk is lost, see docs/recovery.md`
 
 // Current returns why the node must not answer from its copy, or nil.
-func (c *Catalog) Current() error {
+func (c *follower) Current() error {
 	if c.forked.Load() {
 		return refuse(CodeStale, "this node's catalog has changes that the cluster has lost: use another node")
 	}
@@ -165,14 +165,14 @@ func (c *Catalog) Current() error {
 }
 
 // IsStalled reports whether the disk keeps the copy from following. It is written at least once a minute.
-func (c *Catalog) IsStalled() bool { return c.file.mutex.HeldFor() > time.Second }
+func (c *localCopy) IsStalled() bool { return c.file.mutex.HeldFor() > time.Second }
 
 // BehindMark reports whether this node once had a newer version than View.
-func (c *Catalog) BehindMark() bool { return c.View().Version < c.file.markedAtOpen.Load() }
+func (c *localCopy) BehindMark() bool { return c.View().Version < c.file.markedAtOpen.Load() }
 
 // doubtMark asks the group's majority about a mark that the copy has not reached. If they have
 // no such version, the mark is damaged or another cluster's, and nothing would ever reach it.
-func (c *Catalog) doubtMark() {
+func (c *follower) doubtMark() {
 	marked := c.file.markedAtOpen.Load()
 	if c.View().Version >= marked || !c.passBarrier(c.ctx) {
 		return
@@ -187,7 +187,7 @@ func (c *Catalog) doubtMark() {
 
 // confirm notes that View was the newest at some time. The first note is on disk
 // before it lets the node serve, or a restart could make it need the catalog's majority.
-func (c *Catalog) confirm(at time.Time) {
+func (c *follower) confirm(at time.Time) {
 	if c.BehindMark() {
 		return // whoever said so is behind what this node once had
 	}

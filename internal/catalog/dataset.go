@@ -6,16 +6,16 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/schema"
 	"ration/internal/trim"
 )
 
 // Dataset is a dataset as of one version of the catalog. No change alters its cap,
 // or deletes it once it has spend, so its spend is never reset.
 type Dataset struct {
+	schemaHistory
+	dayIndex
+
 	ID              uint32 // counts from 1
-	Schema          *schema.Dataset
-	Revision        uint64 // of Schema: see revision.go
 	HashKey         []byte // keys the hashes of patient IDs; secret
 	IDForm          []byte // an ingest.IDForm in JSON, or empty; secret
 	Settings        *budget.Settings
@@ -23,7 +23,6 @@ type Dataset struct {
 	Loads           []Load        // in order of version: all on day blocks, and the recent ones on segments
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Storage         *Storage      // nil while its rows are in day blocks
-	Oldest, Newest  day.Day       // meaningless unless HasDays
 	// Rules say who may query what, in order of table and column.
 	Rules []Rule
 	// Extensions are where those rules also bind: see copies.go.
@@ -36,8 +35,6 @@ type Dataset struct {
 	IDFormVersion uint64
 	// Withdrawn is the version of the last erasure or retirement, and erased that of the last erasure.
 	Withdrawn, erased uint64
-	// Retired is the last of the days that can never be read or loaded again, or nil.
-	Retired *day.Day
 	// These are versions of the catalog. Deleted is 0 while the dataset exists.
 	Created, Deleted uint64
 	// Closed is the version that stopped all charges so that the dataset could be deleted, or 0. Any load opens it again.
@@ -45,20 +42,11 @@ type Dataset struct {
 	// Forfeits are those of every restart of a shard.
 	Forfeits []Forfeit
 
-	schemaJSON    []byte     // Schema as it was logged, to which the next update is a patch
-	earlier       []revision // in order of version
-	schemaLog     schemaLog
-	days          pages[dayPage]
-	nights        map[int][]night // by table
-	daysAfter     []daysAfterLoad // for each of Loads
-	droppedUpTo   int             // the number of the load at which dropDays last stopped
-	lastOrder     uint64          // the version of the last change to its schema, policy, rules or sources, even one that restated them
-	hasDays       bool
-	hasForgotten  bool     // there were loads before Loads
-	forgottenIDs  []uint64 // theirs
-	feeds         []*feed
-	expected      *expectations // nil if nothing ever was
-	feedNumbers   map[feedName]int
+	daysAfter     []daysAfterLoad   // for each of Loads
+	droppedUpTo   int               // the number of the load at which dropDays last stopped
+	lastOrder     uint64            // the version of the last change to its schema, policy, rules or sources, even one that restated them
+	hasForgotten  bool              // there were loads before Loads
+	forgottenIDs  []uint64          // theirs
 	sourceNumbers map[string]uint32 // by name, in lower case
 	resumptions   []resumption
 	received      *received // nil until a load is held
@@ -107,8 +95,13 @@ const wholeCap = 1_000_000
 // Dataset returns the dataset with this name, or nil.
 func (v *View) Dataset(name string) *Dataset { return v.datasetAt(name, v.Version) }
 
+// datasetList has the datasets of a View.
+type datasetList struct {
+	datasets []*Dataset // in order of ID, deleted ones too
+}
+
 // datasetAt returns the first dataset with this name that was not deleted by a version, or nil.
-func (v *View) datasetAt(name string, version uint64) *Dataset {
+func (v *datasetList) datasetAt(name string, version uint64) *Dataset {
 	for _, dataset := range v.datasets {
 		if dataset.Schema.Name == name && (!dataset.IsDeleted() || version < dataset.Deleted) {
 			return dataset
@@ -118,7 +111,7 @@ func (v *View) datasetAt(name string, version uint64) *Dataset {
 }
 
 // DatasetByID returns the dataset with this ID, or nil.
-func (v *View) DatasetByID(id uint32) *Dataset {
+func (v *datasetList) DatasetByID(id uint32) *Dataset {
 	if id == 0 || int(id) > len(v.datasets) {
 		return nil
 	}
@@ -126,7 +119,7 @@ func (v *View) DatasetByID(id uint32) *Dataset {
 }
 
 // Datasets returns the datasets that exist, in order of ID.
-func (v *View) Datasets() []*Dataset {
+func (v *datasetList) Datasets() []*Dataset {
 	if !slices.ContainsFunc(v.datasets, (*Dataset).IsDeleted) {
 		return v.AllDatasets()
 	}
@@ -134,4 +127,4 @@ func (v *View) Datasets() []*Dataset {
 }
 
 // AllDatasets also returns the deleted ones.
-func (v *View) AllDatasets() []*Dataset { return slices.Clip(v.datasets) }
+func (v *datasetList) AllDatasets() []*Dataset { return slices.Clip(v.datasets) }

@@ -58,7 +58,7 @@ func TestResolveAgreesWithAMap(t *testing.T) {
 
 func TestDerivedColumnsAreReadOtherwiseThanBeforeLossesWereMeasured(t *testing.T) {
 	columns := []schema.Column{{Name: "cost"}, {Name: "stay", DaysBetween: []string{"came", "left"}}}
-	d := Dataset{Schema: &schema.Dataset{Tables: []*schema.Schema{{Columns: columns}}}}
+	d := Dataset{schemaHistory: schemaHistory{Schema: &schema.Dataset{Tables: []*schema.Schema{{Columns: columns}}}}}
 	d.add(Load{Version: 1, Days: day.Range{First: 1, Last: 1}}, false)
 	d.add(Load{Version: 2, Days: day.Range{First: 2, Last: 2}}, true)
 	if before, since := d.RereadColumns(0, 1), d.RereadColumns(0, 2); !slices.Equal(before, []int{1}) || since != nil {

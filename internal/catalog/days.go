@@ -136,8 +136,21 @@ func (d *Dataset) CommittedIDs(yield func(uint64) bool) {
 // Unshare gives the dataset lists of its own. A simulation needs that to derive two histories from one View.
 func (d *Dataset) Unshare() { d.Loads, d.daysAfter = slices.Clone(d.Loads), slices.Clone(d.daysAfter) }
 
+// dayIndex says what the loads so far have brought to each day, and from which feeds. It needs no schema, and no load's own record.
+type dayIndex struct {
+	Oldest, Newest day.Day // meaningless unless HasDays
+	// Retired is the last of the days that can never be read or loaded again, or nil.
+	Retired     *day.Day
+	hasDays     bool
+	days        pages[dayPage]
+	nights      map[int][]night // by table
+	feeds       []*feed
+	feedNumbers map[feedName]int
+	expected    *expectations // nil if nothing ever was
+}
+
 // eachDay visits the loaded days of a range, in order.
-func (d *Dataset) eachDay(days day.Range) iter.Seq2[day.Day, *loadedDay] {
+func (d *dayIndex) eachDay(days day.Range) iter.Seq2[day.Day, *loadedDay] {
 	return func(yield func(day.Day, *loadedDay) bool) {
 		within := days.Intersect(d.days.extent())
 		for of := within.First; of <= within.Last; of++ {
@@ -149,7 +162,7 @@ func (d *Dataset) eachDay(days day.Range) iter.Seq2[day.Day, *loadedDay] {
 }
 
 // LoadedDays returns the range from the first loaded day to the last, which is empty before the first load.
-func (d *Dataset) LoadedDays() day.Range {
+func (d *dayIndex) LoadedDays() day.Range {
 	if !d.hasDays {
 		return day.Range{First: 1}
 	}
@@ -157,10 +170,10 @@ func (d *Dataset) LoadedDays() day.Range {
 }
 
 // HasDays reports whether any day was ever loaded. An erasure may come before that.
-func (d *Dataset) HasDays() bool { return d.hasDays }
+func (d *dayIndex) HasDays() bool { return d.hasDays }
 
 // FirstLoaded returns when each loaded day came to exist.
-func (d *Dataset) FirstLoaded() map[day.Day]time.Time {
+func (d *dayIndex) FirstLoaded() map[day.Day]time.Time {
 	times := map[day.Day]time.Time{}
 	for of, loaded := range d.eachDay(d.LoadedDays()) {
 		times[of] = time.UnixMilli(loaded.first.unixMillis)
@@ -169,14 +182,14 @@ func (d *Dataset) FirstLoaded() map[day.Day]time.Time {
 }
 
 // Spans returns every loaded day's last load, in order of day.
-func (d *Dataset) Spans() []Span {
+func (d *dayIndex) Spans() []Span {
 	spans, _, _ := d.Resolve(d.LoadedDays())
 	return spans
 }
 
 // Resolve returns the last loads of the loaded days in the range, the
 // greatest of their versions, and the first day that is not loaded, if any.
-func (d *Dataset) Resolve(days day.Range) (spans []Span, version uint64, missing *day.Day) {
+func (d *dayIndex) Resolve(days day.Range) (spans []Span, version uint64, missing *day.Day) {
 	for of, loaded := range d.eachDay(days) {
 		if last := len(spans) - 1; last >= 0 && spans[last].Load == loaded.last {
 			spans[last].Days.Last = of
@@ -190,7 +203,7 @@ func (d *Dataset) Resolve(days day.Range) (spans []Span, version uint64, missing
 
 // Version is Resolve without the spans, and allocates nothing if every day is
 // loaded. Given the range, the version determines the rows of every day in it.
-func (d *Dataset) Version(days day.Range) (version uint64, missing *day.Day) {
+func (d *dayIndex) Version(days day.Range) (version uint64, missing *day.Day) {
 	next, known := days.First, days.Intersect(d.days.extent()) // next stops advancing at the first gap
 	for number := pageOf(known.First); number <= pageOf(known.Last); number++ {
 		page, within := d.days.page(number), daysOfPage(number).Intersect(known)
@@ -212,7 +225,7 @@ func (d *Dataset) Version(days day.Range) (version uint64, missing *day.Day) {
 }
 
 // TableDays returns the runs of consecutive days, within a range, on which some source has loaded a table.
-func (d *Dataset) TableDays(table int, days day.Range) (runs []day.Range) {
+func (d *dayIndex) TableDays(table int, days day.Range) (runs []day.Range) {
 	feeds := make(feedSet, len(d.feeds)/64+1)
 	for index, f := range d.feeds {
 		if f.table == table {
@@ -232,7 +245,7 @@ func (d *Dataset) TableDays(table int, days day.Range) (runs []day.Range) {
 }
 
 // MissingDay returns the first day of a range on which a table is not loaded, or nil. Other tables may be loaded on that day.
-func (d *Dataset) MissingDay(table int, days day.Range) *day.Day {
+func (d *dayIndex) MissingDay(table int, days day.Range) *day.Day {
 	if days == day.UndatedRange && d.HasPatients(table) {
 		return nil
 	}
@@ -251,7 +264,7 @@ func (d *Dataset) MissingDay(table int, days day.Range) *day.Day {
 //
 // isCounted is false if all of the days were loaded before the dataset's first measured load. A node of
 // release 0.3.0 may have computed an answer about those, so that answer must say nothing of losses.
-func (d *Dataset) LossBound(days day.Range) (bound trim.Bound, isCounted bool) {
+func (d *dayIndex) LossBound(days day.Range) (bound trim.Bound, isCounted bool) {
 	last := d.LastLoad(days)
 	if last == nil || last.bound == trim.Unknown {
 		return trim.Unknown, false
@@ -263,7 +276,7 @@ func (d *Dataset) LossBound(days day.Range) (bound trim.Bound, isCounted bool) {
 }
 
 // HasUnmeasuredRows reports whether one of some days has rows that nobody counted, as no release before 0.4.0 did.
-func (d *Dataset) HasUnmeasuredRows(days day.Range) bool {
+func (d *dayIndex) HasUnmeasuredRows(days day.Range) bool {
 	for _, loaded := range d.eachDay(days) {
 		if loaded.isUnmeasured {
 			return true
@@ -273,13 +286,13 @@ func (d *Dataset) HasUnmeasuredRows(days day.Range) bool {
 }
 
 // LastLoad returns the newest load of any of some days, without its parcels, or nil. A charge pins its version and history.
-func (d *Dataset) LastLoad(days day.Range) *Load {
+func (d *dayIndex) LastLoad(days day.Range) *Load {
 	version, _ := d.Version(days)
 	return d.lastLoadAt(version, days)
 }
 
 // lastLoadAt returns the load with a version if it is still the last of one of some days.
-func (d *Dataset) lastLoadAt(version uint64, days day.Range) *Load {
+func (d *dayIndex) lastLoadAt(version uint64, days day.Range) *Load {
 	days = days.Intersect(d.days.extent())
 	for number := pageOf(days.First); number <= pageOf(days.Last); number++ {
 		if page := d.days.page(number); page == nil || page.version < version {

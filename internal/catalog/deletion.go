@@ -61,7 +61,7 @@ func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset, c
 	return cmp.Or(take(lasting, catalogpb.DeleteDataset_REOPEN), err)
 }
 
-func (v *View) deleteDataset(change *catalogpb.DeleteDataset) error {
+func (v *draft) deleteDataset(change *catalogpb.DeleteDataset) error {
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
 		closes := change.Step == catalogpb.DeleteDataset_CLOSE
 		switch {

@@ -42,7 +42,7 @@ func deliveryEntry(dataset string, load Load, trial Trial) *catalogpb.Entry {
 }
 
 // Announce returns once every reachable node has a version that this node has.
-func (c *Catalog) Announce(ctx context.Context, version uint64) {
+func (c *follower) Announce(ctx context.Context, version uint64) {
 	c.announce(ctx, version, c.everyone())
 }
 

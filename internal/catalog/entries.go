@@ -155,7 +155,7 @@ func idOf(entry []byte) []byte {
 func (l entryLog) last() *catalogpb.Entry { return decodeEntry(l.recent[len(l.recent)-1]) }
 
 // log returns the entries that this node has.
-func (c *Catalog) log() entryLog {
+func (c *localCopy) log() entryLog {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.entries

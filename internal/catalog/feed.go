@@ -98,7 +98,7 @@ func joinFeedPage(encodings *[pageDays][]byte) *[]byte {
 }
 
 // FeedDays visits, in order, the days of a range on which a source has loaded a table. AsOf does not take these back.
-func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[day.Day, FeedDay] {
+func (d *dayIndex) FeedDays(table int, source uint32, days day.Range) iter.Seq2[day.Day, FeedDay] {
 	return func(yield func(day.Day, FeedDay) bool) {
 		index, found := d.feedNumbers[feedName{table, source}]
 		if !found {
@@ -118,7 +118,7 @@ func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[d
 }
 
 // HasFed reports whether a source has loaded a table on one of some days. That is public.
-func (d *Dataset) HasFed(table int, source uint32, days day.Range) bool {
+func (d *dayIndex) HasFed(table int, source uint32, days day.Range) bool {
 	for range d.FeedDays(table, source, days) {
 		return true
 	}
@@ -126,7 +126,7 @@ func (d *Dataset) HasFed(table int, source uint32, days day.Range) bool {
 }
 
 // HasArrived is HasFed for one day, except that a deletion doesn't count.
-func (d *Dataset) HasArrived(table int, source uint32, of day.Day) bool {
+func (d *dayIndex) HasArrived(table int, source uint32, of day.Day) bool {
 	index, found := d.feedNumbers[feedName{table, source}]
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		return found && loaded.arrived.has(index)
@@ -150,7 +150,7 @@ func (d *Dataset) lastReplaced(table int, of day.Day) uint64 {
 
 // MayHaveTakenRows reports whether the rows with no source may include a source's, since one load replaced both on one of some days.
 // That ends once the source has replaced the day, and repeated none of them.
-func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) bool {
+func (d *dayIndex) MayHaveTakenRows(table int, source uint32, days day.Range) bool {
 	unnamed := maps.Collect(d.FeedDays(table, 0, days))
 	for of, own := range d.FeedDays(table, source, days) {
 		if own.cleared != 0 && own.cleared == unnamed[of].took && (own.replaced == own.cleared || own.Unnamed > 0) {
@@ -161,7 +161,7 @@ func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) boo
 }
 
 // MayHaveRows reports whether a source has given a table rows, as far as the list of loads can tell. Their days may be retired.
-func (d *Dataset) MayHaveRows(table int, source uint32) bool {
+func (d *dayIndex) MayHaveRows(table int, source uint32) bool {
 	index, found := d.feedNumbers[feedName{table, source}]
 	return found && d.feeds[index].mayHaveRows
 }
@@ -185,7 +185,7 @@ func (l *Load) touches(f *feed) bool {
 }
 
 // UndoesLoadAfter reports whether a load may remove rows that were loaded after a version, or add rows where a load after it has removed some.
-func (d *Dataset) UndoesLoadAfter(load Load, version uint64) bool {
+func (d *dayIndex) UndoesLoadAfter(load Load, version uint64) bool {
 	for _, f := range d.feeds {
 		isTouched := load.touches(f)
 		if !isTouched && f.feedName != (feedName{load.Table, 0}) {
@@ -201,7 +201,7 @@ func (d *Dataset) UndoesLoadAfter(load Load, version uint64) bool {
 }
 
 // recordFeedDays takes a tally for each of a load's days, or none, and stores what the load leaves its feed. It empties any other feed that the load replaces.
-func (d *Dataset) recordFeedDays(load Load, sender uint32, tallies []trim.Tally) {
+func (d *dayIndex) recordFeedDays(load Load, sender uint32, tallies []trim.Tally) {
 	totals := d.totalsAfter(load, tallies)
 	if !load.replaces() {
 		sender = 0
@@ -246,7 +246,7 @@ func (f *feed) finalDayAfter(load *Load) *day.Day {
 }
 
 // addFeed returns a feed's number, and gives it one if it has none.
-func (d *Dataset) addFeed(table int, source uint32) int {
+func (d *dayIndex) addFeed(table int, source uint32) int {
 	name := feedName{table, source}
 	if _, found := d.feedNumbers[name]; !found {
 		d.feedNumbers = withKey(d.feedNumbers, name, len(d.feeds))

@@ -24,7 +24,7 @@ func Setting(ctx context.Context, names ...string) context.Context {
 // CheckMadeSince refuses a request that may be older than a version, which is 0 if its subject has never changed. It is for those
 // that act outside the catalog before they change it, such as by giving up what is lost. A late one would meet a second loss.
 // isRecorded says that the request is a retry, whose own change the view has.
-func (c *Catalog) CheckMadeSince(ctx context.Context, view *View, version uint64, subject string) (isRecorded bool, _ error) {
+func (c *localCopy) CheckMadeSince(ctx context.Context, view *View, version uint64, subject string) (isRecorded bool, _ error) {
 	switch order, guarded := ctx.Value(orderKey{}).(Order); {
 	case guarded && (order.Seen < version || order.Seen > view.Version):
 		refusal := errOvertaken(subject)

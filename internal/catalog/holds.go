@@ -135,7 +135,7 @@ func (c *Catalog) DismissLoad(ctx context.Context, actor, dataset string, held *
 	return err
 }
 
-func (v *View) holdLoad(entry *catalogpb.Entry) error {
+func (v *draft) holdLoad(entry *catalogpb.Entry) error {
 	hold := entry.GetHoldLoad()
 	change := hold.Load
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
@@ -227,7 +227,7 @@ func (d *Dataset) HasReceived(id uint64) bool {
 }
 
 // Revisions lists the versions of the dataset's revisions, in order.
-func (d *Dataset) Revisions() (versions []uint64) {
+func (d *schemaHistory) Revisions() (versions []uint64) {
 	for _, older := range d.earlier {
 		versions = append(versions, older.version)
 	}

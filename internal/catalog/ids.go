@@ -122,7 +122,7 @@ func (s *Senders) noteSent(source string, needsAdmission bool) {
 }
 
 // keepEarlierSenders lets the datasets that had several senders before release 0.6.0 go on with shared IDs.
-func (v *View) keepEarlierSenders() {
+func (v *draft) keepEarlierSenders() {
 	for _, dataset := range v.Datasets() {
 		senders := len(dataset.Sources)
 		if dataset.Senders.Knows("") {

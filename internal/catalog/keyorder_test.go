@@ -15,7 +15,7 @@ func TestANewKeyForTheVaultIsFollowedByANewReceiptKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	view := &View{Version: 9, Vault: new(Vault), lastRemoval: 5} // an upgrade has ended, in which the receipt key was replaced
+	view := &draft{View{Version: 9, Vault: new(Vault), lastRemoval: 5}} // an upgrade has ended, in which the receipt key was replaced
 	if err := view.setVaultKeys(&catalogpb.SetVaultKeys{Ring: ring.Encode(), BaseVersion: 8}); err != nil || !view.RemovedNodeHasKey {
 		t.Errorf("the receipt key that the removed node could read stays in force: %v", err)
 	}

@@ -43,13 +43,13 @@ func (c *Catalog) RetireExposedKey(ctx context.Context, view *View) error {
 	return err
 }
 
-func (v *View) rotateKey(change *catalogpb.RotateKey) {
+func (v *draft) rotateKey(change *catalogpb.RotateKey) {
 	v.rotations = append(v.rotations, rotation{v.Version, ed25519.NewKeyFromSeed(change.Seed)})
 	v.RemovedNodeHasKey = false
 }
 
 // ReceiptKey returns the key that is in force at a version, which View must have reached.
-func (c *Catalog) ReceiptKey(version uint64) ed25519.PrivateKey {
+func (c *localCopy) ReceiptKey(version uint64) ed25519.PrivateKey {
 	for _, r := range slices.Backward(c.View().rotations) {
 		if r.version <= version {
 			return r.key
@@ -59,7 +59,7 @@ func (c *Catalog) ReceiptKey(version uint64) ed25519.PrivateKey {
 }
 
 // describeRotation gives the record of a rotation its public key, endorsed by the one before.
-func (c *Catalog) describeRotation(r *apitypes.Change) {
+func (c *localCopy) describeRotation(r *apitypes.Change) {
 	successor := c.ReceiptKey(r.Version).Public().(ed25519.PublicKey)
 	r.PublicKey = fmt.Sprintf("%x", []byte(successor))
 	r.Endorsement = ed25519.Sign(c.ReceiptKey(r.Version-1), apitypes.Endorsed(successor))

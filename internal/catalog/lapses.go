@@ -14,7 +14,7 @@ import (
 // An answer may quote only what its pin fixes. That is who has loaded its own days, and who had loaded those before when each table first got each day.
 
 // recentFeeds returns the feeds that have loaded one of the lateDays before a day.
-func (d *Dataset) recentFeeds(before day.Day) (recent feedSet) {
+func (d *dayIndex) recentFeeds(before day.Day) (recent feedSet) {
 	for _, loaded := range d.eachDay(day.Range{First: before - lateDays, Last: before - 1}) {
 		recent = recent.union(loaded.arrived)
 	}
@@ -28,7 +28,7 @@ type owedFeeds struct {
 }
 
 // owedOnNewDays returns, in order, what recentFeeds does for each day that a load is about to give its table.
-func (d *Dataset) owedOnNewDays(load *Load) (owed []owedFeeds) {
+func (d *dayIndex) owedOnNewDays(load *Load) (owed []owedFeeds) {
 	var last feedSet
 	for of := load.Days.First; of <= load.Days.Last && !load.CreatesNoDay(); of++ {
 		if page := d.days.page(pageOf(of)); page != nil && page.days[placeInPage(of)].hasTable(load.Table) {

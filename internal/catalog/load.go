@@ -118,7 +118,7 @@ func proposalID(dataset string, load Load) []byte {
 	return fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
 }
 
-func (v *View) commitLoad(entry *catalogpb.Entry) error {
+func (v *draft) commitLoad(entry *catalogpb.Entry) error {
 	change := entry.GetCommitLoad()
 	v.lastLoad = v.Version
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {

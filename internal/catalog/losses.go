@@ -74,7 +74,7 @@ func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string, found ...
 	return losses, err
 }
 
-func (v *View) reportLoss(change *catalogpb.ReportLoss) {
+func (v *draft) reportLoss(change *catalogpb.ReportLoss) {
 	if change.Fork != nil {
 		v.Forks.add(v.Version, change.Fork)
 	}
@@ -83,7 +83,7 @@ func (v *View) reportLoss(change *catalogpb.ReportLoss) {
 	}
 }
 
-func (v *View) acknowledgeLosses(change *catalogpb.AcknowledgeLosses) error {
+func (v *draft) acknowledgeLosses(change *catalogpb.AcknowledgeLosses) error {
 	if len(change.Losses) == 0 {
 		return refuse(CodeNoRollback, `no loss or rollback is waiting to be acknowledged: see "ration status"`)
 	}

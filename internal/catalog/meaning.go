@@ -10,7 +10,7 @@ import (
 // when a dataset is created, updated or deleted. journal/one-meaning.md says what rests on that.
 
 // Meanings returns the version of the last such change. Views that agree on it read every text alike.
-func (v *View) Meanings() (version uint64) {
+func (v *datasetList) Meanings() (version uint64) {
 	for _, d := range v.datasets {
 		version = max(version, d.Created, d.Revision, d.Deleted)
 	}
@@ -18,12 +18,12 @@ func (v *View) Meanings() (version uint64) {
 }
 
 // MeaningsHaveChanged reports whether some text may have meant something else before.
-func (v *View) MeaningsHaveChanged() bool {
+func (v *datasetList) MeaningsHaveChanged() bool {
 	return len(v.datasets) > 1 || slices.ContainsFunc(v.datasets, func(d *Dataset) bool { return d.Revision != 0 || d.IsDeleted() })
 }
 
 // SharesNames reports whether another dataset has a table or a lookup with the name of one of a dataset's.
-func (v *View) SharesNames(d *Dataset) bool {
+func (v *datasetList) SharesNames(d *Dataset) bool {
 	return slices.ContainsFunc(v.Datasets(), func(other *Dataset) bool {
 		has := func(name string) bool { return other.Schema.Table(name) != nil || other.Schema.Lookup(name) != nil }
 		return other.ID != d.ID && (slices.ContainsFunc(d.Schema.Tables, func(t *schema.Schema) bool { return has(t.Name) }) ||

@@ -45,7 +45,7 @@ func MigrationEntry(dataset *Dataset, parcels map[uint64][]Parcel, counted uint6
 	return &catalogpb.Entry{Change: &catalogpb.Entry_Migrate{Migrate: change}}
 }
 
-func (v *View) migrate(change *catalogpb.Migrate) error {
+func (v *draft) migrate(change *catalogpb.Migrate) error {
 	v.lastLoad = v.Version // a removal must count the parcels' copies too
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
 		if d.OnSegments() != change.Again || !d.KeepsBlocks() ||

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAMigrationKeepsEveryPinAndRacesWithNoLoad(t *testing.T) {
-	view := &View{Version: 10, lastRemoval: 5, userIndex: new(sync.Map), datasets: []*Dataset{{ID: 1, Schema: schema.Of(&schema.Schema{Name: "visits", OnBlocks: true})}}}
+	view := &View{Version: 10, lastRemoval: 5, access: access{userIndex: new(sync.Map)}, datasetList: datasetList{datasets: []*Dataset{{ID: 1, schemaHistory: schemaHistory{Schema: schema.Of(&schema.Schema{Name: "visits", OnBlocks: true})}}}}}
 	step := func(what string, passes bool, entry *catalogpb.Entry) {
 		t.Helper()
 		next, err := view.Apply(entry)

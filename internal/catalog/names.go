@@ -10,7 +10,7 @@ import (
 //
 // Each name in turn narrows the choice, unless it would leave none: the planner then says what that dataset lacks.
 // If several remain, one that has the name of one of the tables wins.
-func (v *View) DatasetsWith(names ...string) []*Dataset {
+func (v *datasetList) DatasetsWith(names ...string) []*Dataset {
 	candidates, found := v.Datasets(), false
 	for _, name := range names {
 		var holders []*Dataset

@@ -14,7 +14,7 @@ func TestAQuerysTablesPickItsDataset(t *testing.T) {
 		for _, table := range names[1:] {
 			dataset.Tables = append(dataset.Tables, &schema.Schema{Name: table})
 		}
-		view.datasets = append(view.datasets, &Dataset{Schema: dataset})
+		view.datasets = append(view.datasets, &Dataset{schemaHistory: schemaHistory{Schema: dataset}})
 	}
 	for names, want := range map[string]string{
 		"visits": "visits", "codes visits": "visits", "health.visits": "health", "visits labs": "health", "codes doses": "trial", "trial.labs codes": "trial",

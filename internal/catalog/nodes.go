@@ -33,8 +33,18 @@ const (
 
 func (s NodeState) String() string { return [...]string{"active", "draining", "lost", "removed"}[s] }
 
+// Members are the nodes of a View, and the Raft groups that are placed on them.
+type Members struct {
+	Shards    int
+	Replicas  int
+	Nodes     []Node // in order of ID, removed ones too
+	Placement map[replica.GroupID][]transport.NodeID
+	// Arranged is the version at which Nodes or Placement last changed.
+	Arranged uint64
+}
+
 // Node returns the node with this ID, or nil.
-func (v *View) Node(id transport.NodeID) *Node {
+func (v *Members) Node(id transport.NodeID) *Node {
 	if id == 0 || int(id) > len(v.Nodes) {
 		return nil
 	}
@@ -42,12 +52,12 @@ func (v *View) Node(id transport.NodeID) *Node {
 }
 
 // NodesIn returns the nodes that are in one of the states, in order of ID.
-func (v *View) NodesIn(states ...NodeState) []Node {
+func (v *Members) NodesIn(states ...NodeState) []Node {
 	return slices.DeleteFunc(slices.Clone(v.Nodes), func(n Node) bool { return !slices.Contains(states, n.State) })
 }
 
 // Peers returns the address of every node that is not removed.
-func (v *View) Peers() map[transport.NodeID]string {
+func (v *Members) Peers() map[transport.NodeID]string {
 	peers := make(map[transport.NodeID]string, len(v.Nodes))
 	for _, node := range v.NodesIn(Active, Draining, Lost) {
 		peers[node.ID] = node.PeerAddress
@@ -66,7 +76,7 @@ func ShardOf(group replica.GroupID) int { return int(group) - 1 }
 
 var errNodesChanged = refuse(CodeConflict, "the cluster's nodes changed meanwhile: try again")
 
-func (v *View) arrange(change *catalogpb.Arrange) error {
+func (v *draft) arrange(change *catalogpb.Arrange) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
@@ -101,7 +111,7 @@ func (v *View) arrange(change *catalogpb.Arrange) error {
 
 // arrangement returns the change from v to these nodes. It carries the
 // placement, so that a later version can place differently and still replay it.
-func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
+func (v *Members) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 	change := &catalogpb.Arrange{BaseVersion: v.Arranged}
 	owners := map[string]transport.NodeID{}
 	for i, n := range nodes {
@@ -132,7 +142,7 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 
 // sameArrangement returns the change for an order that leaves the nodes as they are. Every release knows this form of
 // restatement: see restatementOf.
-func (v *View) sameArrangement() *catalogpb.Arrange {
+func (v *Members) sameArrangement() *catalogpb.Arrange {
 	return &catalogpb.Arrange{BaseVersion: v.Arranged}
 }
 

@@ -19,7 +19,9 @@ func TestOnlyAnAllowanceThatNobodyChoseIsTheOldDefault(t *testing.T) {
 	} {
 		l := newLine(t)
 		l.view.Release = Release040
-		l.must(l.view.attachVault(Attachment("file:///vault", "id", test.attached), test.proposedBy))
+		attached := draft{*l.view}
+		l.must(attached.attachVault(Attachment("file:///vault", "id", test.attached), test.proposedBy))
+		l.view = &attached.View
 		if test.setAgain {
 			l.commit(&catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: test.attached.encode()}})
 		}

@@ -158,7 +158,7 @@ func (v *View) restatementOf(entry *catalogpb.Entry) *catalogpb.Entry {
 }
 
 // noteOrder records on a dataset that a change has named it, so that an earlier deletion cannot follow that change.
-func (v *View) noteOrder(entry *catalogpb.Entry) {
+func (v *draft) noteOrder(entry *catalogpb.Entry) {
 	if entry.GetCreateDataset() == nil && datasetNamedBy(entry) != "" {
 		_ = v.alterDataset(datasetNamedBy(entry), func(d *Dataset) error { // one that is gone can't be deleted again
 			d.lastOrder = v.Version
@@ -169,7 +169,7 @@ func (v *View) noteOrder(entry *catalogpb.Entry) {
 
 // unlessApplied returns the refusal that a view gives a change, or nil if the view already has the context's order.
 // A change that has been made may well look wrong to its own retry.
-func (c *Catalog) unlessApplied(ctx context.Context, view *View, refusal error) error {
+func (c *localCopy) unlessApplied(ctx context.Context, view *View, refusal error) error {
 	order, guarded := ctx.Value(orderKey{}).(Order)
 	wanted := sha256.Sum256(order.ID)
 	for version := view.Version; guarded && version > order.Seen; version-- {

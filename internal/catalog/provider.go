@@ -67,7 +67,7 @@ func (c *Catalog) SetProvider(ctx context.Context, actor string, settings apityp
 	return c.orderAccess(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_SetProvider{SetProvider: change}})
 }
 
-func (v *View) hasUsersOfAnotherClient(settings apitypes.SignOn) bool {
+func (v *access) hasUsersOfAnotherClient(settings apitypes.SignOn) bool {
 	return v.clientIDs[settings.Issuer] != settings.ClientID && slices.ContainsFunc(v.users, func(u *User) bool { return u.Identity.Issuer == settings.Issuer })
 }
 
@@ -84,7 +84,7 @@ func describeProvider(change *catalogpb.SetProvider) apitypes.SignOn {
 	return apitypes.SignOn{Issuer: change.Issuer, ClientID: change.ClientId, NameClaim: change.NameClaim, GroupsClaim: change.GroupsClaim, Roles: groups}
 }
 
-func (v *View) setProvider(change *catalogpb.SetProvider) {
+func (v *draft) setProvider(change *catalogpb.SetProvider) {
 	v.Provider = nil
 	if change.Issuer != "" {
 		found := Discovered{AuthorizationURL: change.AuthorizationUrl, TokenURL: change.TokenUrl, KeysURL: change.KeysUrl, Scopes: change.Scopes, Keys: change.Keys}
@@ -109,7 +109,7 @@ func (c *Catalog) RecordProviderKeys(ctx context.Context, provider *Provider, ke
 	return err
 }
 
-func (v *View) setProviderKeys(change *catalogpb.SetProviderKeys) error {
+func (v *draft) setProviderKeys(change *catalogpb.SetProviderKeys) error {
 	if v.Provider == nil || v.Provider.KeysVersion != change.BaseVersion {
 		return refuse(CodeConflict, "the provider or its keys have changed meanwhile")
 	}

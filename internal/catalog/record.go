@@ -16,7 +16,7 @@ import (
 )
 
 // Changes returns the records of all of this node's versions. Auditors compare exports, so a stored entry must give the same bytes in every release.
-func (c *Catalog) Changes() (records []apitypes.Change, _ error) {
+func (c *localCopy) Changes() (records []apitypes.Change, _ error) {
 	schemas := map[string][]byte{} // by dataset
 	var release Release            // of the cluster, at each entry
 	for all := c.log(); uint64(len(records)) < all.version; {
@@ -43,7 +43,7 @@ func (c *Catalog) Changes() (records []apitypes.Change, _ error) {
 	return records, nil
 }
 
-func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Change {
+func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.Change {
 	r := apitypes.Change{Version: entry.Version, Time: time.UnixMilli(entry.UnixMillis).UTC(), Actor: entry.Actor}
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
@@ -173,7 +173,7 @@ func allowanceRecord(encoded *catalogpb.Allowance, release Release) string {
 }
 
 // Loaded returns the runs of consecutive days that are loaded, and not retired.
-func (d *Dataset) Loaded() []apitypes.Span {
+func (d *dayIndex) Loaded() []apitypes.Span {
 	loaded := []apitypes.Span{}
 	for _, span := range d.Spans() {
 		if span.Load.Retires() {

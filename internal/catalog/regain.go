@@ -54,7 +54,7 @@ type regaining struct {
 }
 
 // MayRegain reports whether this node may yet bring back some rows of a dataset whose files nobody has.
-func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles FileSearch) bool {
+func (c *healer) MayRegain(ctx context.Context, dataset uint32, findsAllFiles FileSearch) bool {
 	isUnread := func(path string) bool { _, found := c.regaining.followed.Load(path); return !found }
 	c.Refresh(ctx)
 	if !c.passBarrier(ctx) || c.hasCopyToSalvage() || slices.ContainsFunc(c.file.pathsWith(salvagedPrefix), isUnread) {
@@ -69,7 +69,7 @@ func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles F
 }
 
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
-func (c *Catalog) RegainLoads(findsAllFiles FileSearch) {
+func (c *healer) RegainLoads(findsAllFiles FileSearch) {
 	c.spawn(func() {
 		for len(c.file.setAsidePaths()) > 0 {
 			if !c.sleep(resendInterval) {
@@ -83,7 +83,7 @@ func (c *Catalog) RegainLoads(findsAllFiles FileSearch) {
 }
 
 // regainFile deletes a salvaged copy once no dataset can need it. After an error it waits for the node's next start.
-func (c *Catalog) regainFile(path string, findsAllFiles FileSearch) {
+func (c *healer) regainFile(path string, findsAllFiles FileSearch) {
 	history, err := readHistory(path)
 	open := lostPaths(c.FirstView(), history, c.View().Forks.Common)
 	for _, lost := range open {
@@ -138,7 +138,7 @@ func lostPaths(view *View, history [][]byte, common uint64) (paths []*lostPath) 
 }
 
 // regain leads a dataset along a lost path if only the files at its end are whole. It returns false if it is to be called again.
-func (c *Catalog) regain(lost *lostPath, findsAllFiles FileSearch) (isSettled bool) {
+func (c *healer) regain(lost *lostPath, findsAllFiles FileSearch) (isSettled bool) {
 	view := c.View()
 	dataset := view.DatasetByID(lost.end.ID)
 	// A vault must have a checkpoint's files before the catalog names them.
@@ -156,7 +156,7 @@ func (c *Catalog) regain(lost *lostPath, findsAllFiles FileSearch) (isSettled bo
 }
 
 // repeatSteps reports the regaining, and commits the rest of a lost path.
-func (c *Catalog) repeatSteps(lost *lostPath, view *View) error {
+func (c *healer) repeatSteps(lost *lostPath, view *View) error {
 	dataset := view.DatasetByID(lost.end.ID)
 	last := time.UnixMilli(lost.end.Loads[len(lost.end.Loads)-1].unixMillis).UTC()
 	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself, "+

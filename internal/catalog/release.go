@@ -82,7 +82,7 @@ func (c *Catalog) ExcludeOldReleases(ctx context.Context) error {
 	return nil
 }
 
-func (v *View) raiseRelease(change *catalogpb.RaiseRelease) error {
+func (v *draft) raiseRelease(change *catalogpb.RaiseRelease) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}

@@ -22,7 +22,7 @@ func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int,
 }
 
 // raising returns the change from v to more replicas, or the reason to refuse it.
-func (v *View) raising(replicas, readyNodes int) (*catalogpb.Arrange, error) {
+func (v *Members) raising(replicas, readyNodes int) (*catalogpb.Arrange, error) {
 	switch {
 	case replicas == v.Replicas:
 		return v.sameArrangement(), nil

@@ -31,7 +31,7 @@ func (v *View) CheckNewDays(d *Dataset, days day.Range) error {
 }
 
 // Restart makes an empty store the first state of a new epoch, from the node's copy.
-func (c *Catalog) Restart(epoch shipping.Epoch, store kv.Store, flush func()) error {
+func (c *localCopy) Restart(epoch shipping.Epoch, store kv.Store, flush func()) error {
 	entries, err := c.log().after(1, math.MaxInt)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (r restarter) Restore(epoch shipping.Epoch, _ []byte) {
 }
 
 // windDown applies a restart, which has the time of the change before it.
-func (v *View) windDown(lastChange time.Time) {
+func (v *draft) windDown(lastChange time.Time) {
 	v.WindsDown = true
 	for _, user := range v.users {
 		if user.Roles.Has(Operator) || user.Roles.Has(Steward) || user.Roles.Has(Source) {

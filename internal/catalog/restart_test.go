@@ -10,7 +10,7 @@ func TestARestartedCatalogFillsAGapOnlyOnAShardThatHasKeptItsLog(t *testing.T) {
 	d := new(Dataset)
 	d.add(Load{Version: 1, Days: day.Range{First: 1, Last: 2}}, false)
 	d.add(Load{Version: 2, Days: day.Range{First: 4, Last: 5}}, false)
-	view, all := &View{Shards: 1, WindsDown: true, datasets: []*Dataset{d}}, day.Range{First: 1, Last: 5}
+	view, all := &draft{View{WindsDown: true, Members: Members{Shards: 1}, datasetList: datasetList{datasets: []*Dataset{d}}}}, day.Range{First: 1, Last: 5}
 	if err := view.CheckNewDays(d, all); err != nil {
 		t.Error(err)
 	}

@@ -163,7 +163,7 @@ func TestARestatedSchemaIsNoRevisionAndNeedsNoGuard(t *testing.T) {
 func TestOnlyAnUpgradedClusterOnSeparateMachinesAwaitsAChoiceOfVault(t *testing.T) {
 	for _, url := range []string{"https://a.example.org:7400", "http://127.0.0.1:7400"} {
 		for _, release := range []catalog.Release{catalog.Release050, catalog.Release060} {
-			view := catalog.View{Nodes: []catalog.Node{{URL: url}}, Release: release}
+			view := catalog.View{Release: release, Members: catalog.Members{Nodes: []catalog.Node{{URL: url}}}}
 			if got := view.AwaitsChoiceOfVault(); got != (strings.HasPrefix(url, "https") && release == catalog.Release060) {
 				t.Errorf("at %s under release %d, got %t", url, release, got)
 			}

@@ -20,7 +20,7 @@ func (v *View) EpochOf(group replica.GroupID) shipping.Epoch { return v.epochs[g
 // Epoch returns the epoch that a shard is in.
 func (v *View) Epoch(shard int) shipping.Epoch { return v.EpochOf(ShardGroup(shard)) }
 
-func (v *View) restore(change *catalogpb.Restore, at time.Time) error {
+func (v *draft) restore(change *catalogpb.Restore, at time.Time) error {
 	group, epoch := replica.GroupID(change.Group), shipping.Epoch(change.Epoch)
 	if epoch.Restores() <= v.EpochOf(group).Restores() {
 		return refuse(CodeConflict, "%s has been restored meanwhile", GroupName(group))
@@ -42,7 +42,7 @@ type Forfeit struct {
 	Days  day.Range
 }
 
-func (v *View) forfeit(shard int) {
+func (v *draft) forfeit(shard int) {
 	v.datasets = slices.Clone(v.datasets)
 	for i, dataset := range v.datasets {
 		altered := *dataset
@@ -112,7 +112,7 @@ type Replayer struct{ *machine }
 
 // NewReplayer opens one on a store. It panics with a replica.Failure at an entry from a later release.
 func NewReplayer(founding *catalogpb.Entry, store kv.Store) Replayer {
-	closed := &Catalog{config: Config{Founding: founding, Release: ThisRelease, Stop: func(error) {}}, entries: entryLog{}.with(encode(founding))}
+	closed := newCatalog(Config{Founding: founding, Release: ThisRelease, Stop: func(error) {}}, entryLog{}.with(encode(founding)))
 	closed.view.Store(closed.FirstView())
 	closed.ctx, closed.stop = context.WithCancel(context.Background())
 	closed.stop() // a closed copy accepts no entry
@@ -125,7 +125,7 @@ func (r Replayer) View() *View { return r.view }
 // Learn continues the node's copy with a history from the vault. It stops short of the restores at
 // that history's end, which take effect only once a node has founded the group that they name.
 // It returns the version that it stopped at, and the version of each of those restores.
-func (c *Catalog) Learn(from Replayer) (version uint64, restores map[shipping.Epoch]uint64) {
+func (c *localCopy) Learn(from Replayer) (version uint64, restores map[shipping.Epoch]uint64) {
 	entries, restores := storedEntries(from.store), map[shipping.Epoch]uint64{}
 	for len(entries) > 0 {
 		last := decodeEntry(entries[len(entries)-1]).GetRestore()

@@ -24,8 +24,17 @@ type revision struct {
 	schema  *schema.Dataset
 }
 
+// schemaHistory is a dataset's schema, with each revision that it has had.
+type schemaHistory struct {
+	Schema     *schema.Dataset
+	Revision   uint64     // of Schema: see revision.go
+	schemaJSON []byte     // Schema as it was logged, to which the next update is a patch
+	earlier    []revision // in order of version
+	schemaLog  schemaLog
+}
+
 // SchemaAt returns a revision of the schema, or nil if this view has no such revision.
-func (d *Dataset) SchemaAt(version uint64) *schema.Dataset {
+func (d *schemaHistory) SchemaAt(version uint64) *schema.Dataset {
 	if version == d.Revision {
 		return d.Schema
 	}
@@ -36,7 +45,7 @@ func (d *Dataset) SchemaAt(version uint64) *schema.Dataset {
 }
 
 // RevisionAsOf returns the revision that was the newest at a version of the catalog.
-func (d *Dataset) RevisionAsOf(version uint64) (newest uint64) {
+func (d *schemaHistory) RevisionAsOf(version uint64) (newest uint64) {
 	for _, r := range append(slices.Clip(d.earlier), revision{d.Revision, d.Schema}) {
 		if r.version <= version {
 			newest = max(newest, r.version)
@@ -46,12 +55,12 @@ func (d *Dataset) RevisionAsOf(version uint64) (newest uint64) {
 }
 
 // SchemaAsOf returns the schema of RevisionAsOf.
-func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
+func (d *schemaHistory) SchemaAsOf(version uint64) *schema.Dataset {
 	return d.SchemaAt(d.RevisionAsOf(version))
 }
 
 // FirstDeclared returns the table at a position, as the first revision that has it declares it.
-func (d *Dataset) FirstDeclared(table int) *schema.Schema {
+func (d *schemaHistory) FirstDeclared(table int) *schema.Schema {
 	for _, r := range d.earlier {
 		if table < len(r.schema.Tables) {
 			return r.schema.Tables[table]

@@ -62,15 +62,15 @@ func (d *Dataset) DayLength() time.Duration {
 func (d *Dataset) NightLength() time.Duration { return d.DayLength() / 2 }
 
 // LacksUsualSource reports whether a usual source has yet to load a table on a day.
-func (d *Dataset) LacksUsualSource(table int, of day.Day) bool {
+func (d *dayIndex) LacksUsualSource(table int, of day.Day) bool {
 	return len(d.usualLacking(table, of)) > 0
 }
 
-func (d *Dataset) isUsualArrival(load *Load, of day.Day) bool {
+func (d *dayIndex) isUsualArrival(load *Load, of day.Day) bool {
 	return slices.Contains(d.usualLacking(load.Table, of), load.Source)
 }
 
-func (d *Dataset) usualLacking(table int, of day.Day) (sources []uint32) {
+func (d *dayIndex) usualLacking(table int, of day.Day) (sources []uint32) {
 	for _, today := range d.eachDay(day.Range{First: of, Last: of}) {
 		for _, before := range d.eachDay(day.Range{First: of - usualDays, Last: of - 1}) {
 			for feed := range before.arrived.without(today.arrived) {
@@ -101,7 +101,7 @@ func (r Rhythm) Settling() int {
 }
 
 // RhythmOf goes by the nights that went furthest back, since a load that nobody expected wastes far more budget than caution does.
-func (d *Dataset) RhythmOf(table int) (rhythm Rhythm) {
+func (d *dayIndex) RhythmOf(table int) (rhythm Rhythm) {
 	var covered []int
 	var lengths []time.Duration
 	for _, n := range d.nights[table] {

@@ -49,7 +49,7 @@ func (c *Catalog) ChangeUser(ctx context.Context, actor, name string, wanted api
 	return c.orderAccess(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_SetUser{SetUser: change}})
 }
 
-func (v *View) setUser(change *catalogpb.SetUser) error {
+func (v *draft) setUser(change *catalogpb.SetUser) error {
 	user := v.UserNamed(change.User)
 	if user == nil {
 		return unknownUser(change.User)
@@ -78,7 +78,7 @@ func (v *View) setUser(change *catalogpb.SetUser) error {
 	return nil
 }
 
-func (v *View) checkSetUser(user *User, change *catalogpb.SetUser) error {
+func (v *access) checkSetUser(user *User, change *catalogpb.SetUser) error {
 	roles, issued := Roles(change.Roles), change.Membership.GetIssuedUnixSeconds()
 	leavesOperators := roles != 0 && !roles.Has(Operator)
 	switch {
@@ -104,7 +104,7 @@ func (v *View) checkSetUser(user *User, change *catalogpb.SetUser) error {
 func (u *User) isLocalOperator() bool { return u.IsLocal() && u.Roles.Has(Operator) }
 
 // isLastOperator reports whether a user is an operator, and no other has a token.
-func (v *View) isLastOperator(user *User) bool {
+func (v *access) isLastOperator(user *User) bool {
 	isAnother := func(other *User) bool { return other != user && other.isLocalOperator() && len(other.Tokens) > 0 }
 	return user.isLocalOperator() && !slices.ContainsFunc(v.users, isAnother)
 }

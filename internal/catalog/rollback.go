@@ -48,7 +48,7 @@ func (m *machine) passBarrier(proposal *catalogpb.Entry) *catalogpb.Outcome {
 }
 
 // submitBarrier returns nil once the group has shown that it has the copy's newest entry, and View has caught up.
-func (c *Catalog) submitBarrier() error {
+func (c *follower) submitBarrier() error {
 	known := c.log().last()
 	barrier := &catalogpb.Barrier{Version: known.Version, Id: known.Id}
 	_, err := c.submit(c.ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: barrier}}, decideTimeout)
@@ -59,7 +59,7 @@ func (c *Catalog) submitBarrier() error {
 }
 
 // noteFork ends the use of the node's copy.
-func (c *Catalog) noteFork() {
+func (c *localCopy) noteFork() {
 	c.accepting.Lock()
 	defer c.accepting.Unlock()
 	if c.forked.Swap(true) {

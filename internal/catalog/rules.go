@@ -37,7 +37,7 @@ func (u *User) passes(rule Rule) bool {
 func (d *Dataset) VisibleTo(user *User) *schema.Dataset { return d.Schema.Without(d.HiddenFrom(user)) }
 
 // HidesAnyFrom reports whether any rule of any dataset leaves a user out.
-func (v *View) HidesAnyFrom(user *User) bool {
+func (v *datasetList) HidesAnyFrom(user *User) bool {
 	return slices.ContainsFunc(v.Datasets(), func(d *Dataset) bool { return d.HiddenFrom(user) != nil })
 }
 
@@ -75,7 +75,7 @@ func ruleOf(change *catalogpb.SetAccess) Rule {
 }
 
 // setAccess takes the repeat of a lost rule even if its table or column was lost too, since that may come back.
-func (v *View) setAccess(change *catalogpb.SetAccess, isRepeated bool) error {
+func (v *draft) setAccess(change *catalogpb.SetAccess, isRepeated bool) error {
 	rule, before := ruleOf(change), v.Dataset(change.Dataset)
 	err := v.alterDataset(change.Dataset, func(d *Dataset) error {
 		others := slices.DeleteFunc(slices.Clone(d.Rules), func(other Rule) bool { return byPart(rule, other) == 0 })
@@ -98,7 +98,7 @@ func (v *View) setAccess(change *catalogpb.SetAccess, isRepeated bool) error {
 }
 
 // updateDataset may hide a column, by having it read what a hidden one does.
-func (v *View) updateDataset(change *catalogpb.UpdateDataset) error {
+func (v *draft) updateDataset(change *catalogpb.UpdateDataset) error {
 	before := v.Dataset(change.Dataset)
 	err := v.alterDataset(change.Dataset, func(d *Dataset) error { return d.update(v.Version, change) })
 	if err == nil && before.Rules != nil {
@@ -108,7 +108,7 @@ func (v *View) updateDataset(change *catalogpb.UpdateDataset) error {
 }
 
 // noteWithdrawals raises the standing of each user who could query more of a dataset before this version.
-func (v *View) noteWithdrawals(before *Dataset) {
+func (v *draft) noteWithdrawals(before *Dataset) {
 	v.users = slices.Clone(v.users)
 	for _, user := range v.users {
 		if v.losesAny(user, before, user) {
@@ -121,7 +121,7 @@ func byPart(a, b Rule) int {
 	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Column, b.Column))
 }
 
-func (v *View) checkRule(dataset *schema.Dataset, rule Rule) error {
+func (v *access) checkRule(dataset *schema.Dataset, rule Rule) error {
 	switch table := dataset.Table(rule.Table); {
 	case rule.Everyone && len(rule.Users)+len(rule.Groups) > 0:
 		return refuse(CodeInvalid, "a rule is for everyone, or for some users and groups, and not for both")

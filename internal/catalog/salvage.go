@@ -47,8 +47,14 @@ func union(a, b []uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
+// healer proposes again what a rollback of the group has lost, from the copies that were set aside: see also regain.go.
+type healer struct {
+	*follower
+	regaining regaining
+}
+
 // salvageSetAside deals with the copies that noteFork has left, and then leaves them to RegainLoads.
-func (c *Catalog) salvageSetAside() {
+func (c *healer) salvageSetAside() {
 	for _, path := range c.file.setAsidePaths() {
 		for c.salvageFile(path) != nil {
 			if !c.sleep(pollInterval) {
@@ -58,7 +64,7 @@ func (c *Catalog) salvageSetAside() {
 	}
 }
 
-func (c *Catalog) salvageFile(path string) error {
+func (c *healer) salvageFile(path string) error {
 	history, err := readHistory(path)
 	if err == nil {
 		err = c.salvage(c.ctx, history)
@@ -88,23 +94,25 @@ func readHistory(path string) (entries [][]byte, _ error) {
 
 // Healing reports whether this node may have had a lost history that Forks has yet to show.
 // It gives up asking once the group has been away for a minute.
-func (c *Catalog) Healing(ctx context.Context) bool {
+func (c *healer) Healing(ctx context.Context) bool {
 	c.Refresh(ctx)
 	unsure := !c.passBarrier(ctx) && min(c.Age(), time.Since(*c.wokeAt.Load())) < time.Minute
 	return unsure || c.hasCopyToSalvage()
 }
 
-func (c *Catalog) hasCopyToSalvage() bool { return c.forked.Load() || len(c.file.setAsidePaths()) > 0 }
+func (c *localCopy) hasCopyToSalvage() bool {
+	return c.forked.Load() || len(c.file.setAsidePaths()) > 0
+}
 
 // Salvage returns nil once every change in a replica's kept state is in the catalog, or
 // has been reported as lost.
-func (c *Catalog) Salvage(ctx context.Context, kept kv.Store) error {
+func (c *healer) Salvage(ctx context.Context, kept kv.Store) error {
 	return c.salvage(ctx, storedEntries(kept))
 }
 
 // salvage is given another history, from version 2. Several nodes may be given the same
 // one, so all that it does can be repeated.
-func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
+func (c *healer) salvage(ctx context.Context, history [][]byte) error {
 	c.accept(history) // if that only continues the copy, the group takes it from there
 	if !c.passBarrier(ctx) {
 		return errors.New("the group has yet to confirm this node's copy")
@@ -176,7 +184,7 @@ func revokedBy(entry *catalogpb.Entry) string {
 
 // repeatRevocation makes a lost change again if it revoked tokens, unless a change that was kept has
 // settled that user's tokens since. It takes a new ID, so that every node finds the same changes lost.
-func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, kept []*catalogpb.Entry) error {
+func (c *healer) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, kept []*catalogpb.Entry) error {
 	user := revokedBy(lost)
 	settles := func(later *catalogpb.Entry) bool {
 		isSignOn := later.GetAddUser().GetIdentity() != nil // which no operator has decided
@@ -209,7 +217,7 @@ func (u *User) IsStandIn() bool { return u.Name == standInName(u.ID, "user") }
 // keepNumbers adds those of another history's users and datasets whose numbers are still free.
 // The users have no token, and the datasets no day. A loaded dataset whose number is taken keeps
 // its name at least, so that nobody creates it again with a fresh cap.
-func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
+func (c *healer) keepNumbers(ctx context.Context, other *View) error {
 	for {
 		view, entry := c.View(), new(catalogpb.Entry)
 		dataset := other.DatasetByID(uint32(len(view.datasets) + 1))
@@ -283,7 +291,7 @@ func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
 const mostNamed = 10
 
 // describeLost logs every change, and returns a sentence with the first few, or "" for none.
-func (c *Catalog) describeLost(lost []*catalogpb.Entry) string {
+func (c *localCopy) describeLost(lost []*catalogpb.Entry) string {
 	var names []string
 	for _, entry := range lost {
 		r := c.newRecord(entry, ThisRelease)

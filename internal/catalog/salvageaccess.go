@@ -15,7 +15,7 @@ import (
 
 // repeatAccessChanges makes lost changes of rules, roles, groups and the provider again, in their order.
 // It leaves out whatever a change that was kept has set since, and says what it could not repeat as it was.
-func (c *Catalog) repeatAccessChanges(ctx context.Context, other *View, lost, kept []*catalogpb.Entry) (said string, _ error) {
+func (c *healer) repeatAccessChanges(ctx context.Context, other *View, lost, kept []*catalogpb.Entry) (said string, _ error) {
 	for _, entry := range lost {
 		again := &catalogpb.Entry{Id: slices.Concat([]byte(repeatPrefix), entry.Id), Change: proto.CloneOf(entry).Change}
 		user, isWanted := again.GetSetUser(), again.GetSetAccess() != nil || again.GetSetProvider() != nil
@@ -60,7 +60,7 @@ func (c *Catalog) repeatAccessChanges(ctx context.Context, other *View, lost, ke
 
 // repeatGroups records again the groups of each person whose newest token only another history has seen.
 // Tokens are ordered by when they were issued, so an older one that a kept change has recorded does not count.
-func (c *Catalog) repeatGroups(ctx context.Context, other *View) error {
+func (c *healer) repeatGroups(ctx context.Context, other *View) error {
 	for _, lost := range other.users {
 		user := c.View().UserWith(lost.Identity)
 		if lost.IsLocal() || user == nil || user.groupsIssued >= lost.groupsIssued {

@@ -38,7 +38,7 @@ func (i Identity) message() *catalogpb.Identity {
 func (u *User) IsLocal() bool { return u.Identity.Issuer == "" }
 
 // UserWith returns the user who has an identity, or nil.
-func (v *View) UserWith(identity Identity) *User { return v.indexed(identity.hash()) }
+func (v *access) UserWith(identity Identity) *User { return v.indexed(identity.hash()) }
 
 // Claims are what a provider's token says, once its signature, issuer and audience have been checked.
 type Claims struct {
@@ -134,7 +134,7 @@ func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 	return err
 }
 
-func (v *View) addProvidersUser(change *catalogpb.AddUser) error {
+func (v *draft) addProvidersUser(change *catalogpb.AddUser) error {
 	user := &User{
 		Name: change.Name, Identity: Identity{change.Identity.Issuer, change.Identity.Subject},
 		Groups: change.Membership.GetGroups(), groupsIssued: change.Membership.GetIssuedUnixSeconds(),

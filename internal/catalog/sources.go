@@ -78,7 +78,7 @@ func (e *expectations) statedFeeds() feedSet {
 }
 
 // Expectations returns what is expected now.
-func (d *Dataset) Expectations() []Expectation {
+func (d *dayIndex) Expectations() []Expectation {
 	if d.expected == nil {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (d *Dataset) Gaps(days day.Range) []Gap {
 }
 
 // lastBringing is LastLoad without the erasures, loads of patients and others that only give days a new version.
-func (d *Dataset) lastBringing(days day.Range) *Load {
+func (d *dayIndex) lastBringing(days day.Range) *Load {
 	last := new(Load)
 	for _, loaded := range d.eachDay(days) {
 		for _, load := range loaded.lasts {
@@ -174,7 +174,7 @@ func (d *Dataset) lastBringing(days day.Range) *Load {
 }
 
 // HasExpectedSources reports whether a table is loaded on a day, by every source that is now expected to load it.
-func (d *Dataset) HasExpectedSources(table int, of day.Day) bool {
+func (d *dayIndex) HasExpectedSources(table int, of day.Day) bool {
 	days := day.Range{First: of, Last: of}
 	for _, loaded := range d.eachDay(days) {
 		if d.expected != nil && !loaded.arrived.hasAll(d.expected.feeds) {
@@ -188,7 +188,7 @@ func (d *Dataset) HasExpectedSources(table int, of day.Day) bool {
 	return d.MissingDay(table, days) == nil
 }
 
-func (d *Dataset) sourceGaps(days day.Range, expected *expectations) (gaps []Gap) {
+func (d *dayIndex) sourceGaps(days day.Range, expected *expectations) (gaps []Gap) {
 	if expected == nil {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -44,13 +45,33 @@ const (
 	replyBytes = 256 << 10
 )
 
+// follower keeps a copy up with the group and the peers, knows how recent it is, and submits entries.
+type follower struct {
+	localCopy
+
+	propose     atomic.Pointer[func(proposal []byte)] // nil until Start
+	unannounced chan struct{}                         // holds a value while announceUsers has work
+	proposing   sync.Map                              // from a chan decision to the ID of the proposal that it awaits
+	bars        bars
+
+	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
+	pulsedAt    atomic.Pointer[time.Time] // when the process was last seen to run
+	inTouchAt   atomic.Pointer[time.Time] // when it started, or last met every majority
+	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
+	heardAt     atomic.Pointer[time.Time] // when it last asked a peer that proved to have a recent copy
+
+	searches *sharedCall[transport.NodeID]
+	barriers *sharedCall[bool]
+	fetches  sync.Map // from a peer to its *sharedCall[time.Duration]
+}
+
 // Refresh catches up from whichever peers answer promptly. It proves nothing: whoever
 // finds something missing afterwards may say so only after Confirm or Recheck.
-func (c *Catalog) Refresh(ctx context.Context) { c.searches.await(ctx) }
+func (c *follower) Refresh(ctx context.Context) { c.searches.await(ctx) }
 
 // CatchUp asks some peers for their copies, and waits a moment at most. A node that is
 // starting calls it before it acts on where its own copy says that the groups live.
-func (c *Catalog) CatchUp(ctx context.Context) {
+func (c *follower) CatchUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	peers := append(c.up(c.View().Placement[Group]), c.strangers()...)
@@ -59,7 +80,7 @@ func (c *Catalog) CatchUp(ctx context.Context) {
 }
 
 // follow polls one peer for as long as its copy is recent, then finds another.
-func (c *Catalog) follow() {
+func (c *follower) follow() {
 	var source transport.NodeID
 	for {
 		if source == 0 || c.pull(c.ctx, source) > recentAge {
@@ -78,7 +99,7 @@ func (c *Catalog) follow() {
 
 // search pulls from the group's members, and failing them from random peers.
 // It returns the peer with the most recent copy, or 0 if none is recent.
-func (c *Catalog) search(ctx context.Context) transport.NodeID {
+func (c *follower) search(ctx context.Context) transport.NodeID {
 	if source := c.pullFromAll(ctx, c.up(c.View().Placement[Group])); source != 0 {
 		return source
 	}
@@ -87,7 +108,7 @@ func (c *Catalog) search(ctx context.Context) transport.NodeID {
 
 // strangers may include nodes that the copy does not list: a first node that is
 // reinstalled after all the others have left knows only those that call it.
-func (c *Catalog) strangers() []transport.NodeID {
+func (c *follower) strangers() []transport.NodeID {
 	known := slices.Concat(c.everyone(), c.config.Seeds, c.config.Network.Acquaintances())
 	slices.Sort(known)
 	peers := c.up(slices.Compact(known))
@@ -96,11 +117,11 @@ func (c *Catalog) strangers() []transport.NodeID {
 }
 
 // up returns those of the nodes that are peers and not known to be down.
-func (c *Catalog) up(nodes []transport.NodeID) []transport.NodeID {
+func (c *follower) up(nodes []transport.NodeID) []transport.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id transport.NodeID) bool { return id == c.config.Self || !c.config.Network.Up(id) })
 }
 
-func (c *Catalog) pullFromAll(ctx context.Context, peers []transport.NodeID) (source transport.NodeID) {
+func (c *follower) pullFromAll(ctx context.Context, peers []transport.NodeID) (source transport.NodeID) {
 	ages := make([]time.Duration, len(peers))
 	var pulls sync.WaitGroup
 	for i, peer := range peers {
@@ -117,10 +138,10 @@ const unknownAge = time.Duration(1<<63 - 1)
 
 // pull copies whatever a peer has beyond this node, and returns the peer's age. If that
 // takes long the age is unknown, and the copying goes on.
-func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration {
+func (c *follower) pull(ctx context.Context, peer transport.NodeID) time.Duration {
 	fetches, known := c.fetches.Load(peer)
 	if !known {
-		fetches, _ = c.fetches.LoadOrStore(peer, newErrand(c, 0, func() time.Duration { return c.fetch(peer) }))
+		fetches, _ = c.fetches.LoadOrStore(peer, newSharedCall(&c.localCopy, 0, func() time.Duration { return c.fetch(peer) }))
 	}
 	timeout := pollTimeout
 	if c.confirmedAt.Load().IsZero() {
@@ -128,14 +149,14 @@ func (c *Catalog) pull(ctx context.Context, peer transport.NodeID) time.Duration
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if age, finished := fetches.(*errand[time.Duration]).await(ctx); finished {
+	if age, finished := fetches.(*sharedCall[time.Duration]).await(ctx); finished {
 		return age
 	}
 	return unknownAge
 }
 
 // fetch does the work of pull, for as long as the peer is up.
-func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
+func (c *follower) fetch(peer transport.NodeID) time.Duration {
 	for timeout := replyTimeout; ; {
 		asked := time.Now()
 		version := c.View().Version
@@ -174,14 +195,14 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 }
 
 // yieldsTo reports whether a peer's other history is the cluster's: it alone was restarted, or the group has a leader on its side.
-func (c *Catalog) yieldsTo(peer *catalogpb.Exchange) bool {
+func (c *follower) yieldsTo(peer *catalogpb.Exchange) bool {
 	if peer.WindsDown != c.View().WindsDown {
 		return peer.WindsDown
 	}
 	return peer.AgeMillis != nil && *peer.AgeMillis < recentAge.Milliseconds() && c.Age() > recentAge
 }
 
-func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout time.Duration, request []byte) (*catalogpb.Exchange, error) {
+func (c *follower) exchange(ctx context.Context, peer transport.NodeID, timeout time.Duration, request []byte) (*catalogpb.Exchange, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A paused peer is known to be down long before the longer timeouts.
@@ -200,7 +221,7 @@ func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout t
 }
 
 // serve answers a poll, or takes an announcement, which is a poll with entries.
-func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+func (c *follower) serve(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
 	request := new(catalogpb.Exchange)
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
@@ -243,7 +264,7 @@ func (l entryLog) fill(exchange *catalogpb.Exchange, version uint64, mostBytes i
 
 // sharesHistory reports whether this node has the entry that an exchange is anchored on.
 // Copies can differ only after a rollback or a second founding, and must then never mix.
-func (c *Catalog) sharesHistory(exchange *catalogpb.Exchange) (bool, error) {
+func (c *localCopy) sharesHistory(exchange *catalogpb.Exchange) (bool, error) {
 	entries := c.log()
 	if exchange.AnchorVersion == 0 || exchange.AnchorVersion > entries.version {
 		return false, nil
@@ -257,7 +278,7 @@ func (c *Catalog) sharesHistory(exchange *catalogpb.Exchange) (bool, error) {
 // Users are added by the thousand, and a node that meets a token or a name that
 // it doesn't know asks the group's members anyway. So only those are waited
 // for, and the other nodes hear of many users at a time.
-func (c *Catalog) publish(ctx context.Context, entry *catalogpb.Entry, version uint64) {
+func (c *follower) publish(ctx context.Context, entry *catalogpb.Entry, version uint64) {
 	if entry.GetAddUser() == nil {
 		c.announce(ctx, version, c.everyone())
 		return
@@ -270,7 +291,7 @@ func (c *Catalog) publish(ctx context.Context, entry *catalogpb.Entry, version u
 }
 
 // announceUsers tells everyone what publish has told only the group's members.
-func (c *Catalog) announceUsers() {
+func (c *follower) announceUsers() {
 	for running := true; running; running = c.sleep(pollInterval / 2) {
 		select {
 		case <-c.unannounced:
@@ -280,10 +301,10 @@ func (c *Catalog) announceUsers() {
 	}
 }
 
-func (c *Catalog) everyone() []transport.NodeID { return slices.Collect(maps.Keys(c.View().Peers())) }
+func (c *follower) everyone() []transport.NodeID { return slices.Collect(maps.Keys(c.View().Peers())) }
 
 // announce returns once those of the nodes that are up have a version, or have timed out.
-func (c *Catalog) announce(ctx context.Context, version uint64, nodes []transport.NodeID) {
+func (c *follower) announce(ctx context.Context, version uint64, nodes []transport.NodeID) {
 	announcement := &catalogpb.Exchange{Version: version}
 	if c.log().fill(announcement, version-1, 1) != nil {
 		return // the version is so old that it is no news

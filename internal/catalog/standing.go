@@ -20,7 +20,7 @@ func IsOutOfStanding(err error) bool {
 func (u *User) Standing() uint64 { return max(u.RevokedAt, u.AccessChangedAt) }
 
 // CheckStanding returns ErrAccessChanged if a user's standing has risen since an earlier View accepted them.
-func (v *View) CheckStanding(bearer *User) error {
+func (v *access) CheckStanding(bearer *User) error {
 	if v.User(bearer.ID).Standing() > bearer.Standing() {
 		return ErrAccessChanged
 	}
@@ -29,7 +29,7 @@ func (v *View) CheckStanding(bearer *User) error {
 
 // StillAccepts returns why a request that an earlier View accepted must end, or nil.
 // The bearer is the user as they were accepted. Without one, only a local token is checked.
-func (v *View) StillAccepts(token string, bearer *User, now time.Time) (err error) {
+func (v *access) StillAccepts(token string, bearer *User, now time.Time) (err error) {
 	var user *User
 	switch {
 	case bearer == nil || bearer.IsLocal():
@@ -47,7 +47,7 @@ func (v *View) StillAccepts(token string, bearer *User, now time.Time) (err erro
 
 // changeAccess puts a user's altered copy in their place, and raises their standing. It notes each dataset of which
 // they could query more before, under the datasets as they were then. The caller has cloned v.users.
-func (v *View) changeAccess(altered User, before []*Dataset) {
+func (v *draft) changeAccess(altered User, before []*Dataset) {
 	user := v.User(altered.ID)
 	altered.AccessChangedAt, altered.WithdrawnAt = v.Version, slices.Clone(user.WithdrawnAt)
 	if user.Roles.Has(Analyst) && !altered.Roles.Has(Analyst) {

@@ -68,7 +68,7 @@ func StorageEntry(dataset *Dataset, next Storage, counted uint64) *catalogpb.Ent
 	return &catalogpb.Entry{Change: &catalogpb.Entry_Checkpoint{Checkpoint: change}}
 }
 
-func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
+func (v *draft) commitCheckpoint(change *catalogpb.Checkpoint) error {
 	overtaken := refuse(CodeConflict, "the dataset, the nodes or the vault changed while a checkpoint was made")
 	dataset := v.DatasetByID(change.Dataset)
 	if dataset == nil || !dataset.OnSegments() {

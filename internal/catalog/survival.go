@@ -23,7 +23,7 @@ func GroupName(group replica.GroupID) string {
 
 // Survives says which failures leave every group a majority, and every block and answer a copy.
 // addresses has those of the nodes that have moved, if any.
-func (v *View) Survives(addresses map[transport.NodeID]string) apitypes.Survives {
+func (v *Members) Survives(addresses map[transport.NodeID]string) apitypes.Survives {
 	s := apitypes.Survives{Nodes: (v.Replicas - 1) / 2, Zone: len(v.endangeredByZone()) == 0}
 	// Placement knows nothing of machines, so the fullest ones may hold a replica on each node.
 	onMachine := map[string]int{}
@@ -42,7 +42,7 @@ func (v *View) Survives(addresses map[transport.NodeID]string) apitypes.Survives
 }
 
 // endangeredByZone lists, for each zone, the groups that its loss would leave without a majority.
-func (v *View) endangeredByZone() map[string][]string {
+func (v *Members) endangeredByZone() map[string][]string {
 	endangered := map[string][]string{}
 	for _, group := range slices.Sorted(maps.Keys(v.Placement)) {
 		members := map[string]int{}
@@ -62,7 +62,7 @@ func (v *View) endangeredByZone() map[string][]string {
 const twoFailures = 5
 
 // Warnings names the risks of the layout that an operator may not expect.
-func (v *View) Warnings() []string {
+func (v *Members) Warnings() []string {
 	warnings, active := []string{}, v.NodesIn(Active)
 	if len(active) >= twoFailures && v.Replicas < twoFailures {
 		warnings = append(warnings, fmt.Sprintf(
@@ -86,7 +86,7 @@ func (v *View) Warnings() []string {
 // SpreadsOverZones reports whether a write must reach two zones. That takes three zones, and enough
 // nodes outside each for a majority. Otherwise one zone holds a ledger majority, and writes must go
 // on without the others.
-func (v *View) SpreadsOverZones() bool {
+func (v *Members) SpreadsOverZones() bool {
 	active, zones, largest := v.NodesIn(Active), map[string]int{}, 0
 	for _, node := range active {
 		zones[node.Zone]++

@@ -10,7 +10,7 @@ import (
 )
 
 // LastLoadOf returns the History of the last load of one table on a day, and when that was. The history is 0 if there was none.
-func (d *Dataset) LastLoadOf(table int, of day.Day) (history uint64, at time.Time) {
+func (d *dayIndex) LastLoadOf(table int, of day.Day) (history uint64, at time.Time) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		if table < len(loaded.lasts) && loaded.lasts[table] != nil {
 			return loaded.lasts[table].History, time.UnixMilli(loaded.lasts[table].unixMillis)
@@ -20,7 +20,7 @@ func (d *Dataset) LastLoadOf(table int, of day.Day) (history uint64, at time.Tim
 }
 
 // FirstLoadOf returns when a table was first loaded on a day, or the zero time.
-func (d *Dataset) FirstLoadOf(table int, of day.Day) (at time.Time) {
+func (d *dayIndex) FirstLoadOf(table int, of day.Day) (at time.Time) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		if loaded.hasTable(table) {
 			at = time.UnixMilli(loaded.firsts[table].unixMillis)
@@ -30,7 +30,7 @@ func (d *Dataset) FirstLoadOf(table int, of day.Day) (at time.Time) {
 }
 
 // FirstLoadedAt returns when a day came to exist, or the zero time.
-func (d *Dataset) FirstLoadedAt(of day.Day) (at time.Time) {
+func (d *dayIndex) FirstLoadedAt(of day.Day) (at time.Time) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		at = time.UnixMilli(loaded.first.unixMillis)
 	}
@@ -38,7 +38,7 @@ func (d *Dataset) FirstLoadedAt(of day.Day) (at time.Time) {
 }
 
 // ColumnsSparedBy returns the numbers of the other tables' columns, as of a version that loaded one table. That load changes none of their values.
-func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) {
+func (d *schemaHistory) ColumnsSparedBy(table int, version uint64) (numbers []uint32) {
 	declared := d.Schema
 	for _, older := range d.earlier {
 		if older.version <= version && version < d.Revision {
@@ -69,7 +69,7 @@ func (d *Dataset) ReadUnder(table int, of day.Day, stored FeedDay) (tables []*sc
 }
 
 // Doubts is schema.Doubts for a table.
-func (d *Dataset) Doubts(table int) map[*schema.Schema]schema.Moves {
+func (d *schemaHistory) Doubts(table int) map[*schema.Schema]schema.Moves {
 	var revisions []*schema.Schema
 	for _, then := range d.RevisionsUpTo(math.MaxUint64) {
 		if table < len(then.Tables) {

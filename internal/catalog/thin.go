@@ -105,7 +105,7 @@ func (m *machine) thin() {
 }
 
 // keepThin looks at the node's copy after each change, and at most once a second.
-func (c *Catalog) keepThin() {
+func (c *localCopy) keepThin() {
 	for seen := uint64(0); c.sleep(pollInterval) && c.awaitLocal(c.ctx, seen+1) == nil; {
 		seen = c.View().Version
 		if err := c.thin(); err != nil && c.ctx.Err() == nil {
@@ -116,7 +116,7 @@ func (c *Catalog) keepThin() {
 }
 
 // thin rewrites the node's copy once a fifth of it is dead entries. So the cost of each entry does not grow with the log.
-func (c *Catalog) thin() error {
+func (c *localCopy) thin() error {
 	c.accepting.Lock()
 	view, whole := c.View(), c.whole
 	storedBytes, hasAll := c.file.stored()

@@ -19,7 +19,7 @@ func (d *Dataset) NewestLossBound() trim.Bound {
 }
 
 // totalsAfter returns what a load's feed would have on each of the load's days. It takes one tally for each day, or none.
-func (d *Dataset) totalsAfter(load Load, tallies []trim.Tally) []trim.Total {
+func (d *dayIndex) totalsAfter(load Load, tallies []trim.Tally) []trim.Total {
 	totals := make([]trim.Total, load.Days.Len())
 	if !load.replaces() {
 		for of, stored := range d.FeedDays(load.Table, load.Source, load.Days) {
@@ -47,7 +47,7 @@ func (d *Dataset) ExcessLoss(load Load, tallies []trim.Tally, stated trim.Bound)
 }
 
 // checkYears holds a feed to a bound in every year that has one of some days.
-func (d *Dataset) checkYears(table int, source uint32, changed day.Range, bound trim.Bound) *trim.Excess {
+func (d *dayIndex) checkYears(table int, source uint32, changed day.Range, bound trim.Bound) *trim.Excess {
 	var days []trim.LoadedDay
 	for of, stored := range d.FeedDays(table, source, day.Range{First: changed.First - trim.YearDays, Last: changed.Last + trim.YearDays}) {
 		days = append(days, trim.LoadedDay{Day: of, Total: &stored.Total})

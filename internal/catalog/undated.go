@@ -25,7 +25,7 @@ func (l *Load) Changed() day.Range {
 }
 
 // OpenDays returns the days that a job could still read. A change to all of them must name a day, so if there is none it returns the next.
-func (d *Dataset) OpenDays() day.Range {
+func (d *dayIndex) OpenDays() day.Range {
 	if days := d.UnretiredDays(); days.Len() > 0 {
 		return days
 	}
@@ -33,7 +33,7 @@ func (d *Dataset) OpenDays() day.Range {
 }
 
 // Stored is Loaded, after day.Undated if a table of patients has been loaded.
-func (d *Dataset) Stored() []apitypes.Span {
+func (d *dayIndex) Stored() []apitypes.Span {
 	if slices.ContainsFunc(d.feeds, (*feed).isUndated) {
 		return append([]apitypes.Span{{From: day.Undated, To: day.Undated}}, d.Loaded()...)
 	}
@@ -41,7 +41,7 @@ func (d *Dataset) Stored() []apitypes.Span {
 }
 
 // HasPatients reports whether a table is one of patients that has been loaded.
-func (d *Dataset) HasPatients(table int) bool {
+func (d *dayIndex) HasPatients(table int) bool {
 	return slices.ContainsFunc(d.feeds, func(f *feed) bool { return f.table == table && f.isUndated() })
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"ration/internal/budget"
@@ -99,8 +100,20 @@ func (u *User) holds(stored *catalogpb.Token) bool {
 	return slices.Contains(u.Tokens, decodeToken(stored))
 }
 
+// access has the users of a View, and the ways by which they prove who they are.
+type access struct {
+	Analysts int // users who have the analyst role and a token
+	// Provider is nil while single sign-on is off.
+	Provider *Provider
+
+	users       []*User
+	userIndex   *sync.Map         // from a name or a tokenHash to an indexEntry
+	lastIndexed uint64            // the version that last added to userIndex; later keys are those of later Views
+	clientIDs   map[string]string // the last that each issuer had, even if sign-on is off
+}
+
 // replacedAllWith reports whether the issue of a token was the user's last revocation, and nothing has been issued since.
-func (v *View) replacedAllWith(user *User, stored *catalogpb.Token) bool {
+func (v *access) replacedAllWith(user *User, stored *catalogpb.Token) bool {
 	issued, found := v.userIndex.Load(decodeToken(stored).hash)
 	return found && issued.(indexEntry).since == user.RevokedAt && len(user.Tokens) == 1
 }
@@ -129,11 +142,11 @@ func decodeToken(stored *catalogpb.Token) Token {
 }
 
 // Authenticate returns the user whose token this is.
-func (v *View) Authenticate(token string, now time.Time) (*User, error) {
+func (v *access) Authenticate(token string, now time.Time) (*User, error) {
 	return v.authenticate(sha256.Sum256([]byte(token)), now)
 }
 
-func (v *View) authenticate(hash tokenHash, now time.Time) (*User, error) {
+func (v *access) authenticate(hash tokenHash, now time.Time) (*User, error) {
 	user := v.indexed(hash)
 	if user == nil {
 		return nil, ErrUnknownToken
@@ -168,10 +181,12 @@ func (u *User) Expiry() error {
 }
 
 // OwnerOf returns the user who was issued a token, even one that is no longer valid, or nil.
-func (v *View) OwnerOf(token string) *User { return v.indexed(tokenHash(sha256.Sum256([]byte(token)))) }
+func (v *access) OwnerOf(token string) *User {
+	return v.indexed(tokenHash(sha256.Sum256([]byte(token))))
+}
 
 // IsActiveAnalyst reports whether a user counts in Analysts.
-func (v *View) IsActiveAnalyst(id uint32) bool {
+func (v *access) IsActiveAnalyst(id uint32) bool {
 	user := v.User(id)
 	return user != nil && user.activeAnalysts() > 0
 }
@@ -180,7 +195,7 @@ func (v *View) IsActiveAnalyst(id uint32) bool {
 var Buyer = &User{ID: uint32(budget.Buyer), Name: budget.BuyerName}
 
 // User returns the user with this ID, or nil.
-func (v *View) User(id uint32) *User {
+func (v *access) User(id uint32) *User {
 	if id == Buyer.ID {
 		return Buyer
 	}
@@ -191,10 +206,10 @@ func (v *View) User(id uint32) *User {
 }
 
 // UserNamed returns the user with this name, or nil.
-func (v *View) UserNamed(name string) *User { return v.indexed(name) }
+func (v *access) UserNamed(name string) *User { return v.indexed(name) }
 
 // Users returns every user, in order of ID.
-func (v *View) Users() []*User { return slices.Clip(v.users) }
+func (v *access) Users() []*User { return slices.Clip(v.users) }
 
 // indexEntry has the version that added it, since Views share their index. One that
 // saw a later View's token, and not among its user's, would take it for revoked.
@@ -203,13 +218,14 @@ type indexEntry struct {
 	since uint64
 }
 
-func (v *View) index(nameOrHash any, user *User) {
+func (v *draft) index(nameOrHash any, user *User) {
 	v.userIndex.Store(nameOrHash, indexEntry{user.ID, v.Version})
+	v.lastIndexed = v.Version
 }
 
-func (v *View) indexed(nameOrHash any) *User {
+func (v *access) indexed(nameOrHash any) *User {
 	entry, found := v.userIndex.Load(nameOrHash)
-	if !found || entry.(indexEntry).since > v.Version {
+	if !found || entry.(indexEntry).since > v.lastIndexed {
 		return nil
 	}
 	return v.User(entry.(indexEntry).user)

@@ -96,7 +96,7 @@ func DeclineVault(ctx context.Context, c *Catalog, actor string) error {
 	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)
 }
 
-func (v *View) declineVault() error {
+func (v *draft) declineVault() error {
 	v.DeclinesVault = true
 	return v.CheckAttach()
 }
@@ -119,7 +119,7 @@ func (c *Catalog) SetAllowance(ctx context.Context, actor string, allowance Allo
 	return c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: allowance.encode()}})
 }
 
-func (v *View) attachVault(change *catalogpb.AttachVault, proposedBy Release) error {
+func (v *draft) attachVault(change *catalogpb.AttachVault, proposedBy Release) error {
 	if err := v.CheckAttach(); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (c *Catalog) DropOldDefault(ctx context.Context, view *View) error {
 	return err
 }
 
-func (v *View) setAllowance(change *catalogpb.Allowance) error {
+func (v *draft) setAllowance(change *catalogpb.Allowance) error {
 	switch {
 	case v.Vault == nil:
 		return ErrNoVault
@@ -153,7 +153,7 @@ func (v *View) setAllowance(change *catalogpb.Allowance) error {
 }
 
 // alterVault replaces the Vault, if there is one, with an altered copy.
-func (v *View) alterVault(alter func(*Vault)) {
+func (v *draft) alterVault(alter func(*Vault)) {
 	if v.Vault != nil {
 		v.Vault = new(*v.Vault)
 		alter(v.Vault)
@@ -175,7 +175,7 @@ func (c *Catalog) commitBackfill(ctx context.Context, actor string, ended uint64
 	return err
 }
 
-func (v *View) noteBackfill(change *catalogpb.Backfill) {
+func (v *draft) noteBackfill(change *catalogpb.Backfill) {
 	v.alterVault(func(vault *Vault) {
 		switch change.Ended {
 		case 0:

@@ -25,7 +25,7 @@ func (c *Catalog) EditVaultKeys(ctx context.Context, edit func(*View) (*vault.Ri
 	})
 }
 
-func (v *View) setVaultKeys(change *catalogpb.SetVaultKeys) error {
+func (v *draft) setVaultKeys(change *catalogpb.SetVaultKeys) error {
 	if change.BaseVersion < max(v.lastRemoval, v.VaultKeysSet) {
 		return errNodesChanged
 	}

@@ -29,14 +29,11 @@ import (
 // because only the newest View of a line is ever extended, and only after the
 // change has passed every check.
 type View struct {
-	Version   uint64
-	Shards    int
-	Replicas  int
-	Analysts  int    // users who have the analyst role and a token
-	Nodes     []Node // in order of ID, removed ones too
-	Placement map[replica.GroupID][]transport.NodeID
-	// Arranged is the version at which Nodes or Placement last changed.
-	Arranged uint64
+	Version uint64
+	Members
+	access
+	datasetList
+
 	// Restored is the version at which a group last began a new epoch.
 	Restored uint64
 	// WindsDown is true once the catalog has been restarted without a vault.
@@ -60,17 +57,11 @@ type View struct {
 	VaultKeys vault.Ring
 	// VaultKeysSet is the version at which VaultKeys last changed, and vaultKeyMade the one at which they last gained a key.
 	VaultKeysSet, vaultKeyMade uint64
-	// Provider is nil while single sign-on is off.
-	Provider *Provider
 
 	// A load and a removal each rest on copies that were counted before it was proposed.
 	lastLoad, lastRemoval uint64
 
-	users     []*User
-	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
-	datasets  []*Dataset
 	rotations []rotation
-	clientIDs map[string]string                  // the last that each issuer had, even if sign-on is off
 	epochs    map[replica.GroupID]shipping.Epoch // of the groups that were restored
 	renewals  map[transport.NodeID][]*catalogpb.RenewCertificate
 }
@@ -83,10 +74,13 @@ var (
 	userName020 = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
 )
 
+// A draft is the View that follows another by one entry, while Apply makes it. Only a draft has methods that change it.
+type draft struct{ View }
+
 // Apply returns the View that follows v by one change, or the refusal. It is a
 // pure function of the entries so far, since every replica must agree on it.
 func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
-	next := *v
+	next := draft{*v}
 	next.Version++
 	release := max(Release020, Release(entry.Release))
 	var err error
@@ -171,10 +165,10 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		return nil, err
 	}
 	next.noteOrder(entry)
-	return &next, nil
+	return &next.View, nil
 }
 
-func (v *View) found(change *catalogpb.Found, release Release) error {
+func (v *draft) found(change *catalogpb.Found, release Release) error {
 	if v.Version != 1 {
 		return refuse(CodeInvalid, "the cluster is already founded")
 	}
@@ -191,7 +185,7 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 	return v.addUser(change.Admin, release)
 }
 
-func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
+func (v *draft) addUser(change *catalogpb.AddUser, release Release) error {
 	roles, form := Roles(change.Roles), userName
 	if release == Release020 {
 		form = userName020
@@ -217,7 +211,7 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 }
 
 // appendUser gives a new user the next ID.
-func (v *View) appendUser(user *User, token *catalogpb.Token) {
+func (v *draft) appendUser(user *User, token *catalogpb.Token) {
 	user.ID = uint32(len(v.users) + 1)
 	v.users = append(v.users, user)
 	v.index(user.Name, user)
@@ -228,7 +222,7 @@ func (v *View) appendUser(user *User, token *catalogpb.Token) {
 	v.Analysts += user.activeAnalysts()
 }
 
-func (v *View) addToken(change *catalogpb.AddToken, release Release) error {
+func (v *draft) addToken(change *catalogpb.AddToken, release Release) error {
 	user := v.UserNamed(change.User)
 	if user == nil {
 		return unknownUser(change.User)
@@ -252,7 +246,7 @@ func (v *View) addToken(change *catalogpb.AddToken, release Release) error {
 	return nil
 }
 
-func (v *View) revokeTokens(change *catalogpb.RevokeTokens, release Release) error {
+func (v *draft) revokeTokens(change *catalogpb.RevokeTokens, release Release) error {
 	user := v.UserNamed(change.User)
 	if user == nil {
 		return unknownUser(change.User)
@@ -269,7 +263,7 @@ func (v *View) revokeTokens(change *catalogpb.RevokeTokens, release Release) err
 
 // hasLastLastingToken reports whether a user is the only operator with a token that never
 // expires. Without one, time alone could leave nobody who may issue another.
-func (v *View) hasLastLastingToken(user *User) bool {
+func (v *access) hasLastLastingToken(user *User) bool {
 	lasts := func(u *User) bool { return u.isLocalOperator() && slices.ContainsFunc(u.Tokens, Token.isLasting) }
 	return lasts(user) && !slices.ContainsFunc(v.users, func(other *User) bool { return other != user && lasts(other) })
 }
@@ -279,7 +273,7 @@ func errLastLastingToken(user *User) error {
 		"everybody out: first give another operator such a token, or replace this one with another that never expires", user.Name)
 }
 
-func (v *View) setTokens(user *User, tokens []Token, revokedAt uint64) {
+func (v *draft) setTokens(user *User, tokens []Token, revokedAt uint64) {
 	altered := *user
 	altered.Tokens, altered.RevokedAt = tokens, revokedAt
 	v.users = slices.Clone(v.users)
@@ -299,8 +293,9 @@ func unknownUser(name string) error {
 	return refuse(CodeUnknownUser, "there is no user named %q", name)
 }
 
-func (v *View) createDataset(change *catalogpb.CreateDataset) error {
-	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Dataset), HashKey: change.HashKey, Created: v.Version, schemaJSON: change.SchemaJson}
+func (v *draft) createDataset(change *catalogpb.CreateDataset) error {
+	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), HashKey: change.HashKey, Created: v.Version}
+	dataset.Schema, dataset.schemaJSON = new(schema.Dataset), change.SchemaJson
 	if err := json.Unmarshal(change.SchemaJson, dataset.Schema); err != nil {
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
@@ -320,7 +315,7 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 }
 
 // alterDataset replaces a dataset with an altered copy.
-func (v *View) alterDataset(name string, alter func(*Dataset) error) error {
+func (v *draft) alterDataset(name string, alter func(*Dataset) error) error {
 	dataset := v.Dataset(name)
 	if dataset == nil {
 		return unknownDataset(name)

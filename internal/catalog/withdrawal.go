@@ -28,10 +28,10 @@ func (d *Dataset) noteWithdrawal(load Load) {
 func (l *Load) Retires() bool { return l.Kind == bucket.Retire }
 
 // IsRetired reports whether a day can never be read or loaded again.
-func (d *Dataset) IsRetired(of day.Day) bool { return d.Retired != nil && of <= *d.Retired }
+func (d *dayIndex) IsRetired(of day.Day) bool { return d.Retired != nil && of <= *d.Retired }
 
 // UnretiredDays is LoadedDays without the retired ones.
-func (d *Dataset) UnretiredDays() day.Range {
+func (d *dayIndex) UnretiredDays() day.Range {
 	days := d.LoadedDays()
 	if d.Retired != nil {
 		days.First = *d.Retired + 1
@@ -97,7 +97,7 @@ func (d *Dataset) EmptiedDays(days day.Range) (emptied []day.Range) {
 func (d *Dataset) HasErasedSince(version uint64) bool { return d.erased > version }
 
 // RevisionsUpTo returns each schema that the dataset has had by a version, the newest first.
-func (d *Dataset) RevisionsUpTo(version uint64) (revisions []*schema.Dataset) {
+func (d *schemaHistory) RevisionsUpTo(version uint64) (revisions []*schema.Dataset) {
 	if d.Revision <= version {
 		revisions = append(revisions, d.Schema)
 	}

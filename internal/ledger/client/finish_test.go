@@ -19,7 +19,7 @@ type homeHost struct {
 }
 
 func (homeHost) Reachable(int) bool  { return true }
-func (homeHost) View() *catalog.View { return &catalog.View{Shards: 1} }
+func (homeHost) View() *catalog.View { return &catalog.View{Members: catalog.Members{Shards: 1}} }
 
 func (h homeHost) SendShard(_ int, bundle []byte) {
 	for _, request := range pb.Decode[pb.Message](pb.Decode[relay.Bundle](bundle).Messages[0].Payload).Requests {

@@ -45,7 +45,7 @@ func TestALeaderDecidesNothingOnAnOlderCatalogThanItsNodeHasHad(t *testing.T) {
 }
 
 func TestDrainingNodesAreGivenJobsOnlyIfNoOtherIsUp(t *testing.T) {
-	view := &catalog.View{Nodes: []catalog.Node{{ID: 1, State: catalog.Draining}, {ID: 2, State: catalog.Active}}}
+	view := &catalog.View{Members: catalog.Members{Nodes: []catalog.Node{{ID: 1, State: catalog.Draining}, {ID: 2, State: catalog.Active}}}}
 	if got := workers(view, func(uint32) bool { return true }); !slices.Equal(got, []uint32{2}) {
 		t.Errorf("with both up, jobs go to %v", got)
 	}

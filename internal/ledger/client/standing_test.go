@@ -15,7 +15,7 @@ type twoHomes struct {
 	records [2]*pb.Record
 }
 
-func (*twoHomes) View() *catalog.View { return &catalog.View{Shards: 2} }
+func (*twoHomes) View() *catalog.View { return &catalog.View{Members: catalog.Members{Shards: 2}} }
 
 func (h *twoHomes) SendShard(shard int, bundle []byte) {
 	for _, request := range pb.Decode[pb.Message](pb.Decode[relay.Bundle](bundle).Messages[0].Payload).Requests {

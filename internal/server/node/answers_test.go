@@ -10,7 +10,7 @@ import (
 )
 
 func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
-	view := &catalog.View{Replicas: 3, Arranged: 5, Nodes: []catalog.Node{{ID: 1}, {ID: 2, State: catalog.Draining}}}
+	view := &catalog.View{Members: catalog.Members{Replicas: 3, Arranged: 5, Nodes: []catalog.Node{{ID: 1}, {ID: 2, State: catalog.Draining}}}}
 	settled := answersReport{Version: 5}
 	for want, states := range map[string][2]answersReport{
 		"":                                 {settled, settled},
@@ -28,7 +28,7 @@ func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
 }
 
 func TestARefillForOtherAnswersDoesNotMakeTheseLost(t *testing.T) {
-	view := &catalog.View{Vault: new(catalog.Vault), Nodes: []catalog.Node{{ID: 1}}}
+	view := &catalog.View{Vault: new(catalog.Vault), Members: catalog.Members{Nodes: []catalog.Node{{ID: 1}}}}
 	sought, later := answerstore.Missing{Count: 64, First: 1, Last: 64}, answerstore.Missing{Count: 3, First: 65, Last: 67}
 	reports := []report{{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{RefilledForLoss: sought.Loss()}}}
 	for missing, want := range map[answerstore.Missing]bool{sought: false, later: true} {

@@ -11,7 +11,7 @@ import (
 
 // The shard was on nodes 4 to 6. They are lost, so it is wanted on nodes that never had it.
 func TestAShardIsNotFrozenWhileSilentNodesMayHaveItsMajority(t *testing.T) {
-	view := &catalog.View{Version: 9, Shards: 1, Replicas: 3, Placement: replica.Placement{1: {1, 2, 3}}}
+	view := &catalog.View{Version: 9, Members: catalog.Members{Shards: 1, Replicas: 3, Placement: replica.Placement{1: {1, 2, 3}}}}
 	for id := range transport.NodeID(6) {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: id + 1})
 	}
@@ -27,7 +27,7 @@ func TestAShardIsNotFrozenWhileSilentNodesMayHaveItsMajority(t *testing.T) {
 }
 
 func TestAShardThatNoNodeReportsMayBeOnAnyNode(t *testing.T) {
-	view := &catalog.View{Version: 9, Shards: 1, Replicas: 3, Placement: replica.Placement{0: {1}, 1: {1, 2, 3}}}
+	view := &catalog.View{Version: 9, Members: catalog.Members{Shards: 1, Replicas: 3, Placement: replica.Placement{0: {1}, 1: {1, 2, 3}}}}
 	reports := make([]report, 6)
 	for id := range transport.NodeID(6) {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: id + 1})

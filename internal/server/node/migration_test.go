@@ -10,7 +10,7 @@ import (
 func TestALostNodeThatHoldsUpAnUpgradeIsAProblem(t *testing.T) {
 	upgraded := report{Node: apitypes.NodeStatus{Up: true, Release: uint32(catalog.ThisRelease)}}
 	for release, want := range map[catalog.Release]int{catalog.Release030: 1, catalog.Release040: 1, catalog.ThisRelease: 0} {
-		view := &catalog.View{Release: release, Nodes: []catalog.Node{{ID: 1, State: catalog.Active}, {ID: 2, State: catalog.Lost}}}
+		view := &catalog.View{Release: release, Members: catalog.Members{Nodes: []catalog.Node{{ID: 1, State: catalog.Active}, {ID: 2, State: catalog.Lost}}}}
 		if got := checkMigrations(view, []report{upgraded, {}}).texts(); len(got) != want {
 			t.Errorf("under release %d, got %q", release, got)
 		}

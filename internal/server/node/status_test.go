@@ -15,11 +15,13 @@ import (
 )
 
 func TestSummarize(t *testing.T) {
-	view := &catalog.View{
-		Version: 1, Shards: 1, Replicas: 2, Arranged: 7,
+	view := &catalog.View{Version: 1, Members: catalog.Members{
+		Shards:    1,
+		Replicas:  2,
+		Arranged:  7,
 		Nodes:     []catalog.Node{{ID: 1}, {ID: 2}, {ID: 3, State: catalog.Draining}},
 		Placement: replica.Placement{0: {1, 2}, 1: {2, 1}},
-	}
+	}}
 	for want, alter := range map[string]func(r []report){
 		"": func(r []report) {
 			r[0].Outpaced = true
@@ -59,7 +61,7 @@ func TestSummarize(t *testing.T) {
 }
 
 func TestAMovedNodeCountsOnItsNewMachine(t *testing.T) {
-	view := &catalog.View{Replicas: 3, Nodes: []catalog.Node{{ID: 1, PeerAddress: "a:1"}, {ID: 2, PeerAddress: "b:1"}, {ID: 3, PeerAddress: "c:1"}}}
+	view := &catalog.View{Members: catalog.Members{Replicas: 3, Nodes: []catalog.Node{{ID: 1, PeerAddress: "a:1"}, {ID: 2, PeerAddress: "b:1"}, {ID: 3, PeerAddress: "c:1"}}}}
 	for moved, want := range map[string]int{"a:2": 0, "d:1": 1} {
 		addresses := view.Peers()
 		addresses[3] = moved
@@ -71,13 +73,13 @@ func TestAMovedNodeCountsOnItsNewMachine(t *testing.T) {
 
 func TestOneProblemOfANodeHidesNoOther(t *testing.T) {
 	r := report{Node: apitypes.NodeStatus{Up: true, Slow: true}, AwaitsMerge: true, Scrubbing: true}
-	if found := checkNode(&catalog.View{Arranged: 1}, catalog.Node{ID: 1}, r); len(found) != 4 {
+	if found := checkNode(&catalog.View{Members: catalog.Members{Arranged: 1}}, catalog.Node{ID: 1}, r); len(found) != 4 {
 		t.Errorf("got only %q", found.texts())
 	}
 }
 
 func TestAWaitOverlooksOnlyLaterWork(t *testing.T) {
-	view, wait := &catalog.View{Version: 30, Arranged: 5}, apitypes.HealthWait{SinceVersion: 20, Waited: time.Minute}
+	view, wait := &catalog.View{Version: 30, Members: catalog.Members{Arranged: 5}}, apitypes.HealthWait{SinceVersion: 20, Waited: time.Minute}
 	behind := func(whole uint64, age time.Duration) report {
 		return report{Node: apitypes.NodeStatus{BlocksMissing: 1}, RowsWhole: whole, Answers: answersReport{Surplus: 1, SurplusAge: age}}
 	}
@@ -132,7 +134,7 @@ func TestABootedNodeAdvisesARestoreOnlyIfNoMemberHasTheVaultsEntries(t *testing.
 }
 
 func TestAZoneCanBeSparedOnlyIfThePresentVotersCanSpareIt(t *testing.T) {
-	view := &catalog.View{Replicas: 3, Placement: replica.Placement{0: {1, 2, 4}}}
+	view := &catalog.View{Members: catalog.Members{Replicas: 3, Placement: replica.Placement{0: {1, 2, 4}}}}
 	for i, zone := range "abcc" {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: replica.NodeID(i + 1), Zone: string(zone)})
 	}

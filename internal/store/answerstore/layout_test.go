@@ -10,7 +10,7 @@ import (
 )
 
 func viewOf(nodes, zones, replicas int) *catalog.View {
-	view := &catalog.View{Replicas: replicas}
+	view := &catalog.View{Members: catalog.Members{Replicas: replicas}}
 	for i := range nodes {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: fmt.Sprint(i % zones)})
 	}

@@ -43,7 +43,7 @@ func TestWhatANodeHoldsFallsWithTheNodes(t *testing.T) {
 		{nodes: 12, replicas: 3, buckets: 20, class: 2, groups: 20, mostBuckets: 5},
 		{nodes: 24, replicas: 3, buckets: 20, class: 2, groups: 20, mostBuckets: 3},
 	} {
-		view, dataset := &catalog.View{Replicas: test.replicas}, datasetOfSize(test.buckets, test.class)
+		view, dataset := &catalog.View{Members: catalog.Members{Replicas: test.replicas}}, datasetOfSize(test.buckets, test.class)
 		for i := range test.nodes {
 			view.Nodes = append(view.Nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: fmt.Sprint(i % test.replicas)})
 		}
@@ -69,7 +69,7 @@ func TestWhatANodeHoldsFallsWithTheNodes(t *testing.T) {
 func TestALostNodesGroupsAreSharedEvenlyInItsZone(t *testing.T) {
 	for _, test := range []struct{ nodes, zones, replicas, groups int }{{4, 1, 3, 20}, {6, 3, 3, 20}, {9, 3, 5, 20}, {12, 3, 3, 160}, {200, 3, 5, 40}} {
 		for lost := range min(test.nodes, 6) {
-			view, held := &catalog.View{Replicas: test.replicas}, map[string][]int{}
+			view, held := &catalog.View{Members: catalog.Members{Replicas: test.replicas}}, map[string][]int{}
 			for i := range test.nodes {
 				view.Nodes = append(view.Nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: fmt.Sprint(i % test.zones)})
 			}
