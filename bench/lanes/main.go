@@ -180,9 +180,7 @@ func (b *bucket) answer(m *circuit.Machine, j job) (*scan.Partial, cost) {
 	checked := must(lanes.Check(health.Tables, j.program, b.layout, b.tallest, lanes.Quote{Gates: math.MaxInt64, ScratchBytes: 1 << 30}))
 	compiled, ready := must(checked.Compile(b.shape)), threadTime()
 	var totals circuit.Totals
-	for _, s := range b.slabs {
-		must(0, compiled.Run(m, s, &totals))
-	}
+	must(0, compiled.Run(m, b.slabs, &totals))
 	partial := checked.Result().NewPartial()
 	compiled.Finish(&totals, partial)
 	return partial, cost{compile: ready - start, run: threadTime() - ready, Quote: compiled.Quote}

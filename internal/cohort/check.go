@@ -72,16 +72,16 @@ func check(tables []*schema.Schema, given *Program, single bool) (*Checked, erro
 		return nil, err
 	}
 	c := &compiler{tables: tables, steps: map[*Node]*step{}, single: single}
-	var tests criteria
-	if p.Root = tests.take(tables, p.Root); countsOnlyPatients(p) {
+	var required, exclusions []*Node
+	if p.Root, required, exclusions = TakeCriteria(tables, p.Root); p.CountsOnlyPatients() {
 		p.Root = withoutRepeats(p.Root, map[*Node]*Node{})
 	}
 	out, err := c.output(p)
 	if err != nil {
 		return nil, err
 	}
-	excluded, rootNeeds := each(tests.excluded, c.readingOfRows), out.rows.needs
-	for _, read := range tests.required {
+	excluded, rootNeeds := each(exclusions, c.readingOfRows), out.rows.needs
+	for _, read := range required {
 		rootNeeds = bothNeeds(rootNeeds, [][]*Reading{{c.readingOfRows(read)}})
 	}
 	needs := c.needs(p.Anchors, rootNeeds)

@@ -16,6 +16,14 @@ type criteria struct {
 	excluded []*Node // and in which they must have none
 }
 
+// TakeCriteria returns a root without its tests of whole patients, and those tests as Reads of no columns. A patient yields
+// the new root's rows only if they have a row in each required Read, and none in an excluded one.
+func TakeCriteria(tables []*schema.Schema, root *Node) (rest *Node, required, excluded []*Node) {
+	var all criteria
+	rest = all.take(tables, root)
+	return rest, all.required, all.excluded
+}
+
 // take returns a node without the criteria that lie on the way to its first Read. An operator
 // on that way yields nothing for a patient unless its first input does, so a criterion may as well come last.
 func (all *criteria) take(tables []*schema.Schema, n *Node) *Node {
@@ -59,8 +67,8 @@ func withFirstInput(n, input *Node) *Node {
 	return &changed
 }
 
-// countsOnlyPatients reports whether a program's result stays the same if a row of its root is repeated.
-func countsOnlyPatients(p *Program) bool {
+// CountsOnlyPatients reports whether a program's result stays the same if a row of its root is repeated.
+func (p *Program) CountsOnlyPatients() bool {
 	return p.Limits == Limits{} && !slices.ContainsFunc(p.Scan.Measures, func(m scan.Measure) bool { return m.Kind != scan.Distinct })
 }
 

@@ -18,16 +18,13 @@ func (m *match) aggregates(list []cohort.Aggregate) []integer.Int {
 	results, both := make([]integer.Int, len(list)), slices.Concat(m.left.columns, m.right.columns)
 	var paired []int
 	for i, a := range list {
-		ok := m.separable && !readsBelow(a.Value, len(m.left.columns))
-		if ok {
-			results[i], ok = m.aggregate(a.Function, m.value(a.Value, both))
-		}
-		if !ok {
+		var ok bool
+		if results[i], ok = m.separately(a.Function, a.Value, both); !ok {
 			paired = append(paired, i)
 		}
 	}
 	if len(paired) > 0 {
-		for i, x := range m.everyPair(each(paired, func(i int) cohort.Aggregate { return list[i] })) {
+		for i, x := range m.ofPairs(each(paired, func(i int) cohort.Aggregate { return list[i] })) {
 			results[paired[i]] = x
 		}
 	}
@@ -37,12 +34,55 @@ func (m *match) aggregates(list []cohort.Aggregate) []integer.Int {
 	return results
 }
 
-// readsBelow reports whether an expression reads any of so many first columns.
-func readsBelow(e *cohort.Expr, columns int) bool {
-	if e == nil || e.Kind == cohort.Field {
-		return e != nil && e.Value < int64(columns)
+// separately computes an aggregate without trying any pair, or reports false. The least of x + y is x plus the least of y.
+func (m *match) separately(f cohort.Function, e *cohort.Expr, both []integer.Int) (x integer.Int, ok bool) {
+	width := len(m.left.columns)
+	switch {
+	case !m.separable:
+		return x, false
+	case !readsLeft(e, width):
+		return m.aggregate(f, m.value(e, both))
+	case f != cohort.Min && f != cohort.Max || e.Kind != cohort.Add && e.Kind != cohort.Subtract:
+		return x, false
+	case !readsRight(e.Args[1], width):
+		if x, ok = m.separately(f, e.Args[0], both); ok {
+			x = m.Apply(e.Kind, x, m.Eval(e.Args[1], both))
+		}
+	case !readsRight(e.Args[0], width):
+		if e.Kind == cohort.Subtract {
+			f = cohort.Min + cohort.Max - f
+		}
+		if x, ok = m.separately(f, e.Args[1], both); ok {
+			x = m.Apply(e.Kind, m.Eval(e.Args[0], both), x)
+		}
 	}
-	return slices.ContainsFunc(e.Args, func(arg *cohort.Expr) bool { return readsBelow(arg, columns) })
+	return x, ok
+}
+
+// ofPairs tests each left row with a few neighbours if its matches must be among those, and otherwise with every right row.
+func (m *match) ofPairs(list []cohort.Aggregate) []integer.Int {
+	fan, _ := m.fan()
+	if fan > mostSteps || fan > 1 && slices.ContainsFunc(list, func(a cohort.Aggregate) bool { return a.Function == cohort.CountDistinct }) {
+		return m.everyPair(list)
+	}
+	p, near := m.probeForNeighbours()
+	if !near {
+		return m.everyPair(list)
+	}
+	candidates, terms := m.neighbours(p, p.back), make([][]term, len(list))
+	for round := range fan {
+		isRow, right := unpacked(candidates.Slice(round*m.left.height(), (round+1)*m.left.height()), m.right)
+		both := slices.Concat(m.left.columns, right)
+		matches := m.b.And(isRow, m.Test(m.test, both))
+		for i, a := range list {
+			terms[i] = append(terms[i], term{matches, m.Eval(a.Value, both)})
+		}
+	}
+	results := make([]integer.Int, len(list))
+	for i, a := range list {
+		results[i] = m.combine(a.Function, terms[i]...)
+	}
+	return results
 }
 
 // everyPair is the general method: for each left slot, a fold of the right rows. It takes no memory for the pairs.
@@ -63,10 +103,9 @@ func (m *match) everyPair(list []cohort.Aggregate) []integer.Int {
 		return fold(m.left.columns)
 	case len(list) == 1 && list[0] == cohort.Aggregate{Function: cohort.Exists} && m.right.height() < m.left.height():
 		// Fewer and longer rounds take less time.
-		over := circuit.Join(m.right.mask, pack(isFixed, m.right.columns...))
-		return []integer.Int{integer.FromBit(m.b.Fold(over, circuit.No.Broadcast(m.left.height()), func(found, row circuit.Value) circuit.Value {
-			both := slices.Concat(m.left.columns, unpack(row.Bits(1, row.Width()), isFixed, m.right.columns...))
-			return m.b.Gate(circuit.A|circuit.B&circuit.C, found, row.Bit(0), m.Test(m.test, both))
+		return []integer.Int{integer.FromBit(m.b.Fold(packed(m.right), circuit.No.Broadcast(m.left.height()), func(found, row circuit.Value) circuit.Value {
+			isRow, right := unpacked(row, m.right)
+			return m.b.Gate(circuit.A|circuit.B&circuit.C, found, isRow, m.Test(m.test, slices.Concat(m.left.columns, right)))
 		}))}
 	}
 	return m.forEach(pack(isFixed, m.left.columns...).Broadcast(m.left.height()), func(row circuit.Value) []integer.Int {

@@ -31,12 +31,18 @@ func (p *plan) circuit(heights []int, mostBytes int64) (*circuit.Circuit, error)
 		plan: p, Calculator: integer.New(b, &p.shared), b: b, heights: heights,
 		mostVectors: int(min(mostBytes/circuit.VectorBytes, mostSlots)), relations: make(map[*cohort.Node]relation, len(p.nodes)),
 	}
-	for _, n := range p.nodes {
+	for _, n := range p.nodes[:len(p.nodes)-len(p.streamed)] {
 		if c.relations[n] = c.relation(n); c.failure() != nil {
 			return nil, c.failure()
 		}
 	}
-	if c.addUp(c.relations[p.nodes[len(p.nodes)-1]]); c.failure() != nil {
+	counted := c.counted()
+	if len(p.streamed) == 0 {
+		c.addUp(c.where(c.relations[p.nodes[len(p.nodes)-1]], counted))
+	} else {
+		c.addUpPairs(counted)
+	}
+	if c.failure() != nil {
 		return nil, c.failure()
 	}
 	return b.Build(), nil
@@ -92,16 +98,32 @@ func (c *compiler) relation(n *cohort.Node) relation {
 	}
 }
 
-// addUp leaves out the patients who have no row in any anchor, and adds the others' rows to the totals.
-func (c *compiler) addUp(root relation) {
-	anchored := circuit.No
-	for _, anchor := range c.anchors {
-		read, done := c.relations[anchor]
-		if !done {
-			read = c.read(anchor)
+// counted marks the patients who meet the criteria, and have a row in some anchor. Nobody else has paid for the job.
+func (c *compiler) counted() circuit.Value {
+	hasRow := func(n *cohort.Node) circuit.Value {
+		if _, done := c.relations[n]; !done {
+			c.relations[n] = c.read(n)
 		}
-		anchored = c.b.Or(anchored, c.b.Any(read.mask))
+		return c.b.Any(c.relations[n].mask)
 	}
+	anchored, required := c.b.Or(circuit.No, each(c.anchors, hasRow)...), each(c.required, hasRow)
+	return c.b.AndNot(c.b.And(anchored, required...), c.b.Or(circuit.No, each(c.excluded, hasRow)...))
+}
+
+// addUpPairs adds up the root's rows a part at a time, while the streamed join makes them.
+func (c *compiler) addUpPairs(counted circuit.Value) {
+	join := c.streamed[0]
+	c.match(join, c.relations[join.Inputs[0]], c.relations[join.Inputs[1]]).stream(join.Op == cohort.LeftJoin, func(part relation) {
+		for i, n := range c.streamed[1:] {
+			c.relations[c.streamed[i]] = part
+			part = c.relation(n)
+		}
+		c.addUp(c.where(part, counted))
+	})
+}
+
+// addUp adds some of the root's rows to the totals. Those must be all of them if the program limits or counts patients.
+func (c *compiler) addUp(root relation) {
 	if c.countsPatients && !slices.ContainsFunc(root.columns, varies) {
 		root.mask, root.most = c.b.Any(root.mask), 1
 	}
@@ -109,9 +131,8 @@ func (c *compiler) addUp(root relation) {
 		return
 	}
 	c.total.Add(c.Calculator, total.Rows{
-		Mask: c.b.And(root.mask, c.b.And(root.whole, anchored)), Columns: root.columns, Most: root.most,
+		Mask: c.rowsOf(root), Columns: root.columns, Most: root.most,
 		Ascending: func(e *cohort.Expr) bool { return c.ascentOf(c.value(e, root.columns)) != nil },
-		Ties:      func(e *cohort.Expr) int { return cmp.Or(c.ascentOf(c.value(e, root.columns)), &ascent{}).ties },
 		Alike:     func(list ...*cohort.Expr) int { return root.alike(c.values(list, root.columns)...) },
 	})
 }

@@ -47,7 +47,7 @@ type compiledTier struct {
 // It returns cohort.ErrTooLarge if one slab of the tallest class would cost more than most. Those heights are public,
 // so a refusal tells nothing of any bucket. Check reads no row, and the program may change afterwards.
 func Check(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, tallest []int, most Quote) (*Checked, error) {
-	planned, err := newPlan(tables, p, layout)
+	planned, err := newPlan(tables, p, layout, cheapestMethods)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (p *plan) check(tallest []int, most Quote) (*Checked, error) {
 }
 
 // Result returns the scan whose partials hold the program's results, as cohort.Checked.Result does.
-func (c *Checked) Result() *scan.Checked { return c.plan.total.Result() }
+func (c *Checked) Result() *scan.Checked { return c.plan.result }
 
 // Compile makes a circuit for each tier of a shape, none of which may be taller than the heights that were checked.
 func (c *Checked) Compile(tiers shape.Shape) (*Job, error) {
@@ -99,13 +99,22 @@ func (j *Job) circuitFor(heights []int) *circuit.Circuit {
 	return nil
 }
 
-// Run adds one slab's patients to some totals. The slab must have the job's layout, and the heights of one of its tiers.
-func (j *Job) Run(m *circuit.Machine, s slab.Slab, totals *circuit.Totals) error {
-	compiled := j.circuitFor(s.Heights)
-	if compiled == nil {
-		return errors.New("run program: a slab is not of the shape that the job was compiled for")
+// Run adds the patients of some slabs to some totals. Each must have the job's layout, and the heights of one of its tiers.
+// Cores may share a job's slabs, each with a Machine and Totals of its own.
+func (j *Job) Run(m *circuit.Machine, slabs []slab.Slab, totals *circuit.Totals) error {
+	for i, s := range slabs {
+		compiled := j.circuitFor(s.Heights)
+		if compiled == nil {
+			return errors.New("run program: a slab is not of the shape that the job was compiled for")
+		}
+		if i+1 < len(slabs) {
+			m.Expect(slabs[i+1].Planes)
+		}
+		if err := m.Run(compiled, s.Planes, totals); err != nil {
+			return err
+		}
 	}
-	return m.Run(compiled, s.Planes, totals)
+	return nil
 }
 
 // Finish adds the totals of some runs to a partial that came from Checked.Result.

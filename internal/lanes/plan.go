@@ -18,18 +18,20 @@ type plan struct {
 	layout *slab.Layout
 	// nodes has each node after its inputs, and the root last. None is a FullJoin, and an Expand has no input.
 	nodes []*cohort.Node
-	// reads has the Reads among those, and then the anchors.
-	reads   []*cohort.Node
-	anchors []*cohort.Node // at least one
+	// streamed has a join that need not hold its pairs, and then the nodes from it up to the root. It may be empty.
+	streamed []*cohort.Node
+	// A patient counts only with a row in some anchor, in each required Read, and in no excluded one.
+	anchors, required, excluded []*cohort.Node
 	// storedTables are those that are read, and that the layout has.
 	storedTables []int
-	// countsPatients says that the result stays the same if a row of the root is repeated.
-	countsPatients bool
-	hasLimits      bool
-	conditions     sync.Map // from a node to its *cohort.Condition, as the first circuit that needs it takes it apart
-	shared         integer.Shared
-	total          *total.Plan
-	methods        methods
+
+	countsPatients, hasLimits bool
+	total                     *total.Plan
+	result                    *scan.Checked
+
+	methods    methods
+	conditions sync.Map // from a node to its *cohort.Condition, as the first circuit that needs it takes it apart
+	shared     integer.Shared
 }
 
 // methods says how a circuit's methods are picked. Only tests and benchmarks change it.
@@ -41,21 +43,34 @@ const (
 	specialMethods          // any other wherever it is right, however few the slots are
 )
 
-func newPlan(tables []*schema.Schema, given *cohort.Program, layout *slab.Layout) (*plan, error) {
+func newPlan(tables []*schema.Schema, given *cohort.Program, layout *slab.Layout, how methods) (*plan, error) {
 	program, err := cohort.Normalized(tables, given)
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{
-		tables: tables, layout: layout, nodes: rewritten(program.Root).All(), anchors: program.Anchors,
-		hasLimits: program.Limits != cohort.Limits{},
+	result, err := program.Result()
+	if err != nil {
+		return nil, err
 	}
-	p.countsPatients = !p.hasLimits && !slices.ContainsFunc(program.Scan.Measures, func(m scan.Measure) bool { return m.Kind != scan.Distinct })
-	for _, n := range slices.Concat(p.nodes, program.Anchors) {
+	p := &plan{
+		tables: tables, layout: layout, anchors: program.Anchors, result: result, methods: how,
+		countsPatients: program.CountsOnlyPatients(), hasLimits: program.Limits != cohort.Limits{},
+	}
+	program.Root, p.required, p.excluded = cohort.TakeCriteria(tables, program.Root)
+	faster := how != generalMethods
+	if faster {
+		program = weighted(program)
+	}
+	root := rewritten(program.Root, faster)
+	p.nodes = root.All()
+	if faster && !p.hasLimits && !slices.ContainsFunc(program.Scan.Measures, func(m scan.Measure) bool { return m.Kind == scan.Distinct }) {
+		p.streamed = fromLastJoin(root)
+	}
+	for _, n := range slices.Concat(p.nodes, p.required, p.excluded, program.Anchors) {
 		if n.Op != cohort.Read {
 			continue
 		}
-		if p.reads = append(p.reads, n); len(program.Anchors) == 0 && !tables[n.Table].IsUndated() {
+		if len(program.Anchors) == 0 && !tables[n.Table].IsUndated() {
 			p.anchors = append(p.anchors, n)
 		}
 		if n.Table < len(layout.Tables) && !slices.Contains(p.storedTables, n.Table) {
@@ -67,6 +82,20 @@ func newPlan(tables []*schema.Schema, given *cohort.Program, layout *slab.Layout
 	}
 	p.total, err = total.New(program)
 	return p, err
+}
+
+// fromLastJoin returns a join and the nodes above it, if those take each of its rows by itself.
+func fromLastJoin(n *cohort.Node) []*cohort.Node {
+	switch n.Op {
+	case cohort.Join, cohort.LeftJoin:
+		return []*cohort.Node{n}
+	case cohort.Filter, cohort.Project:
+		if below := fromLastJoin(n.Inputs[0]); below != nil {
+			return append(below, n)
+		}
+	default:
+	}
+	return nil
 }
 
 func each[From, To any](items []From, convert func(From) To) []To {

@@ -13,11 +13,12 @@ type probe struct {
 	// lift moves a value of the right rows into the probe's order. back gives each left row what a sweep has at its place,
 	// or zeros if that is before all slots.
 	lift, back func(circuit.Value) circuit.Value
+	// liftLeft moves a value of the left rows to their places, and has zeros elsewhere. It is nil unless they are merged in.
+	liftLeft func(circuit.Value) circuit.Value
 	// restart marks where the equalities' keys change.
 	restart circuit.Value
 	// key is the limit's key in the probe's order. If the left rows are merged in, it has their value in their slots.
-	key    integer.Int
-	merged bool
+	key integer.Int
 }
 
 // A route is a way to make a probe. The cheapest comes first.
@@ -93,12 +94,12 @@ func (m *match) probe(limit *comparison) (probe, bool) {
 	}
 	a := arrangement{b: m.b, order: &order, reversed: lower}
 	sorted, limitEnd := a.in(circuit.Join(bits...)), 1+p.key.Bits.Width()
-	p.key.Bits, p.merged = sorted.Bits(1, limitEnd), true
-	p.restart = circuit.No
+	p.key.Bits, p.restart = sorted.Bits(1, limitEnd), circuit.No
 	if len(m.equalities) > 0 {
 		p.restart = m.edges(sorted.Bits(limitEnd, sorted.Width()))
 	}
 	p.lift = func(v circuit.Value) circuit.Value { return a.in(stack(circuit.Zero, v)) }
+	p.liftLeft = func(v circuit.Value) circuit.Value { return a.in(stack(v, circuit.Zero)) }
 	p.back = func(v circuit.Value) circuit.Value { return a.out(v.Broadcast(lefts+rights)).Slice(0, lefts) }
 	return p, true
 }

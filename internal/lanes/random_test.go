@@ -30,11 +30,10 @@ func runWith(how methods, tables []*schema.Schema, p *cohort.Program, layout *sl
 	if err != nil {
 		return nil, err
 	}
-	planned, err := newPlan(tables, p, layout)
+	planned, err := newPlan(tables, p, layout, how)
 	if err != nil {
 		return nil, err
 	}
-	planned.methods = how
 	checked, err := planned.check(slabs[0].Heights, roomy)
 	if err != nil {
 		return nil, err
@@ -45,10 +44,8 @@ func runWith(how methods, tables []*schema.Schema, p *cohort.Program, layout *sl
 	}
 	var totals circuit.Totals
 	machine, partial := circuit.NewMachine(circuit.Available()[0]), checked.Result().NewPartial()
-	for _, s := range slabs {
-		if err := job.Run(machine, s, &totals); err != nil {
-			return nil, err
-		}
+	if err := job.Run(machine, slabs, &totals); err != nil {
+		return nil, err
 	}
 	job.Finish(&totals, partial)
 	return partial, nil

@@ -9,7 +9,6 @@ import (
 	"ration/internal/lanes/integer"
 	"ration/internal/lanes/slab"
 	"ration/internal/scan"
-	"ration/internal/schema"
 )
 
 func (c *compiler) read(n *cohort.Node) relation {
@@ -53,21 +52,18 @@ func (c *compiler) read(n *cohort.Node) relation {
 	return r
 }
 
-// columnsWithLaterCodes lists the columns in which a code that was declared after the program's revision removes a row
-// from a Read. The program has no number for such a code, and would take it for another. Reads that differ only in their
-// columns have the same rows. In a table with days, a later number of an ordered column reads as its Size instead.
+// columnsWithLaterCodes lists the categories in which a code that was declared after the program's revision removes a row from
+// a Read. The program has no number for such a code, and would take it for another. Reads that differ only in their columns
+// have the same rows.
 func (p *plan) columnsWithLaterCodes(n *cohort.Node) (positions []int) {
-	table, stored := p.tables[n.Table], p.layout.Tables[n.Table]
-	for _, other := range p.reads {
-		if other.Table != n.Table {
+	planned, stored := p.tables[n.Table].Columns, p.layout.Tables[n.Table].Columns
+	for _, other := range p.nodes {
+		if other.Op != cohort.Read || other.Table != n.Table || other.Days != n.Days {
 			continue
 		}
-		for _, position := range other.Columns {
-			if position == scan.DayColumn || position >= len(stored.Columns) || stored.Columns[position].Size() <= table.Columns[position].Size() {
-				continue
-			}
-			if table.IsUndated() || table.Columns[position].Type == schema.Category && other.Days == n.Days && reflect.DeepEqual(other.Stored, n.Stored) {
-				positions = append(positions, position)
+		for _, at := range other.Columns {
+			if at != scan.DayColumn && at < len(stored) && stored[at].Size() > planned[at].Size() && reflect.DeepEqual(other.Stored, n.Stored) {
+				positions = append(positions, at)
 			}
 		}
 	}

@@ -1,25 +1,30 @@
 package lanes
 
 import (
-	"cmp"
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/scan"
+	"ration/internal/schema"
 )
 
 // rewritten returns a node with the same rows, in which a FullJoin and an Expand are spelled with other operators.
-// What is left of an Expand has no input, and yields its public rows.
-func rewritten(root *cohort.Node) *cohort.Node {
+// What is left of an Expand has no input, and yields its public rows. With faster, it also spares some operators their pairs.
+func rewritten(root *cohort.Node, faster bool) *cohort.Node {
 	widths, done := root.Widths(), map[*cohort.Node]*cohort.Node{}
 	for _, old := range root.All() {
 		n := *old
 		n.Inputs = each(old.Inputs, func(input *cohort.Node) *cohort.Node { return done[input] })
-		switch n.Op {
-		case cohort.Read:
+		switch {
+		case faster && n.Op == cohort.Group && old.Inputs[0].Op == cohort.Join:
+			done[old] = groupOfJoin(&n, widths[old.Inputs[0].Inputs[0]])
+		case faster && (n.Op == cohort.Semi || n.Op == cohort.Anti):
+			done[old] = existsInAnyArm(&n, widths[old])
+		case n.Op == cohort.Read:
 			done[old] = old // which may be an anchor too
-		case cohort.FullJoin:
+		case n.Op == cohort.FullJoin:
 			done[old] = fullJoin(&n, widths[old.Inputs[0]], widths[old.Inputs[1]])
-		case cohort.Expand, cohort.LeftExpand:
+		case n.Op == cohort.Expand || n.Op == cohort.LeftExpand:
 			done[old] = expansion(&n, widths[old.Inputs[0]])
 		default:
 			done[old] = &n
@@ -50,100 +55,121 @@ func fullJoin(n *cohort.Node, lefts, rights int) *cohort.Node {
 	}}
 }
 
-// expansion joins rows to public ones by sets and maps of their keys. Layer k has the k-th public row of each key,
-// so a code with five ancestors takes five slots, however large the hierarchy is.
-func expansion(n *cohort.Node, width int) *cohort.Node {
-	keys := len(n.Values)
-	rows := slices.DeleteFunc(slices.Clone(n.Public), func(row []int64) bool { return slices.Contains(row[:keys], cohort.Null) })
-	slices.SortStableFunc(rows, func(a, b []int64) int { return slices.Compare(a[:keys], b[:keys]) })
-	var layers [][]int // of positions in rows
-	for i, depth := 0, 0; i < len(rows); i, depth = i+1, depth+1 {
-		if i > 0 && !slices.Equal(rows[i][:keys], rows[i-1][:keys]) {
-			depth = 0
-		}
-		if depth == len(layers) {
-			layers = append(layers, nil)
-		}
-		layers[depth] = append(layers[depth], i)
+// reads reports whether an expression reads a column whose position passes a test.
+func reads(e *cohort.Expr, test func(position int) bool) bool {
+	if e == nil || e.Kind == cohort.Field {
+		return e != nil && test(int(e.Value))
 	}
-	if len(rows) == 0 || len(layers) > 1 && len(rows) < 2*len(layers) || keys == 0 {
-		return joinToPublic(n, width)
+	return slices.ContainsFunc(e.Args, func(arg *cohort.Expr) bool { return reads(arg, test) })
+}
+
+// readsLeft and readsRight are for an expression of two rows, of which the left has so many columns.
+func readsLeft(e *cohort.Expr, width int) bool {
+	return reads(e, func(at int) bool { return at < width })
+}
+
+func readsRight(e *cohort.Expr, width int) bool {
+	return reads(e, func(at int) bool { return at >= width })
+}
+
+// groupOfJoin aggregates each left row's pairs first, if the Group's keys are the left row's. No pair then needs a slot.
+func groupOfJoin(n *cohort.Node, width int) *cohort.Node {
+	if slices.ContainsFunc(n.Values, func(e *cohort.Expr) bool { return readsRight(e, width) }) {
+		return n
 	}
-	key, numbers := numbered(n.Values, rows)
-	keyed, union := projection(n.Inputs[0], fields(width), n.Values, []*cohort.Expr{key}), &cohort.Node{Op: cohort.Union}
-	for depth, layer := range layers {
-		lookUp := func(kind cohort.Kind, value func(row []int64) int64) *cohort.Expr {
-			spans := each(layer, func(i int) cohort.Span {
-				return cohort.Span{First: numbers[i], Last: numbers[i], Value: value(rows[i])}
-			})
-			return &cohort.Expr{Kind: kind, Args: []*cohort.Expr{cohort.At(width + keys)}, Spans: joinedSpans(spans)}
+	join := n.Inputs[0]
+	attach := &cohort.Node{Op: cohort.Attach, Inputs: join.Inputs, Where: join.Where, Aggregates: []cohort.Aggregate{{Function: cohort.Exists}}}
+	group := &cohort.Node{Op: cohort.Group, Inputs: []*cohort.Node{{Op: cohort.Filter, Inputs: []*cohort.Node{attach}, Where: cohort.At(width)}}, Values: n.Values}
+	for _, a := range n.Aggregates {
+		outer := cohort.Aggregate{Function: a.Function, Value: cohort.At(width + len(attach.Aggregates))}
+		switch {
+		case a.Function != cohort.Count && a.Function != cohort.Sum && !readsRight(a.Value, width):
+			group.Aggregates = append(group.Aggregates, a)
+			continue
+		case a.Function == cohort.CountDistinct:
+			return n
+		case a.Function == cohort.Exists:
+			outer.Function = cohort.Max
+		case a.Function == cohort.Count:
+			outer.Function = cohort.Sum
 		}
-		found, values := lookUp(cohort.In, func([]int64) int64 { return 0 }), fields(width+keys)
-		input := &cohort.Node{Op: cohort.Filter, Inputs: []*cohort.Node{keyed}, Where: found}
-		if depth == 0 && n.Op == cohort.LeftExpand {
-			input = keyed
-			for i := width; i < len(values); i++ {
-				values[i] = cohort.Apply(cohort.Case, found, values[i], cohort.Number(cohort.Null))
+		attach.Aggregates, group.Aggregates = append(attach.Aggregates, a), append(group.Aggregates, outer)
+	}
+	return group
+}
+
+// existsInAnyArm asks for each arm of an OR by itself, if each then needs no pairs.
+func existsInAnyArm(n *cohort.Node, width int) *cohort.Node {
+	const mostArms = 4
+	split := func(where *cohort.Expr) *cohort.Condition {
+		return cohort.Split(where, width, func(...*cohort.Expr) bool { return true })
+	}
+	rest := split(n.Where).Rest
+	if len(rest) != 1 || rest[0].Kind != cohort.Or || len(rest[0].Args) > mostArms {
+		return n
+	}
+	marked, found := n.Inputs[0], cohort.Apply(cohort.Or)
+	for i, arm := range rest[0].Args {
+		where := withArm(n.Where, rest[0], arm)
+		if d := split(where); len(d.Rest) > 0 || len(d.Limits)+len(d.Others) > 2 {
+			return n
+		}
+		where = cohort.Renumbered(where, func(at int) int {
+			if at >= width {
+				return at + i
 			}
-		}
-		for column := keys; column < len(rows[0]); column++ {
-			values = append(values, lookUp(cohort.Map, func(row []int64) int64 { return row[column] }))
-		}
-		union.Inputs = append(union.Inputs, projection(input, values))
+			return at
+		})
+		marked = &cohort.Node{Op: cohort.Attach, Inputs: []*cohort.Node{marked, n.Inputs[1]}, Where: where, Aggregates: []cohort.Aggregate{{Function: cohort.Exists}}}
+		found.Args = append(found.Args, cohort.At(width+i))
 	}
-	return union
+	if n.Op == cohort.Anti {
+		found = cohort.Apply(cohort.Not, found)
+	}
+	return projection(&cohort.Node{Op: cohort.Filter, Inputs: []*cohort.Node{marked}, Where: found}, fields(width))
 }
 
-// joinToPublic pairs each row with every public one, which suits public rows that have few different keys.
-func joinToPublic(n *cohort.Node, width int) *cohort.Node {
-	join := &cohort.Node{Op: cohort.Join, Inputs: []*cohort.Node{n.Inputs[0], {Op: cohort.Expand, Public: n.Public}}}
-	if n.Op == cohort.LeftExpand {
-		join.Op = cohort.LeftJoin
+// withArm replaces one of a test's conjuncts.
+func withArm(test, conjunct, arm *cohort.Expr) *cohort.Expr {
+	switch {
+	case test == conjunct:
+		return arm
+	case test.Kind == cohort.And:
+		return cohort.Apply(cohort.And, each(test.Args, func(arg *cohort.Expr) *cohort.Expr { return withArm(arg, conjunct, arm) })...)
+	default:
+		return test
 	}
-	var tests []*cohort.Expr
-	for i, value := range n.Values {
-		tests = append(tests, cohort.Apply(cohort.Equal, value, cohort.At(width+i)))
-	}
-	join.Where = cohort.AllOf(tests)
-	return join
 }
 
-// numbered returns one expression that stands for a list of keys, and its value in each of some rows that are sorted by them.
-// Those values never fall. Any other list of keys gives another value, or Null.
-func numbered(keys []*cohort.Expr, rows [][]int64) (*cohort.Expr, []int64) {
-	column := func(at int) []int64 { return each(rows, func(row []int64) int64 { return row[at] }) }
-	key, numbers := keys[0], column(0)
-	for at := 1; at < len(keys); at++ {
-		high, highs, _ := ranked(key, numbers)
-		low, lows, count := ranked(keys[at], column(at))
-		key = cohort.Apply(cohort.Add, cohort.Apply(cohort.Multiply, high, cohort.Number(count)), low)
-		for i := range numbers {
-			numbers[i] = highs[i]*count + lows[i]
+// weighted returns a program with the same totals. If it only counts a join's pairs by what their left rows
+// have, then the new one gives each left row the number of its pairs, and sums that.
+func weighted(p *cohort.Program) *cohort.Program {
+	join := p.Root
+	if join.Op != cohort.Join && join.Op != cohort.LeftJoin || p.Limits != (cohort.Limits{}) {
+		return p
+	}
+	width := join.Widths()[join.Inputs[0]]
+	if readsRight(p.Day, width) || slices.ContainsFunc(p.Columns, func(c cohort.Column) bool { return readsRight(c.Value, width) }) {
+		return p
+	}
+	changed, summed, weight := *p, *p.Scan, cohort.At(width)
+	summed.Measures = slices.Clone(summed.Measures)
+	for i, m := range summed.Measures {
+		switch m.Kind {
+		case scan.Count, scan.Histogram:
+			summed.Measures[i].Kind, summed.Measures[i].Column = scan.Sum, len(p.Columns)
+		case scan.Distinct:
+		default:
+			return p
 		}
 	}
-	return key, numbers
-}
-
-// ranked maps an expression to its rank among some numbers. It also returns each number's rank, and how many ranks there are.
-func ranked(e *cohort.Expr, numbers []int64) (rank *cohort.Expr, ranks []int64, count int64) {
-	rank = &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{e}}
-	for i, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
-		rank.Spans = append(rank.Spans, cohort.Span{First: number, Last: number, Value: int64(i)})
+	changed.Root = &cohort.Node{Op: cohort.Attach, Inputs: join.Inputs, Where: join.Where, Aggregates: []cohort.Aggregate{{Function: cohort.Count}}}
+	if join.Op == cohort.Join {
+		changed.Root = &cohort.Node{Op: cohort.Filter, Inputs: []*cohort.Node{changed.Root}, Where: weight}
+	} else {
+		weight = cohort.Apply(cohort.Greatest, weight, cohort.Number(1))
 	}
-	return rank, each(numbers, func(number int64) int64 {
-		at, _ := slices.BinarySearchFunc(rank.Spans, number, func(s cohort.Span, number int64) int { return cmp.Compare(s.First, number) })
-		return int64(at)
-	}), int64(len(rank.Spans))
-}
-
-// joinedSpans makes one span of neighbours that have the same value.
-func joinedSpans(spans []cohort.Span) (joined []cohort.Span) {
-	for _, s := range spans {
-		if last := len(joined) - 1; last >= 0 && joined[last].Last+1 == s.First && joined[last].Value == s.Value {
-			joined[last].Last = s.Last
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
+	// A relation has fewer slots than a column can have codes, so no weight is clamped.
+	changed.Scan, changed.Columns = &summed, append(slices.Clip(p.Columns), cohort.Column{Value: weight, Size: schema.MaxSize})
+	return &changed
 }

@@ -110,15 +110,23 @@ func (s sweep) aggregate(f cohort.Function, x integer.Int) integer.Int {
 	case f == cohort.Sum:
 		x = s.fromSum(s.sum(x), x, s.most)
 	case f == cohort.First || f == cohort.Min && ascends:
-		x = moved(x, s.first)
+		x = s.picked(x, s.first)
 	case f == cohort.Last || f == cohort.Max && ascends:
-		x = moved(x, s.last)
+		x = s.picked(x, s.last)
 	case f == cohort.Max:
-		x = moved(x, s.greatest)
+		x = s.picked(x, s.greatest)
 	default:
-		x = moved(x, func(v circuit.Value) circuit.Value { return s.greatest(v.Not()).Not() })
+		x = s.picked(x, func(v circuit.Value) circuit.Value { return s.greatest(v.Not()).Not() })
 	}
 	return s.OnlyIf(s.any(), x)
+}
+
+// picked is moved for a function that picks one row. A fold decodes a stored column only in that row.
+func (s sweep) picked(x integer.Int, pick func(circuit.Value) circuit.Value) integer.Int {
+	if s.running {
+		return moved(x, pick)
+	}
+	return s.Fit(moved(x.Unshifted(), pick), x.Least, x.Most)
 }
 
 // emptyUnless turns a function's result into that of no rows, except where a mask is set.

@@ -8,7 +8,7 @@ import (
 	"ration/internal/lanes/integer"
 )
 
-// mostSteps is how far a frame may reach if each of its rows is fetched by a pass of its own.
+// mostSteps is how far a frame or a match may reach if each of its rows is fetched by a pass of its own.
 const mostSteps = 16
 
 // A window is the sorted rows of a Window.

@@ -15,7 +15,14 @@ func (m *Maker) ProgramOnDays() *cohort.Program {
 			table.Columns[i].Max = min(table.Columns[i].Max, OneOf[int64](m, 2, 7, 30))
 		}
 	}
-	return m.programOver(m.dated(OneOf(m, 1, 1, 2, 2, 3)))
+	root := m.dated(OneOf(m, 1, 1, 2, 2, 3))
+	if m.IntN(4) > 0 {
+		return m.programOver(root)
+	}
+	// The scan sees only the first columns, and sums none.
+	p := m.programOver(made{root.Node, min(root.width, 2)})
+	p.Scan.Measures = []scan.Measure{{Kind: scan.Histogram, Bins: &scan.Key{Groups: int(p.Columns[0].Size)}}, {Kind: OneOf(m, scan.Count, scan.Distinct)}}
+	return p
 }
 
 // dated draws a node that has at least three columns, of which the first is usually a day.
@@ -52,7 +59,11 @@ func (m *Maker) dated(depth int) made {
 	case cohort.Semi, cohort.Anti:
 		return made{n, in.width}
 	case cohort.Attach:
-		n.Aggregates = m.aggregates(in.width, in.width+right.width, cohort.CountDistinct)
+		n.Aggregates = m.aggregates(OneOf(m, 0, in.width, in.width, in.width), in.width+right.width, cohort.CountDistinct)
+		if sides := []*cohort.Expr{cohort.At(m.IntN(2)), cohort.At(in.width)}; m.IntN(4) == 0 {
+			m.Shuffle(2, func(i, j int) { sides[i], sides[j] = sides[j], sides[i] })
+			n.Aggregates = append(n.Aggregates, cohort.Aggregate{Function: OneOf(m, cohort.Min, cohort.Max), Value: cohort.Apply(OneOf(m, cohort.Add, cohort.Subtract), sides...)})
+		}
 		return made{n, in.width + len(n.Aggregates)}
 	default:
 		return made{n, in.width + right.width}
@@ -76,6 +87,9 @@ func (m *Maker) nearInDays(width int) *cohort.Expr {
 	tests := OneOf(m, nil, []*cohort.Expr{from}, []*cohort.Expr{to}, []*cohort.Expr{from, to}, []*cohort.Expr{to, from}, []*cohort.Expr{from, to},
 		[]*cohort.Expr{cohort.Apply(cohort.Equal, left, right)}, []*cohort.Expr{from, before(right, leftEnd)},
 		[]*cohort.Expr{before(left, rightEnd), before(right, leftEnd)}, []*cohort.Expr{from, to, before(right, OneOf(m, leftEnd, plus(left, 3)))})
+	if m.IntN(8) == 0 {
+		tests = []*cohort.Expr{cohort.Apply(cohort.Or, cohort.Apply(cohort.And, from, to), before(cohort.At(width+1), cohort.At(1)))}
+	}
 	for m.IntN(3) == 0 {
 		kind := OneOf(m, cohort.Equal, cohort.Equal, cohort.Same, cohort.NotEqual, cohort.Less)
 		tests = append(tests, OneOf(m, cohort.Apply(kind, cohort.At(2), cohort.At(width+2)), cohort.Apply(kind, cohort.At(1), cohort.At(width+1)), m.Expr(0, width+3, 1)))

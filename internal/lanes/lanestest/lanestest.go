@@ -59,10 +59,8 @@ func run(dataset *schema.Dataset, p *cohort.Program, layout *slab.Layout, rows c
 	}
 	var totals circuit.Totals
 	machine, partial := circuit.NewMachine(circuit.Available()[0]), checked.Result().NewPartial()
-	for _, s := range slabs {
-		if err := job.Run(machine, s, &totals); err != nil {
-			return nil, err
-		}
+	if err := job.Run(machine, slabs, &totals); err != nil {
+		return nil, err
 	}
 	job.Finish(&totals, partial)
 	return partial, nil

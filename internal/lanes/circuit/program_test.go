@@ -1,0 +1,85 @@
+package circuit_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/cohort/cohorttest"
+	"ration/internal/lanes"
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/shape"
+	"ration/internal/lanes/slab"
+)
+
+// Each bucket in turn is copied into one slab's memory, so that the addresses can be compared too.
+func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
+	t.Parallel()
+	compared, changed := 0, 0
+	for seed := range uint64(60) {
+		m := cohorttest.NewMaker(seed)
+		p := cohorttest.OneOf(m, m.Program, m.ProgramOnDays)()
+		layout, everybody := slab.NewLayout(m.Tables, cohorttest.Days), m.Bucket()
+		slabs, err := slab.FromMemory(layout, everybody, nil, [32]byte{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		heights := slabs[0].Heights
+		checked, err := lanes.Check(m.Tables, p, layout, heights, lanes.Quote{Gates: 2e6, ScratchBytes: math.MaxInt32})
+		if err != nil {
+			continue
+		}
+		job, err := checked.Compile(shape.Shape{{Heights: heights, Slabs: 1}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var trace, first []string
+		var totals circuit.Totals
+		machine, results := circuit.Traced(&trace), map[uint64]bool{}
+		for i, rows := range withoutEachPatient(everybody) {
+			others, err := slab.FromMemory(layout, rows, heights, [32]byte{byte(i)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for position, plane := range others[0].Planes {
+				copy(slabs[0].Planes[position].Vectors, plane.Vectors)
+			}
+			before, after := checked.Result().NewPartial(), checked.Result().NewPartial()
+			job.Finish(&totals, before)
+			if trace = nil; job.Run(machine, slabs, &totals) != nil {
+				t.Fatal("the run failed")
+			}
+			if i == 0 {
+				first = trace
+			} else if !slices.Equal(trace, first) {
+				t.Fatalf("seed %d: the calls differ for bucket %d", seed, i)
+			}
+			job.Finish(&totals, after)
+			last := len(p.Scan.Measures) - 1
+			results[after.Cells(last)[0].Low-before.Cells(last)[0].Low] = true
+		}
+		if compared++; len(results) > 1 {
+			changed++
+		}
+	}
+	if changed < 20 {
+		t.Errorf("patients changed the results of only %d of %d programs", changed, compared)
+	}
+}
+
+// withoutEachPatient returns a bucket, an empty one, and then the bucket without each of its patients.
+func withoutEachPatient(everybody cohort.Memory) []cohort.Memory {
+	buckets, seen := []cohort.Memory{everybody, make(cohort.Memory, len(everybody))}, map[uint32]bool{}
+	for _, row := range slices.Concat(everybody...) {
+		if seen[row.Patient] {
+			continue
+		}
+		var others cohort.Memory
+		for _, rows := range everybody {
+			others = append(others, slices.DeleteFunc(slices.Clone(rows), func(other cohort.Row) bool { return other.Patient == row.Patient }))
+		}
+		buckets, seen[row.Patient] = append(buckets, others), true
+	}
+	return buckets
+}
