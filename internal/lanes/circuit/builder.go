@@ -1,6 +1,9 @@
 package circuit
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // An operation says what a node computes.
 type operation uint8
@@ -39,11 +42,35 @@ type node struct {
 	args       []wire
 }
 
+// A workspace is the memory of one Builder, which the next one reuses. A job builds a circuit for each class of
+// patients, and allocating all of this anew took a third of that time.
+type workspace struct {
+	nodes   []node
+	known   []int32 // a hash table of the nodes that can be shared; its length is a power of two
+	args    []wire
+	homes   []home  // by node
+	locals  []local // by node
+	stages  []stage
+	buffers []buffer
+}
+
+var workspaces = sync.Pool{New: func() any { return &workspace{known: make([]int32, 1024)} }}
+
+// release gives up the workspace. A large one is left to the collector, since clearing it would slow small circuits.
+func (b *Builder) release() {
+	if len(b.nodes) < 1<<13 {
+		clear(b.known)
+		workspaces.Put(b.workspace)
+	}
+	b.workspace = nil
+}
+
+// zeroed returns some zero items, in a list's memory if they fit.
+func zeroed[T any](list []T, count int) []T { return append(list[:0], make([]T, count)...) }
+
 // A Builder records a circuit. It is for one goroutine and one circuit.
 type Builder struct {
-	nodes    []node
-	known    []int32 // a hash table of the nodes that can be shared; its length is a power of two
-	spare    []wire  // memory for args
+	*workspace
 	loops    []*loop // the first stands for the whole circuit
 	open     int32   // the innermost loop whose body is being recorded
 	lengths  [][]int32
@@ -55,10 +82,9 @@ type Builder struct {
 
 // NewBuilder returns an empty Builder.
 func NewBuilder() *Builder {
-	return &Builder{
-		nodes: append(make([]node, 0, 128), node{rows: 1}), known: make([]int32, 256),
-		loops: []*loop{{}},
-	}
+	w := workspaces.Get().(*workspace)
+	w.nodes, w.args = append(w.nodes[:0], node{rows: 1}), w.args[:0]
+	return &Builder{workspace: w, loops: []*loop{{}}}
 }
 
 // Input returns the plane that has a position among those that Run is given.
@@ -109,13 +135,12 @@ func (b *Builder) add(n node, args ...wire) wire {
 }
 
 // keep copies args to memory that lasts.
-func (b *Builder) keep(args []wire) (kept []wire) {
-	if len(b.spare) < len(args) {
-		b.spare = make([]wire, max(512, len(args)))
+func (b *Builder) keep(args []wire) []wire {
+	if cap(b.args)-len(b.args) < len(args) {
+		b.args = make([]wire, 0, max(512, 2*cap(b.args), len(args)))
 	}
-	kept, b.spare = b.spare[:len(args):len(args)], b.spare[len(args):]
-	copy(kept, args)
-	return kept
+	b.args = append(b.args, args...)
+	return slices.Clip(b.args[len(b.args)-len(args):])
 }
 
 func (b *Builder) whole(id int32) wire {

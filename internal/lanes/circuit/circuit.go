@@ -28,6 +28,7 @@ const (
 
 // Build returns the circuit that computes all counts. The Builder can't be used afterwards.
 func (b *Builder) Build() *Circuit {
+	defer b.release()
 	tooLarge := &Circuit{Gates: TooLarge, ScratchBytes: TooLarge}
 	isLarge := func(p port) bool { return p.rows*p.width > maxVectors }
 	if slices.ContainsFunc(b.nodes, func(n node) bool { return n.rows > maxRows }) ||
@@ -41,7 +42,8 @@ func (b *Builder) Build() *Circuit {
 			c.planes[n.ref] = b.planes[n.ref]
 		}
 	}
-	e := &emitter{schedule: s, locals: make([]local, len(b.nodes))}
+	b.locals = zeroed(b.locals, len(b.nodes))
+	e := &emitter{schedule: s}
 	next := int32(1)
 	c.steps, c.Gates = c.link(e, &next)
 	if c.scratch > maxVectors || c.Gates >= TooLarge {

@@ -1,6 +1,7 @@
 package circuit
 
 import (
+	"fmt"
 	"sync"
 
 	"ration/internal/lanes/circuit/internal/kernel"
@@ -148,7 +149,9 @@ func SortGates(rows, keyWidth, carriedWidth int) int64 {
 
 // Merge finds the order of a key whose rows before split ascend, as do those from split on.
 func (b *Builder) Merge(key Value, split int) Order {
-	if split == 0 || split == key.rows {
+	if split < 0 || split > key.rows {
+		panic(fmt.Sprintf("circuit: a merge of %d rows is split at %d", key.rows, split))
+	} else if split == 0 || split == key.rows {
 		return Order{Key: key}
 	}
 	return b.order(key, networkShape{rows: key.rows, split: split})

@@ -2,6 +2,7 @@ package circuit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ration/internal/lanes/circuit/internal/kernel"
@@ -45,8 +46,7 @@ type emitter struct {
 	pass        *pass
 	stage       int32
 	code        []kernel.Instruction
-	locals      []local // by node
-	acc         wire    // what the accumulator holds, or nothing
+	acc         wire // what the accumulator holds, or nothing
 	free        []uint32
 	temporaries uint32 // in this pass
 	most        uint32 // in any
@@ -279,6 +279,9 @@ func (e *emitter) cursor(c cursor) uint16 {
 	at := slices.Index(e.pass.cursors, c)
 	if at < 0 {
 		at, e.pass.cursors = len(e.pass.cursors), append(e.pass.cursors, c)
+	}
+	if at > math.MaxUint16/int(kernel.CursorScale) {
+		panic("circuit: one count reads too many planes")
 	}
 	return uint16(at) * kernel.CursorScale
 }

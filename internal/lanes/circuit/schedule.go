@@ -9,18 +9,16 @@ import "slices"
 // but any other row only of nodes in earlier stages. So only values that cross between stages need buffers.
 type schedule struct {
 	*Builder
-	uses    []int32
-	homes   []home // by node
-	stages  []stage
-	buffers []buffer
-	latest  []int32 // the passes that can still be joined, one for each number of rows
+	uses   []int32
+	latest []int32 // the passes that can still be joined, one for each number of rows
 }
 
 // A home says when a node is computed, and where later stages find it.
 type home struct {
-	stage int32
-	place place // unset as long as only its own pass needs it
-	carry int32 // the buffer that takes a row from tile to tile, and so ends with the last one
+	stage    int32
+	place    place // unset as long as only its own pass needs it
+	carry    int32 // the buffer that takes a row from tile to tile, and so ends with the last one
+	deferred bool  // it is a stack that its only user copies, so its parts go straight to that copy
 }
 
 // A place has row r at vector first + r×step of a buffer or a plane. Inside a loop, first may move with each round.
@@ -58,10 +56,13 @@ type task struct {
 }
 
 // maxOperands bounds a pass, and so its temporaries and its cursors. Only a single count can have more.
-const maxOperands = 8192
+const maxOperands = 4096
 
 func newSchedule(b *Builder) *schedule {
-	s := &schedule{Builder: b, uses: b.prune(), homes: make([]home, len(b.nodes)), stages: make([]stage, 1), buffers: make([]buffer, 1)}
+	s := &schedule{Builder: b, uses: b.prune()}
+	b.homes, b.stages, b.buffers = zeroed(b.homes, len(b.nodes)), b.stages[:0], zeroed(b.buffers, 1)
+	s.newStage(stage{})
+	s.deferStacks()
 	b.fuse(s.uses)
 	s.scope(0, 1, int32(len(b.nodes)))
 	return s
@@ -89,10 +90,9 @@ func (s *schedule) node(id int32, n *node) {
 	case opOutput:
 		s.copy(n.args[0], n.rows, place{plane: n.ref + 1, first: int(n.index) * n.rows, step: 1}, id)
 	case opStack:
-		h.place = s.newColumn(n.rows)
-		to := h.place
-		for i, rows := range s.lengths[n.ref] {
-			h.stage, to = max(h.stage, s.copy(n.args[i], int(rows), to, id)), to.plus(int(rows))
+		if !h.deferred {
+			h.place = s.newColumn(n.rows)
+			h.stage = s.copyParts(n, false, h.place, id)
 		}
 	case opSort:
 		key := s.gather(n.args, s.networks[n.ref].shape.rows, rowStride(len(n.args)), id)
@@ -212,7 +212,7 @@ func (s *schedule) join(rows int, t task, reads []wire) int32 {
 	pass := s.latest[at]
 	if pass == 0 || s.stages[pass].operands+len(reads) > maxOperands ||
 		slices.ContainsFunc(reads, func(w wire) bool { return s.homes[w.node].stage >= pass && !s.local(w, pass) }) {
-		pass, s.stages = int32(len(s.stages)), append(s.stages, stage{rows: rows})
+		pass = s.newStage(stage{rows: rows})
 		s.latest[at] = pass
 	}
 	for _, w := range reads {
@@ -232,10 +232,40 @@ func (s *schedule) join(rows int, t task, reads []wire) int32 {
 func (s *schedule) copy(from wire, rows int, to place, rank int32) int32 {
 	if rows == 0 {
 		return 0
+	} else if s.homes[from.node].deferred {
+		return s.copyParts(&s.nodes[from.node], from.inverted, to, rank)
 	}
 	pass := s.join(rows, task{rank: rank, from: from, to: to}, []wire{from})
 	s.touch(to.buffer, pass)
 	return pass
+}
+
+// copyParts copies a stack to a place, and returns the last pass that takes part.
+func (s *schedule) copyParts(stack *node, inverted bool, to place, rank int32) (last int32) {
+	for i, rows := range s.lengths[stack.ref] {
+		last, to = max(last, s.copy(stack.args[i].is(!inverted), int(rows), to, rank)), to.plus(int(rows)*to.step)
+	}
+	return last
+}
+
+// deferStacks finds the stacks that need no buffer of their own.
+func (s *schedule) deferStacks() {
+	for id := range s.nodes {
+		n := &s.nodes[id]
+		if s.uses[id] == 0 || n.op != opStack && n.op != opSort && n.op != opPermute && n.op != opLookup && n.op != opHistogram {
+			continue
+		}
+		for i, arg := range n.args {
+			stack, rows := &s.nodes[arg.node], n.rows
+			if n.op == opStack {
+				rows = int(s.lengths[n.ref][i])
+			} else if n.op == opSort {
+				rows = s.networks[n.ref].shape.rows
+			}
+			s.homes[arg.node].deferred = stack.op == opStack && s.uses[arg.node] == 1 && stack.scope == n.scope &&
+				stack.rows == rows && arg.plain() == s.whole(arg.node)
+		}
+	}
 }
 
 // gather copies wires to a new buffer that has the bits of each row side by side.
@@ -249,13 +279,20 @@ func (s *schedule) gather(wires []wire, rows, stride int, rank int32) int32 {
 
 // kernel adds a stage that is not a pass.
 func (s *schedule) kernel(id int32, buffers ...int32) int32 {
-	at, st := int32(len(s.stages)), stage{node: id}
+	at := s.newStage(stage{node: id})
 	for i, buffer := range buffers {
-		st.buffers[i] = buffer
+		s.stages[at].buffers[i] = buffer
 		s.touch(buffer, at)
 	}
-	s.stages = append(s.stages, st)
 	return at
+}
+
+func (s *schedule) newStage(st stage) int32 {
+	if at := len(s.stages); at < cap(s.stages) {
+		st.tasks = s.stages[:at+1][at].tasks[:0]
+	}
+	s.stages = append(s.stages, st)
+	return int32(len(s.stages) - 1)
 }
 
 // need keeps a wire in memory until a stage, and returns its place.

@@ -204,6 +204,10 @@ func (w *weaving) fold(x, mask twin, width int) twin {
 
 func (w *weaving) sort(x, y twin) twin {
 	// With the row's number in it, no keys tie.
+	cut := w.r.IntN(x.rows + 1)
+	restacked := w.Stack(x.Slice(cut, x.rows).Not(), x.Slice(0, cut).Not()).Not()
+	numbers := slices.Concat(x.numbers[cut:], x.numbers[:cut])
+	x = twin{restacked, numbers}
 	key := Join(w.RowNumbers(x.rows), x.Value)
 	order := w.Sort(key)
 	if split := w.r.IntN(x.rows + 1); w.r.IntN(2) == 0 {

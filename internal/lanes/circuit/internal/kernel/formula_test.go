@@ -55,7 +55,13 @@ func gatesInGo() string {
 	text.WriteString("func gate(t Table, out, a, b, c *Vector) {\nswitch t {\n")
 	for i := range 256 {
 		if t := Table(i); hasGate(t) {
-			fmt.Fprintf(&text, "case %#02x:\nfor w := range out {\nout[w] = %s\n}\n", i, expression(t))
+			fmt.Fprintf(&text, "case %#02x:\n", i)
+			// The compiler unrolls no loop.
+			text.WriteString("for w := 0; w < len(out); w += 4 {\n")
+			for _, word := range []string{"w", "w+1", "w+2", "w+3"} {
+				text.WriteString(strings.ReplaceAll("out[w] = "+expression(t)+"\n", "w", word))
+			}
+			text.WriteString("}\n")
 		}
 	}
 	return text.String() + "}\n}\n"

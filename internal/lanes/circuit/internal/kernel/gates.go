@@ -6,332 +6,578 @@ package kernel
 func gate(t Table, out, a, b, c *Vector) {
 	switch t {
 	case 0x02:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) &^ b[w])
+			out[w+1] = ((c[w+1] &^ a[w+1]) &^ b[w+1])
+			out[w+2] = ((c[w+2] &^ a[w+2]) &^ b[w+2])
+			out[w+3] = ((c[w+3] &^ a[w+3]) &^ b[w+3])
 		}
 	case 0x06:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ b[w]) &^ a[w])
+			out[w+1] = ((c[w+1] ^ b[w+1]) &^ a[w+1])
+			out[w+2] = ((c[w+2] ^ b[w+2]) &^ a[w+2])
+			out[w+3] = ((c[w+3] ^ b[w+3]) &^ a[w+3])
 		}
 	case 0x08:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) & b[w])
+			out[w+1] = ((c[w+1] &^ a[w+1]) & b[w+1])
+			out[w+2] = ((c[w+2] &^ a[w+2]) & b[w+2])
+			out[w+3] = ((c[w+3] &^ a[w+3]) & b[w+3])
 		}
 	case 0x0c:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (b[w] &^ a[w])
+			out[w+1] = (b[w+1] &^ a[w+1])
+			out[w+2] = (b[w+2] &^ a[w+2])
+			out[w+3] = (b[w+3] &^ a[w+3])
 		}
 	case 0x0e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] | b[w]) &^ a[w])
+			out[w+1] = ((c[w+1] | b[w+1]) &^ a[w+1])
+			out[w+2] = ((c[w+2] | b[w+2]) &^ a[w+2])
+			out[w+3] = ((c[w+3] | b[w+3]) &^ a[w+3])
 		}
 	case 0x0f:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (a[w] ^ ^uint64(0))
+			out[w+1] = (a[w+1] ^ ^uint64(0))
+			out[w+2] = (a[w+2] ^ ^uint64(0))
+			out[w+3] = (a[w+3] ^ ^uint64(0))
 		}
 	case 0x10:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) &^ c[w])
+			out[w+1] = ((a[w+1] &^ b[w+1]) &^ c[w+1])
+			out[w+2] = ((a[w+2] &^ b[w+2]) &^ c[w+2])
+			out[w+3] = ((a[w+3] &^ b[w+3]) &^ c[w+3])
 		}
 	case 0x12:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ a[w]) &^ b[w])
+			out[w+1] = ((c[w+1] ^ a[w+1]) &^ b[w+1])
+			out[w+2] = ((c[w+2] ^ a[w+2]) &^ b[w+2])
+			out[w+3] = ((c[w+3] ^ a[w+3]) &^ b[w+3])
 		}
 	case 0x16:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] | b[w]) ^ a[w]) &^ (c[w] & b[w]))
+			out[w+1] = (((c[w+1] | b[w+1]) ^ a[w+1]) &^ (c[w+1] & b[w+1]))
+			out[w+2] = (((c[w+2] | b[w+2]) ^ a[w+2]) &^ (c[w+2] & b[w+2]))
+			out[w+3] = (((c[w+3] | b[w+3]) ^ a[w+3]) &^ (c[w+3] & b[w+3]))
 		}
 	case 0x18:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) & (c[w] ^ a[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) & (c[w+1] ^ a[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) & (c[w+2] ^ a[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) & (c[w+3] ^ a[w+3]))
 		}
 	case 0x1a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ a[w]) &^ (b[w] &^ c[w]))
+			out[w+1] = ((c[w+1] ^ a[w+1]) &^ (b[w+1] &^ c[w+1]))
+			out[w+2] = ((c[w+2] ^ a[w+2]) &^ (b[w+2] &^ c[w+2]))
+			out[w+3] = ((c[w+3] ^ a[w+3]) &^ (b[w+3] &^ c[w+3]))
 		}
 	case 0x1e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] | b[w]) ^ a[w])
+			out[w+1] = ((c[w+1] | b[w+1]) ^ a[w+1])
+			out[w+2] = ((c[w+2] | b[w+2]) ^ a[w+2])
+			out[w+3] = ((c[w+3] | b[w+3]) ^ a[w+3])
 		}
 	case 0x20:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ b[w]) & a[w])
+			out[w+1] = ((c[w+1] &^ b[w+1]) & a[w+1])
+			out[w+2] = ((c[w+2] &^ b[w+2]) & a[w+2])
+			out[w+3] = ((c[w+3] &^ b[w+3]) & a[w+3])
 		}
 	case 0x24:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) &^ (c[w] ^ a[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) &^ (c[w+1] ^ a[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) &^ (c[w+2] ^ a[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) &^ (c[w+3] ^ a[w+3]))
 		}
 	case 0x26:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ b[w]) &^ (a[w] &^ c[w]))
+			out[w+1] = ((c[w+1] ^ b[w+1]) &^ (a[w+1] &^ c[w+1]))
+			out[w+2] = ((c[w+2] ^ b[w+2]) &^ (a[w+2] &^ c[w+2]))
+			out[w+3] = ((c[w+3] ^ b[w+3]) &^ (a[w+3] &^ c[w+3]))
 		}
 	case 0x28:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) & c[w])
+			out[w+1] = ((b[w+1] ^ a[w+1]) & c[w+1])
+			out[w+2] = ((b[w+2] ^ a[w+2]) & c[w+2])
+			out[w+3] = ((b[w+3] ^ a[w+3]) & c[w+3])
 		}
 	case 0x2a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] &^ (b[w] & a[w]))
+			out[w+1] = (c[w+1] &^ (b[w+1] & a[w+1]))
+			out[w+2] = (c[w+2] &^ (b[w+2] & a[w+2]))
+			out[w+3] = (c[w+3] &^ (b[w+3] & a[w+3]))
 		}
 	case 0x2c:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) &^ (a[w] &^ c[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) &^ (a[w+1] &^ c[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) &^ (a[w+2] &^ c[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) &^ (a[w+3] &^ c[w+3]))
 		}
 	case 0x2e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) | (c[w] &^ b[w]))
+			out[w+1] = ((b[w+1] &^ a[w+1]) | (c[w+1] &^ b[w+1]))
+			out[w+2] = ((b[w+2] &^ a[w+2]) | (c[w+2] &^ b[w+2]))
+			out[w+3] = ((b[w+3] &^ a[w+3]) | (c[w+3] &^ b[w+3]))
 		}
 	case 0x30:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (a[w] &^ b[w])
+			out[w+1] = (a[w+1] &^ b[w+1])
+			out[w+2] = (a[w+2] &^ b[w+2])
+			out[w+3] = (a[w+3] &^ b[w+3])
 		}
 	case 0x32:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] | a[w]) &^ b[w])
+			out[w+1] = ((c[w+1] | a[w+1]) &^ b[w+1])
+			out[w+2] = ((c[w+2] | a[w+2]) &^ b[w+2])
+			out[w+3] = ((c[w+3] | a[w+3]) &^ b[w+3])
 		}
 	case 0x34:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) &^ (c[w] &^ a[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) &^ (c[w+1] &^ a[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) &^ (c[w+2] &^ a[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) &^ (c[w+3] &^ a[w+3]))
 		}
 	case 0x36:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (b[w] ^ (c[w] | a[w]))
+			out[w+1] = (b[w+1] ^ (c[w+1] | a[w+1]))
+			out[w+2] = (b[w+2] ^ (c[w+2] | a[w+2]))
+			out[w+3] = (b[w+3] ^ (c[w+3] | a[w+3]))
 		}
 	case 0x38:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) &^ (b[w] &^ c[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) &^ (b[w+1] &^ c[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) &^ (b[w+2] &^ c[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) &^ (b[w+3] &^ c[w+3]))
 		}
 	case 0x3a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) | (a[w] &^ b[w]))
+			out[w+1] = ((c[w+1] &^ a[w+1]) | (a[w+1] &^ b[w+1]))
+			out[w+2] = ((c[w+2] &^ a[w+2]) | (a[w+2] &^ b[w+2]))
+			out[w+3] = ((c[w+3] &^ a[w+3]) | (a[w+3] &^ b[w+3]))
 		}
 	case 0x3c:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (b[w] ^ a[w])
+			out[w+1] = (b[w+1] ^ a[w+1])
+			out[w+2] = (b[w+2] ^ a[w+2])
+			out[w+3] = (b[w+3] ^ a[w+3])
 		}
 	case 0x3e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) | (b[w] ^ a[w]))
+			out[w+1] = ((c[w+1] &^ a[w+1]) | (b[w+1] ^ a[w+1]))
+			out[w+2] = ((c[w+2] &^ a[w+2]) | (b[w+2] ^ a[w+2]))
+			out[w+3] = ((c[w+3] &^ a[w+3]) | (b[w+3] ^ a[w+3]))
 		}
 	case 0x60:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ b[w]) & a[w])
+			out[w+1] = ((c[w+1] ^ b[w+1]) & a[w+1])
+			out[w+2] = ((c[w+2] ^ b[w+2]) & a[w+2])
+			out[w+3] = ((c[w+3] ^ b[w+3]) & a[w+3])
 		}
 	case 0x62:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ b[w]) &^ (b[w] &^ a[w]))
+			out[w+1] = ((c[w+1] ^ b[w+1]) &^ (b[w+1] &^ a[w+1]))
+			out[w+2] = ((c[w+2] ^ b[w+2]) &^ (b[w+2] &^ a[w+2]))
+			out[w+3] = ((c[w+3] ^ b[w+3]) &^ (b[w+3] &^ a[w+3]))
 		}
 	case 0x65:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) ^ (c[w] ^ ^uint64(0)))
+			out[w+1] = ((a[w+1] &^ b[w+1]) ^ (c[w+1] ^ ^uint64(0)))
+			out[w+2] = ((a[w+2] &^ b[w+2]) ^ (c[w+2] ^ ^uint64(0)))
+			out[w+3] = ((a[w+3] &^ b[w+3]) ^ (c[w+3] ^ ^uint64(0)))
 		}
 	case 0x68:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] | b[w]) &^ a[w]) ^ (c[w] ^ b[w]))
+			out[w+1] = (((c[w+1] | b[w+1]) &^ a[w+1]) ^ (c[w+1] ^ b[w+1]))
+			out[w+2] = (((c[w+2] | b[w+2]) &^ a[w+2]) ^ (c[w+2] ^ b[w+2]))
+			out[w+3] = (((c[w+3] | b[w+3]) &^ a[w+3]) ^ (c[w+3] ^ b[w+3]))
 		}
 	case 0x6a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] ^ (b[w] & a[w]))
+			out[w+1] = (c[w+1] ^ (b[w+1] & a[w+1]))
+			out[w+2] = (c[w+2] ^ (b[w+2] & a[w+2]))
+			out[w+3] = (c[w+3] ^ (b[w+3] & a[w+3]))
 		}
 	case 0x6e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) | (c[w] ^ b[w]))
+			out[w+1] = ((c[w+1] &^ a[w+1]) | (c[w+1] ^ b[w+1]))
+			out[w+2] = ((c[w+2] &^ a[w+2]) | (c[w+2] ^ b[w+2]))
+			out[w+3] = ((c[w+3] &^ a[w+3]) | (c[w+3] ^ b[w+3]))
 		}
 	case 0x70:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (a[w] &^ (c[w] & b[w]))
+			out[w+1] = (a[w+1] &^ (c[w+1] & b[w+1]))
+			out[w+2] = (a[w+2] &^ (c[w+2] & b[w+2]))
+			out[w+3] = (a[w+3] &^ (c[w+3] & b[w+3]))
 		}
 	case 0x72:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ b[w]) | (a[w] &^ c[w]))
+			out[w+1] = ((c[w+1] &^ b[w+1]) | (a[w+1] &^ c[w+1]))
+			out[w+2] = ((c[w+2] &^ b[w+2]) | (a[w+2] &^ c[w+2]))
+			out[w+3] = ((c[w+3] &^ b[w+3]) | (a[w+3] &^ c[w+3]))
 		}
 	case 0x74:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) | (b[w] &^ c[w]))
+			out[w+1] = ((a[w+1] &^ b[w+1]) | (b[w+1] &^ c[w+1]))
+			out[w+2] = ((a[w+2] &^ b[w+2]) | (b[w+2] &^ c[w+2]))
+			out[w+3] = ((a[w+3] &^ b[w+3]) | (b[w+3] &^ c[w+3]))
 		}
 	case 0x75:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) | (c[w] ^ ^uint64(0)))
+			out[w+1] = ((a[w+1] &^ b[w+1]) | (c[w+1] ^ ^uint64(0)))
+			out[w+2] = ((a[w+2] &^ b[w+2]) | (c[w+2] ^ ^uint64(0)))
+			out[w+3] = ((a[w+3] &^ b[w+3]) | (c[w+3] ^ ^uint64(0)))
 		}
 	case 0x76:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) | (c[w] ^ b[w]))
+			out[w+1] = ((a[w+1] &^ b[w+1]) | (c[w+1] ^ b[w+1]))
+			out[w+2] = ((a[w+2] &^ b[w+2]) | (c[w+2] ^ b[w+2]))
+			out[w+3] = ((a[w+3] &^ b[w+3]) | (c[w+3] ^ b[w+3]))
 		}
 	case 0x78:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] & b[w]) ^ a[w])
+			out[w+1] = ((c[w+1] & b[w+1]) ^ a[w+1])
+			out[w+2] = ((c[w+2] & b[w+2]) ^ a[w+2])
+			out[w+3] = ((c[w+3] & b[w+3]) ^ a[w+3])
 		}
 	case 0x7a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ b[w]) | (c[w] ^ a[w]))
+			out[w+1] = ((c[w+1] &^ b[w+1]) | (c[w+1] ^ a[w+1]))
+			out[w+2] = ((c[w+2] &^ b[w+2]) | (c[w+2] ^ a[w+2]))
+			out[w+3] = ((c[w+3] &^ b[w+3]) | (c[w+3] ^ a[w+3]))
 		}
 	case 0x7e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) | (c[w] ^ a[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) | (c[w+1] ^ a[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) | (c[w+2] ^ a[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) | (c[w+3] ^ a[w+3]))
 		}
 	case 0x80:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] & b[w]) & a[w])
+			out[w+1] = ((c[w+1] & b[w+1]) & a[w+1])
+			out[w+2] = ((c[w+2] & b[w+2]) & a[w+2])
+			out[w+3] = ((c[w+3] & b[w+3]) & a[w+3])
 		}
 	case 0x82:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] &^ (b[w] ^ a[w]))
+			out[w+1] = (c[w+1] &^ (b[w+1] ^ a[w+1]))
+			out[w+2] = (c[w+2] &^ (b[w+2] ^ a[w+2]))
+			out[w+3] = (c[w+3] &^ (b[w+3] ^ a[w+3]))
 		}
 	case 0x86:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) ^ (b[w] &^ (a[w] &^ c[w])))
+			out[w+1] = ((c[w+1] &^ a[w+1]) ^ (b[w+1] &^ (a[w+1] &^ c[w+1])))
+			out[w+2] = ((c[w+2] &^ a[w+2]) ^ (b[w+2] &^ (a[w+2] &^ c[w+2])))
+			out[w+3] = ((c[w+3] &^ a[w+3]) ^ (b[w+3] &^ (a[w+3] &^ c[w+3])))
 		}
 	case 0x8a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] &^ (a[w] &^ b[w]))
+			out[w+1] = (c[w+1] &^ (a[w+1] &^ b[w+1]))
+			out[w+2] = (c[w+2] &^ (a[w+2] &^ b[w+2]))
+			out[w+3] = (c[w+3] &^ (a[w+3] &^ b[w+3]))
 		}
 	case 0x8e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] ^ b[w]) &^ a[w]) | (c[w] & b[w]))
+			out[w+1] = (((c[w+1] ^ b[w+1]) &^ a[w+1]) | (c[w+1] & b[w+1]))
+			out[w+2] = (((c[w+2] ^ b[w+2]) &^ a[w+2]) | (c[w+2] & b[w+2]))
+			out[w+3] = (((c[w+3] ^ b[w+3]) &^ a[w+3]) | (c[w+3] & b[w+3]))
 		}
 	case 0x90:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (a[w] &^ (c[w] ^ b[w]))
+			out[w+1] = (a[w+1] &^ (c[w+1] ^ b[w+1]))
+			out[w+2] = (a[w+2] &^ (c[w+2] ^ b[w+2]))
+			out[w+3] = (a[w+3] &^ (c[w+3] ^ b[w+3]))
 		}
 	case 0x92:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ b[w]) ^ (a[w] &^ (b[w] &^ c[w])))
+			out[w+1] = ((c[w+1] &^ b[w+1]) ^ (a[w+1] &^ (b[w+1] &^ c[w+1])))
+			out[w+2] = ((c[w+2] &^ b[w+2]) ^ (a[w+2] &^ (b[w+2] &^ c[w+2])))
+			out[w+3] = ((c[w+3] &^ b[w+3]) ^ (a[w+3] &^ (b[w+3] &^ c[w+3])))
 		}
 	case 0x95:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((b[w] & a[w]) ^ ^uint64(0)) ^ c[w])
+			out[w+1] = (((b[w+1] & a[w+1]) ^ ^uint64(0)) ^ c[w+1])
+			out[w+2] = (((b[w+2] & a[w+2]) ^ ^uint64(0)) ^ c[w+2])
+			out[w+3] = (((b[w+3] & a[w+3]) ^ ^uint64(0)) ^ c[w+3])
 		}
 	case 0x96:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) ^ c[w])
+			out[w+1] = ((b[w+1] ^ a[w+1]) ^ c[w+1])
+			out[w+2] = ((b[w+2] ^ a[w+2]) ^ c[w+2])
+			out[w+3] = ((b[w+3] ^ a[w+3]) ^ c[w+3])
 		}
 	case 0x98:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] | a[w]) &^ b[w]) ^ c[w])
+			out[w+1] = (((c[w+1] | a[w+1]) &^ b[w+1]) ^ c[w+1])
+			out[w+2] = (((c[w+2] | a[w+2]) &^ b[w+2]) ^ c[w+2])
+			out[w+3] = (((c[w+3] | a[w+3]) &^ b[w+3]) ^ c[w+3])
 		}
 	case 0x9a:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) ^ c[w])
+			out[w+1] = ((a[w+1] &^ b[w+1]) ^ c[w+1])
+			out[w+2] = ((a[w+2] &^ b[w+2]) ^ c[w+2])
+			out[w+3] = ((a[w+3] &^ b[w+3]) ^ c[w+3])
 		}
 	case 0x9e:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ a[w]) | ((b[w] ^ a[w]) ^ c[w]))
+			out[w+1] = ((c[w+1] &^ a[w+1]) | ((b[w+1] ^ a[w+1]) ^ c[w+1]))
+			out[w+2] = ((c[w+2] &^ a[w+2]) | ((b[w+2] ^ a[w+2]) ^ c[w+2]))
+			out[w+3] = ((c[w+3] &^ a[w+3]) | ((b[w+3] ^ a[w+3]) ^ c[w+3]))
 		}
 	case 0xa2:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] &^ (b[w] &^ a[w]))
+			out[w+1] = (c[w+1] &^ (b[w+1] &^ a[w+1]))
+			out[w+2] = (c[w+2] &^ (b[w+2] &^ a[w+2]))
+			out[w+3] = (c[w+3] &^ (b[w+3] &^ a[w+3]))
 		}
 	case 0xa4:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] | b[w]) &^ a[w]) ^ c[w])
+			out[w+1] = (((c[w+1] | b[w+1]) &^ a[w+1]) ^ c[w+1])
+			out[w+2] = (((c[w+2] | b[w+2]) &^ a[w+2]) ^ c[w+2])
+			out[w+3] = (((c[w+3] | b[w+3]) &^ a[w+3]) ^ c[w+3])
 		}
 	case 0xa6:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) ^ c[w])
+			out[w+1] = ((b[w+1] &^ a[w+1]) ^ c[w+1])
+			out[w+2] = ((b[w+2] &^ a[w+2]) ^ c[w+2])
+			out[w+3] = ((b[w+3] &^ a[w+3]) ^ c[w+3])
 		}
 	case 0xa8:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] & (b[w] | a[w]))
+			out[w+1] = (c[w+1] & (b[w+1] | a[w+1]))
+			out[w+2] = (c[w+2] & (b[w+2] | a[w+2]))
+			out[w+3] = (c[w+3] & (b[w+3] | a[w+3]))
 		}
 	case 0xac:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] ^ b[w]) &^ a[w]) ^ c[w])
+			out[w+1] = (((c[w+1] ^ b[w+1]) &^ a[w+1]) ^ c[w+1])
+			out[w+2] = (((c[w+2] ^ b[w+2]) &^ a[w+2]) ^ c[w+2])
+			out[w+3] = (((c[w+3] ^ b[w+3]) &^ a[w+3]) ^ c[w+3])
 		}
 	case 0xae:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) | c[w])
+			out[w+1] = ((b[w+1] &^ a[w+1]) | c[w+1])
+			out[w+2] = ((b[w+2] &^ a[w+2]) | c[w+2])
+			out[w+3] = ((b[w+3] &^ a[w+3]) | c[w+3])
 		}
 	case 0xb0:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (a[w] &^ (b[w] &^ c[w]))
+			out[w+1] = (a[w+1] &^ (b[w+1] &^ c[w+1]))
+			out[w+2] = (a[w+2] &^ (b[w+2] &^ c[w+2]))
+			out[w+3] = (a[w+3] &^ (b[w+3] &^ c[w+3]))
 		}
 	case 0xb2:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) ^ ((b[w] ^ a[w]) | c[w]))
+			out[w+1] = ((b[w+1] &^ a[w+1]) ^ ((b[w+1] ^ a[w+1]) | c[w+1]))
+			out[w+2] = ((b[w+2] &^ a[w+2]) ^ ((b[w+2] ^ a[w+2]) | c[w+2]))
+			out[w+3] = ((b[w+3] &^ a[w+3]) ^ ((b[w+3] ^ a[w+3]) | c[w+3]))
 		}
 	case 0xb4:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ c[w]) ^ a[w])
+			out[w+1] = ((b[w+1] &^ c[w+1]) ^ a[w+1])
+			out[w+2] = ((b[w+2] &^ c[w+2]) ^ a[w+2])
+			out[w+3] = ((b[w+3] &^ c[w+3]) ^ a[w+3])
 		}
 	case 0xb6:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) ^ ((a[w] &^ b[w]) | c[w]))
+			out[w+1] = ((b[w+1] &^ a[w+1]) ^ ((a[w+1] &^ b[w+1]) | c[w+1]))
+			out[w+2] = ((b[w+2] &^ a[w+2]) ^ ((a[w+2] &^ b[w+2]) | c[w+2]))
+			out[w+3] = ((b[w+3] &^ a[w+3]) ^ ((a[w+3] &^ b[w+3]) | c[w+3]))
 		}
 	case 0xb8:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] ^ a[w]) &^ b[w]) ^ c[w])
+			out[w+1] = (((c[w+1] ^ a[w+1]) &^ b[w+1]) ^ c[w+1])
+			out[w+2] = (((c[w+2] ^ a[w+2]) &^ b[w+2]) ^ c[w+2])
+			out[w+3] = (((c[w+3] ^ a[w+3]) &^ b[w+3]) ^ c[w+3])
 		}
 	case 0xba:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((a[w] &^ b[w]) | c[w])
+			out[w+1] = ((a[w+1] &^ b[w+1]) | c[w+1])
+			out[w+2] = ((a[w+2] &^ b[w+2]) | c[w+2])
+			out[w+3] = ((a[w+3] &^ b[w+3]) | c[w+3])
 		}
 	case 0xbc:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) | (c[w] & b[w]))
+			out[w+1] = ((b[w+1] ^ a[w+1]) | (c[w+1] & b[w+1]))
+			out[w+2] = ((b[w+2] ^ a[w+2]) | (c[w+2] & b[w+2]))
+			out[w+3] = ((b[w+3] ^ a[w+3]) | (c[w+3] & b[w+3]))
 		}
 	case 0xbe:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] ^ a[w]) | c[w])
+			out[w+1] = ((b[w+1] ^ a[w+1]) | c[w+1])
+			out[w+2] = ((b[w+2] ^ a[w+2]) | c[w+2])
+			out[w+3] = ((b[w+3] ^ a[w+3]) | c[w+3])
 		}
 	case 0xc0:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (b[w] & a[w])
+			out[w+1] = (b[w+1] & a[w+1])
+			out[w+2] = (b[w+2] & a[w+2])
+			out[w+3] = (b[w+3] & a[w+3])
 		}
 	case 0xcc:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = b[w]
+			out[w+1] = b[w+1]
+			out[w+2] = b[w+2]
+			out[w+3] = b[w+3]
 		}
 	case 0xd1:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) ^ ((c[w] &^ b[w]) ^ ^uint64(0)))
+			out[w+1] = ((b[w+1] &^ a[w+1]) ^ ((c[w+1] &^ b[w+1]) ^ ^uint64(0)))
+			out[w+2] = ((b[w+2] &^ a[w+2]) ^ ((c[w+2] &^ b[w+2]) ^ ^uint64(0)))
+			out[w+3] = ((b[w+3] &^ a[w+3]) ^ ((c[w+3] &^ b[w+3]) ^ ^uint64(0)))
 		}
 	case 0xd5:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ (b[w] & a[w])) ^ ^uint64(0))
+			out[w+1] = ((c[w+1] &^ (b[w+1] & a[w+1])) ^ ^uint64(0))
+			out[w+2] = ((c[w+2] &^ (b[w+2] & a[w+2])) ^ ^uint64(0))
+			out[w+3] = ((c[w+3] &^ (b[w+3] & a[w+3])) ^ ^uint64(0))
 		}
 	case 0xe0:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] | b[w]) & a[w])
+			out[w+1] = ((c[w+1] | b[w+1]) & a[w+1])
+			out[w+2] = ((c[w+2] | b[w+2]) & a[w+2])
+			out[w+3] = ((c[w+3] | b[w+3]) & a[w+3])
 		}
 	case 0xe2:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ a[w]) ^ (c[w] | b[w]))
+			out[w+1] = ((b[w+1] &^ a[w+1]) ^ (c[w+1] | b[w+1]))
+			out[w+2] = ((b[w+2] &^ a[w+2]) ^ (c[w+2] | b[w+2]))
+			out[w+3] = ((b[w+3] &^ a[w+3]) ^ (c[w+3] | b[w+3]))
 		}
 	case 0xe6:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ (b[w] & a[w])) ^ b[w])
+			out[w+1] = ((c[w+1] &^ (b[w+1] & a[w+1])) ^ b[w+1])
+			out[w+2] = ((c[w+2] &^ (b[w+2] & a[w+2])) ^ b[w+2])
+			out[w+3] = ((c[w+3] &^ (b[w+3] & a[w+3])) ^ b[w+3])
 		}
 	case 0xe8:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (((c[w] ^ b[w]) &^ a[w]) ^ (c[w] | b[w]))
+			out[w+1] = (((c[w+1] ^ b[w+1]) &^ a[w+1]) ^ (c[w+1] | b[w+1]))
+			out[w+2] = (((c[w+2] ^ b[w+2]) &^ a[w+2]) ^ (c[w+2] | b[w+2]))
+			out[w+3] = (((c[w+3] ^ b[w+3]) &^ a[w+3]) ^ (c[w+3] | b[w+3]))
 		}
 	case 0xea:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] | (b[w] & a[w]))
+			out[w+1] = (c[w+1] | (b[w+1] & a[w+1]))
+			out[w+2] = (c[w+2] | (b[w+2] & a[w+2]))
+			out[w+3] = (c[w+3] | (b[w+3] & a[w+3]))
 		}
 	case 0xf2:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] &^ b[w]) | a[w])
+			out[w+1] = ((c[w+1] &^ b[w+1]) | a[w+1])
+			out[w+2] = ((c[w+2] &^ b[w+2]) | a[w+2])
+			out[w+3] = ((c[w+3] &^ b[w+3]) | a[w+3])
 		}
 	case 0xf4:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((b[w] &^ c[w]) | a[w])
+			out[w+1] = ((b[w+1] &^ c[w+1]) | a[w+1])
+			out[w+2] = ((b[w+2] &^ c[w+2]) | a[w+2])
+			out[w+3] = ((b[w+3] &^ c[w+3]) | a[w+3])
 		}
 	case 0xf6:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] ^ b[w]) | a[w])
+			out[w+1] = ((c[w+1] ^ b[w+1]) | a[w+1])
+			out[w+2] = ((c[w+2] ^ b[w+2]) | a[w+2])
+			out[w+3] = ((c[w+3] ^ b[w+3]) | a[w+3])
 		}
 	case 0xf8:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = ((c[w] & b[w]) | a[w])
+			out[w+1] = ((c[w+1] & b[w+1]) | a[w+1])
+			out[w+2] = ((c[w+2] & b[w+2]) | a[w+2])
+			out[w+3] = ((c[w+3] & b[w+3]) | a[w+3])
 		}
 	case 0xfc:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (b[w] | a[w])
+			out[w+1] = (b[w+1] | a[w+1])
+			out[w+2] = (b[w+2] | a[w+2])
+			out[w+3] = (b[w+3] | a[w+3])
 		}
 	case 0xfe:
-		for w := range out {
+		for w := 0; w < len(out); w += 4 {
 			out[w] = (c[w] | (b[w] | a[w]))
+			out[w+1] = (c[w+1] | (b[w+1] | a[w+1]))
+			out[w+2] = (c[w+2] | (b[w+2] | a[w+2]))
+			out[w+3] = (c[w+3] | (b[w+3] | a[w+3]))
 		}
 	}
 }

@@ -174,8 +174,6 @@ func (a *assembler) tiles() {
 			} else {
 				fmt.Fprintf(a, "\nTEXT %s<>(SB), NOSPLIT|NOFRAME, $0\n", routine)
 				a.routine(op, rows)
-				a.do("ADDQ $%d, SI", unsafe.Sizeof(Instruction{}))
-				a.dispatch()
 			}
 			entries = append(entries, fmt.Sprintf("DATA routines%d<>+%d(SB)/8, $%s<>(SB)\n", rows, 8*op, routine))
 		}
@@ -215,6 +213,7 @@ func (a *assembler) routine(op Op, rows int) {
 			a.do("PREFETCHT0 (BX)")
 			a.do("ADDQ R8, BX")
 		}
+		a.proceed()
 		return
 	}
 	walksX, walksY := op != Invert && op != Previous, op < Store && Table(op).Uses(2)
@@ -235,7 +234,16 @@ func (a *assembler) routine(op Op, rows int) {
 			}
 			a.move(a.reg(8), acc(0, part))
 		}
+		a.proceed()
 		return
+	}
+	if walksY && rows == a.tileRows {
+		for _, stride := range []string{"R8", "R9"} {
+			a.do("TESTQ %[1]s, %[1]s", stride)
+			a.do("JZ still%s", stride)
+		}
+		defer a.gateWithOneVector("stillR8", Table(op), "(BX)", "CX", "R9")
+		defer a.gateWithOneVector("stillR9", Table(op).Of(A, C, B), "(CX)", "BX", "R8")
 	}
 	for row := range rows {
 		for part := range a.parts {
@@ -292,6 +300,29 @@ func (a *assembler) routine(op Op, rows int) {
 		a.do("VPADDQ (CX), %[1]s, %[1]s", a.reg(9))
 		a.move(a.reg(9), "(CX)")
 	}
+	a.proceed()
+}
+
+// gateWithOneVector writes a gate on a full tile for the case that an operand has no stride, and so needs one load.
+func (a *assembler) gateWithOneVector(label string, t Table, vector, walker, stride string) {
+	a.label(label)
+	for part := range a.parts {
+		a.move(at(vector, part), a.reg(8+part))
+	}
+	for row := range a.tileRows {
+		if row > 0 {
+			a.do("ADDQ %s, %s", stride, walker)
+		}
+		for part := range a.parts {
+			a.logic(t, a.reg(row*a.parts+part), a.reg(8+part), at("("+walker+")", part))
+		}
+	}
+	a.proceed()
+}
+
+func (a *assembler) proceed() {
+	a.do("ADDQ $%d, SI", unsafe.Sizeof(Instruction{}))
+	a.dispatch()
 }
 
 // count adds the bits that a register shares with an address to register 9: to its words, or with AVX2 to its bytes.

@@ -57,7 +57,7 @@ func TestEveryOperationEqualsItsTwin(t *testing.T) {
 			if op == End || op < Store && !Table(op).Canonical() {
 				continue
 			}
-			for _, rows := range []int{1, 2, 7, 8, 23} {
+			for _, rows := range slices.Repeat([]int{1, 2, 7, 8, 23}, 8) {
 				memory, xStep, yStep := randomVectors(r, 400), r.IntN(4)-1, r.IntN(4)-1
 				if op == Store {
 					xStep = 2
