@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 )
@@ -14,15 +15,30 @@ func table(b *Builder, first, rows int, low, high uint64) (mask, day, code Value
 	return b.And(b.Input(first, rows, 1), b.Within(day, 1100, 3333), b.Within(code, low, high)), day, code
 }
 
-var scattered = NewLookup(func() (spans []Span) {
+// scatter returns sets that each have about some of 74,000 codes.
+func scatter(sets, codes int) (lookups []*Lookup) {
 	r := rand.New(rand.NewPCG(8, 8))
-	for code := range uint64(74_000) {
-		if r.IntN(74_000) < 3000 {
-			spans = append(spans, Span{code, code, 1})
+	for range sets {
+		var spans []Span
+		for code := range uint64(74_000) {
+			if r.IntN(74_000) < codes {
+				spans = append(spans, Span{code, code, 1})
+			}
+		}
+		lookups = append(lookups, NewLookup(spans, 1))
+	}
+	return lookups
+}
+
+func anyOfEach(sets, codes int) func(b *Builder, rows int) {
+	lookups := sync.OnceValue(func() []*Lookup { return scatter(sets, codes) })
+	return func(b *Builder, rows int) {
+		mask, _, code := table(b, 0, rows, 0, 1<<17)
+		for i, l := range lookups() {
+			b.Count(i, b.AnyPairs(mask, b.Look(l, code)), Yes)
 		}
 	}
-	return spans
-}(), 1)
+}
 
 var benchmarks = []struct {
 	name  string
@@ -62,10 +78,9 @@ var benchmarks = []struct {
 		})
 		b.Count(0, found, left)
 	}},
-	{"3000-codes", func(b *Builder, rows int) {
-		mask, _, code := table(b, 0, rows, 0, 1<<17)
-		b.Count(0, b.AnyPairs(mask, b.Look(scattered, code)), Yes)
-	}},
+	{"100-codes", anyOfEach(1, 100)},
+	{"3000-codes", anyOfEach(1, 3000)},
+	{"40-sets-of-100", anyOfEach(40, 100)},
 	{"1000-groups", func(b *Builder, rows int) {
 		mask, _, code := table(b, 0, rows, 0, 1<<17)
 		b.Histogram(0, mask, code.Bits(0, 10), 1000, Yes)
@@ -149,6 +164,11 @@ func BenchmarkBuild(b *testing.B) {
 		})
 	}
 	b.Run("plan-of-3000-codes", func(b *testing.B) {
-		median(b, 1, func() { planLookup(scattered.spans, 17, 1) })
+		spans := scatter(1, 3000)[0].spans
+		median(b, 1, func() {
+			builder := NewBuilder()
+			builder.Count(0, builder.Look(NewLookup(spans, 1), builder.Input(0, 1, 17)), Yes)
+			builder.Build()
+		})
 	})
 }

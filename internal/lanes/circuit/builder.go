@@ -25,8 +25,8 @@ const (
 	opLoop                // runs loops[ref], and has no rows
 	opFinal               // bit index of the state of the opLoop that is its arg, after the last round
 	opCollected           // bit index of what each round of that loop yields
-	opLookup              // lookups[ref] of the number whose bits are the args
-	opLooked              // bit index of the result of the opLookup that is its arg
+	opLookup              // applies public functions to the number whose bits are the args
+	opLooked              // bit index of lookups[ref] of the number of the opLookup that is its arg
 	opCount               // adds to totals[ref]; the first index args are one value, and the rest the other
 	opHistogram           // adds to totals[ref] by sorting; the first index args are the key, and the rest are counted
 	opOutput              // writes its arg to bit index of planes[ref]; only this package's own circuits have it
@@ -60,6 +60,9 @@ var workspaces = sync.Pool{New: func() any { return &workspace{known: make([]int
 func (b *Builder) release() {
 	if len(b.nodes) < 1<<13 {
 		clear(b.known)
+		for i := range b.stages {
+			b.stages[i].program = nil
+		}
 		workspaces.Put(b.workspace)
 	}
 	b.workspace = nil
@@ -75,7 +78,7 @@ type Builder struct {
 	open     int32   // the innermost loop whose body is being recorded
 	lengths  [][]int32
 	networks []*network
-	lookups  []*lookupProgram
+	lookups  []*Lookup
 	planes   []port
 	totals   []port
 }

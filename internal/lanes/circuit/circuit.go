@@ -84,7 +84,7 @@ func (c *Circuit) link(e *emitter, next *int32) (steps []step, gates int64) {
 			s := &permuteStep{e.networks[e.nodes[n.args[0].node].ref], buffer(0), buffer(1), st.bits, n.index == 1}
 			add(s, s.network.size, s.gates())
 		case opLookup:
-			s := &lookupStep{e.lookups[n.ref], buffer(0), buffer(1), buffer(2), len(n.args), n.rows}
+			s := &lookupStep{st.program, buffer(0), buffer(1), buffer(2), len(n.args), n.rows}
 			add(s, s.rows, s.program.gates)
 		case opHistogram:
 			s := &histogramStep{n.ref, buffer(0), n.rows}

@@ -47,7 +47,7 @@ func (s sorter) gatesPerRow() int64 {
 // bytes bounds the memory of a pool.
 func (s sorter) bytes() int64 {
 	entry := s.keyBits + 1 + s.width*s.placeBits()
-	vectors := s.rows()*(7*entry/2+s.rowBits*s.rowBits/4+s.width*2*s.sumBits()) + 4*entry*kernel.TileRows
+	vectors := s.rows()*(4*entry+s.rowBits*s.rowBits/4+s.width*2*s.sumBits()) + 4*entry*kernel.TileRows
 	return int64(vectors)*VectorBytes + int64(s.groups*s.width)*8
 }
 

@@ -11,24 +11,27 @@ import (
 type Span struct{ First, Last, Value uint64 }
 
 // A Lookup is a public function of a number. Make it once for a job, and use it in any builders, at once if need be.
-// A set has the Value 1 in each span, and several sets of one code are cheapest as the bits of one Lookup.
+// A set has the Value 1 in each span. All lookups of one number in a circuit share the work of decoding it.
 type Lookup struct {
 	spans []Span
 	width int
+	used  uint64 // the bits that some span's value has
 
 	mutex    sync.Mutex
-	programs map[int]*lookupProgram // by the width of the number
+	programs []*lookupProgram // those whose first result is a bit of this function
 }
 
 // NewLookup returns the function that is 0 outside some spans, which must ascend and be disjoint.
 // Its results have the given width, of at most 64 bits.
 func NewLookup(spans []Span, width int) *Lookup {
+	l := &Lookup{spans: spans, width: width}
 	for i, s := range spans {
+		l.used |= s.Value
 		if s.First > s.Last || i > 0 && s.First <= spans[i-1].Last || bits.Len64(s.Value) > width {
 			panic("circuit: a lookup's spans are out of order, or a value is too wide")
 		}
 	}
-	return &Lookup{spans: spans, width: width, programs: map[int]*lookupProgram{}}
+	return l
 }
 
 // A function with at most fewSpans spans, or of at most fewBits bits, is cheapest as plain gates.
@@ -43,31 +46,39 @@ func (b *Builder) Look(l *Lookup, x Value) Value {
 	if _, constant := x.Constant(); constant || len(l.spans) <= fewSpans || x.Width() <= fewBits {
 		return b.decide(l.spans, x, 0, x.Width()).Bits(0, l.width).Broadcast(x.rows)
 	}
-	program := l.program(x.Width())
-	ref := slices.Index(b.lookups, program)
+	ref := slices.Index(b.lookups, l)
 	if ref < 0 {
-		ref, b.lookups = len(b.lookups), append(b.lookups, program)
+		ref, b.lookups = len(b.lookups), append(b.lookups, l)
 	}
 	rows := 1
 	if slices.ContainsFunc(x.wires, func(w wire) bool { return w.step != 0 }) {
 		rows = x.rows
 	}
-	all := b.shared(node{op: opLookup, rows: rows, ref: int32(ref)}, x.wires...)
+	all := b.shared(node{op: opLookup, rows: rows}, x.wires...)
 	return makeValue(rows, l.width, func(bit int) wire {
-		if index, used := slices.BinarySearch(program.results, bit); used {
-			return b.shared(node{op: opLooked, rows: rows, index: int32(index)}, all)
+		if l.used>>bit&1 == 1 {
+			return b.shared(node{op: opLooked, rows: rows, ref: int32(ref), index: int32(bit)}, all)
 		}
 		return zero
 	}).Broadcast(x.rows)
 }
 
-func (l *Lookup) program(width int) *lookupProgram {
+// A lookupBit is one bit of a function's results.
+type lookupBit struct {
+	lookup *Lookup
+	bit    int32
+}
+
+// programFor plans a program, unless the circuit of another class has needed the same one.
+func programFor(results []lookupBit, width int) *lookupProgram {
+	l := results[0].lookup
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.programs[width] == nil {
-		l.programs[width] = planLookup(l.spans, width, l.width)
+	at := slices.IndexFunc(l.programs, func(p *lookupProgram) bool { return p.width == width && slices.Equal(p.results, results) })
+	if at < 0 {
+		at, l.programs = len(l.programs), append(l.programs, planLookup(results, width))
 	}
-	return l.programs[width]
+	return l.programs[at]
 }
 
 // decide looks up the numbers that differ from base only in their low bits.

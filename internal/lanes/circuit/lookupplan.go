@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// A lookupProgram is what kernel.Set.Lookup runs for one function of numbers of one width.
+// A lookupProgram is what kernel.Set.Lookup runs for some bits of functions of numbers of one width.
 //
 // The simple version: a bit of the result flips at some thresholds, so it is the exclusive or of x ≥ t over them.
 // The real one cuts x into a high and a low part. Then x ≥ t is the exclusive or of (high > t's high) and of
@@ -16,7 +16,8 @@ import (
 // equality. So a scattered code costs one load, and a range two.
 type lookupProgram struct {
 	code    []uint32
-	results []int // the bits of the function that are not always 0, which are all that the program yields
+	results []lookupBit
+	width   int
 	vectors int   // in its table
 	gates   int64 // for each row
 }
@@ -50,32 +51,40 @@ type lookupTerm struct {
 	names []uint32
 }
 
-func planLookup(spans []Span, width, resultWidth int) *lookupProgram {
-	program := &lookupProgram{}
-	var flips [][]uint64
-	for bit := range resultWidth {
-		if thresholds := thresholdsOf(spans, bit, 1<<width-1); len(thresholds) > 0 {
-			program.results, flips = append(program.results, bit), append(flips, thresholds)
-		}
+func planLookup(results []lookupBit, width int) *lookupProgram {
+	program := &lookupProgram{results: results, width: width}
+	flips := make([][]uint64, len(results))
+	for i, result := range results {
+		flips[i] = thresholdsOf(result.lookup.spans, int(result.bit), 1<<width-1)
 	}
 	p := lookupPlanner{width: width, low: cheapestCut(flips, width), made: map[lookupTest]uint32{}}
 	body := []uint32{uint32(len(flips))}
 	for _, thresholds := range flips {
-		terms := p.terms(thresholds)
-		// The processor foresees the end of a loop better if its length seldom changes.
-		slices.SortStableFunc(terms, func(x, y lookupTerm) int { return cmp.Compare(len(x.names), len(y.names)) })
-		body = append(body, uint32(len(terms)))
-		for _, term := range terms {
-			fours := (len(term.names) + 3) / 4
-			body = append(append(body, term.a, term.b, uint32(fours)), term.names...)
-			body = append(body, make([]uint32, 4*fours-len(term.names))...)
-			program.gates += int64(2 + 2*fours)
-		}
+		body = appendTerms(body, p.terms(thresholds))
 	}
 	program.code = slices.Concat([]uint32{uint32(len(p.recipes) / 3)}, p.recipes, body)
 	program.vectors = p.vectors()
-	program.gates += int64(program.vectors)
+	// Nearly each number in the code names a vector to load, and each vector of the table is stored.
+	program.gates = int64(len(program.code)+program.vectors) / 2
 	return program
+}
+
+// appendTerms adds the code of one result.
+func appendTerms(code []uint32, terms []lookupTerm) []uint32 {
+	// The processor foresees the end of a loop better if its length seldom changes.
+	slices.SortStableFunc(terms, func(x, y lookupTerm) int { return cmp.Compare(len(x.names), len(y.names)) })
+	count := len(code)
+	for code = append(code, 0); len(terms) > 0 && len(terms[0].names) == 1; terms = terms[1:] {
+		code = append(code, terms[0].a, terms[0].b, terms[0].names[0])
+		code[count]++
+	}
+	code = append(code, uint32(len(terms)))
+	for _, term := range terms {
+		fours := (len(term.names) + 3) / 4
+		code = append(append(code, term.a, term.b, uint32(fours)), term.names...)
+		code = append(code, make([]uint32, 4*fours-len(term.names))...)
+	}
+	return code
 }
 
 // thresholdsOf lists the numbers up to the greatest at which one bit of a function flips.

@@ -137,12 +137,12 @@ func (m *Machine) spend(gates int64) bool {
 	return m.Continue == nil || m.Continue()
 }
 
-// inSlices calls a kernel for all of some items, a multiple of a tile at a time. It reports whether to go on.
-func (m *Machine) inSlices(items int, gatesEach int64, call func(from, to int)) bool {
+// inSlices calls a kernel for all of some items, a multiple of a unit at a time. It reports whether to go on.
+func (m *Machine) inSlices(items, unit int, gatesEach int64, call func(from, to int)) bool {
 	for from := 0; from < items; {
 		to := items
 		if int64(to-from)*gatesEach > sliceGates {
-			to = min(items, from+(int(sliceGates/gatesEach)/kernel.TileRows+1)*kernel.TileRows)
+			to = min(items, from+(int(sliceGates/gatesEach)/unit+1)*unit)
 		}
 		call(from, to)
 		if !m.spend(int64(to-from) * gatesEach) {
@@ -194,7 +194,7 @@ func (p *pass) run(m *Machine) bool {
 }
 
 func (p *pass) runRows(m *Machine, cursors []kernel.Cursor, first, end int) bool {
-	return m.inSlices(end-first, int64(p.gates), func(from, to int) { m.kernels.Tiles(&p.code[0], cursors, first+from, first+to) })
+	return m.inSlices(end-first, kernel.TileRows, int64(p.gates), func(from, to int) { m.kernels.Tiles(&p.code[0], cursors, first+from, first+to) })
 }
 
 type loopStep struct {
@@ -234,7 +234,7 @@ func (s *sortStep) gates() int64 { return int64(sortGates * s.bits) }
 
 func (s *sortStep) run(m *Machine) bool {
 	pairs := s.network.pairs()
-	return m.inSlices(len(pairs), s.gates(), func(from, to int) {
+	return m.inSlices(len(pairs), 1, s.gates(), func(from, to int) {
 		m.kernels.Sort(&m.scratch[s.key], rowStride(s.bits)*VectorBytes, s.bits, pairs[from:to], &m.scratch[s.exchanges+from])
 	})
 }
@@ -250,7 +250,7 @@ func (s *permuteStep) gates() int64 { return int64(permuteGates * s.bits) }
 
 func (s *permuteStep) run(m *Machine) bool {
 	pairs := s.network.pairs()
-	return m.inSlices(len(pairs), s.gates(), func(from, to int) {
+	return m.inSlices(len(pairs), 1, s.gates(), func(from, to int) {
 		first, step := from, 1
 		if s.backwards {
 			first, step = len(pairs)-1-from, -1
@@ -266,7 +266,7 @@ type lookupStep struct {
 }
 
 func (s *lookupStep) run(m *Machine) bool {
-	return m.inSlices(s.rows, s.program.gates, func(from, to int) {
+	return m.inSlices(s.rows, 1, s.program.gates, func(from, to int) {
 		in, out := &m.scratch[s.in+from*s.bits], &m.scratch[s.out+from*len(s.program.results)]
 		m.kernels.Lookup(&s.program.code[0], &m.scratch[s.table], in, out, s.bits, to-from)
 	})

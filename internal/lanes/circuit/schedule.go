@@ -45,6 +45,7 @@ type stage struct {
 	operands int
 	buffers  [3]int32 // the kernel's own
 	bits     int      // that a permutation moves
+	program  *lookupProgram
 }
 
 // A task computes a node in a pass, or else copies a wire to a place.
@@ -98,13 +99,10 @@ func (s *schedule) node(id int32, n *node) {
 		key := s.gather(n.args, s.networks[n.ref].shape.rows, rowStride(len(n.args)), id)
 		h.stage, s.latest = s.kernel(id, key, s.newBuffer(n.rows)), nil
 	case opLookup:
-		program := s.lookups[n.ref]
-		in := s.gather(n.args, n.rows, len(n.args), id)
-		h.stage, s.latest = s.kernel(id, s.newBuffer(n.rows*len(program.results)), in, s.newBuffer(program.vectors)), nil
-	case opSorted, opLooked:
+		s.lookup(id, n)
+	case opSorted:
 		h.stage = s.homes[n.args[0].node].stage
-		buffer := s.stages[h.stage].buffers[0]
-		h.place = place{buffer: buffer, first: int(n.index), step: s.buffers[buffer].vectors / n.rows}
+		h.place = place{buffer: s.stages[h.stage].buffers[0], first: int(n.index), step: rowStride(len(s.nodes[n.args[0].node].args))}
 	case opPermute:
 		if !h.place.isSet() {
 			s.permute(id, n)
@@ -116,6 +114,23 @@ func (s *schedule) node(id int32, n *node) {
 		h.place.loop, h.place.perRound = n.ref, h.place.step
 	case opLoop:
 		s.loop(id, n.ref)
+	}
+}
+
+// lookup computes all live bits of all functions of one number.
+func (s *schedule) lookup(id int32, n *node) {
+	var ids []int32
+	var results []lookupBit
+	for r := id + 1; len(ids) < int(s.uses[id]); r++ {
+		if looked := &s.nodes[r]; looked.op == opLooked && looked.args[0].node == id && s.uses[r] > 0 {
+			ids, results = append(ids, r), append(results, lookupBit{s.lookups[looked.ref], looked.index})
+		}
+	}
+	program, out := programFor(results, len(n.args)), s.newBuffer(n.rows*len(ids))
+	at := s.kernel(id, out, s.gather(n.args, n.rows, len(n.args), id), s.newBuffer(program.vectors))
+	s.stages[at].program, s.latest = program, nil
+	for i, r := range ids {
+		s.homes[r] = home{stage: at, place: place{buffer: out, first: i, step: len(ids)}}
 	}
 }
 
@@ -257,9 +272,10 @@ func (s *schedule) deferStacks() {
 		}
 		for i, arg := range n.args {
 			stack, rows := &s.nodes[arg.node], n.rows
-			if n.op == opStack {
+			switch n.op {
+			case opStack:
 				rows = int(s.lengths[n.ref][i])
-			} else if n.op == opSort {
+			case opSort:
 				rows = s.networks[n.ref].shape.rows
 			}
 			s.homes[arg.node].deferred = stack.op == opStack && s.uses[arg.node] == 1 && stack.scope == n.scope &&

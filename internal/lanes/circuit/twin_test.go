@@ -253,7 +253,10 @@ func lookUp(spans []Span, n uint64) uint64 {
 
 func (w *weaving) look(x twin, width int) twin {
 	spans := randomSpans(w.r, 1+w.r.IntN(60), 1<<x.Width(), width)
-	return pair(w.Look(NewLookup(spans, width), x.Value), func(r, l int) uint64 { return lookUp(spans, x.get(r, l)) })
+	set := randomSpans(w.r, 1+w.r.IntN(60), 1<<x.Width(), 1)
+	return pair(Join(w.Look(NewLookup(set, 1), x.Value), w.Look(NewLookup(spans, width), x.Value)), func(r, l int) uint64 {
+		return lookUp(set, x.get(r, l)) | lookUp(spans, x.get(r, l))<<1
+	})
 }
 
 func (w *weaving) loop(x, y twin, width int) twin {

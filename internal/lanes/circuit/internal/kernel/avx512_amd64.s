@@ -13849,6 +13849,21 @@ result:
 	MOVL 0(SI), R9
 	ADDQ $4, SI
 	TESTQ R9, R9
+	JZ productDone
+product:
+	MOVL 0(SI), AX
+	MOVL 4(SI), BX
+	MOVL 8(SI), CX
+	ADDQ $12, SI
+	VMOVDQU64 (DI)(AX*1), Z6
+	VPTERNLOGQ $0xa0, (DI)(BX*1), Z6, Z6
+	VPTERNLOGQ $0x78, (DI)(CX*1), Z6, Z0
+	DECQ R9
+	JNZ product
+productDone:
+	MOVL 0(SI), R9
+	ADDQ $4, SI
+	TESTQ R9, R9
 	JZ termDone
 term:
 	MOVL 0(SI), AX

@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -64,6 +63,6 @@ func benchmarkSet(b *testing.B, set *Set) {
 	}
 	measure("sort", len(pairs)*bits, 2, 2, func() { set.Sort(&memory[0], bits*VectorBytes, bits, pairs, &memory[rows*bits]) })
 	measure("permute", len(pairs)*7, 2, 2, func() { set.Permute(&memory[0], 7*VectorBytes, 7, &pairs[0], &memory[rows*7], len(pairs), 1) })
-	program := slices.Clip(randomLookup(r, 17, 300, 1, 250, 3))
+	program := randomLookup(r, 17, 300, 1, 0, 250, 3)
 	measure("lookup", 3000, (300*3+250*14)/3000.0, 0, func() { set.Lookup(&program[0], &memory[0], &memory[400], &memory[420], 17, 1) })
 }

@@ -508,6 +508,15 @@ func (a *assembler) lookup() {
 		a.repeat("result", "R8", func() {
 			parts(func(part int) { a.clear(a.reg(part)) })
 			read("R9")
+			a.repeat("product", "R9", func() {
+				factors := read("AX", "BX", "CX")
+				parts(func(part int) {
+					a.move(at(factors[0], part), a.reg(6))
+					a.logic(A&C, a.reg(6), a.reg(6), at(factors[1], part))
+					a.logic(A^B&C, a.reg(part), a.reg(6), at(factors[2], part))
+				})
+			})
+			read("R9")
 			a.repeat("term", "R9", func() {
 				factors := read("AX", "BX", "R10")
 				parts(func(part int) {

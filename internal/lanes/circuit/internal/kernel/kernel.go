@@ -33,9 +33,9 @@ type Set struct {
 	// as its memory. The table starts with zeros and ones, and then has each bit inverted and as it is.
 	//
 	// The program names vectors by their offsets in bytes. It has the number of further vectors, and for each
-	// the a, b and c that give a&b ^ c. Then come the number of results, and for each its number of terms.
-	// A result is the exclusive or of its terms. A term is a, b, n and then 4n names, with n at least 1.
-	// It stands for a & b & the exclusive or of the names.
+	// the a, b and c that give a&b ^ c. Then comes the number of results. Each is the exclusive or of some
+	// products and some terms, and each of those lists starts with its length. A product is the a, b and c of a&b&c.
+	// A term is a, b, n and then 4n names, with n at least 1. It stands for a & b & the exclusive or of the names.
 	Lookup func(program *uint32, table, in, out *Vector, bits, rows int)
 }
 

@@ -122,7 +122,7 @@ func TestExchangesEqualTheirTwins(t *testing.T) {
 }
 
 // randomLookup returns a program with some made vectors, and with terms that each have some fours of names.
-func randomLookup(r *rand.Rand, bits, made, results, terms, fours int) []uint32 {
+func randomLookup(r *rand.Rand, bits, made, results, products, terms, fours int) []uint32 {
 	vectors := 2 + 2*bits
 	name := func() uint32 { return uint32(r.IntN(vectors) * VectorBytes) }
 	program := []uint32{uint32(made)}
@@ -132,6 +132,10 @@ func randomLookup(r *rand.Rand, bits, made, results, terms, fours int) []uint32 
 	}
 	program = append(program, uint32(results))
 	for range results {
+		program = append(program, uint32(products))
+		for range 3 * products {
+			program = append(program, name())
+		}
 		program = append(program, uint32(terms))
 		for range terms {
 			program = append(program, name(), name(), uint32(fours))
@@ -148,7 +152,7 @@ func TestLookupsEqualTheirTwins(t *testing.T) {
 		r := rand.New(rand.NewPCG(3, 3))
 		for range 200 {
 			bits, rows := r.IntN(12), 1+r.IntN(5)
-			program := randomLookup(r, bits, r.IntN(30), r.IntN(4), r.IntN(5), 1+r.IntN(3))
+			program := randomLookup(r, bits, r.IntN(30), r.IntN(4), r.IntN(5), r.IntN(5), 1+r.IntN(3))
 			compare(t, "a lookup", set, randomVectors(r, 200), func(set *Set, memory []Vector) {
 				set.Lookup(&program[0], &memory[1], &memory[80], &memory[160], bits, rows)
 			})

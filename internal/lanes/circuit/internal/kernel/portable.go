@@ -132,6 +132,12 @@ func lookupGo(program *uint32, table, in, out *Vector, bits, rows int) {
 		for range number() {
 			var result Vector
 			for range number() {
+				a, b, c := vector(), vector(), vector()
+				for w := range result {
+					result[w] ^= a[w] & b[w] & c[w]
+				}
+			}
+			for range number() {
 				a, b, sum := vector(), vector(), Vector{}
 				for range number() {
 					p, q, r, s := vector(), vector(), vector(), vector()
