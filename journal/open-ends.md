@@ -62,4 +62,4 @@ Another: trying only `max` and infinity seemed enough. But both are in December,
 The trial's domains now have every day until the ten years are over.
 
 **What remains.** A real end on or after a `max` that is ten years away counts as open. Two ends from `max` on tie, as any clamped values do.
-With a near `max`, a sum's terms are taken to have one sign, or no test of a member's total length could run. And no other date is taken to lie on `max`, or `end_date <= death_date` could not.
+With a near `max`, no span is taken to end before it starts, or no test of a member's total length could run. The first version took all of a sum's terms to have one sign, which a tester beat with `SUM(end_date - start_date - 300)`. And no other date is taken to lie on `max`, or `end_date <= death_date` could not.

@@ -482,13 +482,23 @@ func TestAQueryIsRefusedIfItCouldTellARealEndAfterANearMax(t *testing.T) {
 	}
 }
 
-func TestKnownASumWithTermsOfBothSignsTakesARealEndForAnOpenOne(t *testing.T) {
-	const sql = "SELECT COUNT(*) FROM (SELECT 1 FROM spans GROUP BY patient_id HAVING SUM(e - DATE '2030-01-01') > 0) t"
+func TestATestOfAMembersSumIsRefusedIfOtherTermsCouldOffsetARealEnd(t *testing.T) {
 	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
-	if _, err := Prepare(must(Parse(sql)), openSpans, year, hugeRho); err != nil {
-		t.Fatalf("the bug has gone, so take it out of the README's known issues: %v", err)
+	for tail, isRefused := range map[string]bool{
+		"spans GROUP BY patient_id HAVING SUM(e - DATE '2030-01-01') > 0":                                                          true,
+		"spans GROUP BY patient_id HAVING SUM(e - s - 900) > 0":                                                                    true,
+		"spans GROUP BY patient_id HAVING SUM(CASE WHEN n = 1 THEN e - s ELSE -2000 END) > 0":                                      true,
+		"spans a JOIN spans b USING (patient_id) GROUP BY patient_id HAVING SUM(a.e - b.s - 200) > 0":                              true,
+		"spans GROUP BY patient_id HAVING SUM(e - s + 1) > 365":                                                                    false,
+		"spans GROUP BY patient_id HAVING SUM(s - e) < -365":                                                                       false,
+		"spans GROUP BY patient_id HAVING SUM(COALESCE(e, '2026-12-31') - s) FILTER (WHERE n = 1) > 365":                           false,
+		"(SELECT patient_id, MAX(e) - MIN(s) days FROM spans GROUP BY patient_id, n) e GROUP BY patient_id HAVING SUM(days) > 365": false,
+	} {
+		_, err := Prepare(must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM "+tail+") t")), openSpans, year, hugeRho)
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "could tell them apart") {
+			t.Errorf("%s: got %v", tail, err)
+		}
 	}
-	t.Skip("KNOWN BUG: a member passes whose spans end in 2026 and really on 2030-12-31")
 }
 
 func TestATestOfAnEndThatNamesADateFromMaxOnIsRefused(t *testing.T) {

@@ -155,6 +155,7 @@ func TestAnOuterQueryCountsNoGroupThatAllOfAPatientsRowsCouldRuleOut(t *testing.
 		totals  = " FROM (SELECT COUNT(*) visits, COUNT(*) FILTER (WHERE region = 'n') northern, SUM(cost) spent, MAX(day) - MIN(day) days, MIN(day) first FROM visits GROUP BY patient_id) p"
 		others  = " FROM visits o WHERE o.patient_id = v.patient_id AND o.region = 'n'"
 		joined  = " FROM visits o JOIN patients q USING (patient_id)"
+		ranked  = " FROM (SELECT day, region, DENSE_RANK() OVER w r, ROW_NUMBER() OVER w number FROM visits WINDOW w AS (PARTITION BY patient_id ORDER BY day)) v"
 		indexed = " FROM visits v JOIN (SELECT patient_id, MIN(day) first" + joined + " GROUP BY 1) i USING (patient_id)"
 	)
 	for inner, isRefused := range map[string]bool{
@@ -164,6 +165,10 @@ func TestAnOuterQueryCountsNoGroupThatAllOfAPatientsRowsCouldRuleOut(t *testing.
 		"region, COUNT(*) n FROM visits v WHERE (SELECT COUNT(*)" + others + ") = 0":                                                    true,
 		"region, COUNT(*) n FROM visits v WHERE cost < 0 OR NOT EXISTS (SELECT 1" + others + ")":                                        true,
 		"region, COUNT(*) n FROM visits v WHERE NOT EXISTS (SELECT 1" + joined + " WHERE patient_id = v.patient_id AND o.region = 'n')": true,
+		"date_trunc('month', day), COUNT(*) n" + ranked + " WHERE r = 3":                                                                true,
+		"date_trunc('month', day), COUNT(*) n" + ranked + " WHERE r = 1":                                                                false,
+		"date_trunc('month', day), COUNT(*) n" + ranked + " WHERE number = 3":                                                           false,
+		"region, COUNT(*) n" + ranked + " WHERE r = 3":                                                                                  false,
 		"day < first, COUNT(*) n" + indexed:                                                                                             true,
 
 		"LEAST(visits, 3), COUNT(*) n" + totals:                                                                          false,
@@ -178,14 +183,6 @@ func TestAnOuterQueryCountsNoGroupThatAllOfAPatientsRowsCouldRuleOut(t *testing.
 			t.Errorf("%s: got %v", inner, err)
 		}
 	}
-}
-
-func TestKnownAnOuterQueryCountsTheDaysThatAreTooEarlyForARank(t *testing.T) {
-	const thirdDays = "SELECT day, COUNT(*) n FROM (SELECT day, DENSE_RANK() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) v WHERE r = 3 GROUP BY 1"
-	if got, _, err := groupsSeen(decades, day.Range{First: since2024.First, Last: since2024.First + 9}, thirdDays, Sampler); got != 10 {
-		t.Fatalf("the bug has gone, so take it out of the README's known issues: %d groups, %v", got, err)
-	}
-	t.Skip("KNOWN BUG: all ten days count, though the first two can be nobody's third")
 }
 
 func TestAnOuterQueryIsRefusedIfItCountsGroupsThatAreTooHardToRuleOut(t *testing.T) {

@@ -16,7 +16,7 @@ type Rows uint8
 const (
 	// AnyRows are all that can be stored.
 	AnyRows Rows = iota
-	// UsualRows have terms of one sign in a sum, as lengths do, and no date on max but the ends.
+	// UsualRows have no span that ends before it starts, and no date on max but the ends.
 	UsualRows
 )
 
@@ -104,8 +104,8 @@ func (d *doubter) ofAggregate(node *cohort.Node, aggregate cohort.Aggregate, row
 			most = d.mostInPartition
 		}
 		others := d.Of(aggregate.Value, row.domains).union(doubt)
-		if low, high := doubt.Ends(); d.rows == UsualRows && (low > 0 || high < 0) {
-			others = others.Within(Between(min(low, 0), max(high, 0)))
+		if d.rows == UsualRows {
+			others = d.ifNoSpanIsBackward(others, aggregate.Value, node)
 		}
 		return doubt.plus(corners(others, Between(0, int64(min(max(1, most(node)), beyond))-1), limitedProduct)).withNull(NeverNull)
 	case aggregate.Function != cohort.Count:

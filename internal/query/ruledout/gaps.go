@@ -3,6 +3,7 @@ package ruledout
 import (
 	"slices"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
 )
@@ -27,6 +28,8 @@ type gap struct {
 	bindsOwnRows bool
 	// isUnused says that no key or condition has asked about it.
 	isUnused bool
+	// unlessFirst is a further gap about a rank, which is unused if the rank may as well be 1.
+	unlessFirst *gap
 }
 
 // leaveOut notes a gap about what some expressions say of a relation's rows.
@@ -93,6 +96,21 @@ func (g *gap) covers(read *tree.Relation) bool {
 		}
 	}
 	return false
+}
+
+// excuseFirstRanks marks the gaps that are unused because no key reads their rank, and every condition lets it be 1.
+func (m *model) excuseFirstRanks(formulas []formula) {
+	p := &Problem{unknowns: m.unknowns, spend: m.spend}
+	for index, u := range m.unknowns {
+		if u.gap == nil || u.gap.unlessFirst == nil {
+			continue
+		}
+		p.allowAll()
+		p.set(index, choices{1, 1})
+		u.gap.unlessFirst.isUnused = !slices.ContainsFunc(formulas, func(f formula) bool {
+			return slices.Contains(f.reads, index) && (f.key >= 0 || p.bound(f).Truths()&expr.True == 0)
+		})
+	}
 }
 
 // isInDoubt reports whether a gap could rule out some value of a problem's keys. top is the row that gives those.

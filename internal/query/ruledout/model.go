@@ -305,11 +305,15 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	switch {
 	case call.Text == "count" || len(call.Args) == 0:
 		count := r.whole(0, mostRows)
-		r.leaveOutTotal(count, c)
+		g := r.leaveOutTotal(count, c)
 		if mayHaveNoRow && c.Of.Op == tree.Group {
 			r.another(c, both(when, operator(">", count, number(0))))
 		} else if call.Text == "row_number" || call.Text == "rank" || call.Text == "dense_rank" {
 			r.banEarlier(c.Of.Inputs[0], call.Over.Partition, call.Over.Order, both(when, operator("<=", count, number(1))))
+			if len(call.Over.Order) > 0 && (call.Text != "row_number" || hasNoTies(c)) { // a later rank needs earlier values
+				g.unlessFirst = r.leaveOut(c.Of.Inputs[0], tree.SortKeys(call.Over.Order)...)
+				g.unlessFirst.bindsOwnRows = true
+			}
 		}
 		if counted := categoryCounted(call); counted != nil {
 			r.require(when, operator("<=", count, number(len(counted.Values))))

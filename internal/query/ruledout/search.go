@@ -64,6 +64,7 @@ func Problems(a *tree.Aggregate, days day.Range, spend func(steps int)) (problem
 	for _, condition := range m.conditions {
 		formulas = append(formulas, newFormula(binder.Condition(condition), -1, len(m.unknowns)))
 	}
+	m.excuseFirstRanks(formulas)
 	for len(formulas) > 0 {
 		var linked []formula
 		linked, formulas = takeLinked(formulas, func(int) bool { return true }, spend)
@@ -106,13 +107,7 @@ func (p *Problem) ReadsOneColumn() bool {
 
 // Allowed reports, for each of some different lists of the keys' values, whether the conditions allow a row to have it.
 func (p *Problem) Allowed(groups [][]expr.Value) []bool {
-	p.box, p.ranges, p.passed = make([]choices, len(p.unknowns)), make([]expr.Range, len(p.unknowns)), make([]int64, len(p.unknowns))
-	for i, u := range p.unknowns {
-		if p.box[i] = (choices{u.first, u.last}); u.nullable {
-			p.box[i].last++
-		}
-		p.set(i, p.box[i])
-	}
+	p.allowAll()
 	// A region is a range for each unknown of the keys, with the groups that it may still give. The largest are tried first.
 	type region struct {
 		box    []choices
@@ -166,6 +161,17 @@ func (p *Problem) Allowed(groups [][]expr.Value) []bool {
 		}
 	}
 	return allowed
+}
+
+// allowAll gives every unknown its whole range.
+func (p *Problem) allowAll() {
+	p.box, p.ranges, p.passed = make([]choices, len(p.unknowns)), make([]expr.Range, len(p.unknowns)), make([]int64, len(p.unknowns))
+	for i, u := range p.unknowns {
+		if p.box[i] = (choices{u.first, u.last}); u.nullable {
+			p.box[i].last++
+		}
+		p.set(i, p.box[i])
+	}
 }
 
 func (p *Problem) set(unknown int, c choices) {
