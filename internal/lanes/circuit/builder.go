@@ -1,6 +1,7 @@
 package circuit
 
 import (
+	"math"
 	"slices"
 	"sync"
 )
@@ -74,6 +75,7 @@ func zeroed[T any](list []T, count int) []T { return append(list[:0], make([]T, 
 // A Builder records a circuit. It is for one goroutine and one circuit.
 type Builder struct {
 	*workspace
+	room     int     // for more nodes and args
 	loops    []*loop // the first stands for the whole circuit
 	open     int32   // the innermost loop whose body is being recorded
 	lengths  [][]int32
@@ -87,7 +89,30 @@ type Builder struct {
 func NewBuilder() *Builder {
 	w := workspaces.Get().(*workspace)
 	w.nodes, w.args = append(w.nodes[:0], node{rows: 1}), w.args[:0]
-	return &Builder{workspace: w, loops: []*loop{{}}}
+	return &Builder{workspace: w, room: math.MaxInt, loops: []*loop{{}}}
+}
+
+// Record builds the circuit that a function records, or returns that function's error. It ends the function at once,
+// by a panic that it recovers, and returns ErrTooLarge, when the record passes some size. A gate has a size of about 4,
+// whatever its rows, and each unit of size takes about 150 bytes until the circuit is built.
+func Record(mostSize int, record func(b *Builder) error) (c *Circuit, err error) {
+	b := NewBuilder()
+	b.room = mostSize
+	defer func() {
+		if b.room < 0 && recover() != nil {
+			c, err = nil, ErrTooLarge
+		}
+	}()
+	if err := record(b); err != nil {
+		return nil, err
+	}
+	return b.Build(), nil
+}
+
+func (b *Builder) take(size int) {
+	if b.room -= size; b.room < 0 {
+		panic(ErrTooLarge)
+	}
 }
 
 // Input returns the plane that has a position among those that Run is given.
@@ -125,6 +150,7 @@ func (b *Builder) output(plane int, x Value) {
 
 // add records a node, and returns all of its rows.
 func (b *Builder) add(n node, args ...wire) wire {
+	b.take(1 + len(args))
 	n.args = b.keep(args)
 	for _, arg := range args {
 		scope := b.nodes[arg.node].scope

@@ -1,6 +1,9 @@
 package circuit
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A Circuit is a finished computation. It never changes, and any number of machines may run it at once.
 type Circuit struct {
@@ -29,6 +32,7 @@ const (
 // Build returns the circuit that computes all counts. The Builder can't be used afterwards.
 func (b *Builder) Build() *Circuit {
 	defer b.release()
+	b.room = math.MaxInt // a loop's schedule adds a node for each of its states
 	tooLarge := &Circuit{Gates: TooLarge, ScratchBytes: TooLarge}
 	isLarge := func(p port) bool { return p.rows*p.width > maxVectors }
 	if slices.ContainsFunc(b.nodes, func(n node) bool { return n.rows > maxRows }) ||

@@ -18,6 +18,7 @@ func (b *Builder) Count(total int, x, y Value) {
 
 func (b *Builder) count(op operation, ref int32, x, y Value) {
 	if both := Join(x, y); x.Trimmed().Width() > 0 && y.Trimmed().Width() > 0 || op == opHistogram {
+		b.take(x.Width() * y.Width() / 8) // each cell has an instruction
 		b.add(node{op: op, scope: b.open, rows: both.rows, ref: ref, index: int32(x.Width())}, both.wires...)
 	}
 }

@@ -186,3 +186,32 @@ func TestOnlyNeededGatesAndMemoryAreQuoted(t *testing.T) {
 		t.Errorf("3 sorts in a row take %d bytes, and 30 take %d", few, many)
 	}
 }
+
+func TestARecordingEndsAtItsLimit(t *testing.T) {
+	record := func(sums int) (made int, err error) {
+		_, err = Record(10_000, func(b *Builder) error {
+			x := b.Input(0, 50, 16)
+			for ; made < sums; made++ {
+				x = b.Add(x, x.Reversed(), 16)
+			}
+			b.Count(0, x, Yes)
+			return nil
+		})
+		return made, err
+	}
+	if _, err := record(50); err != nil {
+		t.Error(err)
+	}
+	if made, err := record(1_000_000); !errors.Is(err, ErrTooLarge) || made > 100 {
+		t.Errorf("%v, after %d sums", err, made)
+	}
+	defer func() {
+		if recover() == nil {
+			t.Error("a caller's bug is hidden")
+		}
+	}()
+	_, _ = Record(10_000, func(b *Builder) error {
+		b.And(Yes, Zero)
+		return nil
+	})
+}
