@@ -61,7 +61,7 @@ func agreeWithTheTwin(t *testing.T, draw func(m *cohorttest.Maker) *cohort.Progr
 		if _, err := cohort.Check(m.Tables, p); err != nil {
 			continue
 		}
-		layout := slab.NewLayout(m.Tables, day.Range{First: cohorttest.Days.First - day.Day(m.IntN(3)), Last: cohorttest.Days.Last + day.Day(m.IntN(12))})
+		layout := slab.NewLayout(m.Tables, day.Range{First: cohorttest.Days.First - day.Day(m.IntN(3)), Last: cohorttest.Days.Last + day.Day(m.IntN(12)*m.IntN(2))})
 		for _, how := range []methods{cheapestMethods, generalMethods, specialMethods} {
 			var counted bool
 			result, err := func() (_ *scan.Partial, err error) {

@@ -5,6 +5,7 @@ import (
 	"reflect"
 
 	"ration/internal/cohort"
+	"ration/internal/day"
 	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/integer"
 	"ration/internal/lanes/slab"
@@ -16,23 +17,29 @@ func (c *compiler) read(n *cohort.Node) relation {
 		return emptyRelation(len(n.Columns))
 	}
 	table, stored, height := c.tables[n.Table], c.layout.Tables[n.Table], c.heights[n.Table]
-	input := func(p slab.Place) circuit.Value { return c.b.Input(p.Position, height, p.Bits) }
+	perDay := max(1, table.Unit.RowsPerDay, stored.Unit.RowsPerDay)
+	mostRows := func(days day.Range) int { return min(height, max(1, table.MostDays(days), stored.MostDays(days))*perDay) }
+	// A lane's newest rows come last, so the limits on a patient say which slots are too early for the Read's first day.
+	early := 0
+	if first := n.Days.First; !table.IsUndated() && c.methods != generalMethods {
+		early = height - mostRows(day.Range{First: first, Last: max(first, c.layout.Days.Last)})
+	}
+	input := func(p slab.Place) circuit.Value { return c.b.Input(p.Position, height, p.Bits).Slice(early, height) }
 	r := relation{mask: input(c.layout.Real(n.Table)), whole: circuit.Yes, most: 1}
-	var day integer.Int
+	var days integer.Int
 	if !table.IsUndated() {
-		day = integer.FromBits(input(c.layout.Day(n.Table)), int64(c.layout.Days.First), int64(max(c.layout.Days.First, c.layout.Days.Last)))
-		perDay := max(1, table.Unit.RowsPerDay, stored.Unit.RowsPerDay)
-		if c.ascentOf(day) == nil {
-			c.ascents = append(c.ascents, ascent{bits: day.Bits, span: day.Most - day.Least, ties: perDay})
+		days = integer.FromBits(input(c.layout.Day(n.Table)), int64(c.layout.Days.First), int64(max(c.layout.Days.First, c.layout.Days.Last)))
+		if c.ascentOf(days) == nil {
+			c.ascents = append(c.ascents, ascent{bits: days.Bits, span: days.Most - days.Least, ties: perDay})
 		}
-		r.mask = c.b.And(r.mask, c.Within(day, int64(n.Days.First), int64(n.Days.Last)))
-		r.most = min(height, max(1, table.MostDays(n.Days), stored.MostDays(n.Days))*perDay)
-		r = r.bounded([]integer.Int{day}, perDay)
+		r.mask = c.b.And(r.mask, c.Within(days, int64(n.Days.First), int64(n.Days.Last)))
+		r.most = min(r.height(), mostRows(n.Days))
+		r = r.bounded([]integer.Int{days}, perDay)
 	}
 	code := func(position int) integer.Code {
 		switch {
 		case position == scan.DayColumn:
-			return integer.Coded(day.Plus(-int64(n.Days.First)), int64(n.Days.Len()))
+			return integer.Coded(days.Plus(-int64(n.Days.First)), int64(n.Days.Len()))
 		case position >= len(stored.Columns):
 			return integer.Stored(circuit.Zero, int64(table.Columns[position].Size()), 0)
 		}
@@ -45,7 +52,7 @@ func (c *compiler) read(n *cohort.Node) relation {
 	}
 	r.columns = each(n.Columns, func(position int) integer.Int {
 		if position == scan.DayColumn {
-			return day
+			return days
 		}
 		return c.Read(code(position))
 	})

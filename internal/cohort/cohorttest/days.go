@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/day"
 	"ration/internal/scan"
 )
 
@@ -30,6 +31,9 @@ func (m *Maker) dated(depth int) made {
 	if depth == 0 {
 		n := m.Read(OneOf(m, 0, 0, 1))
 		n.Columns = []int{scan.DayColumn, m.IntN(3), m.IntN(3)}
+		if m.IntN(8) == 0 {
+			n.Days.First, n.Days.Last = Days.Last-day.Day(m.IntN(8)), Days.Last
+		}
 		return made{n, len(n.Columns)}
 	}
 	in := m.dated(depth - 1)
