@@ -71,7 +71,7 @@ func main() {
 type bucket struct {
 	segments cohort.Segments
 	layout   *slab.Layout
-	tallest  []int
+	classes  [][]int
 	shape    shape.Shape
 	slabs    []slab.Slab
 }
@@ -107,7 +107,7 @@ func load() *bucket {
 			stored += count
 		}
 	}
-	b := &bucket{layout: layout, tallest: ladder.Heights(shape.Top, tenYears), shape: shape.Start([]byte("bench"), nil, 0, census).Shape(ladder, tenYears)}
+	b := &bucket{layout: layout, classes: ladder.Classes(tenYears), shape: shape.Start([]byte("bench"), nil, 0, census).Shape(ladder, tenYears)}
 	b.slabs, b.segments = must(slab.Build(layout, source{rows}, counts, b.shape, [32]byte{})), must(rows.Segments())
 	fmt.Printf("%d rows in %d slabs of %d tiers, with %.2f slots a row\n", stored, len(b.slabs), len(b.shape), float64(b.shape.Slots())/float64(stored))
 	runtime.GC()
@@ -177,13 +177,13 @@ func (b *bucket) answer(m *circuit.Machine, j job) (*scan.Partial, cost) {
 		partial := b.onSegments(j)
 		return partial, cost{run: threadTime() - start}
 	}
-	checked := must(lanes.Check(health.Tables, j.program, b.layout, b.tallest, lanes.Quote{Gates: math.MaxInt64, ScratchBytes: 1 << 30}))
-	compiled, ready := must(checked.Compile(b.shape)), threadTime()
+	compiled := must(lanes.Compile(health.Tables, j.program, b.layout, b.classes, lanes.Quote{Gates: math.MaxInt64, ScratchBytes: 1 << 30}))
+	ready := threadTime()
 	var totals circuit.Totals
 	must(0, compiled.Run(m, b.slabs, &totals))
-	partial := checked.Result().NewPartial()
+	partial := compiled.Result().NewPartial()
 	compiled.Finish(&totals, partial)
-	return partial, cost{compile: ready - start, run: threadTime() - ready, Quote: compiled.Quote}
+	return partial, cost{compile: ready - start, run: threadTime() - ready, Quote: lanes.Quote{Gates: compiled.GatesOn(b.shape), ScratchBytes: compiled.ScratchBytes}}
 }
 
 // onEveryCore gives each core whole jobs, by their numbers from 0 on, until it returns false.

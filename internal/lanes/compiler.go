@@ -133,6 +133,7 @@ func (c *compiler) addUp(root relation) {
 	c.total.Add(c.Calculator, total.Rows{
 		Mask: c.rowsOf(root), Columns: root.columns, Most: root.most,
 		Ascending: func(e *cohort.Expr) bool { return c.ascentOf(c.value(e, root.columns)) != nil },
+		Ties:      func(e *cohort.Expr) int { return cmp.Or(c.ascentOf(c.value(e, root.columns)), &ascent{}).ties },
 		Alike:     func(list ...*cohort.Expr) int { return root.alike(c.values(list, root.columns)...) },
 	})
 }

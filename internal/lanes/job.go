@@ -3,7 +3,6 @@ package lanes
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"ration/internal/cohort"
@@ -14,98 +13,110 @@ import (
 	"ration/internal/schema"
 )
 
-// A Quote is what a program costs on some slabs.
+// A Quote is what a program costs at most. It follows from public facts alone.
 type Quote struct {
-	// Gates is the work on all of them together, in operations on one circuit.Vector.
+	// Gates is the work on one slab of the dearest class, and that of finishing, in operations on one circuit.Vector.
 	Gates int64
-	// ScratchBytes is the memory of each Machine that runs any of them.
+	// ScratchBytes is the memory of each Machine and its Totals, whichever slabs it runs.
 	ScratchBytes int64
 }
 
-// Checked is a program that has a meaning and is within the limits. It is safe for concurrent use.
-type Checked struct {
-	// Quote is for one slab of the tallest class. It follows from public facts alone.
-	Quote
-	plan    *plan
-	tallest compiledTier
-}
-
-// A Job is a program that is compiled for one bucket's shape. It is safe for concurrent use.
+// A Job is a program that is compiled for every class that a slab can have. It is safe for concurrent use.
 type Job struct {
-	// Quote is for all slabs of the shape. It tells of that shape, so no refusal or price before the charge may use it.
 	Quote
-	plan  *plan
-	tiers []compiledTier
+	plan           *plan
+	classes        []compiledClass
+	finishingGates int64
 }
 
-type compiledTier struct {
+type compiledClass struct {
 	heights []int
 	circuit *circuit.Circuit
 }
 
-// Check checks a program for a revision of a dataset's tables, and for slabs whose layout may be of another revision.
-// It returns cohort.ErrTooLarge if one slab of the tallest class would cost more than most. Those heights are public,
-// so a refusal tells nothing of any bucket. Check reads no row, and the program may change afterwards.
-func Check(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, tallest []int, most Quote) (*Checked, error) {
+// Compile checks a program for a revision of a dataset's tables, and compiles it for slabs whose layout may be of another
+// revision. It returns cohort.ErrTooLarge if the quote would pass most. It reads no row, and the program may change afterwards.
+//
+// The classes are the heights of shape.Ladder.Classes, and not those of one bucket. So a refusal tells nothing of
+// any bucket, and nothing is left that could fail after the job is charged.
+func Compile(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most Quote) (*Job, error) {
 	planned, err := newPlan(tables, p, layout, cheapestMethods)
 	if err != nil {
 		return nil, err
 	}
-	return planned.check(tallest, most)
+	return planned.compile(classes, most)
 }
 
 var errTooManySlots = fmt.Errorf("%w: its joins could give one patient too many rows; use EXISTS, or limit the days between the joined rows", cohort.ErrTooLarge)
 
-func (p *plan) check(tallest []int, most Quote) (*Checked, error) {
-	compiled, err := p.circuit(tallest, most.ScratchBytes)
-	switch {
-	case err != nil:
-		return nil, err
-	case compiled.ScratchBytes > most.ScratchBytes:
-		return nil, fmt.Errorf("%w: it needs %d MB on each core, and may take %d MB", cohort.ErrTooLarge, compiled.ScratchBytes>>20+1, most.ScratchBytes>>20)
-	case compiled.Gates > most.Gates:
-		return nil, fmt.Errorf("%w: the patients with the most rows need %d gates, and may take %d", cohort.ErrTooLarge, compiled.Gates, most.Gates)
-	}
-	return &Checked{Quote{compiled.Gates, compiled.ScratchBytes}, p, compiledTier{slices.Clone(tallest), compiled}}, nil
-}
-
-// Result returns the scan whose partials hold the program's results, as cohort.Checked.Result does.
-func (c *Checked) Result() *scan.Checked { return c.plan.result }
-
-// Compile makes a circuit for each tier of a shape, none of which may be taller than the heights that were checked.
-func (c *Checked) Compile(tiers shape.Shape) (*Job, error) {
-	j := &Job{plan: c.plan, tiers: []compiledTier{c.tallest}}
-	for _, tier := range tiers {
-		compiled := j.circuitFor(tier.Heights)
-		if compiled == nil {
-			var err error
-			if compiled, err = c.plan.circuit(tier.Heights, math.MaxInt64); err != nil {
-				return nil, fmt.Errorf("compile a checked program for the heights %v: %s", tier.Heights, err)
-			}
-			j.tiers = append(j.tiers, compiledTier{slices.Clone(tier.Heights), compiled})
+func (p *plan) compile(classes [][]int, most Quote) (*Job, error) {
+	j := &Job{plan: p}
+	var circuits []*circuit.Circuit
+	for _, heights := range classes {
+		if j.circuitFor(heights) != nil {
+			continue
 		}
-		j.Gates, j.ScratchBytes = j.Gates+compiled.Gates*int64(tier.Slabs), max(j.ScratchBytes, compiled.ScratchBytes)
+		compiled, err := p.circuit(heights, most.ScratchBytes)
+		if err == nil {
+			err = Quote{compiled.Gates, compiled.ScratchBytes}.within(most)
+		}
+		if err != nil {
+			return nil, err
+		}
+		j.classes, circuits = append(j.classes, compiledClass{slices.Clone(heights), compiled}), append(circuits, compiled)
+		j.Gates = max(j.Gates, compiled.Gates)
+	}
+	j.ScratchBytes, j.finishingGates = circuit.Together(circuits...)
+	j.Gates += j.finishingGates
+	if err := j.within(most); err != nil {
+		return nil, err
 	}
 	return j, nil
 }
 
-// circuitFor returns nil if there is none yet. Heights of tables that the program does not read make no difference.
+func (q Quote) within(most Quote) error {
+	switch {
+	case q.Gates >= circuit.TooLarge:
+		return errTooManySlots
+	case q.ScratchBytes > most.ScratchBytes:
+		return fmt.Errorf("%w: it needs %d MB on each core, and may take %d MB", cohort.ErrTooLarge, q.ScratchBytes>>20+1, most.ScratchBytes>>20)
+	case q.Gates > most.Gates:
+		return fmt.Errorf("%w: it could need %d gates for %d patients, and may take %d", cohort.ErrTooLarge, q.Gates, circuit.Lanes, most.Gates)
+	default:
+		return nil
+	}
+}
+
+// GatesOn returns the work on all slabs of a shape, whose tiers must be of the job's classes.
+// It tells of that shape, so no refusal or price before the charge may use it.
+func (j *Job) GatesOn(tiers shape.Shape) int64 {
+	gates := j.finishingGates
+	for _, tier := range tiers {
+		gates += j.circuitFor(tier.Heights).Gates * int64(tier.Slabs)
+	}
+	return gates
+}
+
+// Result returns the scan whose partials hold the program's results, as cohort.Checked.Result does.
+func (j *Job) Result() *scan.Checked { return j.plan.result }
+
+// circuitFor returns nil if there is none. Heights of tables that the program does not read make no difference.
 func (j *Job) circuitFor(heights []int) *circuit.Circuit {
-	for _, tier := range j.tiers {
-		if !slices.ContainsFunc(j.plan.storedTables, func(table int) bool { return tier.heights[table] != heights[table] }) {
-			return tier.circuit
+	for _, class := range j.classes {
+		if !slices.ContainsFunc(j.plan.storedTables, func(table int) bool { return class.heights[table] != heights[table] }) {
+			return class.circuit
 		}
 	}
 	return nil
 }
 
-// Run adds the patients of some slabs to some totals. Each must have the job's layout, and the heights of one of its tiers.
+// Run adds the patients of some slabs to some totals. Each must have the job's layout, and the heights of one of its classes.
 // Cores may share a job's slabs, each with a Machine and Totals of its own.
 func (j *Job) Run(m *circuit.Machine, slabs []slab.Slab, totals *circuit.Totals) error {
 	for i, s := range slabs {
 		compiled := j.circuitFor(s.Heights)
 		if compiled == nil {
-			return errors.New("run program: a slab is not of the shape that the job was compiled for")
+			return errors.New("run program: a slab is of no class that the job was compiled for")
 		}
 		if i+1 < len(slabs) {
 			m.Expect(slabs[i+1].Planes)
@@ -117,7 +128,7 @@ func (j *Job) Run(m *circuit.Machine, slabs []slab.Slab, totals *circuit.Totals)
 	return nil
 }
 
-// Finish adds the totals of some runs to a partial that came from Checked.Result.
+// Finish adds the totals of some runs to a partial that came from Result.
 func (j *Job) Finish(totals *circuit.Totals, partial *scan.Partial) {
 	j.plan.total.Finish(totals, partial)
 }

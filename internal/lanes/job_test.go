@@ -8,24 +8,23 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/cohort/cohorttest"
 	"ration/internal/lanes/circuit"
-	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
 	"ration/internal/scan"
 )
 
-// The tiers take different methods, and two machines share the slabs.
-func TestTiersOfAShapeAddUp(t *testing.T) {
+// The classes take different methods, and two machines share the slabs.
+func TestSlabsOfSeveralClassesAddUp(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds / 10 {
 		m := cohorttest.NewMaker(seed)
 		p, layout := m.ProgramOnDays(), slab.NewLayout(m.Tables, cohorttest.Days)
 		var slabs []slab.Slab
-		var tiers shape.Shape
+		var classes [][]int
 		all := make(cohort.Memory, len(m.Tables))
 		for i, rows := range []cohort.Memory{m.Bucket(), m.Bucket(), m.FullPatient(1)} {
 			heights := [][]int{{40, 33}, {27, 27}, {3, 3}}[i]
 			slabs = append(slabs, must(slab.FromMemory(layout, rows, heights, [32]byte{}))...)
-			tiers = append(tiers, shape.Tier{Heights: slabs[i].Heights, Slabs: 1})
+			classes = append(classes, slabs[i].Heights)
 			for table := range rows {
 				for _, row := range rows[table] {
 					row.Patient += uint32(i) << 16
@@ -33,11 +32,11 @@ func TestTiersOfAShapeAddUp(t *testing.T) {
 				}
 			}
 		}
-		checked, err := Check(m.Tables, p, layout, tiers[0].Heights, Quote{Gates: 20e6, ScratchBytes: 64 << 20})
+		job, err := Compile(m.Tables, p, layout, classes, Quote{Gates: 20e6, ScratchBytes: 64 << 20})
 		if errors.Is(err, cohort.ErrTooLarge) {
 			continue
 		}
-		job, partial := must(must(checked, err).Compile(tiers)), checked.Result().NewPartial()
+		partial := must(job, err).Result().NewPartial()
 		for _, some := range [][]slab.Slab{slabs[:1], slabs[1:]} {
 			var totals circuit.Totals
 			if err := job.Run(circuit.NewMachine(cohorttest.OneOf(m, circuit.Available()...)), some, &totals); err != nil {
@@ -51,7 +50,7 @@ func TestTiersOfAShapeAddUp(t *testing.T) {
 	}
 }
 
-func TestWhatIsTooLargeIsRefusedByTheTallestHeightsAlone(t *testing.T) {
+func TestWhatIsTooLargeIsRefusedByItsQuote(t *testing.T) {
 	t.Parallel()
 	tables := cohorttest.NewMaker(1).Tables
 	tables[0].Unit.RowsPerDay = 1000
@@ -59,10 +58,10 @@ func TestWhatIsTooLargeIsRefusedByTheTallestHeightsAlone(t *testing.T) {
 	pairs := func(left *cohort.Node) *cohort.Node {
 		return &cohort.Node{Op: cohort.Join, Inputs: []*cohort.Node{left, rows}}
 	}
-	check := func(root *cohort.Node, height int, most Quote) (*Checked, error) {
+	check := func(root *cohort.Node, height int, most Quote) (*Job, error) {
 		root = &cohort.Node{Op: cohort.Group, Inputs: []*cohort.Node{root}, Values: fields(root.Widths()[root])}
 		p := &cohort.Program{Root: root, Scan: &scan.Scan{Days: cohorttest.Days, Measures: []scan.Measure{{}}}}
-		return Check(tables, p, layout, []int{height, 1, 1}, most)
+		return Compile(tables, p, layout, [][]int{{height, 1, 1}}, most)
 	}
 	endless := Quote{math.MaxInt64, math.MaxInt64}
 	quote := must(check(pairs(rows), 30, endless)).Quote

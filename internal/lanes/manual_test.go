@@ -23,10 +23,10 @@ func must[T any](value T, err error) T {
 }
 
 // The tallest class has 1,774 visits and 14,192 lab results, so a slot for every pair would take gigabytes.
-func TestOrdinaryQueriesFitTheTallestClassOfTenYears(t *testing.T) {
+func TestOrdinaryQueriesFitEveryClassOfTenYears(t *testing.T) {
 	t.Parallel()
 	health, tenYears := synth.WholeHealthSchema(), day.Range{First: day.Date(2017, 1, 1), Last: day.Date(2026, 12, 31)}
-	layout, tallest := slab.NewLayout(health.Tables, tenYears), shape.NewLadder(health, nil).Heights(shape.Top, tenYears)
+	layout, classes := slab.NewLayout(health.Tables, tenYears), shape.NewLadder(health, nil).Classes(tenYears)
 	const near = " FROM visits v JOIN prescriptions p ON p.patient_id = v.patient_id AND fill_date BETWEEN visit_date AND visit_date + 30"
 	queries := []string{"SELECT COUNT(*)" + near, "SELECT sex, SUM(days_supply)" + near + " GROUP BY 1"}
 	for _, example := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllSubmatch(must(os.ReadFile("../../docs/cohorts.md")), -1) {
@@ -44,7 +44,7 @@ func TestOrdinaryQueriesFitTheTallestClassOfTenYears(t *testing.T) {
 				continue
 			}
 			checkedPrograms++
-			if _, err := lanes.Check(health.Tables, part.Program, layout, tallest, lanes.Quote{Gates: 100e6, ScratchBytes: 128 << 20}); err != nil {
+			if _, err := lanes.Compile(health.Tables, part.Program, layout, classes, lanes.Quote{Gates: 100e6, ScratchBytes: 128 << 20}); err != nil {
 				t.Errorf("%v: %s", err, sql)
 			}
 		}

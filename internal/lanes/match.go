@@ -45,18 +45,17 @@ func (c *compiler) match(n *cohort.Node, left, right relation) *match {
 		m.separable = false
 		return m
 	}
-	split, found := c.conditions.Load(n)
-	if !found {
-		split = cohort.Split(n.Where, len(left.columns), func(list ...*cohort.Expr) bool {
+	d := c.conditions[n]
+	if d == nil {
+		d = cohort.Split(n.Where, len(left.columns), func(list ...*cohort.Expr) bool {
 			trial := integer.New(c.b, &c.shared)
 			for _, e := range list {
 				trial.Eval(e, slices.Concat(m.left.columns, m.right.columns))
 			}
 			return trial.Err() == nil
 		})
-		c.conditions.Store(n, split)
+		c.conditions[n] = d
 	}
-	d := split.(*cohort.Condition)
 	m.lefts, m.separable = c.Test(cohort.AllOf(d.Left), m.left.columns), len(d.Rest) == 0
 	m.right = c.where(m.right, c.Test(cohort.AllOf(d.Right), m.right.columns))
 	for _, test := range slices.Concat(d.Equalities, d.Limits, d.Others) {

@@ -2,9 +2,9 @@ package lanes
 
 import (
 	"slices"
-	"sync"
 
 	"ration/internal/cohort"
+	"ration/internal/day"
 	"ration/internal/lanes/integer"
 	"ration/internal/lanes/slab"
 	"ration/internal/lanes/total"
@@ -24,13 +24,15 @@ type plan struct {
 	anchors, required, excluded []*cohort.Node
 	// storedTables are those that are read, and that the layout has.
 	storedTables []int
+	// firstDays has the earliest day that is read of each of those.
+	firstDays map[int]day.Day
 
 	countsPatients, hasLimits bool
 	total                     *total.Plan
 	result                    *scan.Checked
 
 	methods    methods
-	conditions sync.Map // from a node to its *cohort.Condition, as the first circuit that needs it takes it apart
+	conditions map[*cohort.Node]*cohort.Condition // as the first circuit that needs one takes it apart
 	shared     integer.Shared
 }
 
@@ -53,8 +55,8 @@ func newPlan(tables []*schema.Schema, given *cohort.Program, layout *slab.Layout
 		return nil, err
 	}
 	p := &plan{
-		tables: tables, layout: layout, anchors: program.Anchors, result: result, methods: how,
-		countsPatients: program.CountsOnlyPatients(), hasLimits: program.Limits != cohort.Limits{},
+		tables: tables, layout: layout, anchors: program.Anchors, result: result, methods: how, conditions: map[*cohort.Node]*cohort.Condition{},
+		countsPatients: program.CountsOnlyPatients(), hasLimits: program.Limits != cohort.Limits{}, firstDays: map[int]day.Day{},
 	}
 	program.Root, p.required, p.excluded = cohort.TakeCriteria(tables, program.Root)
 	faster := how != generalMethods
@@ -73,8 +75,10 @@ func newPlan(tables []*schema.Schema, given *cohort.Program, layout *slab.Layout
 		if len(program.Anchors) == 0 && !tables[n.Table].IsUndated() {
 			p.anchors = append(p.anchors, n)
 		}
-		if n.Table < len(layout.Tables) && !slices.Contains(p.storedTables, n.Table) {
-			p.storedTables = append(p.storedTables, n.Table)
+		if first, isKnown := p.firstDays[n.Table]; isKnown {
+			p.firstDays[n.Table] = min(first, n.Days.First)
+		} else if n.Table < len(layout.Tables) {
+			p.storedTables, p.firstDays[n.Table] = append(p.storedTables, n.Table), n.Days.First
 		}
 	}
 	if len(p.anchors) == 0 {

@@ -11,7 +11,6 @@ import (
 	"ration/internal/cohort/cohorttest"
 	"ration/internal/day"
 	"ration/internal/lanes/circuit"
-	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
 	"ration/internal/scan"
 	"ration/internal/schema"
@@ -34,16 +33,12 @@ func runWith(how methods, tables []*schema.Schema, p *cohort.Program, layout *sl
 	if err != nil {
 		return nil, err
 	}
-	checked, err := planned.check(slabs[0].Heights, roomy)
-	if err != nil {
-		return nil, err
-	}
-	job, err := checked.Compile(shape.Shape{{Heights: slabs[0].Heights, Slabs: len(slabs)}})
+	job, err := planned.compile([][]int{slabs[0].Heights}, roomy)
 	if err != nil {
 		return nil, err
 	}
 	var totals circuit.Totals
-	machine, partial := circuit.NewMachine(circuit.Available()[0]), checked.Result().NewPartial()
+	machine, partial := circuit.NewMachine(circuit.Available()[0]), job.Result().NewPartial()
 	if err := job.Run(machine, slabs, &totals); err != nil {
 		return nil, err
 	}

@@ -18,10 +18,13 @@ func (c *compiler) read(n *cohort.Node) relation {
 	}
 	table, stored, height := c.tables[n.Table], c.layout.Tables[n.Table], c.heights[n.Table]
 	perDay := max(1, table.Unit.RowsPerDay, stored.Unit.RowsPerDay)
-	mostRows := func(days day.Range) int { return min(height, max(1, table.MostDays(days), stored.MostDays(days))*perDay) }
-	// A lane's newest rows come last, so the limits on a patient say which slots are too early for the Read's first day.
+	mostRows := func(days day.Range) int {
+		return min(height, max(1, table.MostDays(days), stored.MostDays(days))*perDay)
+	}
+	// A lane's newest rows come last, so the limits on a patient say which slots are too early to be read.
+	// All Reads of a table leave out the same ones, so that their rows can be compared in place.
 	early := 0
-	if first := n.Days.First; !table.IsUndated() && c.methods != generalMethods {
+	if first := c.firstDays[n.Table]; !table.IsUndated() && c.methods != generalMethods {
 		early = height - mostRows(day.Range{First: first, Last: max(first, c.layout.Days.Last)})
 	}
 	input := func(p slab.Place) circuit.Value { return c.b.Input(p.Position, height, p.Bits).Slice(early, height) }

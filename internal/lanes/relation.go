@@ -204,12 +204,10 @@ func (c *compiler) public(rows [][]int64) relation {
 }
 
 // compact moves a relation that has few rows among many slots into as many slots as it can have rows. Each takes a pass.
+// It does so however little that saves, since a join of several such relations would else be far taller in a low class than in a tall one.
 func (c *compiler) compact(r relation) relation {
 	const mostPasses = 32
-	switch {
-	case c.methods == generalMethods || r.most == r.height() || r.most > mostPasses:
-		return r
-	case c.methods == cheapestMethods && 8*r.most > r.height():
+	if c.methods == generalMethods || r.most == r.height() || r.most > mostPasses {
 		return r
 	}
 	packed := circuit.Join(circuit.Yes, pack(isFixed, r.columns...))

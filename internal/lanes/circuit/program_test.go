@@ -9,7 +9,6 @@ import (
 	"ration/internal/cohort/cohorttest"
 	"ration/internal/lanes"
 	"ration/internal/lanes/circuit"
-	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
 )
 
@@ -26,13 +25,9 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 			t.Fatal(err)
 		}
 		heights := slabs[0].Heights
-		checked, err := lanes.Check(m.Tables, p, layout, heights, lanes.Quote{Gates: 2e6, ScratchBytes: math.MaxInt32})
+		job, err := lanes.Compile(m.Tables, p, layout, [][]int{heights}, lanes.Quote{Gates: 2e6, ScratchBytes: math.MaxInt32})
 		if err != nil {
 			continue
-		}
-		job, err := checked.Compile(shape.Shape{{Heights: heights, Slabs: 1}})
-		if err != nil {
-			t.Fatal(err)
 		}
 		var trace, first []string
 		var totals circuit.Totals
@@ -45,7 +40,7 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 			for position, plane := range others[0].Planes {
 				copy(slabs[0].Planes[position].Vectors, plane.Vectors)
 			}
-			before, after := checked.Result().NewPartial(), checked.Result().NewPartial()
+			before, after := job.Result().NewPartial(), job.Result().NewPartial()
 			job.Finish(&totals, before)
 			if trace = nil; job.Run(machine, slabs, &totals) != nil {
 				t.Fatal("the run failed")

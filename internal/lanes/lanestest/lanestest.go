@@ -11,7 +11,6 @@ import (
 	"ration/internal/day"
 	"ration/internal/lanes"
 	"ration/internal/lanes/circuit"
-	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
 	"ration/internal/scan"
 	"ration/internal/schema"
@@ -49,16 +48,12 @@ func run(dataset *schema.Dataset, p *cohort.Program, layout *slab.Layout, rows c
 	if err != nil {
 		return nil, err
 	}
-	checked, err := lanes.Check(dataset.Tables, p, layout, slabs[0].Heights, lanes.Quote{Gates: math.MaxInt64, ScratchBytes: 1 << 30})
-	if err != nil {
-		return nil, err
-	}
-	job, err := checked.Compile(shape.Shape{{Heights: slabs[0].Heights, Slabs: len(slabs)}})
+	job, err := lanes.Compile(dataset.Tables, p, layout, [][]int{slabs[0].Heights}, lanes.Quote{Gates: math.MaxInt64, ScratchBytes: 1 << 30})
 	if err != nil {
 		return nil, err
 	}
 	var totals circuit.Totals
-	machine, partial := circuit.NewMachine(circuit.Available()[0]), checked.Result().NewPartial()
+	machine, partial := circuit.NewMachine(circuit.Available()[0]), job.Result().NewPartial()
 	if err := job.Run(machine, slabs, &totals); err != nil {
 		return nil, err
 	}

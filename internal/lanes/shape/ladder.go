@@ -82,6 +82,14 @@ func (l *Ladder) Heights(class Class, days day.Range) []int {
 	return heights
 }
 
+// Classes returns the Heights of every class, the tallest first. Every tier of a Shape has one of them.
+func (l *Ladder) Classes(days day.Range) (classes [][]int) {
+	for class := Top; class > None; class-- {
+		classes = append(classes, l.Heights(class, days))
+	}
+	return classes
+}
+
 // budget returns the most, in ρ, that a patient may lose to all counts of a class, in all buckets and for ever.
 func (l *Ladder) budget(class Class) float64 {
 	reserve := ReservedShare * l.dayCap.Float64()
