@@ -2,6 +2,8 @@ package lanes
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -24,28 +26,38 @@ type compiler struct {
 	err         error
 }
 
+const (
+	mostSlots = 1 << 30 // so that a circuit can number them
+	// mostRecord is about a quarter of a million gates, whatever their rows. Recording those takes 150 MB.
+	mostRecord = 1 << 20
+)
+
 func (p *plan) circuit(heights []int, mostBytes int64) (*circuit.Circuit, error) {
-	const mostSlots = 1 << 30 // so that a circuit can number them
-	b := circuit.NewBuilder()
-	c := &compiler{
-		plan: p, Calculator: integer.New(b, &p.shared), b: b, heights: heights,
-		mostVectors: int(min(mostBytes/circuit.VectorBytes, mostSlots)), relations: make(map[*cohort.Node]relation, len(p.nodes)),
+	compiled, err := circuit.Record(mostRecord, func(b *circuit.Builder) error {
+		c := &compiler{
+			plan: p, Calculator: integer.New(b, &p.shared), b: b, heights: heights,
+			mostVectors: int(min(mostBytes/circuit.VectorBytes, mostSlots)), relations: make(map[*cohort.Node]relation, len(p.nodes)),
+		}
+		return c.record()
+	})
+	if errors.Is(err, circuit.ErrTooLarge) {
+		return nil, fmt.Errorf("%w: it computes too many things for each row", cohort.ErrTooLarge)
 	}
-	for _, n := range p.nodes[:len(p.nodes)-len(p.streamed)] {
+	return compiled, err
+}
+
+func (c *compiler) record() error {
+	for _, n := range c.nodes[:len(c.nodes)-len(c.streamed)] {
 		if c.relations[n] = c.relation(n); c.failure() != nil {
-			return nil, c.failure()
+			return c.failure()
 		}
 	}
-	counted := c.counted()
-	if len(p.streamed) == 0 {
-		c.addUp(c.where(c.relations[p.nodes[len(p.nodes)-1]], counted))
+	if len(c.streamed) == 0 {
+		c.addUp(c.where(c.relations[c.nodes[len(c.nodes)-1]], c.counted()))
 	} else {
-		c.addUpPairs(counted)
+		c.addUpPairs(c.counted())
 	}
-	if c.failure() != nil {
-		return nil, c.failure()
-	}
-	return b.Build(), nil
+	return c.failure()
 }
 
 func (c *compiler) failure() error { return cmp.Or(c.err, c.Err()) }
