@@ -59,7 +59,7 @@ If none reaches a condition, a key or a result, the first pass is the plan for a
 A wrong guess: sorting by `COALESCE(end_date, '9999-12-31')` seemed harmless, but a real end then ties with an empty one, and 2 of 757 members changed plans.
 
 Another: trying only `max` and infinity seemed enough. But both are in December, so the month of a real end in June came out as 12, and 1,089 spans were counted for 871.
-The trial's domains now have every day until the ten years are over.
+The trial's domains now have every day until the ten years are over. And an end that a `CASE` has chosen carries the doubt of that choice too, or `COUNT(CASE WHEN end_date - start_date < 2000 THEN end_date END)` counted open spans.
 
 **What remains.** A real end on or after a `max` that is ten years away counts as open. Two ends from `max` on tie, as any clamped values do.
 With a near `max`, no span is taken to end before it starts, or no test of a member's total length could run. The first version took all of a sum's terms to have one sign, which a tester beat with `SUM(end_date - start_date - 300)`. And no other date is taken to lie on `max`, or `end_date <= death_date` could not.

@@ -501,6 +501,19 @@ func TestATestOfAMembersSumIsRefusedIfOtherTermsCouldOffsetARealEnd(t *testing.T
 	}
 }
 
+func TestAQueryIsRefusedIfANearMaxDecidesWhetherAnEndIsChosen(t *testing.T) {
+	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+	for _, tail := range []string{
+		"COUNT(NULLIF(e, CASE WHEN n > 1 THEN DATE '2030-12-31' END)) FROM spans",
+		"COUNT(CASE WHEN e - s < 2000 THEN e END) FROM spans",
+		"COUNT(*) FROM (SELECT s, CASE WHEN e - s < 2000 THEN e ELSE DATE '2026-01-01' END last FROM spans) t WHERE last - s > 30",
+	} {
+		if _, err := Prepare(must(Parse("SELECT "+tail)), openSpans, year, hugeRho); !strings.Contains(fmt.Sprint(err), "could tell them apart") {
+			t.Errorf("%s: got %v", tail, err)
+		}
+	}
+}
+
 func TestATestOfAnEndThatNamesADateFromMaxOnIsRefused(t *testing.T) {
 	for _, test := range []string{"end_day = '2099-12-31'", "end_day <= '2028-06-30'", "end_day = '2028-06-30'", "COALESCE(end_day, '2099-12-31') < '2099-12-31'", "EXTRACT(year FROM end_day) = 2028"} {
 		if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM enrolment WHERE "+test)), members, memberDays, hugeRho); !strings.Contains(fmt.Sprint(err), "can't tell them apart") {

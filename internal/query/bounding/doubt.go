@@ -143,8 +143,9 @@ func (d *doubter) mayTurn(test *cohort.Expr, row doubtfulRow) bool {
 func (d *doubter) doubtOf(e *cohort.Expr, row doubtfulRow) (doubt Domain) {
 	d.spend(1)
 	if stored, top, isOpenEnd := asOpenEnd(e); isOpenEnd {
+		doubt = d.doubtOf(stored, row) // as when a CASE has chosen it
 		if first, _ := top.Ends(); d.Of(stored, row.domains).Has(first) {
-			return Between(first, Infinity)
+			return hullOf(doubt.union(Between(first, Infinity)))
 		}
 		return doubt
 	} else if e.Kind == cohort.Field {
