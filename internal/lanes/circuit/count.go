@@ -2,7 +2,9 @@ package circuit
 
 import (
 	"fmt"
+	"maps"
 	"math/bits"
+	"slices"
 
 	"ration/internal/lanes/circuit/internal/kernel"
 )
@@ -96,6 +98,17 @@ func (t *Totals) open(p port, kernels *kernel.Set) (*total, error) {
 	}
 	t.byName[p.name] = opened
 	return opened, nil
+}
+
+// Settle does the work that histograms have put off, so that Counts takes no longer than copying the cells.
+// Counts would do that work too, but here Continue can pause or stop it.
+func (m *Machine) Settle(t *Totals) error {
+	for _, name := range slices.Sorted(maps.Keys(t.byName)) {
+		if p := t.byName[name].pool; p != nil && !p.settle(m.Continue) {
+			return ErrStopped
+		}
+	}
+	return nil
 }
 
 // Counts returns a total's cells, or nil if no circuit that has it was run. They are exact, so only noise may see them.

@@ -198,14 +198,12 @@ func (p *pool) flush(proceed func() bool) bool {
 		return false
 	}
 	p.planes[oldSumsPlane], p.planes[newSumsPlane] = p.planes[newSumsPlane], p.planes[oldSumsPlane]
-	if p.blocks++; p.blocks == 1<<spareBits {
-		p.drain()
-	}
-	return true
+	p.blocks++
+	return p.blocks < 1<<spareBits || p.drain()
 }
 
-// drain empties the plane of sums.
-func (p *pool) drain() {
+// drain empties the plane of sums, and reports whether it came to the end.
+func (p *pool) drain() bool {
 	plane, sumBits := p.planes[oldSumsPlane], p.sumBits()
 	for bit := range plane.Bits {
 		counted, weight := bit/sumBits, bit%sumBits
@@ -214,17 +212,24 @@ func (p *pool) drain() {
 			for group, lane := row, uint(0); group < p.groups; group, lane = group+plane.Rows, lane+1 {
 				p.sums[group*p.width+counted] += vector[lane/64] >> (lane % 64) & 1 << weight
 			}
+			if !p.machine.spend(int64(p.groups/plane.Rows + 1)) {
+				return false
+			}
 		}
 	}
 	clear(plane.Vectors)
 	p.blocks = 0
+	return true
+}
+
+// settle counts all that the pool holds, and reports whether it came to the end.
+func (p *pool) settle(proceed func() bool) bool {
+	p.machine.Continue = proceed
+	return (p.used == 0 || p.flush(proceed)) && (p.blocks == 0 || p.drain())
 }
 
 func (p *pool) counts() []uint64 {
-	if p.used > 0 {
-		p.flush(nil)
-	}
-	p.drain()
+	p.settle(nil)
 	counts := make([]uint64, len(p.sums))
 	for i, sum := range p.sums {
 		if counts[i] = sum; i >= p.width {

@@ -13,9 +13,10 @@ type Span struct{ First, Last, Value uint64 }
 // A Lookup is a public function of a number. Make it once for a job, and use it in any builders, at once if need be.
 // A set has the Value 1 in each span. All lookups of one number in a circuit share the work of decoding it.
 type Lookup struct {
-	spans []Span
-	width int
-	used  uint64 // the bits that some span's value has
+	spans   []Span
+	width   int
+	used    uint64 // the bits that some span's value has
+	setBits int    // in the values of all spans
 
 	mutex    sync.Mutex
 	programs []*lookupProgram // those whose first result is a bit of this function
@@ -26,7 +27,7 @@ type Lookup struct {
 func NewLookup(spans []Span, width int) *Lookup {
 	l := &Lookup{spans: spans, width: width}
 	for i, s := range spans {
-		l.used |= s.Value
+		l.used, l.setBits = l.used|s.Value, l.setBits+bits.OnesCount64(s.Value)
 		if s.First > s.Last || i > 0 && s.First <= spans[i-1].Last || bits.Len64(s.Value) > width {
 			panic("circuit: a lookup's spans are out of order, or a value is too wide")
 		}
@@ -54,13 +55,24 @@ func (b *Builder) Look(l *Lookup, x Value) Value {
 	if slices.ContainsFunc(x.wires, func(w wire) bool { return w.step != 0 }) {
 		rows = x.rows
 	}
+	before := len(b.nodes)
 	all := b.shared(node{op: opLookup, rows: rows}, x.wires...)
-	return makeValue(rows, l.width, func(bit int) wire {
+	result := makeValue(rows, l.width, func(bit int) wire {
 		if l.used>>bit&1 == 1 {
 			return b.shared(node{op: opLooked, rows: rows, ref: int32(ref), index: int32(bit)}, all)
 		}
 		return zero
-	}).Broadcast(x.rows)
+	})
+	if len(b.nodes) > before {
+		b.take(l.size(x.Width()))
+	}
+	return result.Broadcast(x.rows)
+}
+
+// size is what planning the function counts for in a record. Each set bit of a span is two thresholds, and each
+// span needs vectors of its own for the bits of the number that few others share.
+func (l *Lookup) size(width int) int {
+	return l.setBits/2 + len(l.spans)*max(0, width-bits.Len(uint(len(l.spans))))/8
 }
 
 // A lookupBit is one bit of a function's results.

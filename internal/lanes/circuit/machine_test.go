@@ -215,3 +215,45 @@ func TestARecordingEndsAtItsLimit(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAHugeLookupIsRefusedBeforeItIsPlanned(t *testing.T) {
+	r := rand.New(rand.NewPCG(10, 10))
+	for _, c := range []struct {
+		bits, width int
+		want        error
+	}{{17, 6, nil}, {44, 56, ErrTooLarge}} {
+		l := NewLookup(randomSpans(r, 30_000, 1<<c.bits, c.width), c.width)
+		_, err := Record(1<<19, func(b *Builder) error {
+			b.Count(0, b.Look(l, b.Input(0, 9, c.bits)), Yes)
+			return nil
+		})
+		if !errors.Is(err, c.want) || (len(l.programs) > 0) != (err == nil) {
+			t.Errorf("%d bits to %d: %v, with %d programs", c.bits, c.width, err, len(l.programs))
+		}
+	}
+}
+
+func TestSettlingAHistogramCanBeStopped(t *testing.T) {
+	b, m := NewBuilder(), NewMachine(Available()[0])
+	b.Histogram(0, Yes, b.Input(0, 1, 17), 74_000, Yes)
+	c := b.Build()
+	settle := func(stopAt int) (asked int, err error) {
+		var totals Totals
+		if m.Continue = nil; m.Run(c, []Plane{NewPlane(1, 17)}, &totals) != nil {
+			t.Fatal("the run failed")
+		}
+		m.Continue = func() bool { asked++; return asked != stopAt }
+		err = m.Settle(&totals)
+		return asked, err
+	}
+	_, gates := Together(c)
+	all, err := settle(0)
+	if err != nil || int64(all) < gates/(2*sliceGates) {
+		t.Fatalf("%v, after asking %d times in %d gates", err, all, gates)
+	}
+	for _, stopAt := range []int{2, all} {
+		if asked, err := settle(stopAt); !errors.Is(err, ErrStopped) || asked != stopAt {
+			t.Errorf("%v, after asking %d times", err, asked)
+		}
+	}
+}

@@ -43,13 +43,13 @@ type operand struct {
 // An emitter turns the tasks of passes into instructions.
 type emitter struct {
 	*schedule
-	pass        *pass
-	stage       int32
-	code        []kernel.Instruction
-	acc         wire // what the accumulator holds, or nothing
-	free        []uint32
-	temporaries uint32 // in this pass
-	most        uint32 // in any
+	pass             *pass
+	stage            int32
+	code, prefetches []kernel.Instruction
+	acc              wire // what the accumulator holds, or nothing
+	free             []uint32
+	temporaries      uint32 // in this pass
+	most             uint32 // in any
 }
 
 var nothing = wire{node: -1}
@@ -85,9 +85,20 @@ func (e *emitter) emit(stage int32) *pass {
 		e.instruct(kernel.Store, e.at(t.to), operand{})
 		e.expect(t.from, -1)
 	}
-	e.pass.code = slices.Clone(append(e.code, kernel.Instruction{Op: kernel.End}))
+	e.pass.code, e.pass.prefetches = spread(e.prefetches, e.code), len(e.prefetches) > 0
+	e.prefetches = e.prefetches[:0]
 	e.most = max(e.most, e.temporaries)
 	return e.pass
+}
+
+// spread returns a pass's whole code, with its prefetches at even distances, so that memory is busy throughout a tile.
+func spread(prefetches, code []kernel.Instruction) []kernel.Instruction {
+	all, done := make([]kernel.Instruction, 0, len(prefetches)+len(code)+1), 0
+	for i, prefetch := range prefetches {
+		due := i * len(code) / len(prefetches)
+		all, done = append(append(all, code[done:due]...), prefetch), due
+	}
+	return append(append(all, code[done:]...), kernel.Instruction{Op: kernel.End})
 }
 
 // prefetch asks for the next tile of an input that is read for the first time. A pass reads too many short runs
@@ -100,8 +111,7 @@ func (e *emitter) prefetch(w wire) {
 	l.fetched = w
 	p := e.locate(w)
 	c := cursor{memory: planeMemory + p.plane - 1, advance: p.step * VectorBytes, stride: p.step * VectorBytes, ahead: true}
-	e.code = append(e.code, kernel.Instruction{Op: kernel.Prefetch, XCursor: e.cursor(c), X: uint32(p.first * VectorBytes)})
-	e.pass.prefetches = true
+	e.prefetches = append(e.prefetches, kernel.Instruction{Op: kernel.Prefetch, XCursor: e.cursor(c), X: uint32(p.first * VectorBytes)})
 }
 
 // expect changes the number of times that a wire is still to be read, and frees its temporary at none.

@@ -429,6 +429,9 @@ func TestHistogramsEqualPlainCounts(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+		if c.slabs%2 == 0 && m.Settle(&totals) != nil {
+			t.Fatal("settling failed")
+		}
 		for reading := range 2 {
 			if !slices.Equal(totals.Counts(0), want) {
 				t.Errorf("%+v with %s: wrong counts in reading %d", c, k, reading)
