@@ -207,10 +207,16 @@ func (r *replica) changeMembers(changes []*pb.ConfChangeSingle) {
 	_ = r.raft.ProposeConfChange(change) // one that is dropped is planned again
 }
 
+// awaitSuccessor follows the word to a successor to stand. Its request for votes takes a round trip, as this leader's own did.
+func (r *replica) awaitSuccessor() {
+	if r.leadership != nil {
+		r.leadership.handOverTicks = min(r.votingTicks+r.votingTicks/2, retryTicks<<maxDoublings)
+	}
+}
+
 func (r *replica) handOver(to uint64) {
 	if to != 0 {
-		// It takes a round trip, as this leader's own votes did, and perhaps another for the successor to catch up.
-		r.leadership.handingOver, r.leadership.handOverTicks = true, min(2*r.votingTicks, retryTicks<<maxDoublings)
+		r.leadership.handingOver = true
 		r.leadership.follower(to).fitTicks = -failedHandOver
 		r.raft.TransferLeader(to)
 	}

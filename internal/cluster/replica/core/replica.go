@@ -216,7 +216,9 @@ func (r *replica) handleReady() {
 			case m.GetType() == pb.MsgHeartbeatResp:
 				r.sendRaft(m, r.statedFitness())
 			case !r.onlyAnnouncesCommit(m) && !r.holdBack(m) && !r.joinChain(m):
-				r.sendRaft(m, unfit)
+				if r.sendRaft(m, unfit); m.GetType() == pb.MsgTimeoutNow {
+					r.awaitSuccessor()
+				}
 			}
 		}
 		r.sendChained()
