@@ -13,6 +13,7 @@ Settings come from the environment:
                shapes, charges, retries and the blocks' spend are always checked
   REAL_CAP=1   gives the visits the cap (10, 1e-7), all unlocked, and so its delays. It has room for
                56,000 jobs of the traces, and needs EXACT=0
+  VAULT=1      gives the cluster a vault, in a folder on the same disk
   WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
   CLIENTS=0    if set, this many requests are kept open, and a workload's rate need only be above the peak
   SERVER       another build of ration to measure, on this checkout's data and traces
@@ -213,6 +214,9 @@ class Cluster:
     def launch(self, shape):
         """Starts the nodes, and returns their manifest."""
         options = ["--dir", self.folder, "--port", PORT, "--nodes", setting("NODES", 3), *shape, *self.flags]
+        if setting("VAULT", 0):
+            (vault := self.folder.with_suffix(".vault")).mkdir(exist_ok=True)
+            options += ["--vault", vault.as_uri()]
         up = self.start([self.server, "up", *options])
         while not self.manifest.exists():
             if up.poll() is not None:
