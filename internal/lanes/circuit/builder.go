@@ -44,7 +44,7 @@ type node struct {
 }
 
 // A workspace is the memory of one Builder, which the next one reuses. A job builds a circuit for each class of
-// patients, and allocating all of this anew took a third of that time.
+// patients, and allocating all of this anew took over a quarter of that time.
 type workspace struct {
 	nodes   []node
 	known   []int32 // a hash table of the nodes that can be shared; its length is a power of two

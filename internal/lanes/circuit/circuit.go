@@ -7,7 +7,8 @@ import (
 
 // A Circuit is a finished computation. It never changes, and any number of machines may run it at once.
 type Circuit struct {
-	// Gates is the work of one run, in operations on one Vector. Each takes about a cycle with AVX-512.
+	// Gates is the work of one run, in operations on one Vector.
+	// Each takes one to four cycles with AVX-512, once its planes are in the cache.
 	// For a histogram that sorts, it has the share of the sorting that falls to this run's rows.
 	Gates int64
 	// ScratchBytes is the memory that a Machine and its Totals need to run it.

@@ -15,4 +15,7 @@
 // A value may have no bits, which is the number 0, and no rows. Constants, views and inversions cost nothing.
 // Equal gates are computed once, and gates that no total needs are dropped, bit by bit.
 // Operands that don't fit each other are a bug in the caller, and panic.
+//
+// Build drops dead gates and fuses small ones (prune.go), puts the rest into passes over rows (schedule.go), lays out
+// the values that cross between passes (scratch.go), and turns each pass into instructions (pass.go).
 package circuit

@@ -68,7 +68,6 @@ var (
 )
 
 // Expect names the planes that will follow those of the next Run, so that it can start to fetch them from memory.
-// That makes a simple circuit on short slabs up to twice as fast.
 func (m *Machine) Expect(planes []Plane) { m.expected = planes }
 
 // Run runs a circuit on the planes of one slab, and adds to the totals. Planes that it doesn't read may be empty.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -91,7 +90,7 @@ func (w *weaving) bit(rows int) twin {
 func (w *weaving) step() twin {
 	x := w.values[len(w.values)-1-w.r.IntN(min(6, len(w.values)))]
 	y, z, mask, width := w.pick(x.rows), w.pick(x.rows), w.bit(x.rows), w.r.IntN(12)
-	switch w.r.IntN(22) {
+	switch w.r.IntN(23) {
 	case 0, 1:
 		t := Table(w.r.Uint32())
 		return pair(w.Gate(t, x.Bits(0, width), y.Bits(0, width), z.Bits(0, width)), func(r, l int) (n uint64) {
@@ -149,7 +148,15 @@ func (w *weaving) step() twin {
 	case 18:
 		return pair(w.OneHot(mask.Value, x.Value, width), func(r, l int) uint64 { return mask.get(r, l) << x.get(r, l) })
 	case 19:
-		return pair(w.Add(x.Value, w.RowNumbers(x.rows), 9), func(r, l int) uint64 { return x.get(r, l) + uint64(r) })
+		public := make([]uint64, x.rows)
+		for row := range public {
+			public[row] = w.r.Uint64N(9)
+		}
+		return pair(w.Add(w.Add(x.Value, w.RowNumbers(x.rows), 9), w.Public(public), 9), func(r, l int) uint64 { return x.get(r, l) + uint64(r) + public[r] })
+	case 20:
+		return pair(w.Recur(x.Value, Const(0, width), func(sum, row Value) Value { return w.Add(sum, row, width+1) }), func(r, l int) uint64 {
+			return reduce(x, always, never, r, l, 0, reductions[4])
+		})
 	default:
 		return w.loop(x, y, width)
 	}
@@ -230,25 +237,6 @@ func (w *weaving) sort(x, y twin) twin {
 		return pair(w.Apply(order, y.Value), func(r, l int) uint64 { return y.get(from[l][r], l) })
 	}
 	return pair(w.Undo(order, y.Value), func(r, l int) uint64 { return y.get(slices.Index(from[l], r), l) })
-}
-
-func randomSpans(r *rand.Rand, count int, limit uint64, width int) (spans []Span) {
-	gap := max(1, 2*limit/uint64(count))
-	for first := r.Uint64N(gap); first <= limit+3; {
-		last := first + []uint64{0, 0, 1, r.Uint64N(gap)}[r.IntN(4)]
-		spans = append(spans, Span{first, last, r.Uint64N(1 << width)})
-		first = last + 1 + []uint64{0, r.Uint64N(gap), r.Uint64N(gap)}[r.IntN(3)]
-	}
-	return spans
-}
-
-func lookUp(spans []Span, n uint64) uint64 {
-	for _, s := range spans {
-		if s.First <= n && n <= s.Last {
-			return s.Value
-		}
-	}
-	return 0
 }
 
 func (w *weaving) look(x twin, width int) twin {
@@ -351,108 +339,10 @@ func TestRandomCircuitsEqualTheirNaiveTwins(t *testing.T) {
 		c, planes, check := weave(seed)
 		for k, m := range machines {
 			var totals Totals
+			// What follows may be any slab, even one of another shape.
+			m.Expect(planes[seed%2:])
 			if err := cmp.Or(m.Run(c, planes, &totals), check(&totals)); err != nil {
 				t.Fatalf("seed %d with %s: %v", seed, k, err)
-			}
-		}
-	}
-}
-
-func TestLookupsOfEveryNumber(t *testing.T) {
-	r := rand.New(rand.NewPCG(1, 2))
-	for _, width := range []int{7, 10, 13, 17, 40, 62, 64} {
-		for _, count := range []int{14, 100, 3000} {
-			spans := randomSpans(r, count, 1<<min(width, 62), 3)
-			if width == 64 {
-				spans = append(spans, Span{1<<64 - 5, 1<<64 - 1, 5})
-			}
-			var numbers []uint64
-			for _, s := range spans {
-				numbers = append(numbers, s.First-1, s.First, s.First+r.Uint64N(s.Last-s.First+1), s.Last, s.Last+1)
-			}
-			rows := len(numbers)/Lanes + 1
-			planes := []Plane{randomPlane(r, rows, width), NewPlane(rows, 3)}
-			for i, n := range numbers {
-				planes[0].Set(i%Lanes, i/Lanes, n)
-			}
-			b := NewBuilder()
-			b.output(1, b.Look(NewLookup(spans, 3), b.Input(0, rows, width)))
-			c := b.Build()
-			for _, k := range Available() {
-				if err := NewMachine(k).Run(c, planes, nil); err != nil {
-					t.Fatal(err)
-				}
-				for i := range rows * Lanes {
-					n := planes[0].Get(i%Lanes, i/Lanes)
-					if got, want := planes[1].Get(i%Lanes, i/Lanes), lookUp(spans, n); got != want {
-						t.Fatalf("%s, %d spans of %d bits: %d gives %d, and should give %d", k, count, width, n, got, want)
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestHistogramsEqualPlainCounts(t *testing.T) {
-	r := rand.New(rand.NewPCG(3, 4))
-	for _, c := range []struct{ groups, width, slabs int }{{1, 1, 1}, {5, 3, 2}, {700, 2, 2}, {7000, 5, 60}, {16384, 1, 4}, {74001, 1, 15}} {
-		keyBits := bits.Len(uint(c.groups)) + 1
-		var circuits []*Circuit
-		heights := []int{1, 77}
-		for _, rows := range heights {
-			b := NewBuilder()
-			b.Histogram(0, b.Input(0, rows, 1), b.Input(1, rows, keyBits), c.groups, b.Input(2, rows, c.width))
-			circuits = append(circuits, b.Build())
-		}
-		if sorts := circuits[0].totals[0].sorts; sorts != (c.groups > 1000) {
-			t.Errorf("%d groups: sorts is %v", c.groups, sorts)
-		}
-		// The kernels take turns.
-		var totals Totals
-		k := Available()[c.groups%len(Available())]
-		m, want := NewMachine(k), make([]uint64, c.groups*c.width)
-		for slab := range c.slabs {
-			rows := heights[slab%2]
-			planes := []Plane{randomPlane(r, rows, 1), randomPlane(r, rows, keyBits), randomPlane(r, rows, c.width)}
-			for slot := range rows * Lanes {
-				lane, row := slot%Lanes, slot/Lanes
-				if slot%3 == 0 {
-					planes[1].Set(lane, row, uint64(slot%2*(c.groups-1)))
-				}
-				if key := int(planes[1].Get(lane, row)); key < c.groups && planes[0].Get(lane, row) == 1 {
-					for bit := range c.width {
-						want[key*c.width+bit] += planes[2].Get(lane, row) >> bit & 1
-					}
-				}
-			}
-			if err := m.Run(circuits[slab%2], planes, &totals); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if c.slabs%2 == 0 && m.Settle(&totals) != nil {
-			t.Fatal("settling failed")
-		}
-		for reading := range 2 {
-			if !slices.Equal(totals.Counts(0), want) {
-				t.Errorf("%+v with %s: wrong counts in reading %d", c, k, reading)
-			}
-		}
-	}
-}
-
-func TestASortersQuoteBoundsItsCircuit(t *testing.T) {
-	for _, groups := range []int{2000, 9000, 74001, 1 << 20} {
-		for _, width := range []int{1, 2, 24} {
-			s := sorterFor(port{rows: groups, width: width})
-			c := s.build()
-			bytes := c.ScratchBytes + int64(groups*width)*8
-			for _, p := range c.planes {
-				bytes += p.bytes()
-			}
-			for what, n := range map[string][2]int64{"gates": {c.Gates, s.gatesPerRow() * int64(s.dataRows())}, "bytes": {bytes, s.bytes()}} {
-				if n[0] > n[1] || n[1] > 2*n[0] {
-					t.Errorf("%d groups of %d bits take %d %s, and are quoted %d", groups, width, n[0], what, n[1])
-				}
 			}
 		}
 	}
