@@ -17,8 +17,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
@@ -160,12 +161,14 @@ type cost struct {
 	lanes.Quote
 }
 
-func threadTime() time.Duration {
-	const thread = 1 // RUSAGE_THREAD
-	var used syscall.Rusage
-	must(0, syscall.Getrusage(thread, &used))
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+func timeOn(clock int32) time.Duration {
+	var used unix.Timespec
+	must(0, unix.ClockGettime(clock, &used))
+	return time.Duration(used.Nano())
 }
+
+func threadTime() time.Duration  { return timeOn(unix.CLOCK_THREAD_CPUTIME_ID) }
+func processTime() time.Duration { return timeOn(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 func (b *bucket) onSegments(j job) *scan.Partial {
 	return must(must(bench.NewHealthScan(health, j.plan)).Of(b.segments))
@@ -233,12 +236,6 @@ func compare(b *bucket, jobs []job) {
 		fmt.Printf("%-18s %5d %11.2f %8.2f %9.1f %11.1f %15.2f\n", name, s.jobs, mean(int64(s.compile)), mean(int64(s.run)), mean(s.Gates), float64(s.ScratchBytes)/1e6, mean(int64(s.old)))
 	}
 	fmt.Printf("All %d results are equal.\n", len(jobs))
-}
-
-func processTime() time.Duration {
-	var used syscall.Rusage
-	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 func peak(b *bucket, jobs []job) {

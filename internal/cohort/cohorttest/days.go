@@ -43,7 +43,11 @@ func (m *Maker) dated(depth int) made {
 	n.Order = Several(OneOf(m, 0, 1, 1, 1, 2), func() cohort.Sort {
 		return cohort.Sort{Value: OneOf(m, day, day, m.Expr(1, in.width, 0)), Descending: m.IntN(2) == 0, NullsLast: m.IntN(2) == 0}
 	})
-	switch m.IntN(8) {
+	choice := m.IntN(8)
+	if in.Op == cohort.Join && m.IntN(2) == 0 {
+		choice = 2
+	}
+	switch choice {
 	case 0:
 		n.Op = cohort.Top
 		return made{n, in.width}
@@ -54,12 +58,15 @@ func (m *Maker) dated(depth int) made {
 		slices.Reverse(n.Values)
 		n.Op = cohort.Group
 		n.Aggregates = slices.Concat([]cohort.Aggregate{{Function: cohort.Min, Value: day}, {Function: cohort.Count}, {Function: cohort.Max, Value: code}},
-			m.aggregates(0, in.width, cohort.CountDistinct))
+			m.aggregates(OneOf(m, 0, in.width-1), in.width, cohort.CountDistinct, cohort.Exists))
+		if in.Op == cohort.Join && m.IntN(2) == 0 {
+			n.Aggregates = append(n.Aggregates, cohort.Aggregate{Function: cohort.Exists, Value: cohort.At(in.width - 1)})
+		}
 		return made{n, len(n.Values) + len(n.Aggregates)}
 	}
 	right := OneOf(m, in, m.dated(0), m.dated(0), m.dated(m.IntN(min(depth, 2))))
 	n.Inputs, n.Where = append(n.Inputs, right.Node), m.nearInDays(in.width)
-	switch n.Op = OneOf(m, cohort.Semi, cohort.Anti, cohort.Attach, cohort.Attach, cohort.Attach, cohort.Join, cohort.LeftJoin, cohort.FullJoin); n.Op {
+	switch n.Op = OneOf(m, cohort.Semi, cohort.Anti, cohort.Attach, cohort.Attach, cohort.Attach, cohort.Join, cohort.Join, cohort.LeftJoin, cohort.FullJoin); n.Op {
 	case cohort.Semi, cohort.Anti:
 		return made{n, in.width}
 	case cohort.Attach:
@@ -78,7 +85,7 @@ func (m *Maker) dated(depth int) made {
 func (m *Maker) dayOf(position int) *cohort.Expr {
 	day := cohort.At(position)
 	return OneOf(m, day, day, day, day, day, cohort.Apply(cohort.Add, day, cohort.Number(m.Int64N(9)-4)),
-		cohort.Apply(cohort.MonthOf, day), cohort.Apply(OneOf(m, cohort.Divide, cohort.FloorDivide), day, cohort.Number(3)))
+		cohort.Apply(cohort.MonthOf, day), cohort.Apply(OneOf(m, cohort.Divide, cohort.FloorDivide), day, cohort.Number(OneOf[int64](m, 3, 3, -2))))
 }
 
 // nearInDays draws a condition of two rows that each start with a day and two numbers.
