@@ -51,13 +51,38 @@ The limits on a patient also say that a job on recent days need not read a tall 
 
 ## The cohort mix
 
-`go run ./bench/lanes` times it.
+`GOMAXPROCS=4 go run ./bench/lanes -jobs 500` plans 530 jobs from their SQL, for 240,000 patients with 60 million rows, in 470 slabs with 1.79 slots a row. All 530 results equal the
+other executor's. It was run alternately with the prototype, on the same jobs, three times each, on four cores of a busy AMD EPYC with AVX-512. No node, noise or delay is in either.
+
+| | Jobs a second | Processor time of a job |
+|---|---|---|
+| Compiled | 276 to 329 | 12.1 to 13.7 ms |
+| The prototype | 229 to 246 | 16.2 to 17.4 ms |
+
+That flatters the compiler. Its plain scans, a third of the jobs, stay on segments, and the prototype runs those in lanes, at about ten times the cost. The 364 jobs on slabs take
+2.2 ms to compile and 15.7 to run, against the prototype's 20.1. The other executor takes 17.4 for them before its delay. These are the means of the three runs, in milliseconds:
+
+| Spelling | Compiling | Running | The prototype | Why |
+|---|---|---|---|---|
+| `patients` | 0.5 to 1.0 | 4.7 to 5.4 | 3.7 to 3.8 | A filter waits for memory, and the prototype has huge pages |
+| `include-exclude` | 1.6 to 2.4 | 10.8 to 28.7 | 8.2 to 25.9 | The same |
+| `bands-of-use` | 1.5 | 3.8 | 3.7 | Compiling 18 circuits |
+| `adherence` | 4.3 | 8.7 | 10.9 | The same, with the most gates to record |
+| `criteria` | 3.5 | 22.2 | 23.9 | |
+| `then` | 2.5 to 2.7 | 29.2; 59.4 | 30.6; 91.8 | An odd-even merge in place of a bitonic one |
+| `readmission/1`, `new-use/1` | 2.2 to 2.8 | 10.4 to 11.1 | 28.0 to 28.5 | No merge |
+| `last-value` | 1.5 to 1.8 | 27.5 to 30.6 | 56.7 to 61.5 | A fold for each key |
+
+One trial gave the slabs huge pages, by `madvise`. `patients` then ran in 3.5 to 3.9 ms in place of 4.1 to 4.8, and the mix in 8.9 in place of 10.1. The packages here are pure,
+so that is for the node that will hold the slabs. Compiling is an eighth of the mix's time, and about half of that is `Build`.
 
 ## Wrong guesses
 
 - **That the tallest class bounds the others.** The first version checked only that class before the charge. But methods are picked by heights, so a low class could cost
   200 times as much: three copies of a patient's first 12 rows were compacted in a tall class, and paired slot by slot in a low one. Now every class of the ladder is compiled before the charge,
   the quote is the dearest, and compacting does not go by heights. That costs 18 circuits a job in place of 14.
+- **That wires alone can name an ascent.** The day of a table with one slot has one row, and a join repeats it in any number of slots. That gave a wrong total under a limit
+  on a day's rows. Random programs had missed it, because their slabs were never that low. A value of one row is now no ascent.
 - **That random programs would reach the special methods.** The old maker seldom compares days. `ProgramOnDays` does, and with it the tests cover all of those methods.
 - **That a row with a later code is dropped by its own Read's columns.** The other executor shares one reading among the Reads that differ only in their columns, and takes
   tests of whole patients out first. The naive twin knows one revision, so only a test against segments of another revision showed that.

@@ -185,7 +185,7 @@ func (b *bucket) answer(m *circuit.Machine, j job) (*scan.Partial, cost) {
 	var totals circuit.Totals
 	must(0, compiled.Run(m, b.slabs, &totals))
 	partial := compiled.Result().NewPartial()
-	compiled.Finish(&totals, partial)
+	must(0, compiled.Finish(m, &totals, partial))
 	return partial, cost{compile: ready - start, run: threadTime() - ready, Quote: lanes.Quote{Gates: compiled.GatesOn(b.shape), ScratchBytes: compiled.ScratchBytes}}
 }
 

@@ -7,9 +7,12 @@ import (
 	"ration/internal/cohort"
 )
 
+// mostLayerColumns bounds the columns of all layers of a program. Their nodes are made before any circuit can be refused.
+const mostLayerColumns = 1 << 16
+
 // expansion joins rows to public ones by sets and maps of their keys. Layer k has the k-th public row of each key,
-// so a code with five ancestors takes five slots, however large the hierarchy is.
-func expansion(n *cohort.Node, width int) *cohort.Node {
+// so a code with five ancestors takes five slots, however large the hierarchy is. The layers' columns are taken from room.
+func expansion(n *cohort.Node, width int, room *int) *cohort.Node {
 	keys := len(n.Values)
 	rows := slices.DeleteFunc(slices.Clone(n.Public), func(row []int64) bool { return slices.Contains(row[:keys], cohort.Null) })
 	slices.SortStableFunc(rows, func(a, b []int64) int { return slices.Compare(a[:keys], b[:keys]) })
@@ -23,9 +26,11 @@ func expansion(n *cohort.Node, width int) *cohort.Node {
 		}
 		layers[depth] = append(layers[depth], i)
 	}
-	if len(rows) == 0 || len(layers) > 1 && len(rows) < 2*len(layers) || keys == 0 {
+	columns := len(layers) * (width + len(n.Public[0]))
+	if len(rows) == 0 || columns > *room || len(layers) > 1 && len(rows) < 2*len(layers) || keys == 0 {
 		return joinToPublic(n, width)
 	}
+	*room -= columns
 	key, numbers := numbered(n.Values, rows)
 	keyed, union := projection(n.Inputs[0], fields(width), n.Values, []*cohort.Expr{key}), &cohort.Node{Op: cohort.Union}
 	for depth, layer := range layers {

@@ -128,7 +128,11 @@ func (j *Job) Run(m *circuit.Machine, slabs []slab.Slab, totals *circuit.Totals)
 	return nil
 }
 
-// Finish adds the totals of some runs to a partial that came from Result.
-func (j *Job) Finish(totals *circuit.Totals, partial *scan.Partial) {
+// Finish adds the totals of some runs to a partial that came from Result. The machine does what work those runs put off.
+func (j *Job) Finish(m *circuit.Machine, totals *circuit.Totals, partial *scan.Partial) error {
+	if err := m.Settle(totals); err != nil {
+		return err
+	}
 	j.plan.total.Finish(totals, partial)
+	return nil
 }

@@ -39,10 +39,9 @@ func TestSlabsOfSeveralClassesAddUp(t *testing.T) {
 		partial := must(job, err).Result().NewPartial()
 		for _, some := range [][]slab.Slab{slabs[:1], slabs[1:]} {
 			var totals circuit.Totals
-			if err := job.Run(circuit.NewMachine(cohorttest.OneOf(m, circuit.Available()...)), some, &totals); err != nil {
-				t.Fatal(err)
-			}
-			job.Finish(&totals, partial)
+			machine := circuit.NewMachine(cohorttest.OneOf(m, circuit.Available()...))
+			must(0, job.Run(machine, some, &totals))
+			must(0, job.Finish(machine, &totals, partial))
 		}
 		if _, err := cohorttest.Compare(m.Tables, p, all, partial); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -17,10 +17,11 @@ type ascent struct {
 	ties int
 }
 
-// ascentOf returns nil unless a number is known to ascend.
+// ascentOf returns nil unless a number is known to ascend. One that has a single slot stands for any
+// number of them in a join, so its wires tell nothing of a relation's slots.
 func (c *compiler) ascentOf(x integer.Int) *ascent {
 	at := slices.IndexFunc(c.ascents, func(a ascent) bool { return a.bits.Same(x.Bits) })
-	if at < 0 || x.Nullable() || c.methods == generalMethods {
+	if at < 0 || !varies(x) || x.Nullable() || c.methods == generalMethods {
 		return nil
 	}
 	return &c.ascents[at]

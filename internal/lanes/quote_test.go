@@ -77,3 +77,17 @@ func TestALongProgramIsRefusedBeforeItIsRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestPublicRowsThatEachMatchAThirdOfAMillionAreRefusedBeforeTheirLayersAreMade(t *testing.T) {
+	d := newDecade()
+	expand := &cohort.Node{Op: cohort.Expand, Inputs: []*cohort.Node{d.read()}, Values: []*cohort.Expr{cohort.At(1)}}
+	for i := range int64(1_000_000) {
+		expand.Public = append(expand.Public, []int64{i % 3, i})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := d.check(d.count(expand), Quote{Gates: 100e6, ScratchBytes: 64 << 20})
+	if runtime.ReadMemStats(&after); !errors.Is(err, cohort.ErrTooLarge) || after.TotalAlloc-before.TotalAlloc > 512<<20 {
+		t.Errorf("checking allocated %d MB, and gave %v", (after.TotalAlloc-before.TotalAlloc)>>20, err)
+	}
+}

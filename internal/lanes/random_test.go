@@ -42,8 +42,7 @@ func runWith(how methods, tables []*schema.Schema, p *cohort.Program, layout *sl
 	if err := job.Run(machine, slabs, &totals); err != nil {
 		return nil, err
 	}
-	job.Finish(&totals, partial)
-	return partial, nil
+	return partial, job.Finish(machine, &totals, partial)
 }
 
 // agreeWithTheTwin runs programs that cohort.Check accepts, with each choice of methods.

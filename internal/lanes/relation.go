@@ -198,6 +198,10 @@ func (c *compiler) union(arms ...relation) relation {
 
 // public has some public rows in every lane.
 func (c *compiler) public(rows [][]int64) relation {
+	if len(rows)*(1+len(rows[0])) > mostRecord/4 {
+		c.err = errTooManySlots
+		return emptyRelation(len(rows[0]))
+	}
 	return c.union(each(rows, func(row []int64) relation {
 		return relation{mask: circuit.Yes, whole: circuit.Yes, most: 1, columns: each(row, integer.Constant)}
 	})...)

@@ -12,6 +12,7 @@ import (
 // What is left of an Expand has no input, and yields its public rows. With faster, it also spares some operators their pairs.
 func rewritten(root *cohort.Node, faster bool) *cohort.Node {
 	widths, done := root.Widths(), map[*cohort.Node]*cohort.Node{}
+	room := mostLayerColumns
 	for _, old := range root.All() {
 		n := *old
 		n.Inputs = each(old.Inputs, func(input *cohort.Node) *cohort.Node { return done[input] })
@@ -25,7 +26,7 @@ func rewritten(root *cohort.Node, faster bool) *cohort.Node {
 		case n.Op == cohort.FullJoin:
 			done[old] = fullJoin(&n, widths[old.Inputs[0]], widths[old.Inputs[1]])
 		case n.Op == cohort.Expand || n.Op == cohort.LeftExpand:
-			done[old] = expansion(&n, widths[old.Inputs[0]])
+			done[old] = expansion(&n, widths[old.Inputs[0]], &room)
 		default:
 			done[old] = &n
 		}

@@ -31,6 +31,7 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 		}
 		var trace, first []string
 		var totals circuit.Totals
+		var before uint64
 		machine, results := circuit.Traced(&trace), map[uint64]bool{}
 		for i, rows := range withoutEachPatient(everybody) {
 			others, err := slab.FromMemory(layout, rows, heights, [32]byte{byte(i)})
@@ -40,9 +41,8 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 			for position, plane := range others[0].Planes {
 				copy(slabs[0].Planes[position].Vectors, plane.Vectors)
 			}
-			before, after := job.Result().NewPartial(), job.Result().NewPartial()
-			job.Finish(&totals, before)
-			if trace = nil; job.Run(machine, slabs, &totals) != nil {
+			sofar := job.Result().NewPartial()
+			if trace = nil; job.Run(machine, slabs, &totals) != nil || job.Finish(machine, &totals, sofar) != nil {
 				t.Fatal("the run failed")
 			}
 			if i == 0 {
@@ -50,9 +50,8 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 			} else if !slices.Equal(trace, first) {
 				t.Fatalf("seed %d: the calls differ for bucket %d", seed, i)
 			}
-			job.Finish(&totals, after)
-			last := len(p.Scan.Measures) - 1
-			results[after.Cells(last)[0].Low-before.Cells(last)[0].Low] = true
+			sum := sofar.Cells(len(p.Scan.Measures) - 1)[0].Low
+			results[sum-before], before = true, sum
 		}
 		if compared++; len(results) > 1 {
 			changed++

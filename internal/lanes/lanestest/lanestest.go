@@ -57,6 +57,5 @@ func run(dataset *schema.Dataset, p *cohort.Program, layout *slab.Layout, rows c
 	if err := job.Run(machine, slabs, &totals); err != nil {
 		return nil, err
 	}
-	job.Finish(&totals, partial)
-	return partial, nil
+	return partial, job.Finish(machine, &totals, partial)
 }
