@@ -490,6 +490,8 @@ func TestATestOfAMembersSumIsRefusedIfOtherTermsCouldOffsetARealEnd(t *testing.T
 		"spans GROUP BY patient_id HAVING SUM(CASE WHEN n = 1 THEN e - s ELSE -2000 END) > 0":                                      true,
 		"spans a JOIN spans b USING (patient_id) GROUP BY patient_id HAVING SUM(a.e - b.s - 200) > 0":                              true,
 		"spans GROUP BY patient_id HAVING SUM(e - s + 1) > 365":                                                                    false,
+		"spans GROUP BY patient_id HAVING SUM(e - GREATEST(s, '2026-01-01') + 1) >= 300":                                           false,
+		"spans GROUP BY patient_id HAVING SUM(e - GREATEST(s, '2029-01-01') + 1) >= 300":                                           true,
 		"spans GROUP BY patient_id HAVING SUM(s - e) < -365":                                                                       false,
 		"spans GROUP BY patient_id HAVING SUM(COALESCE(e, '2026-12-31') - s) FILTER (WHERE n = 1) > 365":                           false,
 		"(SELECT patient_id, MAX(e) - MIN(s) days FROM spans GROUP BY patient_id, n) e GROUP BY patient_id HAVING SUM(days) > 365": false,

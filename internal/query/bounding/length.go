@@ -112,6 +112,9 @@ func (a *Analysis) leastOf(form linear, node *cohort.Node) int64 {
 		if lasts && maps.Equal(form.factors, length) {
 			return max(least, limited(form.least+table.Columns[start].Min-table.Columns[end].Min))
 		}
+		if lasts && maps.Equal(form.factors, map[int64]int64{int64(slices.Index(node.Columns, end)): 1}) { // it lasts into the first year that is read
+			return max(least, limited(form.least+int64(node.Days.First.NewYear(0))-table.Columns[end].Min))
+		}
 		return least
 	case node.Op == cohort.Union:
 		ofArms := int64(beyond)
