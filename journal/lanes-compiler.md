@@ -37,6 +37,7 @@ These are thousands of gates for one slab of 108 visits, 108 prescriptions and 2
 | A lab result within 90 days | The same | 983 | 141 | 780,948 | 7,056 |
 | Readmission | No merge, since both sides have the same slots | 377 | 26 | 97,820 | 427 |
 | A visit during a supply | A merge, and a running maximum | 1,115 | 137 | 299,099 | 2,865 |
+| The highest lab value within a week | Two merges, and running maxima within blocks of days | 3,082 | 668 | 2,467,960 | 34,181 |
 | Any test of the same day's rows | A merge, and the two nearest rows | 621 | 494 | 163,899 | 13,387 |
 | COUNT(*) of a join within 30 days | The difference of two running counts, as each left row's weight | 1,773 | 123 | Too large | 2,754 |
 | The shortest wait, from a grouped join | An Attach under the Group, and MIN(x − y) as MIN(x) − y | 3,097 | 134 | Too large | 2,662 |
@@ -93,5 +94,5 @@ so that is for the node that will hold the slabs. Compiling is an eighth of the 
 
 - A join whose pairs are sorted afterwards, for a limit, a count of patients or a Group by both sides, holds them all. It is refused where that passes the memory.
   Of 3,305 programs from the planner's random tests, 11 passed a gigabyte in their datasets' tallest class.
-- A minimum or maximum of another column between two limits, and a frame of over 16 rows that does not reach an end of its partition, try every pair.
+- A minimum or maximum of another column between two limits that are not a fixed distance apart, and a frame of over 16 rows that does not reach an end of its partition, try every pair.
 - Limits on a patient bound the widths of counts and sums, and which slots are read. Rows that passed those limits would give wrong totals here, where the other executor would only be slow.

@@ -230,7 +230,7 @@ func (m *match) existsInBand(limit *comparison, keys int64) (integer.Int, bool) 
 func (m *match) between(lower, upper comparison, f cohort.Function, x integer.Int) (integer.Int, bool) {
 	if f == cohort.Min || f == cohort.Max {
 		if !sameWires(x, upper.key) {
-			return x, false
+			return m.extremeInBand(lower, upper, f, x)
 		} else if f == cohort.Min {
 			lower, upper = upper, lower
 		}
@@ -261,4 +261,26 @@ func (m *match) between(lower, upper comparison, f cohort.Function, x integer.In
 		return count, true
 	}
 	return m.OnlyIf(m.Within(count, 1, int64(most)), difference(x)), true
+}
+
+// extremeInBand finds a Min or a Max between two limits that are a fixed number of keys apart. Cut the keys into blocks of
+// that many. A band is then the end of one block and the start of the next, and a running sweep covers each.
+func (m match) extremeInBand(lower, upper comparison, f cohort.Function, x integer.Int) (integer.Int, bool) {
+	keys, known := width(lower, upper)
+	if !known || keys == 0 || keys > cohort.MaxValue {
+		return x, false
+	}
+	m.needsOwnPlaces = true
+	var parts []term
+	for _, limit := range []*comparison{&lower, &upper} {
+		p, ok := m.probe(limit)
+		if !ok {
+			return x, false
+		}
+		block := m.Apply(cohort.FloorDivide, p.key, integer.Constant(keys))
+		mask := p.lift(m.right.mask)
+		s := m.run(mask, m.b.Or(p.restart, m.edges(block.Bits.Broadcast(mask.Rows()))), 1)
+		parts = append(parts, term{circuit.Yes, p.result(s.aggregate(f, moved(x, p.lift)))})
+	}
+	return m.combine(f, parts...), true
 }

@@ -29,6 +29,8 @@ func TestOrdinaryQueriesFitEveryClassOfTenYears(t *testing.T) {
 	layout, classes := slab.NewLayout(health.Tables, tenYears), shape.NewLadder(health, nil).Classes(tenYears)
 	const near = " FROM visits v JOIN prescriptions p ON p.patient_id = v.patient_id AND fill_date BETWEEN visit_date AND visit_date + 30"
 	queries := []string{"SELECT COUNT(*)" + near, "SELECT sex, SUM(days_supply)" + near + " GROUP BY 1"}
+	queries = append(queries, `SELECT AVG((SELECT MAX(value) FROM labs l WHERE l.patient_id = v.patient_id AND lab_date BETWEEN visit_date AND visit_date + 7))
+		FROM visits v WHERE visit_type = 'emergency'`)
 	for _, example := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllSubmatch(must(os.ReadFile("../../docs/cohorts.md")), -1) {
 		queries = append(queries, string(example[1]))
 	}

@@ -22,6 +22,8 @@ type match struct {
 	unequal    []comparison
 	// separable says that those are all the tests of both rows.
 	separable bool
+	// needsOwnPlaces says that a probe must give each left row a slot that has its own value.
+	needsOwnPlaces bool
 }
 
 // A comparison is of a right row's key with a left row's value. As a limit it says that the key

@@ -36,7 +36,7 @@ const (
 func (m *match) route(limit *comparison) route {
 	parts := m.partsOf(limit)
 	if l := parts[0]; len(parts) == 1 && m.ascentOf(l.key) != nil && m.ascentOf(l.value) != nil {
-		if gap := l.key.Least - l.value.Least; limit != nil && sameWires(l.key, l.value) && (gap == 0 || gap == 1 && !l.lower || gap == -1 && l.lower) {
+		if gap := l.key.Least - l.value.Least; limit != nil && !m.needsOwnPlaces && sameWires(l.key, l.value) && (gap == 0 || gap == 1 && !l.lower || gap == -1 && l.lower) {
 			return inPlace
 		}
 		return byMerge
