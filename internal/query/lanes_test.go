@@ -201,6 +201,7 @@ func TestStudiesGiveTheSameTotalsInLanesAsOnSegments(t *testing.T) {
 		users + "SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY value) FROM u JOIN labs USING (patient_id) WHERE lab_date > started",
 		eras + "SELECT COUNT(*), AVG(LEAST(e - s, 400)), AVG(LEAST(n, 20)) FROM eras",
 		eras + "SELECT date_trunc('year', s), COUNT(*) FROM eras r WHERE EXISTS (SELECT 1 FROM visits v WHERE v.patient_id = r.patient_id AND visit_date BETWEEN s AND e) GROUP BY 1",
+		"SELECT AVG((SELECT MAX(age) - MIN(age) FROM visits v WHERE v.patient_id = p.patient_id AND visit_date BETWEEN fill_date - 90 AND fill_date + 7)) FROM prescriptions p",
 		"SELECT test, AVG(value) FROM (SELECT DISTINCT ON (patient_id, test) test, value FROM labs ORDER BY patient_id, test, lab_date DESC, value) t GROUP BY 1",
 		"SELECT m, plan, COUNT(DISTINCT patient_id) FROM enrolment JOIN generate_series(DATE '2026-01-01', DATE '2026-12-01', INTERVAL '1 month') g(m) ON m BETWEEN start_date AND end_date GROUP BY 1, 2",
 		"SELECT plan, p.region, COUNT(*), SUM(cost) FROM visits v JOIN enrolment e ON e.patient_id = v.patient_id AND visit_date BETWEEN start_date AND end_date JOIN patients p ON p.patient_id = v.patient_id GROUP BY 1, 2",
