@@ -116,6 +116,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Integers and totals in lanes](lanes-integers.md)
 - [Compiling cohort programs into lanes](lanes-compiler.md)
 - [Building slabs](slabs.md)
+- [Trying to break the lanes engine](lanes-testing.md)
 
 ## Loading
 

@@ -9,7 +9,7 @@ The aim of this release is that a whole study is fast, affordable and right unde
 |---|---|
 | Defaults lose nothing and answer nothing wrongly | Done, but for [what is left](#what-is-left-of-the-bugs). The README lists 26 bugs, where it had 72. About fifteen moved to the manual as limits. |
 | Lanes: the scheme for shapes | Reviewed, found unsafe, and [replaced](shapes.md). Its model catches 12 planted mistakes, and a second reader checked it by reading. The manual does not have it yet. |
-| Lanes: the compiler and kernels | [Every operator compiles](lanes-compiler.md), with [kernels](circuits.md) for AVX-512, AVX2 and Go. |
+| Lanes: the compiler and kernels | [Every operator compiles](lanes-compiler.md), with [kernels](circuits.md) for AVX-512, AVX2 and Go. [A tester](lanes-testing.md) found one wrong total and four faults of quotes, which are mended, and no leak through time in short runs within one process. Nobody has timed it from a client. |
 | Lanes in nodes, 3 times DuckDB, the slowest jobs, plain scans | Not begun. See [what the nodes must do](#before-lanes-go-into-nodes). |
 | The wide charge, and projects | Not begun. A new price goes in the planner's `pricer`, and a waiting job has [one check](doubt-never-charges.md). |
 | OMOP, saved cohorts and statistics | Not begun. A new kind of answer implements `answer.Form`. |
@@ -26,6 +26,10 @@ The aim of this release is that a whole study is fast, affordable and right unde
 |---|---|---|
 | Jobs a second | 1,672; 1,600; 1,826 | 1,637; 1,789; 1,742 |
 | p99, ms | 253 to 265 | 217 to 250 |
+
+**The engine alone** ran the cohort mix at 199 to 228 jobs a second, and DuckDB at 34, 49 and 53. That is 60 million rows on four cores of an idle machine, three runs each in turn, at cce0495f.
+The commands were `bench/lanes -jobs 400 -seconds 4` and `bench/peer-duckdb threads:1 peak:12:cohorts`, which draw different jobs of the mix. The host held DuckDB's slowest run up. The engine's figure has compiling, and no node, planning, ledger or noise.
+A third of its jobs are plain scans, which ran without their delay. [Another machine](lanes-compiler.md#the-cohort-mix) gave 276 to 329, and I did not find out why.
 
 Cohorts were not timed in nodes. By the planner's estimate, those with a threshold on a function scan 1.2 to 9 times as long, and queries of spans take 1.5 times as long to plan.
 
@@ -51,6 +55,8 @@ Each group of fixes had a tester who wrote none of it. They found over twenty mo
 3. The schema needs a table's slots a day, and a yearly limit on rows. Without the first, 100,000 patients take 3.2 slots a row in place of 2.0. With both, 20,000 take 1.8 in place of 3.4.
 4. Building slabs takes 4.5 to 5.4 core-seconds for 60 million rows on a busy machine, against an aim of 3.
 5. A node should give slabs huge pages, and run several jobs on each slab. Trials gained 12% and 22%. A machine's scratch memory keeps bits of its last slab, also after an erasure.
+6. `slab.Build` must check that stored rows keep the schema's limits, since the circuits rely on them. An accepted program can take 4 s to compile, with no pause. Some joins hold every pair, and are refused in tall classes.
+7. The planner still refuses 40 covariates over long ranges, by the old price of time.
 
 ## Scripts and tests that were changed
 
@@ -72,7 +78,7 @@ the generator of thresholds, which accepts two more refusals; the pipeline's tes
 
 ## Failures of the whole suite
 
-The first three runs shared the machine with other work.
+These runs shared the machine with other work.
 
 | Commit | What failed | Cause |
 |---|---|---|
