@@ -46,7 +46,7 @@ Each group of fixes had a tester who wrote none of it. They found over twenty mo
 - `ration up` could call a backup serving, and two planted faults fail its old test. Which of them failed that test in 0.5.0 is unknown.
 - Seen once and not traced: an answer that was bought again did not replace the lost one, so later askers waited, uncharged.
 - With no test: a quote with no slice gets 409 under `max_cost` if the slice comes back before the job is sent. A mistaken rolling upgrade from 0.4.0 shows only as nodes that are down. `to_char` writes a year BC with a sign.
-- Large free answers are in neither `test/together` nor the simulation. Several fixes of loads have tests that were not seen to fail first. The arguments for day blocks, open ends and ruled-out groups were written with their code, not before it.
+- Large free answers are in neither `test/together` nor the simulation. Several fixes of loads, and those of a former analyst's job in the console and a waiting query's outage, have tests that were not seen to fail first. The arguments for day blocks, open ends and ruled-out groups were written with their code, not before it.
 
 ## Before lanes go into nodes
 
@@ -87,5 +87,7 @@ These runs shared the machine with other work.
 | cfc4ccd7 | The linter | Two faults in the new engine |
 | a42d9f91 | `bench/peer-postgres` hung. | PostgreSQL did not start, most likely since another cluster had its port. The script now says so. |
 | a42d9f91 | Three tests of long outages: a removal lost its majority, and holds lasted up to 56 s. | The load was over 700 on 32 cores, and groups elected leaders every few seconds. The records were not kept, so this is inferred. A [new wait in hand-overs](bugs/hand-over-loses-on-slow-links.md) may have added to it, and was narrowed. |
+
+On a quiet machine the whole suite then passed at cce0495f, in 18 minutes, with those three tests unchanged.
 
 Outside it, a round of `test/together` found a false alarm in the status, which is mended. `TestWithNoAllowanceARestoreUndoesNothingThatWasSaidInAnOutage` failed once, probably by its own race, and then passed 40 times.
