@@ -67,7 +67,7 @@ func (v *visitCoder) appendKeyValue(key []byte, i int, column *schema.Column, po
 	case schema.ID:
 		id, _ := v.readID(f, text, v.batch.Kinds[position])
 		return append(key, id...)
-	case schema.Integer:
+	case schema.Integer, schema.Concept:
 		if _, isNamed := f.mapped(text); isNamed || isBlank(text) {
 			return column.AppendText(key, code)
 		}

@@ -21,6 +21,8 @@ const (
 	// ID names something that belongs to one patient, such as a visit. Its code is a hash, so a query
 	// can only ask whether two rows of one patient have the same.
 	ID Type = "id"
+	// Concept is the ID of a concept in the dataset's Vocabulary. Its code is the ID, and SQL sees an integer.
+	Concept Type = "concept"
 	// Text is any text, which only a Lookup can hold.
 	Text Type = "text"
 )
@@ -72,7 +74,7 @@ type Column struct {
 func (c *Column) Numeric() bool { return c.Type == Integer || c.Type == Decimal }
 
 // Bounded reports whether c's values run from Min to Max.
-func (c *Column) Bounded() bool { return c.Numeric() || c.Type == Date }
+func (c *Column) Bounded() bool { return c.Numeric() || c.Type == Date || c.Type == Concept }
 
 // Size returns the number of declared codes, which is at most MaxSize.
 func (c *Column) Size() uint32 {

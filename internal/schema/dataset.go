@@ -22,7 +22,9 @@ type Dataset struct {
 	// and has its own Name, Day, Columns and Unit.RowsPerDay.
 	Tables  []*Schema
 	Lookups []*Lookup
-	Size    Size // zero if none is stated
+	// Vocabulary is nil if the dataset has none. No column is then a Concept.
+	Vocabulary *Vocabulary
+	Size       Size // zero if none is stated
 	// MovesNoRows is only in the file of an update. It names the tables whose stored rows, on the steward's word,
 	// would get the same days, patients and keys from this file.
 	MovesNoRows []string
@@ -191,11 +193,14 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 			return fmt.Errorf("%s names two tables or lookups; rename one", lookup.Name)
 		}
 	}
-	return nil
+	return d.validateVocabulary()
 }
 
 // NeedsRelease060 reports whether d has something that a node of release 0.5 would drop or refuse.
 func (d *Dataset) NeedsRelease060() bool {
+	if d.Vocabulary != nil {
+		return true
+	}
 	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {
 		return len(table.KeyColumns) > 0 || table.Moves != Unasked || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare })
 	})

@@ -33,6 +33,7 @@ type Packed struct {
 	Moves      Moves         `json:"moves,omitempty"`
 	Tables     []PackedTable `json:"tables,omitempty"`
 	Lookups    []*Lookup     `json:"lookups,omitempty"`
+	Vocabulary *Vocabulary   `json:"vocabulary,omitempty"`
 	Size       Size          `json:"size,omitzero"`
 
 	MovesNoRows []string `json:"moves_no_rows,omitempty" doc:"Only in an update: the tables whose stored rows would get the same days, patients and keys from this schema."`
@@ -60,7 +61,7 @@ func (d *Dataset) Pack() *Packed {
 }
 
 func (d *Dataset) inFull() *Packed {
-	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Size: d.Size, MovesNoRows: d.MovesNoRows}
+	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Vocabulary: d.Vocabulary, Size: d.Size, MovesNoRows: d.MovesNoRows}
 	if only := d.Tables[0]; len(d.Tables) == 1 && only.Name == d.Name {
 		packed.Unit, packed.Day, packed.Columns, packed.PatientKey = only.Unit, only.Day, only.Columns, only.PatientKey
 		packed.Key, packed.KeyColumns, packed.Moves = only.Key, only.KeyColumns, only.Moves
@@ -90,7 +91,7 @@ func (d *Dataset) withListsShared() *Dataset {
 
 // Unpack gives each column its values. One whose ValuesOf names no earlier column gets none, and so is invalid.
 func (p *Packed) Unpack() *Dataset {
-	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Size: p.Size, MovesNoRows: p.MovesNoRows}
+	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Vocabulary: p.Vocabulary, Size: p.Size, MovesNoRows: p.MovesNoRows}
 	tables := p.Tables
 	if len(tables) == 0 || p.Day != (Day{}) || p.Columns != nil {
 		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key, p.KeyColumns, p.Moves}}, tables)

@@ -36,6 +36,7 @@ func ReadFile(path string, readTable TableReader) (*Dataset, error) {
 		return filepath.Join(filepath.Dir(path), name)
 	}
 	p := &parser{
+		beside:   beside,
 		readFile: func(name string) ([]byte, error) { return os.ReadFile(beside(name)) },
 		readLookup: func(name string, columns []string) ([]byte, error) {
 			return readTable(beside(name), columns, maxPackedBytes)
@@ -69,6 +70,7 @@ func ParseDataset(text []byte) (*Dataset, error) {
 // such as 007 and NO stay text, and every complaint names its line. It keeps
 // the first error, and returns zero values from then on.
 type parser struct {
+	beside     func(name string) string // the path of a file that the schema names; nil if the schema is no file
 	readFile   func(name string) ([]byte, error)
 	readLookup func(name string, columns []string) ([]byte, error)
 	err        error
@@ -136,7 +138,9 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		Nullable:     p.boolean(fields["nullable"], "nullable"),
 		IgnoreCase:   p.boolean(fields["ignore_case"], "ignore_case"),
 	}
-	if column.Bounded() && (fields["min"] == nil || fields["max"] == nil) {
+	if column.Type == Concept && (fields["min"] != nil || fields["max"] != nil) {
+		p.fail(name, "%s is a concept, whose values are those of the vocabulary; remove min and max", what)
+	} else if column.Type != Concept && column.Bounded() && (fields["min"] == nil || fields["max"] == nil) {
 		p.fail(name, "%s needs min and max; choose them from what is plausible, never from the rows", what)
 	}
 	if column.Type == Decimal && fields["places"] == nil {
@@ -144,6 +148,8 @@ func (p *parser) column(name, node *yaml.Node) Column {
 	}
 	if column.Type == Date {
 		column.Min, column.Max = p.date(fields["min"]), p.date(fields["max"])
+	} else if column.Type == Concept {
+		column.Max = MaxConceptID
 	} else if column.Places >= 0 && column.Places <= MaxPlaces {
 		column.Min, column.Max = p.bound(fields["min"], column.Places), p.bound(fields["max"], column.Places)
 	}
@@ -176,7 +182,7 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		}
 	}
 	if fields["nullable"] == nil { // GROUP BY would otherwise leave out the rows that the schema itself makes NULL
-		column.Nullable = column.declaresNulls()
+		column.Nullable = column.declaresNulls() || column.Type == Concept
 	}
 	if err := column.validateDomain(); err != nil {
 		p.fail(name, "%s: %v", what, err)

@@ -10,16 +10,16 @@ import (
 
 // dataset reads a schema file, which has either the settings of its one table, or tables.
 func (p *parser) dataset(document *yaml.Node) *Dataset {
-	top := p.fields(document, "the schema", "name cap unit", "day unlock columns patients key tables lookups size")
+	top := p.fields(document, "the schema", "name cap unit", "day unlock columns patients key tables lookups vocabulary size")
 	several := top["tables"] != nil
 	if several {
-		p.fields(document, "a schema with tables", "name cap unit tables", "unlock lookups size")
+		p.fields(document, "a schema with tables", "name cap unit tables", "unlock lookups vocabulary size")
 	} else {
-		p.fields(document, "the schema", "name cap unit day", "unlock columns patients key lookups size")
+		p.fields(document, "the schema", "name cap unit day", "unlock columns patients key lookups vocabulary size")
 	}
 	packed := Packed{
 		Name: p.name(top["name"]), Cap: p.cap(top["cap"]), Unit: p.unit(top["unit"], several),
-		Unlock: Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))), Size: p.size(top["size"]),
+		Unlock: Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))), Size: p.size(top["size"]), Vocabulary: p.vocabulary(top["vocabulary"]),
 	}
 	if !several {
 		only := p.table(top)

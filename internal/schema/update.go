@@ -25,6 +25,7 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 		return nil, fmt.Errorf("id_form can't be changed by an update; the dataset's is %q", was.IDForm)
 	}
 	next := d.clone()
+	next.Vocabulary = file.Vocabulary
 	next.Unit.Source, next.Lookups, next.Size = now.Source, file.Lookups, file.Size
 	for _, table := range next.Tables {
 		newer := file.Table(table.Name)
@@ -221,6 +222,9 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 				changes = append(changes, fmt.Sprintf("Made %s nullable, so GROUP BY has a group for NULL.", d.NameOf(table, column)))
 			}
 		}
+	}
+	if now, before := d.Vocabulary, earlier.Vocabulary; now != nil && (before == nil || before.Hash != now.Hash) {
+		changes = append(changes, fmt.Sprintf("Took a new vocabulary, of %d concepts.", now.Concepts))
 	}
 	for _, lookup := range d.Lookups {
 		if before := earlier.Lookup(lookup.Name); before == nil {

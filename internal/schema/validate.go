@@ -178,9 +178,11 @@ func (d Day) At(moment time.Time) day.Day {
 func (c *Column) validateDomain() error {
 	switch {
 	case !c.Bounded() && c.Type != Category && c.Type != Boolean && c.Type != ID:
-		return fmt.Errorf("type is %q; write integer, decimal, category, boolean, date or id", c.Type)
+		return fmt.Errorf("type is %q; write integer, decimal, category, boolean, date, id or concept", c.Type)
 	case !c.Bounded() && (c.Min != 0 || c.Max != 0):
 		return errors.New("only an integer, a decimal or a date has min and max")
+	case c.Type == Concept && (c.Min != 0 || c.Max != MaxConceptID):
+		return fmt.Errorf("a concept's min is 0 and its max is %d", MaxConceptID)
 	case c.Type != Decimal && c.Places != 0:
 		return errors.New("only a decimal has places")
 	case c.Type != Category && len(c.Values) > 0:
@@ -237,6 +239,8 @@ func (c *Column) validateMapping() error {
 		return nil
 	case c.Type == ID && (len(c.Map) > 0 || c.Other != nil):
 		return errors.New("an id has no map or other")
+	case c.Type == Concept && (len(c.Map) > 0 || c.Other != nil):
+		return errors.New("a concept has no map or other; an ID that the vocabulary lacks becomes NULL")
 	case c.Derived() && (len(c.Map) > 0 || c.Other != nil):
 		return errors.New("a column derived from two dates has no map or other")
 	case c.Derived() && len(c.MissingDates()) < len(c.Missing):

@@ -30,7 +30,7 @@ func (r *Relation) setTable(table *schema.Schema, firstNumber int) {
 }
 
 var types = map[schema.Type]expr.Type{
-	schema.Integer: expr.Integer, schema.Decimal: expr.Numeric, schema.Boolean: expr.Boolean, schema.Date: expr.Date,
+	schema.Integer: expr.Integer, schema.Concept: expr.Integer, schema.Decimal: expr.Numeric, schema.Boolean: expr.Boolean, schema.Date: expr.Date,
 	schema.Category: expr.Text, schema.Text: expr.Text, schema.ID: expr.Text,
 }
 
