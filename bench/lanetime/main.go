@@ -61,7 +61,7 @@ func must[T any](value T, err error) T {
 func main() {
 	flag.Parse()
 	runtime.LockOSThread()
-	heights := shape.NewLadder(health, nil).Heights(shape.Class(*class), tenYears)
+	heights := shape.NewLadder(health).Heights(shape.Class(*class), tenYears)
 	// Each slab has other random bits in its empty slots, as after a rebuild. The first pair differs in nothing else.
 	contrasts := []struct {
 		name    string

@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 func TestOrdinaryQueriesFitEveryClassOfTenYears(t *testing.T) {
 	t.Parallel()
 	health, tenYears := synth.WholeHealthSchema(), day.Range{First: day.Date(2017, 1, 1), Last: day.Date(2026, 12, 31)}
-	layout, classes := slab.NewLayout(health.Tables, tenYears), shape.NewLadder(health, nil).Classes(tenYears)
+	layout, classes := slab.NewLayout(health.Tables, tenYears), shape.NewLadder(health).Classes(tenYears)
 	const near = " FROM visits v JOIN prescriptions p ON p.patient_id = v.patient_id AND fill_date BETWEEN visit_date AND visit_date + 30"
 	queries := []string{"SELECT COUNT(*)" + near, "SELECT sex, SUM(days_supply)" + near + " GROUP BY 1"}
 	queries = append(queries, `SELECT AVG((SELECT MAX(value) FROM labs l WHERE l.patient_id = v.patient_id AND lab_date BETWEEN visit_date AND visit_date + 7))

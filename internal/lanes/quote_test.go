@@ -24,7 +24,7 @@ func newDecade() decade {
 	unit, days := schema.Unit{RowsPerDay: 2, DaysPerYear: 100, Burst: 8}, day.Range{First: day.Date(2017, 1, 1), Last: day.Date(2026, 12, 31)}
 	d := decade{tables: []*schema.Schema{{Day: schema.Day{Column: "day"}, Unit: unit, Columns: []schema.Column{{Type: schema.Integer, Max: 999_999}, {Type: schema.Integer, Max: 1999}}}}}
 	d.layout = slab.NewLayout(d.tables, days)
-	d.classes = shape.NewLadder(&schema.Dataset{Tables: d.tables}, nil).Classes(days)
+	d.classes = shape.NewLadder(&schema.Dataset{Tables: d.tables}).Classes(days)
 	return d
 }
 

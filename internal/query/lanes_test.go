@@ -37,7 +37,7 @@ type twofoldBucket struct {
 
 // newTwofoldBucket puts each patient into the lowest class that has room, so some fill theirs.
 func newTwofoldBucket(dataset *schema.Dataset, days day.Range, rows cohort.Memory, most lanes.Quote) *twofoldBucket {
-	ladder := shape.NewLadder(dataset, nil)
+	ladder := shape.NewLadder(dataset)
 	b := &twofoldBucket{layout: slab.NewLayout(dataset.Tables, days), classes: ladder.Classes(days), most: most}
 	for _, table := range dataset.Tables {
 		header, byDay := segment.Header{Table: table.Position, Patients: uint32(rows.Patients())}, map[day.Day]segment.Rows{}

@@ -35,6 +35,7 @@ type Packed struct {
 	Lookups    []*Lookup     `json:"lookups,omitempty"`
 	Vocabulary *Vocabulary   `json:"vocabulary,omitempty"`
 	Size       Size          `json:"size,omitzero"`
+	RowLimits
 
 	MovesNoRows []string `json:"moves_no_rows,omitempty" doc:"Only in an update: the tables whose stored rows would get the same days, patients and keys from this schema."`
 }
@@ -50,6 +51,7 @@ type PackedTable struct {
 	Key        string   `json:"key,omitempty"`
 	KeyColumns []string `json:"key_columns,omitempty"`
 	Moves      Moves    `json:"moves,omitempty"`
+	RowLimits
 }
 
 // Pack leaves a small schema of one table as every release can read it.
@@ -64,11 +66,11 @@ func (d *Dataset) inFull() *Packed {
 	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Vocabulary: d.Vocabulary, Size: d.Size, MovesNoRows: d.MovesNoRows}
 	if only := d.Tables[0]; len(d.Tables) == 1 && only.Name == d.Name {
 		packed.Unit, packed.Day, packed.Columns, packed.PatientKey = only.Unit, only.Day, only.Columns, only.PatientKey
-		packed.Key, packed.KeyColumns, packed.Moves = only.Key, only.KeyColumns, only.Moves
+		packed.Key, packed.KeyColumns, packed.Moves, packed.RowLimits = only.Key, only.KeyColumns, only.Moves, only.RowLimits
 		return packed
 	}
 	for _, t := range d.Tables {
-		packed.Tables = append(packed.Tables, PackedTable{t.Name, t.Unit.RowsPerDay, t.Unit.Source, t.Day, t.Columns, t.PatientKey, t.Key, t.KeyColumns, t.Moves})
+		packed.Tables = append(packed.Tables, PackedTable{t.Name, t.Unit.RowsPerDay, t.Unit.Source, t.Day, t.Columns, t.PatientKey, t.Key, t.KeyColumns, t.Moves, t.RowLimits})
 	}
 	return packed
 }
@@ -94,11 +96,11 @@ func (p *Packed) Unpack() *Dataset {
 	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Vocabulary: p.Vocabulary, Size: p.Size, MovesNoRows: p.MovesNoRows}
 	tables := p.Tables
 	if len(tables) == 0 || p.Day != (Day{}) || p.Columns != nil {
-		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key, p.KeyColumns, p.Moves}}, tables)
+		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key, p.KeyColumns, p.Moves, p.RowLimits}}, tables)
 	}
 	d.Unit.RowsPerDay = 0
 	for _, t := range tables {
-		table := Schema{Name: t.Name, Day: t.Day, Columns: slices.Clone(t.Columns), PatientKey: t.PatientKey, Key: t.Key, KeyColumns: t.KeyColumns, Moves: t.Moves}
+		table := Schema{Name: t.Name, Day: t.Day, Columns: slices.Clone(t.Columns), PatientKey: t.PatientKey, Key: t.Key, KeyColumns: t.KeyColumns, Moves: t.Moves, RowLimits: t.RowLimits}
 		table.Unit.RowsPerDay, table.Unit.Source = t.RowsPerDay, cmp.Or(t.UnitSource, p.Unit.Source)
 		d.add(table)
 	}

@@ -97,12 +97,14 @@ func (p *parser) parse(text []byte) (*Dataset, error) {
 	return schema, nil
 }
 
+const unitSettings = "days_per_year burst protect source id_form"
+
 func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
-	what, required := "unit", "column rows_per_day"
+	what, required, optional := "unit", "column rows_per_day", unitSettings+" "+rowLimitSettings
 	if ofSeveralTables {
-		what, required = "the unit of a schema with tables, which each have their own rows_per_day,", "column"
+		what, required, optional = "the unit of a schema with tables, which each have their own rows_per_day,", "column", unitSettings
 	}
-	fields := p.fields(node, what, required, "days_per_year burst protect source id_form")
+	fields := p.fields(node, what, required, optional)
 	unit := Unit{
 		Column:      p.name(fields["column"]),
 		RowsPerDay:  p.integer(fields["rows_per_day"]),

@@ -30,6 +30,7 @@ type Schema struct {
 	KeyColumns []string `json:"key_columns,omitempty"`
 	// Moves is set by updates.
 	Moves Moves `json:"moves,omitempty"`
+	RowLimits
 
 	// Position is the table's index in Dataset.Tables. Stored files and calls name a table by it.
 	Position int `json:"-"`

@@ -24,6 +24,7 @@ func (p *parser) dataset(document *yaml.Node) *Dataset {
 	if !several {
 		only := p.table(top)
 		only.Name, only.RowsPerDay = packed.Name, packed.Unit.RowsPerDay
+		only.RowLimits = p.rowLimits(p.fields(top["unit"], "unit", "", unitSettings+" column rows_per_day "+rowLimitSettings))
 		packed.Tables = append(packed.Tables, only)
 	}
 	for pair := range slices.Chunk(p.content(top["tables"], yaml.MappingNode, "a name and a declaration for each table"), 2) {
@@ -47,7 +48,7 @@ func (p *parser) dataset(document *yaml.Node) *Dataset {
 
 // tableOfAnyKind reads a table of events, of patients or of spans.
 func (p *parser) tableOfAnyKind(node *yaml.Node, what string) (table PackedTable, fields map[string]*yaml.Node) {
-	switch fields = p.fields(node, what, "", "day rows_per_day one_row_per span rows_per_year columns unit patients key"); {
+	switch fields = p.fields(node, what, "", "day rows_per_day one_row_per span columns unit patients key "+rowLimitSettings); {
 	case fields["one_row_per"] != nil:
 		p.fields(node, what+", which has one row for each patient,", "one_row_per", "columns unit")
 		if p.text(fields["one_row_per"]) != "patient" {
@@ -61,8 +62,9 @@ func (p *parser) tableOfAnyKind(node *yaml.Node, what string) (table PackedTable
 		table = p.table(fields)
 		table.RowsPerDay, table.Day.Span = p.integer(fields["rows_per_year"]), Span{p.name(ends["start"]), p.name(ends["end"])}
 	default:
-		p.fields(node, what, "day rows_per_day", "columns unit patients key")
+		p.fields(node, what, "day rows_per_day", "columns unit patients key "+rowLimitSettings)
 		table = p.table(fields)
+		table.RowLimits = p.rowLimits(fields)
 		if table.RowsPerDay = p.integer(fields["rows_per_day"]); !table.hasEvents() {
 			p.fail(node, "%s needs the name of its day's column", what)
 		}

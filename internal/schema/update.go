@@ -66,6 +66,9 @@ func (d *Dataset) updateTable(table, newer *Schema) error {
 		return fmt.Errorf("its kind and its span can't be changed; it keeps %s", table.DescribeRows())
 	case table.Unit.RowsPerDay != newer.Unit.RowsPerDay:
 		return fmt.Errorf("rows_per_day can't be changed; the dataset's is %d", table.Unit.RowsPerDay)
+	case table.RowLimits != newer.RowLimits:
+		return fmt.Errorf("rows_per_year, rows_per_patient and slots_per_day can't be changed; the dataset's are %d, %d and %d, where 0 is left out",
+			table.RowsPerYear, table.RowsPerPatient, table.SlotsPerDay)
 	case table.Day.Column != newer.Day.Column || table.HasEvents() && table.Day.Zone != newer.Day.Zone:
 		return fmt.Errorf("the day's column and zone can't be changed; the dataset's are %s and %s", table.Day.Column, table.Day.Zone)
 	case !slices.Equal(table.KeyNames(), newer.KeyNames()):

@@ -43,15 +43,12 @@ type Ladder struct {
 
 // NewLadder returns the ladder of a dataset.
 //
-// A table of events gets slotsPerDay slots for each day of a class's rung, or its rows_per_day if that is more, or if the
-// list is too short. Padding is least if these numbers are in proportion to the tables' rows. They must be public, and
-// may change at a Step. Tables of patients and of spans have the same height in every class.
-func NewLadder(dataset *schema.Dataset, slotsPerDay []int) *Ladder {
+// A table of events gets its slots_per_day for each day of a class's rung, or else its rows_per_day. Padding is least if these
+// numbers are in proportion to the tables' rows. Tables of patients and of spans have the same height in every class.
+func NewLadder(dataset *schema.Dataset) *Ladder {
 	l := &Ladder{tables: dataset.Tables, dayCap: dataset.DayCap(), protectsPatient: dataset.Unit.ProtectsPatient()}
-	l.slotsPerDay = make([]int, len(l.tables))
-	copy(l.slotsPerDay, slotsPerDay)
-	for i, table := range l.tables {
-		l.slotsPerDay[i] = max(l.slotsPerDay[i], table.Unit.RowsPerDay)
+	for _, table := range l.tables {
+		l.slotsPerDay = append(l.slotsPerDay, max(table.SlotsPerDay, table.Unit.RowsPerDay))
 	}
 	return l
 }
@@ -74,7 +71,7 @@ func (l *Ladder) ClassOf(rows []int) Class {
 func (l *Ladder) Heights(class Class, days day.Range) []int {
 	heights := make([]int, len(l.tables))
 	for i, table := range l.tables {
-		heights[i] = table.Unit.RowsPerDay * table.MostDays(days)
+		heights[i] = table.MostRows(days)
 		if table.HasEvents() && class < Top {
 			heights[i] = min(heights[i], l.slotsPerDay[i]*rungs[class])
 		}

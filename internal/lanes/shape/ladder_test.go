@@ -26,9 +26,17 @@ func parse(unit string, rowsPerDay []int, further string) *schema.Dataset {
 	return dataset
 }
 
+// ladderWithSlots gives the first tables these values of slots_per_day.
+func ladderWithSlots(dataset *schema.Dataset, slots []int) *Ladder {
+	for i, perDay := range slots {
+		dataset.Tables[i].SlotsPerDay = perDay
+	}
+	return NewLadder(dataset)
+}
+
 // healthLadder has the limits of `ration synth health`.
 var healthLadder = sync.OnceValue(func() *Ladder {
-	return NewLadder(parse("days_per_year: 100, burst: 14", []int{2, 2, 16}, `
+	return ladderWithSlots(parse("days_per_year: 100, burst: 14", []int{2, 2, 16}, `
   patients: {one_row_per: patient, columns: {age: {type: integer, min: 0, max: 110}}}
   enrolment:
     span: {start: opened, end: closed}
@@ -41,8 +49,8 @@ var healthLadder = sync.OnceValue(func() *Ladder {
 var smallLadders = sync.OnceValue(func() map[[2]bool]*Ladder {
 	ladders := map[[2]bool]*Ladder{}
 	for protectsDay, unit := range map[bool]string{false: "days_per_year: 365", true: "protect: day"} {
-		ladders[[2]bool{protectsDay, false}] = NewLadder(parse(unit, []int{1, 3}, ""), []int{5})
-		ladders[[2]bool{protectsDay, true}] = NewLadder(parse(unit, []int{1, 3, 40}, ""), []int{5, 1, 3})
+		ladders[[2]bool{protectsDay, false}] = ladderWithSlots(parse(unit, []int{1, 3}, ""), []int{5})
+		ladders[[2]bool{protectsDay, true}] = ladderWithSlots(parse(unit, []int{1, 3, 40}, ""), []int{5, 1, 3})
 	}
 	return ladders
 })

@@ -81,7 +81,7 @@ tables:
 		t.Fatal(err)
 	}
 	var census shape.Census
-	ladder := shape.NewLadder(dataset, nil)
+	ladder := shape.NewLadder(dataset)
 	for patient := range counts.Patients() {
 		census[ladder.ClassOf(counts.Of(patient))]++
 	}
