@@ -23,6 +23,7 @@ import (
 
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/engine"
 	"ration/internal/lab/bench"
 	"ration/internal/lab/synth"
 	"ration/internal/lab/workload"
@@ -33,7 +34,6 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/scan"
-	"ration/internal/schema"
 )
 
 var (
@@ -133,26 +133,11 @@ func plan() (jobs []job) {
 		days := day.Range{First: tenYears.First + day.Day(asked.First), Last: tenYears.First + day.Day(asked.Last)}
 		j.plan = must(query.Prepare(must(query.Parse(j.sql)), health, days, privacy.Ask{Rho: asked.Rho}))
 		if j.program = j.plan.Program; j.program == nil && slices.ContainsFunc(j.plan.Scan.Measures, func(m scan.Measure) bool { return m.Kind == scan.Distinct }) {
-			j.program = programOf(health.Tables[j.plan.Reads()[0].Table], *j.plan.Scan)
+			j.program = must(engine.ProgramOf(health.Tables[j.plan.Reads()[0].Table], j.plan.Scan))
 		}
 		jobs = append(jobs, j)
 	}
 	return jobs
-}
-
-// programOf restates a scan that counts patients.
-func programOf(table *schema.Schema, s scan.Scan) *cohort.Program {
-	read := &cohort.Node{Table: table.Position, Days: s.Days, Stored: s.Where}
-	s.Where = nil
-	p := &cohort.Program{Root: read, Scan: &s}
-	for position, isRead := range must(scan.Check(table, &s)).Reads {
-		value := cohort.Number(0)
-		if isRead {
-			value, read.Columns = cohort.At(len(read.Columns)), append(read.Columns, position)
-		}
-		p.Columns = append(p.Columns, cohort.Column{Value: value, Size: table.Columns[position].Size()})
-	}
-	return p
 }
 
 // cost is that of one job or several. Times are those of the processor, which other programs disturb less than the clock's.

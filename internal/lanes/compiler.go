@@ -48,6 +48,11 @@ func (p *plan) circuit(heights []int, mostBytes int64) (*circuit.Circuit, error)
 
 func (c *compiler) record() error {
 	for _, n := range c.nodes[:len(c.nodes)-len(c.streamed)] {
+		if c.pause != nil {
+			if err := c.pause(); err != nil {
+				return err
+			}
+		}
 		if c.relations[n] = c.relation(n); c.failure() != nil {
 			return c.failure()
 		}

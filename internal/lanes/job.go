@@ -3,6 +3,7 @@ package lanes
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"ration/internal/cohort"
@@ -20,6 +21,13 @@ type Quote struct {
 	// ScratchBytes is the memory of each Machine and its Totals, whichever slabs it runs.
 	ScratchBytes int64
 }
+
+var (
+	// MostForNewJob is about ten seconds of one core for the tallest slab, and a small part of a node's memory.
+	MostForNewJob = Quote{Gates: 1 << 32, ScratchBytes: 512 << 20}
+	// MostForChargedJob is only what a circuit can address. Slabs may have grown since the job was quoted, and it must be finished.
+	MostForChargedJob = Quote{Gates: math.MaxInt64, ScratchBytes: 1 << 36}
+)
 
 // A Job is a program that is compiled for every class that a slab can have. It is safe for concurrent use.
 type Job struct {
@@ -40,10 +48,17 @@ type compiledClass struct {
 // The classes are the heights of shape.Ladder.Classes, and not those of one bucket. So a refusal tells nothing of
 // any bucket, and nothing is left that could fail after the job is charged.
 func Compile(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most Quote) (*Job, error) {
+	return CompilePausing(tables, p, layout, classes, most, nil)
+}
+
+// CompilePausing is Compile that calls pause, unless it is nil, before each operator of each circuit. An error from pause ends it.
+func CompilePausing(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most Quote, pause func() error) (*Job, error) {
 	planned, err := newPlan(tables, p, layout, cheapestMethods)
 	if err != nil {
 		return nil, err
 	}
+	planned.pause = pause
+	defer func() { planned.pause = nil }()
 	return planned.compile(classes, most)
 }
 
@@ -85,6 +100,12 @@ func (q Quote) within(most Quote) error {
 	default:
 		return nil
 	}
+}
+
+// Fits reports whether the job can run on the slabs of a layout and a shape. If it can't, it must be compiled again.
+func (j *Job) Fits(layout *slab.Layout, tiers shape.Shape) bool {
+	return layout.Days == j.plan.layout.Days && slices.Equal(layout.Tables, j.plan.layout.Tables) &&
+		!slices.ContainsFunc(tiers, func(tier shape.Tier) bool { return j.circuitFor(tier.Heights) == nil })
 }
 
 // GatesOn returns the work on all slabs of a shape, whose tiers must be of the job's classes.

@@ -31,6 +31,7 @@ type plan struct {
 	total                     *total.Plan
 	result                    *scan.Checked
 
+	pause      func() error // may be nil
 	methods    methods
 	conditions map[*cohort.Node]*cohort.Condition // as the first circuit that needs one takes it apart
 	shared     integer.Shared

@@ -7,6 +7,7 @@ package scan
 
 import (
 	"errors"
+	"math"
 	"sort"
 	"time"
 
@@ -41,9 +42,21 @@ type Scan struct {
 	Measures []Measure
 	// Jitter sizes the random delay that each core which runs the scan must add: see privacy.Delay.
 	Jitter time.Duration
+	// Gates, unless it is 0, says that the scan is a program's which must run in lanes, since it has not paid for the time of any
+	// other engine. Jitter is then for a circuit of so many gates. See JitterFor.
+	Gates int64
 	// An engine sets these when it weighs the scan. A node reserves ProgramBytes before it compiles.
 	ProgramBytes int64
 	Instructions int // for each tile
+}
+
+// InLanes reports whether the scan's program must run in lanes.
+func (s *Scan) InLanes() bool { return s.Gates > 0 }
+
+// JitterFor returns the jitter of a scan in lanes whose dearest circuit has so many gates. That can be more than the
+// planner found, since slabs grow with the range of loaded days. A patient's shift grows with the gates.
+func (s *Scan) JitterFor(gates int64) time.Duration {
+	return time.Duration(math.Ceil(float64(s.Jitter) * max(1, float64(gates)/float64(s.Gates))))
 }
 
 // Op says what a Filter tests.

@@ -100,3 +100,6 @@ func (s *Scan) usage(table *schema.Schema) *Usage {
 	r.addScan(s)
 	return r
 }
+
+// ReadsDay reports whether a row's day matters to a valid scan, once the row is known to be in its range.
+func (s *Scan) ReadsDay(table *schema.Schema) bool { return s.usage(table).Day }

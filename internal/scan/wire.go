@@ -11,7 +11,8 @@ import (
 
 // scanFormatVarints is the first format of a Scan: this number and then the
 // fields in their order, all as varints, with a length before each list.
-// Three zeros come before the jitter, where scans of day blocks had a portion of the patients.
+// The gates and two zeros come before the jitter, where scans of day blocks had a portion of the patients.
+// Releases before 0.6.0 refuse any gates but 0.
 //
 // A filter starts with a tag. It is 0 for none and 1 for a new filter, whose
 // fields follow. Otherwise it is 2 plus the position of an earlier filter, in
@@ -45,7 +46,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Bins)
 	}
-	w.put(0, 0, 0, int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
+	w.put(s.Gates, 0, 0, int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
 	return w.data, nil
 }
 
@@ -104,8 +105,9 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		Where:    r.filter(),
 		Keys:     list(r, r.key),
 		Measures: list(r, r.measure),
+		Gates:    r.signed(),
 	}
-	for range 3 {
+	for range 2 {
 		r.failed = r.signed() != 0 || r.failed
 	}
 	scan.Jitter, scan.ProgramBytes, scan.Instructions = time.Duration(r.signed()), r.signed(), int(r.signed())

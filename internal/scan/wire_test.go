@@ -12,7 +12,7 @@ import (
 func TestScansSurviveTheWire(t *testing.T) {
 	for seed := range uint64(200) {
 		sent := scantest.NewMaker(seed).Scan()
-		sent.Jitter = time.Duration(seed)
+		sent.Jitter, sent.Gates = time.Duration(seed), int64(seed%3)
 		data := must(sent.MarshalBinary())
 		var got scan.Scan
 		if err := got.UnmarshalBinary(data); err != nil || !reflect.DeepEqual(&got, sent) {
