@@ -113,6 +113,7 @@ func (c *Catalog) createDataset(ctx context.Context, actor string, s *schema.Dat
 		return nil, fmt.Errorf("encoding the schema: %w", err)
 	}
 	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings), OnSegments: onSegments}
+	change.HasShapes = onSegments && c.View().Allows(Release060)
 	rand.Read(change.HashKey)
 	if err := c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}); err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ type Dataset struct {
 	Withdrawn, erased uint64
 	// These are versions of the catalog. Deleted is 0 while the dataset exists.
 	Created, Deleted uint64
+	// ShapesFrom is the version from which its buckets' shapes are paid for, or 0: see shapes.go.
+	ShapesFrom uint64
 	// Closed is the version that stopped all charges so that the dataset could be deleted, or 0. Any load opens it again.
 	Closed uint64
 	// Forfeits are those of every restart of a shard.

@@ -139,6 +139,7 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
 	updated.Share(d.Schema)
+	markReserve(updated, d.Schema.Tables[0].ReservesShapes)
 	d.schemaLog = d.schemaLog.then(d.schemaJSON, change.SchemaPatch)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema.Shelved(d.schemaLog.beforeLast)})
 	d.Schema, d.Revision, d.schemaJSON = updated, version, text

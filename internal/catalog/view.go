@@ -310,6 +310,10 @@ func (v *draft) createDataset(change *catalogpb.CreateDataset) error {
 	} else {
 		markOnBlocks(dataset.Schema, true)
 	}
+	if change.HasShapes {
+		dataset.ShapesFrom = v.Version
+		markReserve(dataset.Schema, true)
+	}
 	v.datasets = append(v.datasets, dataset)
 	return nil
 }

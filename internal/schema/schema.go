@@ -37,6 +37,9 @@ type Schema struct {
 	// OnBlocks says that the dataset had yet to migrate from day blocks, so that a job of this revision may have paid
 	// their price of time. The catalog sets it, and never changes it for a revision.
 	OnBlocks bool `json:"-"`
+	// ReservesShapes says that every job of this revision leaves shape.ReservedShare of its charge unused, and that loads
+	// count patients by class. The catalog sets it alike in all tables, and in all later revisions.
+	ReservesShapes bool `json:"-"`
 }
 
 // Unlock says when a block's budget becomes available.

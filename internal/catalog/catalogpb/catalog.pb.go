@@ -2202,7 +2202,9 @@ type CreateDataset struct {
 	// A ration.budget.Settings.
 	Settings []byte `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Its rows are kept in segments, and not in day blocks.
-	OnSegments    bool `protobuf:"varint,79,opt,name=on_segments,json=onSegments,proto3" json:"on_segments,omitempty"`
+	OnSegments bool `protobuf:"varint,79,opt,name=on_segments,json=onSegments,proto3" json:"on_segments,omitempty"`
+	// See catalog.Dataset.ShapesFrom. It is set once every node has release 6.
+	HasShapes     bool `protobuf:"varint,170,opt,name=has_shapes,json=hasShapes,proto3" json:"has_shapes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2261,6 +2263,13 @@ func (x *CreateDataset) GetSettings() []byte {
 func (x *CreateDataset) GetOnSegments() bool {
 	if x != nil {
 		return x.OnSegments
+	}
+	return false
+}
+
+func (x *CreateDataset) GetHasShapes() bool {
+	if x != nil {
+		return x.HasShapes
 	}
 	return false
 }
@@ -4484,14 +4493,16 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\areplace\x18\x03 \x01(\bR\areplace\">\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\brepeated\x18\b \x01(\bR\brepeated\"\x88\x01\n" +
+	"\brepeated\x18\b \x01(\bR\brepeated\"\xa8\x01\n" +
 	"\rCreateDataset\x12\x1f\n" +
 	"\vschema_json\x18\x01 \x01(\fR\n" +
 	"schemaJson\x12\x19\n" +
 	"\bhash_key\x18\x02 \x01(\fR\ahashKey\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x1f\n" +
 	"\von_segments\x18O \x01(\bR\n" +
-	"onSegments\"\x9d\x01\n" +
+	"onSegments\x12\x1e\n" +
+	"\n" +
+	"has_shapes\x18\xaa\x01 \x01(\bR\thasShapes\"\x9d\x01\n" +
 	"\aMigrate\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x18\n" +

@@ -1,0 +1,46 @@
+package shape
+
+import (
+	"fmt"
+	"testing"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// clinical returns a dataset like an OMOP database, with eight tables of events.
+func clinical(limits string) *schema.Dataset {
+	var tables string
+	for i := range 8 {
+		tables += fmt.Sprintf("  domain%d: {day: {column: seen}, %s, columns: {code: {type: integer, min: 0, max: 9999999}, kind: {type: integer, min: 0, max: 9999999}, "+
+			"value: {type: integer, min: 0, max: 99999999}, ended: {type: date, min: 1900-01-01, max: 2099-12-31}}}\n", i, limits)
+	}
+	return parse("days_per_year: 100, burst: 14", nil, tables)
+}
+
+func TestSlabsAreAffordableUnderRealisticLimits(t *testing.T) {
+	t.Parallel()
+	years := func(count int) day.Range {
+		return day.Range{First: day.Date(2027-count, 1, 1), Last: day.Date(2026, 12, 31)}
+	}
+	for _, c := range []struct {
+		name   string
+		ladder *Ladder
+		days   day.Range
+		want   bool
+	}{
+		{"the cohort mix", healthLadder(), tenYears, true},
+		{"visits", NewLadder(parse("days_per_year: 24", []int{1}, "")), years(3), true},
+		{"visits by the day", NewLadder(parse("protect: day", []int{1}, "")), years(3), true},
+		{"ten years of OMOP", NewLadder(clinical("rows_per_day: 8")), tenYears, true},
+		{"lifetimes of OMOP", NewLadder(clinical("rows_per_day: 8, rows_per_year: 250")), years(100), true},
+		{"lifetimes with no yearly limit", NewLadder(clinical("rows_per_day: 8")), years(100), false},
+		{"a thousand rows a day", NewLadder(parse("days_per_year: 24", []int{1000}, "")), years(1), false},
+		{"decades by the day", NewLadder(parse("protect: day", []int{20}, "")), years(20), false},
+		{"no day", healthLadder(), day.Range{First: 1}, false},
+	} {
+		if got := c.ladder.IsAffordable(c.days); got != c.want {
+			t.Errorf("%s: affordable is %t, at %.0f bytes", c.name, got, c.ladder.emptyBytes(c.days))
+		}
+	}
+}
