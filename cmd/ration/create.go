@@ -89,14 +89,14 @@ func describeCap(declared *schema.Dataset) string {
 // names is three years, or all of the loaded days if they span more.
 func describeWorstLoss(declared *schema.Dataset, loaded []client.Span) string {
 	unit := declared.Unit
-	epsilon := func(days int) string {
-		bound, _ := declared.Cap.Guarantee(declared.DayCap(), unit.Exposure(days))
+	epsilon := func(days, years int) string {
+		bound, _ := declared.Cap.Guarantee(declared.DayCap(), unit.Exposure(days, years))
 		return roundedUpTo(bound, 1)
 	}
 	_, delta := declared.Cap.Guarantee(0, 1)
 	if !unit.ProtectsPatient() {
 		return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s on 3 days and %s on 150, at δ = %g: a frequent patient is not protected",
-			epsilon(1), epsilon(3), epsilon(150), delta)
+			epsilon(1, 1), epsilon(3, 1), epsilon(150, 1), delta)
 	}
 	years, days := 3, 3*schema.YearDays
 	if len(loaded) > 0 {
@@ -107,7 +107,7 @@ func describeWorstLoss(declared *schema.Dataset, loaded []client.Span) string {
 		days = max(years*schema.YearDays, int(last-first)+1) // the span may have leap days
 	}
 	return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s for any patient over 1 year and %s over %d years, at δ = %g",
-		epsilon(1), epsilon(unit.DaysPerYear), epsilon(unit.MostDays(days)), years, delta)
+		epsilon(1, 1), epsilon(unit.DaysPerYear, 1), epsilon(unit.MostDays(days), (days+schema.YearDays-1)/schema.YearDays), years, delta)
 }
 
 // purchase is how many counts of one kind an equal share of a day's cap pays for.

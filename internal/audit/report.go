@@ -184,7 +184,8 @@ func (v *verifier) conclude(patientDays []int) {
 	}
 	for _, k := range patientDays {
 		// A changed value moves a cell up to twice as far as a removal, which costs four times as much.
-		present, changed := unit.Exposure(k), 4*unit.Exposure(k)
+		years := (k-1)/max(1, unit.DaysPerYear) + 1
+		present, changed := unit.Exposure(k, years), 4*unit.Exposure(k, years)
 		r.Patients = append(r.Patients, Patient{
 			Days: k, Guarantee: guarantee(most, present), EpsilonAtCap: guarantee(r.DayCap, present).Epsilon,
 			EpsilonChanged: guarantee(most, changed).Epsilon, EpsilonChangedAtCap: guarantee(r.DayCap, changed).Epsilon,

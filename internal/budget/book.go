@@ -23,12 +23,13 @@ import (
 // Analyst is a user's ID.
 type Analyst uint32
 
-// Claim asks for Cost on each of Days.
+// Claim asks for Cost on each of Days, which are the days that its job reads. It has a sliced part, a wide part or neither.
 type Claim struct {
 	Analyst Analyst
 	Days    day.Range
 	Cost    privacy.Rho
 	Sliced  slicing.Part
+	Wide    Wide
 }
 
 // amounts has one amount for each day of a run.

@@ -198,7 +198,7 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 
 // NeedsRelease060 reports whether d has something that a node of release 0.5 would drop or refuse.
 func (d *Dataset) NeedsRelease060() bool {
-	if d.Vocabulary != nil {
+	if d.Vocabulary != nil || d.Unit.PatientShare > 0 {
 		return true
 	}
 	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {

@@ -11,12 +11,3 @@ func (u Unit) String() string {
 	return fmt.Sprintf("patient: all rows of one %s. Kept of each: at most %d a day, on at most %d days in any 365 and %d in any 28",
 		u.Column, u.RowsPerDay, u.DaysPerYear, u.MostDays(28))
 }
-
-// Exposure returns how many times one day's spend can be lost by a patient with so many kept days.
-// A patient-day's price ignores that j days can add to one cell, which then costs j² times as much.
-func (u Unit) Exposure(days int) int {
-	if u.ProtectsPatient() {
-		return days
-	}
-	return days * days
-}

@@ -97,7 +97,7 @@ func (p *parser) parse(text []byte) (*Dataset, error) {
 	return schema, nil
 }
 
-const unitSettings = "days_per_year burst protect source id_form"
+const unitSettings = "days_per_year burst patient_share protect source id_form"
 
 func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
 	what, required, optional := "unit", "column rows_per_day", unitSettings+" "+rowLimitSettings
@@ -118,6 +118,7 @@ func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
 	if fields["days_per_year"] != nil && !unit.ProtectsPatient() {
 		p.fail(fields["days_per_year"], "%v", errDaysPerYear)
 	}
+	unit.PatientShare = p.patientShare(fields["patient_share"])
 	if fields["burst"] == nil {
 		unit.Burst = DefaultBurst(unit.DaysPerYear)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Unit names the patient's column, and bounds the rows that loading keeps of one patient.
-// Nothing in it but Source may change once a dataset exists.
+// Nothing in it but Source and PatientShare may change once a dataset exists.
 type Unit struct {
 	Column     string `json:"column"`
 	RowsPerDay int    `json:"rows_per_day"`
@@ -20,6 +20,8 @@ type Unit struct {
 	Burst int `json:"burst,omitempty"`
 	// KeepsNewYears says that every 1 January is kept, for a table of spans. DaysPerYear and Burst include those days: see Stated.
 	KeepsNewYears bool `json:"keeps_new_years,omitempty"`
+	// PatientShare is the most of each day's cap that wide charges may spend, in whole hundredths. It never falls.
+	PatientShare float64 `json:"patient_share,omitempty"`
 	// Protect is ProtectDay if the steward chose a cap for one patient-day. Datasets of
 	// releases before 0.3 have such a cap without saying so, so ask ProtectsPatient.
 	Protect string `json:"protect,omitempty"`
@@ -102,7 +104,7 @@ func (u Unit) validate() error {
 	case (u.ProtectsPatient() || u.KeepsNewYears) && (stated.Burst < 1 || stated.Burst > stated.DaysPerYear):
 		return fmt.Errorf("unit.burst is %d; give the most days in a row to keep of one patient, from 1 to days_per_year", stated.Burst)
 	}
-	return CheckIDForm(u.IDForm)
+	return errors.Join(u.validateShare(), CheckIDForm(u.IDForm))
 }
 
 var errDaysPerYear = fmt.Errorf("unit.days_per_year is the most days to keep of one patient in a year; give 1 to %d", YearDays)

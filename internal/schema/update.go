@@ -25,6 +25,9 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 		return nil, fmt.Errorf("id_form can't be changed by an update; the dataset's is %q", was.IDForm)
 	}
 	next := d.clone()
+	if err := next.raiseShare(now); err != nil {
+		return nil, err
+	}
 	next.Vocabulary = file.Vocabulary
 	next.Unit.Source, next.Lookups, next.Size = now.Source, file.Lookups, file.Size
 	for _, table := range next.Tables {
@@ -197,6 +200,9 @@ func (d *Dataset) Share(earlier *Dataset) {
 // ChangesSince says what a query or a load can see in d that differs from an earlier revision, with a sentence for each change.
 func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 	changes := []string{}
+	if was, now := earlier.Unit.PatientShare, d.Unit.PatientShare; now != was {
+		changes = append(changes, fmt.Sprintf("Raised patient_share from %v to %v.", was, now))
+	}
 	for _, table := range d.Tables {
 		before := earlier.Table(table.Name)
 		if before == nil {
