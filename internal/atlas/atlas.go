@@ -1,0 +1,120 @@
+// Package atlas compiles a cohort definition, in the JSON that OHDSI's ATLAS exports, to one SQL query on the tables of the OMOP
+// Common Data Model. It has no clock, disk or network, and sees no row.
+//
+// The query is a chain of WITH queries: entry events, the observation period of each, the tests that they must pass, their ends,
+// and the eras that those collapse to. It runs unchanged in PostgreSQL and DuckDB. No step joins two tables of events. Each asks
+// for an EXISTS or an aggregate within limits on one date, because package lanes answers those without making pairs.
+//
+// Nothing in a definition is ignored, apart from titles and descriptions. A field that is not known, or that needs a column
+// which the dataset lacks, is refused by name.
+package atlas
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"ration/internal/schema"
+)
+
+// Cohort is a compiled definition.
+type Cohort struct {
+	// SQL yields person_id, cohort_start_date and cohort_end_date.
+	SQL string
+	// Attrition yields a row for each person who has an entry event. Its rules_passed is the most inclusion rules that any one
+	// of their events passes in turn, and first_failed_rule names the next rule, or is 'none'.
+	Attrition string
+	// Rules are the names of the inclusion rules.
+	Rules []string
+}
+
+// Compile returns the queries of a definition for a dataset. An error says which part of the definition is at fault.
+func Compile(definition []byte, dataset *schema.Dataset) (*Cohort, error) {
+	fields, err := decode(definition)
+	if err != nil {
+		return nil, err
+	}
+	cohort := &Cohort{}
+	for _, query := range []struct {
+		text  *string
+		write func(*compiler, *object) string
+	}{{&cohort.SQL, (*compiler).cohort}, {&cohort.Attrition, (*compiler).attrition}} {
+		c := &compiler{dataset: dataset, keepsVisits: restrictsVisits(fields)}
+		last := query.write(c, c.reader.open("", fields))
+		if query.text == &cohort.SQL { // which has read every field
+			c.reader.refuseUnread()
+		}
+		if c.reader.err != nil {
+			return nil, c.reader.err
+		}
+		*query.text, cohort.Rules = c.steps.before(last), c.rules
+	}
+	return cohort, nil
+}
+
+// decode also takes a definition as ATLAS's web service sends it, which is inside a field named expression.
+func decode(text []byte) (map[string]any, error) {
+	text = bytes.TrimPrefix(text, []byte("\xef\xbb\xbf"))
+	var fields map[string]any
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return nil, fmt.Errorf("the definition is not a JSON object: %w", err)
+	}
+	if fields["PrimaryCriteria"] != nil {
+		return fields, nil
+	}
+	switch inner := fields["expression"].(type) {
+	case string:
+		return decode([]byte(inner))
+	case map[string]any:
+		if inner["PrimaryCriteria"] != nil {
+			return inner, nil
+		}
+	}
+	return nil, errors.New("the definition has no PrimaryCriteria: give the JSON from ATLAS's Export tab")
+}
+
+func restrictsVisits(value any) bool {
+	switch value := value.(type) {
+	case map[string]any:
+		for name, field := range value {
+			if name == "RestrictVisit" && field == true || restrictsVisits(field) {
+				return true
+			}
+		}
+	case []any:
+		for _, item := range value {
+			if restrictsVisits(item) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// A compiler writes one query.
+type compiler struct {
+	dataset *schema.Dataset
+	reader  reader
+	steps   steps
+	// keepsVisits says that every relation of events has a visit_occurrence_id.
+	keepsVisits bool
+	conceptSets map[int64]conceptSet
+	rules       []string
+}
+
+// has reports whether the dataset has a table with a column.
+func (c *compiler) has(table, column string) bool {
+	t := c.dataset.Table(table)
+	return t != nil && (t.Index(column) >= 0 || column == t.Day.Column || column == t.Unit.Column)
+}
+
+// column returns the name of a column, and refuses the field that needs it if the dataset has none.
+func (c *compiler) column(o *object, field, table, column string) string {
+	if c.dataset.Table(table) == nil {
+		o.refuse(field, "needs the table %s, which %s does not have", table, c.dataset.Name)
+	} else if !c.has(table, column) {
+		o.refuse(field, "needs the column %s.%s, which %s does not have", table, column, c.dataset.Name)
+	}
+	return column
+}

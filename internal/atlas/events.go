@@ -1,0 +1,233 @@
+package atlas
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ration/internal/day"
+)
+
+// events is a step with the columns person_id, start_date and end_date.
+type events struct {
+	name string
+	// more lists its further columns, apart from the period's.
+	more []string
+	// hasPeriod says that each event starts within an observation period, whose dates are in period_start and period_end.
+	hasPeriod bool
+	// isSingle says that no person has two.
+	isSingle bool
+}
+
+// columns leaves out the period's.
+func (e events) columns() string {
+	return strings.Join(append([]string{"person_id", "start_date", "end_date"}, e.more...), ", ")
+}
+
+// A criterion is a SELECT of events that has no step yet.
+type criterion struct {
+	values []string // of the columns, after person_id
+	from   string
+	tests  []string
+	// rest has what follows from the criterion for its events, and correlated is a group that they must pass, or nil.
+	rest       events
+	stem       string
+	correlated *object
+}
+
+// wish names the columns that a criterion's events need, beyond the usual ones.
+type wish struct {
+	// counted is an Occurrence whose distinct values are counted, or nil.
+	counted *object
+	// sortDate is the date by which ATLAS picks a first or a last event. It is the start, except under a UserDefinedPeriod.
+	sortDate bool
+}
+
+// criterion reads an object whose only field names a domain.
+func (c *compiler) criterion(wrapper *object, w wish) criterion {
+	names := wrapper.names()
+	if len(names) != 1 || domains[names[0]] == nil {
+		wrapper.refuse(strings.Join(names, "+"), "is not a kind of criterion that Ration knows")
+		return criterion{}
+	}
+	d, o := domains[names[0]], wrapper.required(names[0])
+	c.column(o, "", d.table, "person_id")
+	k := criterion{from: d.table, stem: d.table + "_events"}
+	if !d.isPeriod && o.has("CodesetId") {
+		k.tests = []string{c.inConceptSet(c.column(o, "CodesetId", d.table, d.concept), o, "CodesetId")}
+	}
+	// The first event is the first in the concept sets, whether or not it passes the other tests.
+	isSource := func(a attribute) bool { return a.test == conceptSetID && !d.isPeriod }
+	s := c.datesOf(o, d)
+	k.tests = append(k.tests, c.attributeTests(o, s, slices.DeleteFunc(slices.Clone(d.attributes), func(a attribute) bool { return !isSource(a) }))...)
+	if k.rest.isSingle = o.flag("First"); k.rest.isSingle {
+		k.from, k.tests = c.steps.add("first_"+d.table, "", "SELECT DISTINCT ON (person_id) *", "FROM "+d.table, where(k.tests...), "ORDER BY person_id, "+d.start), nil
+	}
+	k.tests = append(k.tests, c.attributeTests(o, s, slices.DeleteFunc(slices.Clone(d.attributes), isSource))...)
+	shown := s
+	if d.isPeriod {
+		period := o.object("UserDefinedPeriod")
+		from, to := period.date("StartDate"), period.date("EndDate")
+		for _, date := range slices.Compact(present(from, to)) {
+			k.tests = append(k.tests, fmt.Sprintf("%s BETWEEN %s AND %s", date, s.start, s.end))
+		}
+		shown.start, shown.end = cmp.Or(from, s.start), cmp.Or(to, s.end)
+	}
+	k.values = []string{shown.start + " AS start_date", shown.end + " AS end_date"}
+	add := func(value, name string) {
+		k.values, k.rest.more = append(k.values, value+when(value != name, " AS "+name)), append(k.rest.more, name)
+	}
+	if c.keepsVisits {
+		add(cmp.Or(when(c.has(d.table, "visit_occurrence_id"), "visit_occurrence_id"), "NULL"), "visit_occurrence_id")
+	}
+	if w.counted != nil {
+		add(c.countedValue(w.counted, d, shown), "counted")
+	}
+	if w.sortDate {
+		add(s.start, "sort_date")
+	}
+	if group := o.object("CorrelatedCriteria"); !isEmpty(group) {
+		k.correlated = group
+	}
+	return k
+}
+
+// datesOf returns when the rows of a domain start and end, after any DateAdjustment of a criterion.
+func (c *compiler) datesOf(o *object, d *domain) subject {
+	start, ends := c.column(o, "", d.table, d.start), []string(nil)
+	for _, e := range d.ends {
+		switch {
+		case e == nextDay:
+			ends = append(ends, plusDays(start, 1))
+		case len(d.ends) == 1:
+			ends = append(ends, c.finite(d.table, c.column(o, "", d.table, e.column)))
+		case c.has(d.table, e.column):
+			ends = append(ends, when(e.isAdded, start+" + ")+e.column)
+		}
+	}
+	dates, adjustment := map[string]string{"START_DATE": start, "END_DATE": function("COALESCE", ends...)}, o.object("DateAdjustment")
+	return subject{
+		table: d.table,
+		start: plusDays(dates[adjustment.choice("StartWith", "START_DATE", "END_DATE")], adjustment.days("StartOffset")),
+		end:   plusDays(dates[adjustment.choice("EndWith", "END_DATE", "START_DATE")], adjustment.days("EndOffset")),
+	}
+}
+
+// finite ends an open span on the last day that its column can tell from an open end, so that the days of a cohort can be summed.
+func (c *compiler) finite(table, end string) string {
+	if t := c.dataset.Table(table); c.has(table, end) && t.HasSpans() {
+		return function("LEAST", end, dateConstant(day.Day(t.Columns[t.Index(end)].Max-1).String()))
+	}
+	return end
+}
+
+// countedValue returns what an Occurrence counts the distinct values of.
+func (c *compiler) countedValue(o *object, d *domain, s subject) string {
+	column := func(name string) string { return c.column(o, "CountColumn", d.table, name) }
+	switch name := o.choice("CountColumn", "DOMAIN_CONCEPT", "DOMAIN_SOURCE_CONCEPT", "START_DATE", "END_DATE", "DURATION", "VISIT_ID", "VISIT_DETAIL_ID",
+		"DAYS_SUPPLY", "ERA_OCCURRENCES", "GAP_DAYS", "QUANTITY", "RANGE_HIGH", "RANGE_LOW", "REFILLS", "UNIT", "VALUE_AS_NUMBER"); name {
+	case "DOMAIN_CONCEPT":
+		return function("COALESCE", column(d.concept), when(d.table == "death", "0"))
+	case "DOMAIN_SOURCE_CONCEPT":
+		return column(strings.TrimSuffix(d.concept, "concept_id") + "source_concept_id")
+	case "START_DATE":
+		return s.start
+	case "END_DATE":
+		return s.end
+	case "DURATION":
+		return fmt.Sprintf("(%s) - (%s)", s.end, s.start)
+	case "VISIT_ID":
+		return column("visit_occurrence_id")
+	case "ERA_OCCURRENCES":
+		return column(cmp.Or(when(d.table == "drug_era", "drug_exposure_count"), "condition_occurrence_count"))
+	case "UNIT":
+		return column("unit_concept_id")
+	default:
+		return column(strings.ToLower(name))
+	}
+}
+
+// eventsOf writes the steps of a criterion.
+func (c *compiler) eventsOf(k criterion) events {
+	e := k.rest
+	e.name = c.steps.add(k.stem, "", selecting(append([]string{"person_id"}, k.values...)...), "FROM "+k.from+" e", where(k.tests...))
+	if k.correlated == nil {
+		return e
+	}
+	e = c.withPeriod(e, k.correlated)
+	return c.passing(e, "supported_events", c.group(k.correlated, e))
+}
+
+// anyOf returns the events of a list of criteria. An event may be there once where two criteria have it.
+func (c *compiler) anyOf(list []*object, w wish, stem string) events {
+	var criteria []criterion
+	for _, wrapper := range list {
+		k := c.criterion(wrapper, w)
+		at := slices.IndexFunc(criteria, func(other criterion) bool {
+			return other.from == k.from && slices.Equal(other.values, k.values) && other.correlated == nil && other.tests != nil
+		})
+		if at < 0 || k.correlated != nil || k.tests == nil {
+			criteria = append(criteria, k)
+		} else { // one pass over the table then finds both
+			criteria[at].tests = []string{joined("OR", joined("AND", criteria[at].tests...), joined("AND", k.tests...))}
+		}
+	}
+	if len(criteria) == 1 {
+		return c.eventsOf(criteria[0])
+	}
+	var arms []string
+	for _, k := range criteria {
+		e := c.eventsOf(k)
+		arms = append(arms, selecting(e.columns())+" FROM "+e.name)
+	}
+	return events{name: c.steps.add(stem, "", strings.Join(arms, "\nUNION ALL ")), more: criteria[0].rest.more}
+}
+
+// periods returns the step that has the observation periods, for the sake of an object.
+func (c *compiler) periods(o *object) string {
+	d := domains["ObservationPeriod"]
+	start, end := c.column(o, "", d.table, d.start), c.column(o, "", d.table, d.ends[0].column)
+	return c.steps.add("periods", "", selecting("person_id", start+" AS period_start", c.finite(d.table, end)+" AS period_end"), "FROM "+d.table)
+}
+
+// withPeriod keeps the events that start within an observation period, and gives each the dates of that period.
+// A join would do the same, but could repeat an event for all that the planner knows. The CDM lets no two periods overlap.
+// If some do, an event gets the earliest start and the latest end of those that hold it.
+func (c *compiler) withPeriod(e events, o *object) events {
+	if e.hasPeriod {
+		return e
+	}
+	periods := c.periods(o)
+	e.hasPeriod, e.name = true, c.steps.add("observed_events", "",
+		"SELECT * FROM (",
+		"  "+selecting(e.columns())+",",
+		"    (SELECT MIN(period_start) FROM "+periods+" p WHERE p.person_id = e.person_id AND period_end >= start_date) AS period_start,",
+		"    (SELECT MAX(period_end) FROM "+periods+" p WHERE p.person_id = e.person_id AND period_start <= start_date) AS period_end",
+		"  FROM "+e.name+" e) e",
+		"WHERE start_date <= period_end")
+	return e
+}
+
+// passing keeps the events that pass some tests.
+func (c *compiler) passing(e events, stem string, tests ...string) events {
+	if filter := where(tests...); filter != "" {
+		e.name = c.steps.add(stem, "", "SELECT * FROM "+e.name+" e", filter)
+	}
+	return e
+}
+
+// The limits on a person's events.
+const all, first, last = "All", "First", "Last"
+
+func limitOf(o *object, field string) string { return o.object(field).choice("Type", first, last, all) }
+
+// limited keeps each person's first or last event. Of those that start on one day it keeps the longest, where ATLAS may keep any.
+func (c *compiler) limited(e events, limit, date string) events {
+	if limit == all || e.isSingle {
+		return e
+	}
+	order := date + when(limit == last, " DESC") + when(date != "start_date", ", start_date") + ", end_date DESC NULLS LAST"
+	e.isSingle, e.name = true, c.steps.add(strings.ToLower(limit)+"_event", "", "SELECT DISTINCT ON (person_id) * FROM "+e.name, "ORDER BY person_id, "+order)
+	return e
+}
