@@ -15,6 +15,7 @@ type ExcessLoss struct {
 	ColumnName   string  // of a sum that lost too much
 	Groups       []Group // of this file, that lose most
 	restoresSome bool
+	rowLimits    string // the names of the table's
 }
 
 func (e *ExcessLoss) Error() string {
@@ -22,7 +23,7 @@ func (e *ExcessLoss) Error() string {
 	var text strings.Builder
 	switch e.Kind {
 	case trim.DroppedRows:
-		fmt.Fprintf(&text, "rows_per_day and days_per_year would have dropped %.0f of the %d rows", e.Lost, e.Rows)
+		fmt.Fprintf(&text, "%s and days_per_year would have dropped %.0f of the %d rows", e.rowLimits, e.Lost, e.Rows)
 	case trim.ClampedRows:
 		fmt.Fprintf(&text, "the columns' min and max would have clamped %.0f of the %d rows", e.Lost, e.Rows)
 	case trim.ClampedSum:
@@ -58,7 +59,10 @@ func (e *ExcessLoss) enough() trim.Bound {
 }
 
 func newExcessLoss(table *schema.Schema, found *trim.Excess, groups []Group, restoresSome bool) *ExcessLoss {
-	excess := &ExcessLoss{Excess: *found, Groups: groups, restoresSome: restoresSome}
+	excess := &ExcessLoss{Excess: *found, Groups: groups, restoresSome: restoresSome, rowLimits: "rows_per_day"}
+	if table.SpanDays() {
+		excess.rowLimits = "the limits on rows"
+	}
 	if excess.Kind == trim.ClampedSum {
 		excess.ColumnName = table.Columns[table.NumericColumns()[excess.Column]].Name
 	}

@@ -125,7 +125,7 @@ type LoadCounts struct {
 	Repeated     int64 `json:"repeated" doc:"Sent rows that are left out because they equal a stored one."`
 	MaybeFurther int64 `json:"maybe_further" doc:"Those of the repeated rows that rows_per_day had room for."`
 	Erased       int64 `json:"erased" doc:"Sent rows of erased patients."`
-	BeyondRows   int64 `json:"beyond_rows_per_day" doc:"Sent rows that this limit drops."`
+	BeyondRows   int64 `json:"beyond_rows_per_day" doc:"Sent rows that this limit, rows_per_year or rows_per_patient drops."`
 	BeyondDays   int64 `json:"beyond_days_per_year" doc:"Sent rows that this limit drops."`
 	Changed      int64 `json:"changed" doc:"Stored rows that give way to a row with their key, or if they have none, to another of the same patient and day."`
 	Removed      int64 `json:"removed" doc:"Stored rows that give way to nothing."`

@@ -107,6 +107,10 @@ func (a *applier) apply(before *State) error {
 			return err
 		}
 	}
+	if err := a.startRowLimit(before); err != nil {
+		return err
+	}
+	defer a.keepRowTotals(before)
 	if a.tallies == nil {
 		return a.applyRuns()
 	}
@@ -214,11 +218,12 @@ func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
 
 func (a *applier) storeRun(admitted loadedRun) error {
 	run, days, sent, numbers := admitted.run, admitted.days, admitted.sent, admitted.numbers
-	if err := a.makeRoom(run); err != nil {
+	limit := a.chooser.limit
+	if err := cmp.Or(a.makeRoom(run), limit.beginRun(run, numbers)); err != nil {
 		return err
 	}
 	e := a.state.editAs(a.load.Table, admitted.bound, run, a.files)
-	replacesRun := (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && e.part.withRows&^maskOf(days)&^reserveMask(run) == 0
+	replacesRun := a.replacesRun(&e.part, days)
 	if replacesRun && a.tallies == nil && !a.load.follows(KeepsPlaces) {
 		e.clear()
 	}
@@ -232,6 +237,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 		if bystanders.areStrangersTo(numbers[i]) {
 			if more, changed := a.chooser.choose(nil, rows, numbers[i], tally); changed {
 				e.add(rows.Day, more)
+				limit.add(rows.Day, more)
 			}
 			continue
 		}
@@ -251,7 +257,9 @@ func (a *applier) storeRun(admitted loadedRun) error {
 			}
 			continue
 		}
-		switch after, changed := a.chooser.choose(before, rows, numbers[i], tally); {
+		limit.clear(rows.Day)
+		after, changed := a.chooser.choose(before, rows, numbers[i], tally)
+		switch limit.add(rows.Day, after); {
 		case changed && a.addsBeside() && after.extends(before):
 			e.add(rows.Day, after[len(before):])
 		case changed:
@@ -271,6 +279,11 @@ func (a *applier) storeRun(admitted loadedRun) error {
 	e.setLost(lost)
 	e.finishLoad(a.load.Stamp)
 	return nil
+}
+
+// replacesRun reports whether the load removes all of a part's rows, given its days of that run.
+func (a *applier) replacesRun(part *Part, days day.Range) bool {
+	return (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && part.withRows&^maskOf(days)&^reserveMask(part.run) == 0
 }
 
 // mostIdleRows bounds the unmerged rows of a table, apart from the runs that a load is working on.

@@ -14,6 +14,7 @@ import (
 type chooser struct {
 	load       Load
 	firstNulls []uint32
+	limit      *rowLimit // which may leave a patient fewer places
 	// These list positions of columns. visitColumns decide whether two rows are equal. They lack those that come
 	// only from the patient file and the day, since that file may change between loads. ownColumns owe nothing to that file.
 	allColumns, visitColumns, ownColumns []int
@@ -124,14 +125,15 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		for end < len(order) && order[end].number == order[start].number {
 			end++
 		}
-		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && len(c.lostSpans) == 0 && (end-start <= c.load.Table.Unit.RowsPerDay || c.load.Kind == Adopt) {
+		places := c.limit.places(order[start].number, sent.Day, c.load.Table.Unit.RowsPerDay)
+		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && len(c.lostSpans) == 0 && (end-start <= places || c.load.Kind == Adopt) {
 			for _, one := range order[start:end] {
 				kept = append(kept, one.position)
 			}
 			continue
 		}
 		c.sortOut(order[start:end], incoming, stored)
-		for _, winner := range c.fillPlaces(at(sent.Patients, int(order[start].position)), sent.Day, tally) {
+		for _, winner := range c.fillPlaces(at(sent.Patients, int(order[start].position)), sent.Day, places, tally) {
 			kept = append(kept, winner.position)
 		}
 	}
@@ -203,9 +205,9 @@ func (c *chooser) sortOut(own []placed, incoming *segment.Rows, stored []row) {
 }
 
 // fillPlaces returns the rivals that get one of the patient's places.
-func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
+func (c *chooser) fillPlaces(patient uint64, of day.Day, places int, tally *Tally) []row {
 	taken := len(c.staying)
-	free := max(0, c.load.Table.Unit.RowsPerDay-taken)
+	free := max(0, places-taken)
 	var claims []row
 	if c.load.follows(KeepsPlaces) && len(c.leaving) > 0 {
 		claims = c.takeClaims(patient)

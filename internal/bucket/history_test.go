@@ -16,6 +16,9 @@ import (
 // historyDays reach to both sides of 1970.
 var historyDays = day.Range{First: -60, Last: 130}
 
+// longHistoryDays are for histories with limits on rows, and none on days.
+var longHistoryDays = day.Range{First: -60, Last: 1100}
+
 // A history gives the same random loads to the twin and to two copies of a bucket. One copy never merges,
 // unless it is split. The other merges and restarts at random, runs short of memory, and gets the rows in other parcels.
 type history struct {
@@ -24,12 +27,23 @@ type history struct {
 	files         *memoryFiles
 	twin          twin
 	calm, hurried *State
+	days          day.Range
 }
 
 func runHistory(seed uint64, mistake string) error {
+	return runLimitedHistory(seed, mistake, schema.RowLimits{})
+}
+
+func runLimitedHistory(seed uint64, mistake string, rowLimits schema.RowLimits) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	limits := [][2]int{{0, 0}, {24, 3}, {60, 2}, {8, 1}, {5, 5}, {120, 8}}[seed%6]
-	h := &history{random, newDataset(limits[0], limits[1]), newFiles(), twin{mistake: mistake}, Empty(allHashes), Empty(allHashes)}
+	h := &history{random, newDataset(limits[0], limits[1]), newFiles(), twin{mistake: mistake}, Empty(allHashes), Empty(allHashes), historyDays}
+	if rowLimits.SpanDays() && seed%4 > 0 {
+		h.dataset, h.days = newDataset(0, 0), longHistoryDays
+	}
+	for _, table := range h.dataset.Tables {
+		table.RowLimits = rowLimits
+	}
 	var pinned *State
 	var pinnedTwin twin
 	for step := range 40 {
@@ -59,15 +73,19 @@ func runHistory(seed uint64, mistake string) error {
 	if !bytes.Equal(manifestOf(h.calm, h.files), manifestOf(h.hurried, h.files)) {
 		return errors.New("the two copies wrote different bytes")
 	}
-	return errors.Join(h.compare(h.hurried, h.twin), h.compare(pinned, pinnedTwin), h.checkMostDays())
+	return errors.Join(h.compare(h.hurried, h.twin), h.compare(pinned, pinnedTwin), h.checkMostDays(), h.checkMostRows())
 }
 
 func (h *history) load() error {
 	r := h.random
 	load := Load{Table: h.dataset.Tables[r.IntN(2)], Source: r.Uint32N(3), Kind: Kind(r.IntN(int(Adopt))), Seed: Seed{byte(r.Uint32())}}
 	load.Rules = []Rules{0, UsualRules, UsualRules, UsualRules | KeepsApart}[r.IntN(4)]
-	load.Days.First = historyDays.First + day.Day(26*r.IntN(7)+r.IntN(3))
-	load.Days.Last = min(historyDays.Last, load.Days.First+day.Day([]int{0, 2, 2, 5, 150}[r.IntN(5)]))
+	step, long := 26, 150
+	if h.days == longHistoryDays {
+		step, long = 182, 900 // so that many rows are 364 or 365 days apart
+	}
+	load.Days.First = h.days.First + day.Day(step*r.IntN(7)+r.IntN(3))
+	load.Days.Last = min(h.days.Last, load.Days.First+day.Day([]int{0, 2, 2, 5, long}[r.IntN(5)]))
 	sent, patients := make([]twinRow, r.IntN(50)), 0
 	if load.Days.Len() > day.RunDays && r.IntN(3) > 0 { // a part of a history, mostly of strangers
 		patients, load.Kind, load.Source = 5*r.IntN(4), Kind(r.IntN(2)), r.Uint32N(6)
@@ -157,8 +175,11 @@ func (h *history) retire() {
 
 // revise adds a code and a column to each table that has had a load.
 func (h *history) revise() {
-	unit := h.dataset.Tables[0].Unit
+	unit, rowLimits := h.dataset.Tables[0].Unit, h.dataset.Tables[0].RowLimits
 	h.dataset = newDataset(unit.DaysPerYear, unit.Burst)
+	for _, table := range h.dataset.Tables {
+		table.RowLimits = rowLimits
+	}
 	for position := range h.calm.firstNulls {
 		table := h.dataset.Tables[position]
 		table.Columns[0].Values = []string{"a", "b", "c", "d"}
@@ -168,7 +189,7 @@ func (h *history) revise() {
 
 func (h *history) compare(s *State, w twin) error {
 	surplus := map[twinRow]int{}
-	for _, r := range storedRows(s, h.files, historyDays) {
+	for _, r := range storedRows(s, h.files, h.days) {
 		surplus[r]++
 	}
 	for _, r := range w.rows {
@@ -195,6 +216,22 @@ func (h *history) checkMostDays() error {
 				if last-first+1 > h.dataset.Tables[0].Unit.MostDays(int(days[last]-days[first])+1) {
 					return fmt.Errorf("too many days are kept: %v", days[first:last+1])
 				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkMostRows checks the bound that the heights of slabs rely on, by counting.
+func (h *history) checkMostRows() error {
+	for _, first := range h.twin.rows {
+		for _, length := range []day.Day{365, 2000} {
+			days := day.Range{First: first.day, Last: first.day + length - 1}
+			own, _ := divide(h.twin.rows, func(r twinRow) bool {
+				return r.patient == first.patient && r.table == first.table && days.Contains(r.day)
+			})
+			if len(own) > h.dataset.Tables[first.table].MostRows(days) {
+				return fmt.Errorf("a patient has %d rows on %v", len(own), days)
 			}
 		}
 	}
@@ -241,6 +278,28 @@ func TestHistoriesShowPlantedMistakes(t *testing.T) {
 	} {
 		seed := uint64(0)
 		for seed < histories && runHistory(seed, mistake) == nil {
+			seed++
+		}
+		if seed == histories {
+			t.Errorf("no history shows the mistake that %s", mistake)
+		}
+	}
+}
+
+func someRowLimits(seed uint64) schema.RowLimits {
+	return []schema.RowLimits{{RowsPerYear: 7}, {RowsPerPatient: 12}, {RowsPerYear: 5, RowsPerPatient: 11}, {RowsPerYear: 14}, {RowsPerYear: 1}}[seed%5]
+}
+
+func TestLimitsOnRowsAgreeWithTheTwin(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(histories / 2) {
+		if err := runLimitedHistory(seed, "", someRowLimits(seed)); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+	for _, mistake := range []string{"later rows don't count", "leaving rows keep their room", "a new row takes a resent one's room"} {
+		seed := uint64(0)
+		for seed < histories && runLimitedHistory(seed, mistake, someRowLimits(seed)) == nil {
 			seed++
 		}
 		if seed == histories {

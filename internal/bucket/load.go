@@ -113,7 +113,7 @@ type Parcel struct {
 type Tally struct {
 	// Tally lacks Clamped and Cuts, which only the loader knows.
 	trim.Tally
-	// BeyondRows and BeyondDays are the rows that rows_per_day and days_per_year dropped. A row's
+	// BeyondRows and BeyondDays are the rows that the limits on rows, and days_per_year, dropped. A row's
 	// position counts the bucket's rows of the day, in the parcels' order.
 	BeyondRows RowSet `json:"beyond_rows,omitempty"`
 	BeyondDays RowSet `json:"beyond_days,omitempty"`

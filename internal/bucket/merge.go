@@ -36,6 +36,7 @@ func (s *State) Merge(files Files) (_ *State, err error) {
 // Unburden returns the same State with no rows in memory. It is much quicker than Merge if loads have only added strangers' rows.
 func (s *State) Unburden(files Files) (*State, error) {
 	next := s.clone()
+	next.rowTotals = s.rowTotals
 	return next, next.unburdenParts(s.partKeys(), files)
 }
 

@@ -42,8 +42,10 @@ type State struct {
 	erased     erasedPatients
 	// unread is set by Decode, which leaves the lists in numbers and erased on disk. It keeps what readPatients read.
 	unread *atomic.Pointer[State]
-	// keyPrints keeps, until the next merge, what printsOf has found in some segments' files.
+	// keyPrints keeps, until the next merge, what printsOf and ownersInFile have found in some segments' files.
 	keyPrints *sync.Map
+	// rowTotals has each patient's rows in some tables, as the last load counted them. It is only in memory, and clone drops it.
+	rowTotals map[int]rowCounts
 }
 
 type partKey struct {
@@ -62,6 +64,7 @@ func Empty(hashes Range) *State {
 // clone returns a State whose maps can be changed. The values in them stay shared.
 func (s *State) clone() *State {
 	next := *s
+	next.rowTotals = nil
 	next.kept, next.parts = maps.Clone(s.kept), maps.Clone(s.parts)
 	next.unrecorded, next.firstNulls = maps.Clone(s.unrecorded), maps.Clone(s.firstNulls)
 	return &next

@@ -27,7 +27,7 @@ func TestCorrectingACrowdedDayComparesFewPairs(t *testing.T) {
 		c := newChooser(Load{Table: &table, Kind: ReplaceAll, Rules: UsualRules}, nil)
 		c.leaving, c.rivals, c.departed = rowsFrom(1), rowsFrom(1+count), newDepartures()
 		var tally Tally
-		winners := c.fillPlaces(1, 0, &tally)
+		winners := c.fillPlaces(1, 0, c.load.Table.Unit.RowsPerDay, &tally)
 		if len(winners) != count || hasKeys && tally.Removed != count || !hasKeys && (tally.Changed != count || tally.Unlike != count) {
 			t.Errorf("with keys %t: %d are stored, %d removed, %d changed and %d unlike", hasKeys, len(winners), tally.Removed, tally.Changed, tally.Unlike)
 		}

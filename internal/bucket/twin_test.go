@@ -65,7 +65,7 @@ func (w twin) apply(load Load, sent []twinRow) (twin, []twinTally) {
 			return found
 		}
 		tally := &tallies[one.day-load.Days.First]
-		winners, losers := w.choose(load, own(w.rows), own(leaving), own(sent), tally)
+		winners, losers := w.choose(load, w.places(load, one, leaving, sent), own(w.rows), own(leaving), own(sent), tally)
 		w.rows, dropped = append(w.rows, winners...), append(dropped, losers...)
 		gone := without(own(leaving), winners)
 		_, others, unclaimed := claims(own(leaving), winners)
@@ -83,6 +83,42 @@ func (w twin) apply(load Load, sent []twinRow) (twin, []twinTally) {
 		}
 	}
 	return w, tallies
+}
+
+// places tries every 365 days around a patient's day. A leaving row of a later day counts if one of the load's may claim its place.
+func (w twin) places(load Load, one twinDay, leaving, sent []twinRow) int {
+	byDay := func(rows []twinRow) map[day.Day]int {
+		counts := map[day.Day]int{}
+		for _, r := range rows {
+			if r.patient == one.patient && r.table == one.table && r.day != one.day && (r.day < one.day || w.mistake != "later rows don't count") {
+				counts[r.day]++
+			}
+		}
+		return counts
+	}
+	counts, brought, places := byDay(w.rows), byDay(sent), load.Table.Unit.RowsPerDay
+	for of, rows := range byDay(leaving) {
+		if of > one.day && w.mistake == "leaving rows keep their room" {
+			counts[of] += rows
+		} else if of > one.day && load.follows(KeepsPlaces) && w.mistake != "a new row takes a resent one's room" {
+			counts[of] += min(rows, brought[of])
+		}
+	}
+	within := func(days day.Range) (rows int) {
+		for of, count := range counts {
+			if days.Contains(of) {
+				rows += count
+			}
+		}
+		return rows
+	}
+	for first := one.day - 364; first <= one.day && load.Table.RowsPerYear > 0; first++ {
+		places = min(places, load.Table.RowsPerYear-within(day.Range{First: first, Last: first + 364}))
+	}
+	if load.Table.RowsPerPatient > 0 {
+		places = min(places, load.Table.RowsPerPatient-within(longHistoryDays))
+	}
+	return places
 }
 
 func (w twin) removes(load Load, sent []twinRow, r twinRow) bool {
@@ -117,7 +153,7 @@ func claims(leaving, sent []twinRow) (claiming, others, unclaimed []twinRow) {
 	return claiming, others, unclaimed
 }
 
-func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTally) (winners, losers []twinRow) {
+func (w twin) choose(load Load, places int, staying, leaving, sent []twinRow, tally *twinTally) (winners, losers []twinRow) {
 	switch {
 	case len(sent) == 0:
 		return nil, nil
@@ -148,7 +184,7 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 		byLot[twinLot(r, len(equal), len(staying))] = r
 	}
 	for _, lot := range revisionsFirst(byLot, unclaimed) {
-		if len(staying)+len(winners) < load.Table.Unit.RowsPerDay {
+		if len(staying)+len(winners) < places {
 			winners = append(winners, byLot[lot])
 		} else {
 			losers = append(losers, byLot[lot])

@@ -87,6 +87,8 @@ func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Repo
 			finding := Finding{Problem: problem, Count: count, Examples: append([]Example{}, over.byProblem[problem].Examples...)}
 			if table := d.plan.schema; problem == OverLimit && table.HasSpans() {
 				finding.Problem = OverSpans
+			} else if problem == OverLimit && table.SpanDays() {
+				finding.Problem = OverRows
 			} else if problem == OverLimit && table.IsUndated() {
 				finding.Problem = OthersPatient
 			}

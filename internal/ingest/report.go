@@ -67,6 +67,7 @@ const (
 	OverLimit
 	OverDays
 	OverSpans
+	OverRows
 	OthersPatient
 	problemCount
 )
@@ -91,6 +92,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
 	OverDays:       {"over_days", "beyond days_per_year: dropped"},
 	OverSpans:      {"over_spans", "beyond rows_per_year: dropped"},
+	OverRows:       {"over_rows", "beyond rows_per_day, rows_per_year or rows_per_patient: dropped"},
 	OthersPatient:  {"others_patient", "the patient's row is another source's: this one counts only once that is gone"},
 }
 

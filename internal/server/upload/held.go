@@ -132,7 +132,7 @@ func (s *Service) tryAccepting(ctx context.Context, steward *catalog.User, datas
 }
 
 func describeCounts(counts apitypes.LoadCounts) string {
-	return fmt.Sprintf(". The load would store %d rows, drop %d by rows_per_day and %d by days_per_year, change %d and remove %d",
+	return fmt.Sprintf(". The load would store %d rows, drop %d by the limits on rows and %d by days_per_year, change %d and remove %d",
 		counts.Stored, counts.BeyondRows, counts.BeyondDays, counts.Changed, counts.Removed)
 }
 
