@@ -12,6 +12,8 @@ type (
 	Price = apitypes.Price
 	// Slice names the values of one column on which a job is charged.
 	Slice = apitypes.Slice
+	// WideCharge is the part of a job's cost that the days within a year of its own pay too.
+	WideCharge = apitypes.WideCharge
 	// SliceBudget says what the held and spent budget of a range of days is made of.
 	SliceBudget = apitypes.SliceBudget
 	// ColumnBudget describes the counters of one column.

@@ -25,7 +25,7 @@ func init() {
 type jobFlags struct {
 	from, to            dayFlag
 	rho, epsilon, error numberFlag
-	reuse               bool
+	reuse, daily        bool
 	minGroupSize        int64
 	rows, days, groups  int
 }
@@ -41,6 +41,7 @@ func (f *jobFlags) addTo(command *cobra.Command) {
 	command.Flags().IntVar(&f.rows, "max-rows-per-day", 0, "count at most so many matching `rows` of a patient's day, for a lower price")
 	command.Flags().IntVar(&f.days, "max-days", 0, "count a patient's matching rows on at most so many `days`, the earliest")
 	command.Flags().IntVar(&f.groups, "max-groups", 0, "count a patient in at most so many `groups`, the first that they reach")
+	command.Flags().BoolVar(&f.daily, "daily", false, "pay the daily price on the days that are read, and no wide charge on those around them")
 	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier answer to the same question, free")
 	command.Flags().SortFlags = false
 }
@@ -56,7 +57,7 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 	}
 	request := client.JobRequest{SQL: sql, Rho: json.Number(f.rho), Epsilon: json.Number(f.epsilon), Error: json.Number(f.error)}
 	request.From, request.To, request.MinGroupSize, request.Reuse = f.from.day, f.to.day, f.minGroupSize, &f.reuse
-	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups = f.rows, f.days, f.groups
+	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups, request.Daily = f.rows, f.days, f.groups, f.daily
 	return request, nil
 }
 
@@ -182,7 +183,8 @@ func pointAt(sql string, position int) string {
 }
 
 func describeOffer(offer *client.Offer) (text string) {
-	for _, sentence := range offer.Sentences(func(field, value string) string { return "--" + field + " " + value }) {
+	asFlag := func(field, value string) string { return "--" + field + strings.TrimSuffix(" "+value, " true") }
+	for _, sentence := range offer.Sentences(asFlag) {
 		text += sentence + "\n"
 	}
 	return text

@@ -28,8 +28,14 @@ func DescribeCharge(cost privacy.Rho, from, to day.Day) string {
 
 // Sentence follows the line that gives a charge.
 func (p Price) Sentence() string {
-	return fmt.Sprintf("That is %s, charged on %s.", p.parts(), p.rows())
+	sentence := fmt.Sprintf("That is %s, charged on %s.", p.parts(), p.rows())
+	if p.Wide != nil {
+		sentence += " Of that, a wide charge is " + p.Wide.describe() + "."
+	}
+	return sentence
 }
+
+func (w *WideCharge) describe() string { return DescribeCharge(w.Cost, w.From, w.To) }
 
 func (p Price) parts() string {
 	return fmt.Sprintf("%s of your share and %s of a day's cap", Percent(p.PartOfShare), Percent(p.PartOfCap))
@@ -58,6 +64,11 @@ func (q Quote) Facts() [][]string {
 	}
 	if q.Price.Cap > 0 { // a node of release 0.3.0 gives none
 		add("", q.Price.parts())
+		if wide := q.Price.Wide; wide != nil {
+			add("Wide", wide.describe())
+			add("", fmt.Sprintf("A patient counts only so often here, however many days they have. So every day within a year of yours pays a little, "+
+				"where the daily price would take ρ = %s from each of yours.", q.DailyCost))
+		}
 		add("Slice", q.Price.rows())
 		add("Open", fmt.Sprintf("up to ρ = %s for you now, on these days and rows", q.Available))
 	}
@@ -105,6 +116,9 @@ func (o *Offer) Sentences(setting func(field, value string) string) (sentences [
 		sentences = append(sentences, "These days can pay up to "+setting("epsilon", o.Epsilon.String())+" now.")
 	case o.Rho > 0:
 		sentences = append(sentences, "These days can pay up to "+setting("rho", o.Rho.String())+" now.")
+	}
+	if o.Daily > 0 {
+		sentences = append(sentences, "It would run now with "+setting("daily", "true")+", for ρ = "+o.Daily.String()+" on each day that it reads.")
 	}
 	if free := o.Free; free != nil {
 		for field, amount := range map[string]json.Number{"error": free.Error, "epsilon": free.Epsilon, "rho": free.Rho} {

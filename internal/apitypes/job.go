@@ -69,6 +69,7 @@ type JobRequest struct {
 	MaxRowsPerDay int         `json:"max_rows_per_day,omitempty" doc:"Count at most so many matching rows of a patient's day, for a lower price. Default: all."`
 	MaxDays       int         `json:"max_days,omitempty" doc:"Count a patient's matching rows on at most so many days, the earliest. Default: all."`
 	MaxGroups     int         `json:"max_groups,omitempty" doc:"Count a patient in at most so many groups, the first that they reach. Default: all."`
+	Daily         bool        `json:"daily,omitempty" doc:"Pay the daily price on the days that are read, and no wide charge on those around them."`
 	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
 	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier answer to the same question, free. Default: true."`
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
@@ -124,11 +125,12 @@ type Job struct {
 
 // Offer says what would run now in place of a job that doesn't fit.
 type Offer struct {
-	Rho     privacy.Rho `json:"rho,omitempty" doc:"Largest cost that would run now over the same days."`
+	Rho     privacy.Rho `json:"rho,omitempty" doc:"Largest rho that would run now over the same days."`
 	Error   json.Number `json:"error,omitempty" doc:"For a request in error: the smallest, to three digits, that would run now over the same days."`
 	Epsilon json.Number `json:"epsilon,omitempty" doc:"For a request in epsilon: the largest, to three digits, that would run now over the same days."`
 	From    *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
 	To      *day.Day    `json:"to,omitempty"`
+	Daily   privacy.Rho `json:"daily,omitempty" doc:"For a job with a wide charge: its cost at the daily price, if it would then run now."`
 	Free    *FreeOffer  `json:"free,omitempty" doc:"The best that shared tables would give at no cost."`
 }
 
@@ -169,6 +171,7 @@ type Quote struct {
 	To               day.Day       `json:"to" doc:"Last day that would pay."`
 	Price            Price         `json:"price"`
 	Available        privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
+	DailyCost        privacy.Rho   `json:"daily_cost,omitempty" doc:"For a job with a wide charge: what the same noise costs each day that is read, at the daily price with no slice."`
 	Saving           float64       `json:"saving,omitempty" doc:"For a job that lowers its limits: how many times as much the same accuracy would cost without them."`
 	Hint             string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
 	Errors           []ColumnError `json:"errors"`

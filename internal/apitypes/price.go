@@ -13,6 +13,14 @@ type Price struct {
 	PartOfCap   float64     `json:"part_of_cap" doc:"cost over cap."`
 	PartOfShare float64     `json:"part_of_share" doc:"cost over share. It can be above 1."`
 	Slice       *Slice      `json:"slice,omitempty" doc:"Absent if the whole cost is charged on all rows."`
+	Wide        *WideCharge `json:"wide,omitempty" doc:"Absent if only the days that are read pay."`
+}
+
+// WideCharge is the part of a job's cost that the days within a year of its own pay too.
+type WideCharge struct {
+	From day.Day     `json:"from" doc:"First day that pays it, whether or not that is loaded."`
+	To   day.Day     `json:"to"`
+	Cost privacy.Rho `json:"cost" doc:"ρ on each of these days. It is a part of the job's cost, and the rest pays for running time on the days that are read."`
 }
 
 // Slice names the values of one column on which a job is charged.

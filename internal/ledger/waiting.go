@@ -14,6 +14,8 @@ type Staleness struct {
 	OlderSampler bool
 	// FewerValues says that its data may have values which its schema lacks.
 	FewerValues bool
+	// NoReserve says that its dataset has gained shapes, for which its price leaves no room.
+	NoReserve bool
 }
 
 // A Finding is a node's answer to its home's check of a waiting job.

@@ -100,7 +100,7 @@ func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime TimePrice) (c
 	default:
 		var loss float64
 		loss, noises = cheapest(limit, ask.Error, amount, measures)
-		cost = forTime.added(forTime.chargeFor(loss))
+		cost = forTime.added(forTime.ChargeFor(loss))
 	}
 	if cost > MaxRho {
 		return 0, nil, fmt.Errorf("this would cost more than rho = %v, the largest cap there is: accept more noise", MaxRho)

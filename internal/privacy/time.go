@@ -24,8 +24,8 @@ const (
 	BriefJitter = 64 * time.Microsecond
 	// A job may buy up to longJitter to make its price negligible, and up to longestJitter to make it small.
 	longJitter, longestJitter = 12 * time.Millisecond, 100 * time.Millisecond
-	// mostJitter is the most that a job is given where the proof needs more than it would buy.
-	mostJitter = time.Second
+	// MostJitter is the most that a job is given where the proof needs more than it would buy.
+	MostJitter = time.Second
 
 	// largestRealCap is about ε = 180. A larger cap protects nobody and serves
 	// for trials, so its jobs are not slowed down for the sake of slices or of δ.
@@ -70,6 +70,8 @@ type TimePrice struct {
 	// Time gets one of so many parts of the charge, but no less than least and no more than most.
 	parts, least, most Rho
 	shortest           time.Duration // the jitter that most pays for
+	// If that is less than ample, time gets as much of ample as one of ampleParts allows.
+	ample Rho
 	// reserved is the share of both parts that buys nothing. See Sizing.
 	reserved float64
 }
@@ -80,10 +82,17 @@ func (p TimePrice) Reserving(sizing Sizing) TimePrice {
 	return p
 }
 
-// usable returns the most that a patient-day may lose for an amount that is charged, and chargeFor is its inverse.
+// ReservingShapes returns the price of a job that also leaves room for the shapes of slabs.
+func (p TimePrice) ReservingShapes() TimePrice {
+	p.reserved += ShapesShare
+	return p
+}
+
+// usable returns the most that a patient-day may lose for an amount that is charged.
 func (p TimePrice) usable(charged Rho) float64 { return float64(charged.Float64() * (1 - p.reserved)) }
 
-func (p TimePrice) chargeFor(loss float64) Rho { return roundUp(loss / (1 - p.reserved)) }
+// ChargeFor returns the least amount that pays for a loss, and leaves the reserves their shares.
+func (p TimePrice) ChargeFor(loss float64) Rho { return roundUp(loss / (1 - p.reserved)) }
 
 // BriefPrice returns a price that never pays for a jitter above 64 µs. Release 0.3.0 had no other.
 func (e Exposure) BriefPrice() TimePrice {
@@ -110,19 +119,30 @@ func (e Exposure) Price(limit Cap, dayCap Rho, breadth float64) TimePrice {
 }
 
 // TooSlow reports whether even the shortest jitter is too long for a new job.
-func (p TimePrice) TooSlow() bool { return p.shortest > mostJitter }
+func (p TimePrice) TooSlow() bool { return p.shortest > MostJitter }
 
 // Part returns the part of a cost that pays for time.
-func (p TimePrice) Part(cost Rho) Rho { return max(p.least, min(cost/max(1, p.parts), p.most)) }
+func (p TimePrice) Part(cost Rho) Rho {
+	return max(p.least, min(cost/max(1, p.parts), p.most), min(cost/ampleParts, p.ample))
+}
 
 // added returns a cost that leaves at least forNoise beside its Part.
 func (p TimePrice) added(forNoise Rho) Rho {
-	return forNoise + p.Part(forNoise+forNoise/max(1, p.parts-1)+1)
+	return forNoise + p.Beside(forNoise)
 }
 
+// Beside returns what time costs beside an amount that pays for noise.
+func (p TimePrice) Beside(forNoise Rho) Rho {
+	return max(p.Part(forNoise+forNoise/max(1, p.parts-1)+1), min(forNoise/(ampleParts-1)+1, p.ample))
+}
+
+
 // Jitter returns the jitter that a cost's Part pays for.
-func (p TimePrice) Jitter(cost Rho) time.Duration {
-	return max(p.shortest, p.exposure.JitterAt(p.usable(p.Part(cost))))
+func (p TimePrice) Jitter(cost Rho) time.Duration { return p.JitterOf(p.Part(cost)) }
+
+// JitterOf returns the jitter that an amount for time pays for.
+func (p TimePrice) JitterOf(forTime Rho) time.Duration {
+	return max(p.shortest, p.exposure.JitterAt(p.usable(forTime)))
 }
 
 // TooLittle refuses an offer that would leave nothing for the noise.
@@ -147,7 +167,7 @@ func (p TimePrice) epsilonFor(limit Cap, rho Rho, most float64, measures []Sensi
 	low, high := 0.0, most
 	for high-low > high*1e-12 {
 		middle := (low + high) / 2
-		if p.chargeFor(limit.sharedCost(middle, measures)) <= rho {
+		if p.ChargeFor(limit.sharedCost(middle, measures)) <= rho {
 			low = middle
 		} else {
 			high = middle

@@ -100,6 +100,9 @@ func refuseNoRows(notes []string) {
 // complete turns the plan of the derived table into that of the cohort.
 func (d *derivedRows) complete() {
 	p, dataset, derived, program, limits := d.plan, d.dataset, d.derived, d.derived.Program, d.limits
+	if p.mayUseLanes {
+		p.Scan.Gates = privacy.NominalGates
+	}
 	p.weigh()
 	if !derived.CountsByDay { // as when each row is a patient
 		limits.RowsPerDay, limits.Days = 0, 0
@@ -149,9 +152,12 @@ func measuredRows(spec *scan.Scan) *scan.Filter {
 	return measured
 }
 
-// check has the executor check the program, so that one which is too large is refused before it is paid for.
+// check has the executor check the program, so that one which is too large is refused before it is paid for. For lanes, see compileFor.
 func (d *derivedRows) check() {
 	p := d.plan
+	if p.Scan.InLanes() {
+		return
+	}
 	var err error
 	var programTime time.Duration
 	p.pauser.compute(2*time.Duration(p.pauser.total)*stepTime, func() {
@@ -168,6 +174,8 @@ func (d *derivedRows) check() {
 			"ask for fewer days, or join each row to fewer others", p.Days.Len(), p.Work.daysInTime(p.Days.Len()))
 	}
 }
+
+func (d *derivedRows) reservesShapes() bool { return d.dataset.Tables[0].ReservesShapes }
 
 func (d *derivedRows) exposure() privacy.Exposure {
 	days := mergedDays(d.dataset.Unit, d.plan.Days, nil)

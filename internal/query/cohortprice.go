@@ -23,6 +23,7 @@ func (d *derivedRows) countOf(s answer.Statistic) (rows bounding.Count, inCell f
 
 // scaleSensitivities sets each statistic's sensitivity, so that its price is so many times dearer than on the base.
 func (d *derivedRows) scaleSensitivities(dearer float64) {
+	d.plan.wholeDays = make([]float64, len(d.plan.result.Statistics))
 	for i, s := range d.plan.result.Statistics {
 		rows, inCell := d.countOf(s)
 		perDay, days := math.Ceil(float64(rows.PerDay*dearer)-0x1p-20), 0.0 // a whole number may have been rounded up
@@ -30,6 +31,7 @@ func (d *derivedRows) scaleSensitivities(dearer float64) {
 		case d.dataset.Unit.ProtectsPatient():
 			inCell = min(inCell, rows.PerDay*float64(d.dataset.Unit.MostDays(d.plan.Days.Len())))
 			days = math.Ceil(inCell / perDay)
+			d.plan.wholeDays[i] = min(rows.Total/perDay, float64(d.dataset.Unit.MostDays(d.plan.Days.Len())))
 		case staysWithinDay(d.plan.Program): // then a day adds what a patient with only that day would
 			inCell = min(inCell, perDay)
 		default: // one day can take away all of the patient's rows, and add as many others
@@ -80,14 +82,14 @@ func (d *derivedRows) breadth(slice slicing.Slice) float64 {
 	return breadthOf(table, slice)
 }
 
-func (d *derivedRows) bestSlice() (best slicing.Slice) {
+func (d *derivedRows) bestSlice() (best slicing.Slice, dearer float64) {
 	least := math.Inf(1)
 	for _, candidate := range d.anchoredSlices() {
 		if taken := candidate.dearer * d.breadth(candidate.slice); taken < least && (candidate.dearer == 1 || leastGain*taken <= 1) {
-			best, least = candidate.slice, taken
+			best, dearer, least = candidate.slice, candidate.dearer, taken
 		}
 	}
-	return best
+	return best, dearer
 }
 
 // restrictTo has the program test the slice by itself, in each read of its anchor, and skip every patient who has no row there.

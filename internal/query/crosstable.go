@@ -57,6 +57,7 @@ func (t *CrossTable) Prepare(of day.Day, cost privacy.Rho) (plan *Plan, err erro
 	defer syntax.Catch("", &err)
 	p := t.plan(of)
 	p.pricer().price(privacy.Ask{Rho: json.Number(cost.String())}, p.pricer().timePrice())
+	p.DailyCost = p.Cost
 	return p.Plan, nil
 }
 

@@ -119,14 +119,22 @@ func shareOf(ask privacy.Ask, part, parts int) privacy.Ask {
 func prepareChargedParts(statement *Statement, charge Charge) (_ *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	var parts []*Plan
-	for _, own := range statement.parts() {
+	statements := statement.parts()
+	if charge.Terms.parts != nil && len(charge.Terms.parts) != len(statements) {
+		return nil, errOtherNoise
+	}
+	for _, own := range statements {
 		part, err := PrepareCharged(own, statement.bound.dataset, charge)
 		if err != nil {
 			return nil, err
 		}
 		parts, charge.Noises = append(parts, part), charge.Noises[len(part.Noises):]
+		if charge.Terms.parts != nil {
+			charge.Terms.parts = charge.Terms.parts[1:]
+		}
 	}
 	if plan := combine(statement, parts); plan.Days == charge.Days && len(charge.Noises) == 0 {
+		plan.DailyCost = charge.Terms.dailyCost
 		return plan, nil
 	}
 	return nil, errOtherNoise

@@ -32,7 +32,11 @@ type Error = syntax.Error
 type Plan struct {
 	// Days are the days that pay: those asked for, narrowed by WHERE. Never empty.
 	Days day.Range
-	Cost privacy.Rho // per day
+	Cost privacy.Rho // on each of Days
+	// Wide, unless it is zero, is the part of Cost that pays for Noises. It is paid on other days too. See wide.go.
+	Wide WideCharge
+	// DailyCost is the Cost with no wide charge. It is the rho that buys Noises.
+	DailyCost privacy.Rho
 	// TimeCost is the part of Cost that pays for the scan's time, which every row of the days can move.
 	// The rest pays for Noises.
 	TimeCost privacy.Rho
@@ -67,6 +71,13 @@ type Plan struct {
 	pricedError json.Number  // see PricedError
 	lopsided    bool         // it has a comparison that earlier releases gave to two evaluators, which could leak
 
+	forTime privacy.TimePrice
+	// wholeLoss is the most that a patient with all their days can lose to Noises. It is 0 unless the plan is charged wide, or is a part of one that is.
+	wholeLoss privacy.Rho
+	// wholeDays has, for each statistic, how many times its daily price a whole patient can lose to it. It does not hold for a Slice.
+	wholeDays []float64
+	gates     int64 // of the dearest circuit, if a new job runs in lanes
+
 	resultSteps   int // the work of a release
 	planningSteps int
 
@@ -89,7 +100,13 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 	if err == nil {
 		plan.columns, plan.lookups = statement.bound.columns(), statement.bound.Lookups
 	}
-	return plan, err
+	if err != nil || statement.bound.isPart {
+		return plan, err
+	}
+	if plan.DailyCost = plan.Cost; !statement.daily {
+		plan.widen(dataset)
+	}
+	return plan, nil
 }
 
 // prepareScan plans a statement of one aggregate. A slice only serves to charge less, so it is left out if it would get the query refused.
@@ -97,13 +114,18 @@ func prepareScan(statement *Statement, dataset *schema.Dataset, asked day.Range,
 	var onBase privacy.Rho // stays 0 unless a slice is tried
 	plan, err := planThen(statement, dataset, asked, func(p *planner) {
 		p.pricer().price(ask, p.pricer().timePrice())
-		if slice := p.pricer().worthwhileSlice(); slice != "" && !statement.unsliced {
+		slice, dearer := p.pricer().worthwhileSlice()
+		if slice != "" && !statement.unsliced && (statement.daily || !p.wideBeats(dataset, sliceWeight(dearer, p.source.breadth(slice)))) {
 			onBase = p.Cost
 			syntax.Abandon(p.source.restrictTo(slice))
 			p.pricer().price(ask, p.pricer().timePrice())
 			p.SliceIsDearer = p.Cost > onBase
 		}
+		p.compileFor(statement.lanes, dataset, &p.pauser)
 	})
+	if tooLarge, isRefused := errors.AsType[notInLanes](err); isRefused {
+		return tooLarge.fallBack(statement, dataset, asked, ask)
+	}
 	if _, isRefused := errors.AsType[*Error](err); onBase > 0 && (isRefused || err == nil && plan.SliceIsDearer && plan.Cost > plan.table.DayCap()) {
 		return prepareScan(statement.Unsliced(), dataset, asked, ask)
 	}
@@ -117,6 +139,7 @@ func planThen(statement *Statement, dataset *schema.Dataset, asked day.Range, pr
 		syntax.Refuse(syntax.BadSyntax, at, "a character here was lost on its way, since the query was not UTF-8 text: save it as UTF-8")
 	}
 	p := statement.bind(dataset).planner(asked)
+	p.mayUseLanes = statement.lanes != nil
 	p.plan()
 	p.refuseImpossible()
 	price(p)
@@ -135,6 +158,7 @@ type Charge struct {
 	// Cost is the whole charge on each day. It decides the jitter, and no release paid less for time out of the same cost.
 	Cost  privacy.Rho
 	Slice slicing.Slice
+	Terms Terms
 }
 
 const earlierRulesNote = "This job was priced before an upgrade, and is answered by the earlier release's rules, which were wrong for some queries like it. See the changelog of 0.3.0."
@@ -149,6 +173,8 @@ func PrepareCharged(statement *Statement, dataset *schema.Dataset, charge Charge
 		return nil, err
 	} else if statement.bound.Outer != nil {
 		return prepareChargedParts(statement, charge)
+	} else if len(charge.Terms.parts) > 1 && !statement.bound.isPart {
+		return nil, errOtherNoise
 	}
 	priced, err := prepareUnder(charge.Sampler, statement, dataset, charge)
 	if err == nil && priced.lopsided && charge.Sampler == 1 && !charge.Waited {
@@ -178,6 +204,7 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 	p := statement.bind(dataset).planner(charge.Days)
 	p.rules.Sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.binding.stepsLeft, p.steps = true, acceptedSteps, acceptedSteps
+	p.mayUseLanes = charge.Terms.parts != nil && charge.Terms.parts[0].inLanes
 	p.plan()
 	if p.statement.isPart {
 		charge = charge.forPart(p.Plan)
@@ -197,7 +224,10 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 	if charge.Sampler == 1 { // such a job paid nothing for time, and gets the jitter of the cheapest
 		charge.Cost = 0
 	}
-	p.Noises, p.Scan.Jitter = charge.Noises, p.pricer().chargedJitter(charge)
+	if p.Noises = charge.Noises; charge.Terms.parts != nil {
+		return p.Plan, p.pricer().keepTo(charge.Terms)
+	}
+	p.Scan.Jitter = p.pricer().chargedJitter(charge)
 	return p.Plan, nil
 }
 

@@ -18,6 +18,8 @@ type planner struct {
 	statement *boundStatement
 	tree      *syntax.Select
 	source    rowOrigin
+	// mayUseLanes says that a scan which follows patients runs in lanes.
+	mayUseLanes bool
 
 	keyTests []tree.KeyTest // see bindKeyTests
 	// What lowering found, if the table is a derived one.

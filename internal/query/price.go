@@ -3,11 +3,13 @@ package query
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/scan"
 	"ration/internal/slicing"
 )
 
@@ -17,8 +19,11 @@ type rowOrigin interface {
 	complete()
 	// exposure returns how far a patient can move the plan's running time.
 	exposure() privacy.Exposure
-	// bestSlice returns the slice on which the plan would take the least of a cap, if any. breadth is as for breadthOf.
-	bestSlice() slicing.Slice
+	// reservesShapes reports whether the job must leave room for the shapes of slabs.
+	reservesShapes() bool
+	// bestSlice returns the slice on which the plan would take the least of a cap, if any, and how many times
+	// dearer the same noise is there. breadth is as for breadthOf.
+	bestSlice() (_ slicing.Slice, dearer float64)
 	breadth(slicing.Slice) float64
 	// restrictTo makes the plan fit to be charged on a slice.
 	restrictTo(slicing.Slice) error
@@ -27,7 +32,21 @@ type rowOrigin interface {
 // storedRows is the source of a plain scan.
 type storedRows struct{ *planner }
 
-func (p storedRows) complete() { p.weigh() }
+func (p storedRows) complete() {
+	if p.mayUseLanes && slices.ContainsFunc(p.Scan.Measures, func(m scan.Measure) bool { return m.Kind == scan.Distinct }) {
+		p.Scan.Gates = privacy.NominalGates
+	}
+	p.weigh()
+	for _, s := range p.result.Statistics {
+		days := float64(p.table.Unit.MostDays(p.Days.Len()))
+		if p.countsPatients(s) { // a patient is in each group once, and a day has paid for L1 groups
+			days = min(days, float64(p.Scan.Groups())/s.Sensitivity.L1)
+		}
+		p.wholeDays = append(p.wholeDays, days)
+	}
+}
+
+func (p storedRows) reservesShapes() bool { return p.table.ReservesShapes }
 
 func (p storedRows) breadth(slice slicing.Slice) float64 { return breadthOf(p.table, slice) }
 
@@ -47,10 +66,22 @@ func (p *planner) pricer() *pricer {
 }
 
 // timePrice returns the rule that gives the part of a charge that pays for the scan's time.
-func (p *pricer) timePrice() privacy.TimePrice { return p.timePriceOf(p.source.exposure()) }
+func (p *pricer) timePrice() privacy.TimePrice {
+	if p.Scan.InLanes() {
+		return p.reserving(privacy.PriceInLanes(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice), p.Days.Len()))
+	}
+	return p.timePriceOf(p.source.exposure())
+}
 
 func (p *pricer) timePriceOf(exposure privacy.Exposure) privacy.TimePrice {
-	return exposure.Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice)).Reserving(p.table.Sizing())
+	return p.reserving(exposure.Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice)))
+}
+
+func (p *pricer) reserving(price privacy.TimePrice) privacy.TimePrice {
+	if price = price.Reserving(p.table.Sizing()); p.source.reservesShapes() {
+		return price.ReservingShapes()
+	}
+	return price
 }
 
 // exposureOnBlocks returns what earlier releases took a scan of day blocks to expose.
@@ -100,9 +131,9 @@ func (p *pricer) price(ask privacy.Ask, forTime privacy.TimePrice) {
 	if ask.Error != "" && p.PicksRows() {
 		ask = p.payForPicking(ask, func(narrower privacy.Ask) { sensitivities = p.calibrate(narrower, forTime) })
 	}
-	p.TimeCost, p.Scan.Jitter = forTime.Part(p.Cost), forTime.Jitter(p.Cost)
+	p.forTime, p.TimeCost, p.Scan.Jitter = forTime, forTime.Part(p.Cost), forTime.Jitter(p.Cost)
 	p.pricedError = ask.Error
-	p.nameQuestion(ask, sensitivities, forTime)
+	p.nameQuestion(ask, sensitivities)
 }
 
 // calibrate sets the Cost and the Noises, and returns the sensitivities that they are for.

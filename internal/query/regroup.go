@@ -44,7 +44,7 @@ func (p *Plan) CostsTheSameGroupedBy(column string, statement *Statement, datase
 	if tree.Limit != syntax.NoLimit || tree.Skip > 0 || finder.reads(tree.Where).this || slices.ContainsFunc(tree.Items, usesColumn) {
 		return false // the answer would still lack some values
 	}
-	grouped, err := Prepare(&Statement{tree: &tree, sampler: statement.sampler, sharer: statement.sharer}, dataset, p.Days, ask)
+	grouped, err := Prepare(&Statement{tree: &tree, sampler: statement.sampler, sharer: statement.sharer, daily: statement.daily, lanes: statement.lanes}, dataset, p.Days, ask)
 	asAccurate := func(all, one privacy.Noise) bool {
 		return all.Mechanism == one.Mechanism && all.Scale <= sameWithin*one.Scale
 	}

@@ -38,15 +38,15 @@ func (p *Plan) fingerprint(mechanism privacy.Mechanism, division string) [32]byt
 }
 
 // nameQuestion sets the Searches and the Fingerprint of a plan that has been priced.
-func (p *pricer) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity, forTime privacy.TimePrice) {
+func (p *pricer) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity) {
 	question := p.fingerprint("", "")
 	present := Search{Fingerprints: [][]byte{question[:]}, Limits: p.limitsOf(p.Noises, ask)}
 
 	earlier := Search{Limits: present.Limits}
 	// Where time cost more under release 0.3.0, the same rho or epsilon bought more noise. A request
 	// that is repeated must still get that answer free.
-	if earlierPrice := p.dearestTimePrice030(); forTime != earlierPrice && ask.Error == "" {
-		if _, noises, err := privacy.Calibrate(p.table.Cap, ask, measures, earlierPrice); err == nil {
+	if ask.Error == "" && (p.Program == nil || !p.Scan.InLanes()) {
+		if _, noises, err := privacy.Calibrate(p.table.Cap, ask, measures, p.dearestTimePrice030()); err == nil {
 			for i := range noises {
 				noises[i].Scale = max(noises[i].Scale, p.Noises[i].Scale)
 			}

@@ -111,7 +111,7 @@ func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
 func TestAJobThatWaitedThroughAnUpgradeIsToldOfRounding(t *testing.T) {
 	like := planOfSampler(1, countIf+"age > 3")
 	for condition, rounded := range map[string]bool{"age > 3 - 1e-20": true, "age > 3 + 1e-20": false} {
-		plan := must(PrepareCharged(must(Parse(countIf+condition)), schema.Of(clinic.Visits), Charge{1, like.Days, like.Noises, true, 0, ""}))
+		plan := must(PrepareCharged(must(Parse(countIf+condition)), schema.Of(clinic.Visits), Charge{1, like.Days, like.Noises, true, 0, "", Terms{}}))
 		if strings.Contains(strings.Join(plan.Notes, ""), "more than 18 digits") != rounded {
 			t.Errorf("%s has the notes %q", condition, plan.Notes)
 		}

@@ -48,7 +48,7 @@ func evenData() *dataset {
 }
 
 func (d *dataset) hashOf(t *testing.T, sampler uint32, pinned pinnedAnswer) string {
-	plan, err := PrepareCharged(must(Parse(pinned.SQL)), schema.Of(clinic.Visits), Charge{sampler, planOfSampler(sampler, pinned.SQL).Days, pinned.Noises, false, 0, ""})
+	plan, err := PrepareCharged(must(Parse(pinned.SQL)), schema.Of(clinic.Visits), Charge{sampler, planOfSampler(sampler, pinned.SQL).Days, pinned.Noises, false, 0, "", Terms{}})
 	if err != nil {
 		t.Fatalf("%s: %v", pinned.SQL, err)
 	}
@@ -101,10 +101,10 @@ func TestEverySamplerGivesTheBytesThatItAlwaysGave(t *testing.T) {
 func TestNoiseThatWasPricedForAnotherPlanIsRefused(t *testing.T) {
 	count, sum := must(Parse("SELECT COUNT(*) FROM visits")), must(Parse("SELECT SUM(stay) FROM visits"))
 	noises := must(Prepare(count, schema.Of(clinic.Visits), clinic.Days, hugeRho)).Noises
-	if _, err := PrepareCharged(sum, schema.Of(clinic.Visits), Charge{Sampler, clinic.Days, noises, false, 0, ""}); err == nil {
+	if _, err := PrepareCharged(sum, schema.Of(clinic.Visits), Charge{Sampler, clinic.Days, noises, false, 0, "", Terms{}}); err == nil {
 		t.Error("a sum took a count's noise")
 	}
-	if _, err := PrepareCharged(count, schema.Of(clinic.Visits), Charge{Sampler + 1, clinic.Days, noises, false, 0, ""}); err == nil {
+	if _, err := PrepareCharged(count, schema.Of(clinic.Visits), Charge{Sampler + 1, clinic.Days, noises, false, 0, "", Terms{}}); err == nil {
 		t.Error("a later sampler was taken for this one")
 	}
 }
@@ -113,7 +113,7 @@ func TestAChargedJobKeepsTheMechanismThatItPaidFor(t *testing.T) {
 	count := must(Parse("SELECT COUNT(*) FROM visits"))
 	for _, ask := range []privacy.Ask{{Rho: "1"}, {Epsilon: "1"}, {Error: "2.99999999999999999999"}} {
 		noises := must(Prepare(count, schema.Of(clinic.Visits), clinic.Days, ask)).Noises
-		if plan := must(PrepareCharged(count, schema.Of(clinic.Visits), Charge{Sampler, clinic.Days, noises, false, 0, ""})); plan.Noises[0] != noises[0] {
+		if plan := must(PrepareCharged(count, schema.Of(clinic.Visits), Charge{Sampler, clinic.Days, noises, false, 0, "", Terms{}})); plan.Noises[0] != noises[0] {
 			t.Errorf("%v was charged for %v, and gets %v", ask, noises, plan.Noises)
 		}
 	}
@@ -152,14 +152,14 @@ func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 		"SELECT COUNT(*) FROM visits WHERE SUBSTRING(sex, '2') IS NULL":                            1,
 	} {
 		priced := planOfSampler(1, sql)
-		plan := must(PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, priced.Days, priced.Noises, true, 0, ""}))
+		plan := must(PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, priced.Days, priced.Noises, true, 0, "", Terms{}}))
 		notes := clinic.DecodeAnswer(plan.Release(data.scan(plan), clinic.SeedOf(0), nil)).Notes
 		if plan.Sampler() != sampler || slices.Contains(notes, earlierRulesNote) != (sampler == 1) {
 			t.Errorf("%s: it has sampler %d, and the notes %q", sql, plan.Sampler(), notes)
 		}
 	}
 	count := planOfSampler(1, "SELECT COUNT(*) FROM visits")
-	if _, err := PrepareCharged(must(Parse("SELECT SUM(stay) FROM visits")), schema.Of(clinic.Visits), Charge{1, clinic.Days, count.Noises, true, 0, ""}); err == nil {
+	if _, err := PrepareCharged(must(Parse("SELECT SUM(stay) FROM visits")), schema.Of(clinic.Visits), Charge{1, clinic.Days, count.Noises, true, 0, "", Terms{}}); err == nil {
 		t.Error("a sum took a count's noise")
 	}
 }
@@ -167,7 +167,7 @@ func TestAJobThatWaitedThroughAnUpgradeIsAnsweredRightly(t *testing.T) {
 func TestAChargeThatAnEarlierReleaseScannedOtherwiseGetsNoSecondAnswer(t *testing.T) {
 	const sql = "SELECT SUM(CASE WHEN readmitted::int * 16 + 61 < stay * 5 + 576460752303423421 THEN 1 ELSE 1 END) FROM visits"
 	for _, waited := range []bool{false, true} {
-		if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, clinic.Days, planOfSampler(1, sql).Noises, waited, 0, ""}); (err == nil) != waited {
+		if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, clinic.Days, planOfSampler(1, sql).Noises, waited, 0, "", Terms{}}); (err == nil) != waited {
 			t.Errorf("if it waited is %v, it gets %v", waited, err)
 		}
 	}

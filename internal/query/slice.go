@@ -164,24 +164,26 @@ func (p *Plan) countsPatients(s answer.Statistic) bool {
 	return slices.ContainsFunc(s.Terms, func(t answer.Term) bool { return p.Scan.Measures[t.Measure].Kind == scan.Distinct })
 }
 
-// worthwhileSlice returns the slice that a plan which has been priced without one should have, if any.
-func (p *pricer) worthwhileSlice() slicing.Slice {
+// worthwhileSlice returns the slice that a plan which has been priced without one should have, if any, as bestSlice does.
+func (p *pricer) worthwhileSlice() (_ slicing.Slice, dearer float64) {
 	if p.Cost <= p.table.DayCap()/plentyOfJobs {
-		return ""
+		return "", 1
 	}
 	return p.source.bestSlice()
 }
 
-func (p storedRows) bestSlice() slicing.Slice {
-	slice := sliceOf(p.table, p.Scan)
+func (p storedRows) bestSlice() (slice slicing.Slice, dearer float64) {
+	slice, dearer = sliceOf(p.table, p.Scan), 1
 	for _, s := range p.result.Statistics {
-		dearer := slicedPatients(p.table.Unit, s.Sensitivity).L1 / s.Sensitivity.L1
+		if p.countsPatients(s) {
+			dearer = slicedPatients(p.table.Unit, s.Sensitivity).L1 / s.Sensitivity.L1
+		}
 		// Beside other statistics it would also change how their noises compare, which all plans of one fingerprint must share.
-		if p.countsPatients(s) && dearer > 1 && (leastGain*dearer*breadthOf(p.table, slice) > 1 || len(p.result.Statistics) > 1) {
-			return ""
+		if dearer > 1 && (leastGain*dearer*breadthOf(p.table, slice) > 1 || len(p.result.Statistics) > 1) {
+			return "", 1
 		}
 	}
-	return slice
+	return slice, dearer
 }
 
 // restrictTo has the scan test the slice by itself, whatever

@@ -21,6 +21,8 @@ type Statement struct {
 	limits   Limits
 	sampler  uint32
 	unsliced bool
+	daily    bool
+	lanes    Lanes           // nil if the job must not run in lanes
 	sharer   Sharer          // may be nil
 	bound    *boundStatement // see boundTo
 }
@@ -39,6 +41,20 @@ func (s *Statement) Under(sampler uint32) *Statement {
 func (s *Statement) Unsliced() *Statement {
 	other := *s
 	other.unsliced = true
+	return &other
+}
+
+// Daily returns the statement at the daily price, with no wide charge.
+func (s *Statement) Daily() *Statement {
+	other := *s
+	other.daily = true
+	return &other
+}
+
+// On returns the statement for a dataset that has lanes, or has none if they are nil.
+func (s *Statement) On(lanes Lanes) *Statement {
+	other := *s
+	other.lanes = lanes
 	return &other
 }
 

@@ -85,7 +85,7 @@ func TestAQueryThatLostACharacterIsRefused(t *testing.T) {
 	if _, err := prepare(sql, clinic.Visits, clinic.Days, hugeRho); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Errorf("got %v", err)
 	}
-	if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, clinic.Days, planOfSampler(1, sql).Noises, false, 0, ""}); err != nil {
+	if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic.Visits), Charge{1, clinic.Days, planOfSampler(1, sql).Noises, false, 0, "", Terms{}}); err != nil {
 		t.Errorf("an earlier release's charge got %v", err)
 	}
 }

@@ -53,7 +53,9 @@ func (p *planner) weigh() {
 	rows := min(groups, p.result.Limit)
 	p.compile()
 	w := Work{Scan: p.Scan.Cost(), AnswerBytes: p.result.MostBytes(p.Notes)}
-	w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
+	if !p.Scan.InLanes() { // see compileFor
+		w.ScanTime = w.Scan.Time(nominalRows * int64(p.Days.Len()))
+	}
 	if !p.accepted {
 		p.checkWork(w, rows)
 	}
@@ -136,11 +138,17 @@ type pauser struct {
 }
 
 func (p *pauser) count(steps int) {
-	p.steps, p.total = p.steps+steps, p.total+steps
-	if p.steps >= stepsPerPause && p.sharer != nil {
-		p.steps = 0
-		syntax.Abandon(p.sharer.Pause())
+	p.total += steps
+	syntax.Abandon(p.pause(steps))
+}
+
+// pause is count for work that has limits of its own, and that must not be ended by a panic.
+func (p *pauser) pause(steps int) error {
+	if p.steps += steps; p.steps < stepsPerPause || p.sharer == nil {
+		return nil
 	}
+	p.steps = 0
+	return p.sharer.Pause()
 }
 
 func (p *pauser) compute(estimate time.Duration, work func()) {

@@ -77,7 +77,7 @@ func TestAChargedJobIsPlannedPastTheLimitsOnWork(t *testing.T) {
 	short := threeYears
 	short.First = short.Last
 	noises := must(prepare(distinctCounts(100), synth.Schema(), short, hugeRho)).Noises
-	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), schema.Of(synth.Schema()), Charge{Sampler, threeYears, noises, false, 0, ""}); err != nil {
+	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), schema.Of(synth.Schema()), Charge{Sampler, threeYears, noises, false, 0, "", Terms{}}); err != nil {
 		t.Error(err)
 	}
 }

@@ -53,10 +53,9 @@ type Scan struct {
 // InLanes reports whether the scan's program must run in lanes.
 func (s *Scan) InLanes() bool { return s.Gates > 0 }
 
-// JitterFor returns the jitter of a scan in lanes whose dearest circuit has so many gates. That can be more than the
-// planner found, since slabs grow with the range of loaded days. A patient's shift grows with the gates.
+// JitterFor returns the jitter of a scan in lanes whose dearest circuit has so many gates. A patient's shift is in proportion to those.
 func (s *Scan) JitterFor(gates int64) time.Duration {
-	return time.Duration(math.Ceil(float64(s.Jitter) * max(1, float64(gates)/float64(s.Gates))))
+	return time.Duration(math.Ceil(float64(s.Jitter) * float64(gates) / float64(s.Gates)))
 }
 
 // Op says what a Filter tests.

@@ -15,10 +15,10 @@ import (
 var ErrNoExcerpt = answer.ErrNoExcerpt
 
 // AsExcerpt returns a plan with the noise of a whole plan that holds it. It returns nil if there is no such excerpt,
-// or if the whole answer both paid less than the plan offers and has more noise than that buys.
+// or if the whole answer both paid less than the plan offers and has more noise than that buys. A wide charge counts as its daily cost.
 func AsExcerpt(plan, whole *query.Plan, paid privacy.Rho) *query.Plan {
 	noises := excerptable(plan).noisesIn(excerptable(whole))
-	if noises == nil || paid < plan.Cost && len(plan.Searches) > 0 && !privacy.ScalesOf(noises).Within(plan.Searches[0].Limits) {
+	if noises == nil || max(paid, whole.DailyCost) < plan.DailyCost && len(plan.Searches) > 0 && !privacy.ScalesOf(noises).Within(plan.Searches[0].Limits) {
 		return nil
 	}
 	excerpt := *plan

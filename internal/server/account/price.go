@@ -25,6 +25,9 @@ func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim, share priv
 		table, column := dataset.Schema.ColumnByNumber(slice.Column())
 		price.Slice = &apitypes.Slice{Column: dataset.Schema.NameOf(table, column), Values: valuesInWords(column, slice.Ranges()), Cost: claim.Sliced.Cost}
 	}
+	if claim.IsWide() {
+		price.Wide = &apitypes.WideCharge{From: claim.Wide.Days.First, To: claim.Wide.Days.Last, Cost: claim.Wide.Cost}
+	}
 	return price
 }
 

@@ -103,7 +103,7 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 func (s *session) eitherError(whole apitypes.JobRequest, top *query.Plan, showsTop bool) (apitypes.JobRequest, error) {
 	ctx, wanted, other := s.request.ctx, whole, whole
 	if other.Error = top.PricedError(); other.Error == "" { // no one error buys that noise, as with several SELECTs
-		other.Rho, other.MinGroupSize = json.Number(top.Cost.String()), 0
+		other.Rho, other.MinGroupSize = json.Number(top.DailyCost.String()), 0
 	}
 	if showsTop {
 		wanted, other = other, wanted

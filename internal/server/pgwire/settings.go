@@ -74,6 +74,7 @@ var (
 		"ration.min_group_size": {"0", isCount}, "ration.max_rows_per_day": {"0", isCount}, "ration.max_days": {"0", isCount}, "ration.max_groups": {"0", isCount},
 		"ration.from": {"", isDate}, "ration.to": {"", isDate},
 		"ration.intervals":  {"off", func(value string) bool { return isOn(value) || isOff(value) }},
+		"ration.daily":      {"off", func(value string) bool { return isOn(value) || isOff(value) }},
 		"ration.reuse":      {"on", func(value string) bool { return isOn(value) || isOff(value) }},
 		"statement_timeout": {"0", func(value string) bool { timeout, err := timeoutOf(value); return err == nil && timeout >= 0 }},
 

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -10,7 +11,9 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/server/account"
 	"ration/internal/sharedtable/stock"
 )
 
@@ -21,12 +24,12 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 	if err != nil {
 		return nil
 	}
-	offer := s.Accounts.Offer(ctx, user, dataset, claim, readableDays(dataset, asked))
-	if offer == nil {
-		return nil
+	offer := cmp.Or(s.Accounts.Offer(ctx, user, dataset, claim, readableDays(dataset, asked)), &apitypes.Offer{})
+	if claim.IsWide() {
+		offer.Daily = s.dailyOffer(ctx, user, dataset.ID, request)
 	}
 	if offer.Rho > 0 {
-		s.offerLessAccuracy(ctx, dataset, offer, claim, request)
+		s.offerLessAccuracy(ctx, dataset, offer, claim, request, asked.DailyCost)
 	}
 	if offer.From != nil {
 		request.From, request.To = *offer.From, *offer.To
@@ -35,7 +38,7 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 			offer.From, offer.To = new(plan.Days.First), new(plan.Days.Last)
 		}
 	}
-	if offer.Rho == 0 && offer.From == nil {
+	if offer.Rho == 0 && offer.From == nil && offer.Daily == 0 {
 		return nil
 	}
 	return offer
@@ -51,40 +54,67 @@ func readableDays(dataset *catalog.Dataset, plan *query.Plan) func(day.Day) bool
 	}
 }
 
-// planWithin returns a request's plan if it costs no more than a claim that fits, both in all and on the base. Otherwise it returns nil.
+// planWithin returns a request's plan if it costs no more than a claim that fits, in all, on the base and on the days around. Otherwise it returns nil.
 func (s *Service) planWithin(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest, fits budget.Claim) *query.Plan {
 	plan, err := s.planOn(ctx, dataset, request)
-	if err != nil || plan.Cost > fits.Cost || plan.Cost-plan.Sliced().Cost > fits.Cost-fits.Sliced.Cost {
+	if err != nil || isDearer(plan, fits) || plan.Cost-plan.Sliced().Cost > fits.Cost-fits.Sliced.Cost || plan.Wide.Cost > fits.Wide.Cost {
 		return nil
 	}
 	return plan
 }
 
-// offerLessAccuracy puts an offer's Rho in the unit of the request too. It withdraws a Rho that the query cannot run for.
-func (s *Service) offerLessAccuracy(ctx context.Context, dataset *catalog.Dataset, offer *apitypes.Offer, claim budget.Claim, request apitypes.JobRequest) {
-	fits := claim.Cheaper(offer.Rho)
-	inRho := request
-	inRho.Rho, inRho.Epsilon, inRho.Error, inRho.MinGroupSize = json.Number(offer.Rho.String()), "", "", 0
-	if s.planWithin(ctx, dataset, inRho, fits) == nil {
-		offer.Rho = 0
-		return
+func isDearer(plan *query.Plan, fits budget.Claim) bool {
+	return plan.Cost > fits.Cost || fits.IsWide() && plan.Wide.Cost > fits.Wide.Cost
+}
+
+// dailyOffer returns the cost at which a request with a wide charge would run now at the daily price, or else 0.
+func (s *Service) dailyOffer(ctx context.Context, user *catalog.User, dataset uint32, request apitypes.JobRequest) privacy.Rho {
+	ctx, cancel := context.WithTimeout(ctx, account.OfferTimeout)
+	defer cancel()
+	request.Daily = true
+	daily, err := s.prepareOn(ctx, dataset, request)
+	if err != nil {
+		return 0
 	}
-	// convert tries amounts in a field of the request.
-	convert := func(field *json.Number, direction int) json.Number {
+	if prospect, err := s.Ledger.Check(ctx, user, daily.dataset, daily.request(user, "")); err != nil || prospect.Verdict != nil {
+		return 0
+	}
+	return daily.Cost
+}
+
+// offerLessAccuracy puts an offer's Rho in the unit of the request too. It withdraws a Rho that the query cannot run for.
+func (s *Service) offerLessAccuracy(
+	ctx context.Context, dataset *catalog.Dataset, offer *apitypes.Offer, claim budget.Claim, request apitypes.JobRequest, dailyCost privacy.Rho,
+) {
+	fits := claim.Cheaper(offer.Rho)
+	timesTooDear := float64(claim.Cost) / float64(fits.Cost)
+	// convert tries amounts in a field of a request.
+	convert := func(request *apitypes.JobRequest, field *json.Number, direction int, timesTooDear float64) json.Number {
 		if *field == "" {
 			return ""
 		}
-		*field = nearestAffordable(*field, direction, float64(claim.Cost)/float64(fits.Cost), func(amount json.Number) bool {
+		*field = nearestAffordable(*field, direction, timesTooDear, func(amount json.Number) bool {
 			*field = amount
-			plan, err := s.planOn(ctx, dataset, request)
-			return err == nil && plan.Cost > fits.Cost
+			plan, err := s.planOn(ctx, dataset, *request)
+			return err == nil && isDearer(plan, fits)
 		})
-		if s.planWithin(ctx, dataset, request, fits) == nil {
+		if s.planWithin(ctx, dataset, *request, fits) == nil {
 			return ""
 		}
 		return *field
 	}
-	offer.Error, offer.Epsilon = convert(&request.Error, largerIsCheaper), convert(&request.Epsilon, smallerIsCheaper)
+	inRho := request
+	inRho.Rho, inRho.Epsilon, inRho.Error, inRho.MinGroupSize = json.Number(offer.Rho.String()), "", "", 0
+	if claim.IsWide() { // the ledger has offered a charge, and a rho buys the noise of a daily price
+		inRho.Rho = json.Number(dailyCost.String())
+		offer.Rho, _ = privacy.ParseRho(string(convert(&inRho, &inRho.Rho, smallerIsCheaper, timesTooDear*timesTooDear)))
+	}
+	if s.planWithin(ctx, dataset, inRho, fits) == nil {
+		offer.Rho = 0
+		return
+	}
+	offer.Error = convert(&request, &request.Error, largerIsCheaper, timesTooDear)
+	offer.Epsilon = convert(&request, &request.Epsilon, smallerIsCheaper, timesTooDear)
 }
 
 // offerIfIdle makes an offer, unless reading every shard for it would have to wait.

@@ -166,7 +166,7 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}
 		}
 		if stored.Obstacle.Outdated {
-			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade, after which its query is refused or has another price, " +
+			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade of the nodes or its dataset, after which its query is refused or has another price, " +
 				"or its days were loaded again after a column that it reads had gained values, or no node has the memory for it any more. Nothing was charged. Send it again with a new ID."}
 		}
 		if stored.Revoked {

@@ -14,6 +14,7 @@ import (
 	"ration/internal/query"
 	"ration/internal/query/expr"
 	"ration/internal/query/free"
+	"ration/internal/schema"
 	"ration/internal/store/scanning"
 )
 
@@ -35,9 +36,17 @@ func (w worker) Staleness(sampler, id uint32, revision, dataVersion uint64) ledg
 	if dataset := view.DatasetByID(id); view.Version >= dataVersion && dataset != nil {
 		planned := dataset.SchemaAt(revision)
 		stale.FewerValues = dataset.Revision > revision && planned != nil && query.HasMoreValues(planned, dataset.Schema)
+		stale.NoReserve = dataset.Revision > revision && planned != nil && lacksReserve(planned, dataset.Schema)
 	}
 	return stale
 }
+
+// lacksReserve reports whether a job of one revision leaves no room for the shapes of a later one.
+func lacksReserve(planned, later *schema.Dataset) bool {
+	return later.Tables[0].ReservesShapes && !planned.Tables[0].ReservesShapes
+}
+
+var errNoReserve = errors.New("the job's noise leaves no room for the shapes that its dataset has gained")
 
 var errMissesRows = errors.New("the job's days may have values that its schema lacks")
 
@@ -67,6 +76,9 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if dataset == nil || view.Version < dataVersion {
 		return nil // this node is behind, so the job gets no fingerprint, and waits
 	}
+	if lacksReserve(dataset.Schema, view.DatasetByID(job.Dataset).Schema) {
+		return errNoReserve
+	}
 	request, priced, err := chargeOf(job)
 	if err != nil {
 		return err
@@ -75,7 +87,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if err != nil {
 		return err
 	}
-	statement = statement.Under(newestSampler(view)).Within(limitsOf(request))
+	statement = asNewJob(statement, view.DatasetByID(job.Dataset), request).Under(newestSampler(view))
 	sampler, plan, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
 	if err != nil {
 		return err
@@ -112,7 +124,7 @@ func (r resolved) asksTheSameOf(later *catalog.Dataset) *resolved {
 	if err != nil || later.Revision == r.dataset.Revision {
 		return nil
 	}
-	plan := r.SameUnder(statement.Within(limitsOf(r.asked)), r.dataset.Schema, later.Schema, askOf(r.asked))
+	plan := r.SameUnder(asNewJob(statement, later, r.asked), r.dataset.Schema, later.Schema, askOf(r.asked))
 	if plan == nil {
 		return nil
 	}

@@ -18,12 +18,13 @@ const (
 	keptPlans, mostKeptPlanBytes = 1024, 32 << 10
 )
 
-// planKey is all that a plan follows from.
+// planKey is all that a plan follows from, but for the days of its dataset's slabs.
 type planKey struct {
 	sql    string
 	days   day.Range // as they were sent
 	ask    privacy.Ask
 	limits query.Limits
+	daily  bool
 	// release is that of the oldest node.
 	release catalog.Release
 	// meanings decides the schema, unless that is given.
@@ -32,7 +33,7 @@ type planKey struct {
 }
 
 func keyOfPlan(view *catalog.View, request apitypes.JobRequest) planKey {
-	return planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Release, view.Meanings(), nil}
+	return planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), request.Daily, view.Release, view.Meanings(), nil}
 }
 
 type keptPlan struct {
@@ -41,6 +42,7 @@ type keptPlan struct {
 	days    day.Range // with both ends
 	dataset uint32
 	schema  *schema.Dataset
+	slabs   day.Range // see daysOfSlabs
 }
 
 // plans keeps recent plans, since dashboards repeat their questions. A key has one slot, and
@@ -62,7 +64,7 @@ func (p *plans) find(view *catalog.View, key planKey) *resolved {
 		return nil
 	}
 	dataset := view.DatasetByID(kept.dataset)
-	if dataset == nil || dataset.Schema != kept.schema || !sharesPlans(dataset) {
+	if dataset == nil || dataset.Schema != kept.schema || daysOfSlabs(dataset) != kept.slabs || !sharesPlans(dataset) {
 		return nil
 	}
 	return &resolved{kept.plan, apitypes.JobRequest{From: kept.days.First, To: kept.days.Last}, dataset}
@@ -76,7 +78,7 @@ func (r resolved) as(request apitypes.JobRequest) resolved {
 
 func (p *plans) keep(key planKey, r resolved) {
 	if r.Work.PlanBytes <= mostKeptPlanBytes && sharesPlans(r.dataset) {
-		p.slot(key).Store(&keptPlan{key, r.Plan, r.asked.Days(), r.dataset.ID, r.dataset.Schema})
+		p.slot(key).Store(&keptPlan{key, r.Plan, r.asked.Days(), r.dataset.ID, r.dataset.Schema, daysOfSlabs(r.dataset)})
 	}
 }
 

@@ -161,7 +161,7 @@ func refusal(err error) error {
 }
 
 func (p prepared) claim(user *catalog.User) budget.Claim {
-	return budget.Claim{Analyst: budget.Analyst(user.ID), Days: p.Days, Cost: p.Cost, Sliced: p.Sliced()}
+	return claimOf(p.Plan, budget.Analyst(user.ID))
 }
 
 // giantCells returns a job's client.Request.Cells.
@@ -211,7 +211,8 @@ func (s *Service) replan(ctx context.Context, draw *client.Draw) (plan *query.Pl
 // chargeOf returns a stored job's request, and what a charge pins of its plan.
 func chargeOf(job *client.Request) (request apitypes.JobRequest, charge query.Charge, err error) {
 	charge = query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Cost: job.Claim.Cost, Slice: job.Claim.Sliced.Slice}
-	err = errors.Join(json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &charge.Noises))
+	charge.Terms, err = termsIn(job.Plan)
+	err = errors.Join(err, json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &charge.Noises))
 	return request, charge, err
 }
 
@@ -263,6 +264,9 @@ func identityOf(request apitypes.JobRequest) []byte {
 		if number != 0 {
 			text = append(canonical.AppendFloat(append(text, name...), float64(number)), ',')
 		}
+	}
+	if request.Daily {
+		text = append(text, `"daily":true,`...)
 	}
 	cost(`"epsilon":`, request.Epsilon)
 	cost(`"error":`, request.Error)

@@ -25,6 +25,9 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
+	if p.Wide.Cost > 0 {
+		quote.DailyCost = p.DailyCost
+	}
 	match, err := s.quoteShared(ctx, &quote, p, user, request)
 	if err != nil {
 		return quote, err

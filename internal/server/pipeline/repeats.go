@@ -31,8 +31,11 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 	}
 	exact = make([]*scan.Partial, len(plan.Parts()))
 	for i, part := range plan.Parts() {
-		if part.Program != nil {
-			program := *part.Program
+		planned, err := part.ProgramToRun()
+		if err != nil {
+			return nil, err
+		} else if planned != nil {
+			program := *planned
 			program.Scan = numbered(program.Scan, number)
 			exact[i], err = s.Rows.Run(t.ctx, dataset, &program)
 		} else {

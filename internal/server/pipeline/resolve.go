@@ -86,7 +86,7 @@ func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request 
 }
 
 func planStatement(view *catalog.View, statement *query.Statement, dataset *catalog.Dataset, request apitypes.JobRequest) (*query.Plan, error) {
-	if statement = statement.Within(limitsOf(request)); !client.ShowsCounters(dataset) {
+	if statement = asNewJob(statement, view.DatasetByID(dataset.ID), request); !client.ShowsCounters(dataset) {
 		statement = statement.Unsliced() // the ledger would charge the base anyway
 	}
 	plan, err := query.Prepare(statement.Under(newestSampler(view)), dataset.Schema, request.Days(), askOf(request))

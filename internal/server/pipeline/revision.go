@@ -10,18 +10,8 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
-	"ration/internal/query"
 	"ration/internal/query/expr"
 )
-
-// nameOf returns what a job stores of its plan: the plan's hash, and then the schema's revision unless that is 0.
-func nameOf(plan *query.Plan, dataset *catalog.Dataset) []byte {
-	hash := plan.Hash()
-	if dataset.Revision == 0 {
-		return hash[:]
-	}
-	return binary.AppendUvarint(hash[:], dataset.Revision)
-}
 
 // datasetAsPlanned returns a stored job's dataset, under the schema that the job was planned under. Up to
 // release 0.4.0, a job that ended uncharged forgot that, so it is taken to be the newest at the job's end.

@@ -2,7 +2,7 @@
 
 from ration.client import Client, new_id
 from ration.errors import NotAnsweredError, RationError, RefusedError, UnavailableError
-from ration.replies import Job, Offer, Price, Quote, Reason, Slice
+from ration.replies import Job, Offer, Price, Quote, Reason, Slice, WideCharge
 
 __all__ = [
     "Client",
@@ -16,5 +16,6 @@ __all__ = [
     "RefusedError",
     "Slice",
     "UnavailableError",
+    "WideCharge",
     "new_id",
 ]

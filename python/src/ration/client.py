@@ -51,6 +51,8 @@ class Terms(TypedDict, total=False):
     """Counts a patient's matching rows on at most so many days, the earliest."""
     max_groups: int
     """Counts a patient in at most so many groups, the first that they reach."""
+    daily: bool
+    """Pays the daily price on the days that are read, and no wide charge on those around them."""
     patience: float | timedelta
     """How long the job may wait for budget, in seconds. Default: a day."""
     reuse: bool
@@ -297,7 +299,9 @@ def _encode(sql: str, terms: Terms) -> bytes:
                 fields[name] = str(operator.index(value))
             case "patience":
                 fields[name] = json.dumps(value.total_seconds() if isinstance(value, timedelta) else value)
-            case "reuse":
+            case "daily" if not value:
+                pass
+            case "reuse" | "daily":
                 fields[name] = json.dumps(bool(value))
             case _:
                 raise TypeError(f"unknown argument {name!r}: choose from {', '.join(Terms.__annotations__)}")

@@ -63,16 +63,19 @@ class Offer:
     epsilon: Decimal | None = None
     free: dict[str, Decimal] | None = None
     """The accuracy at which shared tables answer the job free, such as {"error": 130}."""
+    daily: Decimal | None = None
+    """For a job with a wide charge: its cost with daily=True, if it would then run now."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Offer | None:
         if (offer := reply.get("offer")) is None:
             return None
-        rho, error, epsilon = (
-            Decimal(offer[unit]) if unit in offer else None for unit in ["rho", "error", "epsilon"]
+        rho, error, epsilon, daily = (
+            Decimal(offer[unit]) if unit in offer else None for unit in ["rho", "error", "epsilon", "daily"]
         )
         free = {unit: Decimal(amount) for unit, amount in offer.get("free", {}).items() if unit != "errors"}
-        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")), error, epsilon, free or None)
+        start, end = _date(offer.get("from")), _date(offer.get("to"))
+        return Offer(rho, start, end, error, epsilon, free or None, daily)
 
 
 @dataclass(frozen=True)
@@ -82,6 +85,21 @@ class Slice:
     column: str
     values: str
     cost: Decimal
+
+
+@dataclass(frozen=True)
+class WideCharge:
+    """The part of a job's cost that every day from start to end pays, whether or not the job reads it."""
+
+    start: date
+    end: date
+    cost: Decimal
+
+    @staticmethod
+    def of(wide: dict[str, Any]) -> WideCharge:
+        return WideCharge(
+            date.fromisoformat(wide["from"]), date.fromisoformat(wide["to"]), Decimal(wide["cost"])
+        )
 
 
 @dataclass(frozen=True)
@@ -95,6 +113,8 @@ class Price:
     part_of_share: float
     slice: Slice | None
     """None if the whole cost is charged on all rows."""
+    wide: WideCharge | None = None
+    """None if only the days that are read pay."""
 
     @staticmethod
     def of(price: dict[str, Any]) -> Price:
@@ -106,6 +126,7 @@ class Price:
             part_of_cap=float(price["part_of_cap"]),
             part_of_share=float(price["part_of_share"]),
             slice=Slice(sliced["column"], sliced["values"], Decimal(sliced["cost"])) if sliced else None,
+            wide=WideCharge.of(price["wide"]) if "wide" in price else None,
         )
 
 

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"errors"
+	"time"
+
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/engine"
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// Where a dataset has lanes, they run each scan that follows patients: a program, or a plain scan that counts patients.
+
+// Lanes compile a new job's program for every class of slab that a dataset can have, and return the gates of the dearest circuit.
+// They know no shape, so no refusal tells of one. The error is cohort.ErrTooLarge, or one of pause.
+type Lanes func(tables []*schema.Schema, program *cohort.Program, pause func() error) (gates int64, err error)
+
+// stepsPerOperator is the planning that the compiling of one operator for one class counts as.
+const stepsPerOperator = 500
+
+// ProgramToRun returns the program that computes the plan's Scan, or nil if that is scanned as it is.
+func (p *Plan) ProgramToRun() (*cohort.Program, error) {
+	if p.Program != nil || !p.Scan.InLanes() {
+		return p.Program, nil
+	}
+	return engine.ProgramOf(p.table, p.Scan)
+}
+
+// compileFor refuses a priced plan that is too large for lanes, if it is to run there.
+func (p *Plan) compileFor(lanes Lanes, dataset *schema.Dataset, pauser *pauser) {
+	if !p.Scan.InLanes() {
+		return
+	}
+	program, err := p.ProgramToRun()
+	syntax.Abandon(err)
+	p.gates, err = lanes(dataset.Tables, program, func() error { return pauser.pause(stepsPerOperator) })
+	if errors.Is(err, cohort.ErrTooLarge) {
+		err = notInLanes{Error{Code: syntax.TooComplex, Message: err.Error()}}
+	} else if err == nil && p.Scan.JitterFor(p.gates) > privacy.MostJitter {
+		err = notInLanes{Error{Code: syntax.CostTooLow, Message: "at so low a cost, hiding this query's running time would take too long: offer more, or ask for a smaller error"}}
+	}
+	syntax.Abandon(err)
+	p.Work.ScanTime = time.Duration(p.gates) * privacy.GateTime
+}
+
+// notInLanes says why lanes refuse a plan.
+type notInLanes struct{ refusal Error }
+
+func (e notInLanes) Error() string { return e.refusal.Message }
+
+// fallBack plans a statement for the other executor, with its delay and its price. If that refuses it too, the reason is that of lanes.
+func (e notInLanes) fallBack(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	plan, err := prepareScan(statement.On(nil), dataset, asked, ask)
+	if _, isRefused := errors.AsType[*Error](err); isRefused {
+		return nil, &e.refusal
+	}
+	return plan, err
+}

@@ -1,0 +1,88 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+// The daily price has each day pay for all that a patient with only that day could lose. But a count of patients
+// loses a patient only once, however many days they have. So such a job may pay a wide charge: a small part of that one
+// loss, on every day within a year of those that it reads. docs/privacy.md has the proof, under "The wide charge".
+
+// A WideCharge is what pays for a plan's noises in place of their daily price.
+type WideCharge struct {
+	Days day.Range
+	Cost privacy.Rho // on each
+}
+
+const (
+	// A job goes wide if it then takes less than this part of the budget that it would take at the daily price.
+	// The gain must be large, since it takes budget from days that it does not read.
+	wideWeight = 1.0 / 4
+	// Few analysts spread their jobs evenly over more than 32 slices, so a narrower one saves no more.
+	leastBreadth = 1.0 / 32
+)
+
+// sliceWeight is wideWeight for a job that could have a slice.
+func sliceWeight(dearer, breadth float64) float64 {
+	return min(wideWeight, dearer*max(breadth, leastBreadth))
+}
+
+// wholePatientLoss returns the most that a patient with all their days can lose to the noises of one unsliced scan.
+func (p *Plan) wholePatientLoss() privacy.Rho {
+	var loss float64
+	for i := range p.Noises {
+		loss += math.Ceil(max(1, p.wholeDays[i]) * float64(privacy.Price(p.table.Cap, p.Noises[i:i+1])))
+	}
+	return privacy.Rho(min(loss, math.MaxInt64/2))
+}
+
+// wideCost returns what one unsliced scan adds to a wide charge.
+func (p *Plan) wideCost() privacy.Rho {
+	return p.forTime.ChargeFor(p.wholePatientLoss().Float64() / float64(p.table.Unit.WideDivisor()))
+}
+
+// wideCharge returns that of a priced plan with no slice.
+func (p *Plan) wideCharge(dataset *schema.Dataset) (wide WideCharge) {
+	readsSpans := slices.ContainsFunc(p.Reads(), func(read TableDays) bool { return dataset.Tables[read.Table].HasSpans() })
+	wide.Days = schema.WideDays(p.Days, readsSpans)
+	for _, part := range p.Parts() {
+		wide.Cost = min(wide.Cost+part.wideCost(), privacy.MaxRho+1)
+	}
+	return wide
+}
+
+// wideBeats reports whether a priced plan with no slice may have a wide charge, and would then take less than a part of the budget that it takes now.
+func (p *Plan) wideBeats(dataset *schema.Dataset, weight float64) bool {
+	if dataset.Unit.PatientShare == 0 || !dataset.Unit.ProtectsPatient() {
+		return false
+	}
+	wide := p.wideCharge(dataset)
+	fits := wide.Cost <= dataset.DayCap()/100*privacy.Rho(dataset.Unit.SharePercent())
+	return fits && float64(wide.Cost)*float64(wide.Days.Len()) < weight*float64(p.Cost-p.TimeCost)*float64(p.Days.Len())
+}
+
+// widen gives a priced plan a wide charge, if that is worth it. The noises stay. Time stays on the days
+// that are read, and gets its usual part of the lower charge, so the jitter grows.
+func (p *Plan) widen(dataset *schema.Dataset) {
+	forTime := func(part *Plan) privacy.Rho { return part.forTime.Beside(part.wideCost()) }
+	isTooSlow := func(part *Plan) bool {
+		cheaper := *part.Scan
+		cheaper.Jitter = part.forTime.JitterOf(forTime(part))
+		return cheaper.InLanes() && cheaper.JitterFor(part.gates) > privacy.MostJitter
+	}
+	if p.Slice != "" || !p.wideBeats(dataset, wideWeight) || slices.ContainsFunc(p.Parts(), isTooSlow) {
+		return
+	}
+	var timeCost privacy.Rho
+	for _, part := range p.Parts() {
+		part.wholeLoss, part.TimeCost = part.wholePatientLoss(), forTime(part)
+		part.Scan.Jitter, timeCost = part.forTime.JitterOf(part.TimeCost), timeCost+part.TimeCost
+	}
+	p.Wide = p.wideCharge(dataset)
+	p.Cost, p.TimeCost = p.Wide.Cost+timeCost, timeCost
+}
