@@ -136,7 +136,6 @@ func (p TimePrice) Beside(forNoise Rho) Rho {
 	return max(p.Part(forNoise+forNoise/max(1, p.parts-1)+1), min(forNoise/(ampleParts-1)+1, p.ample))
 }
 
-
 // Jitter returns the jitter that a cost's Part pays for.
 func (p TimePrice) Jitter(cost Rho) time.Duration { return p.JitterOf(p.Part(cost)) }
 
