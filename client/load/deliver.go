@@ -44,22 +44,40 @@ func (l *loader) deliver(ctx context.Context, coded apitypes.LoadTicket) (report
 		}
 		l.abandon(ctx, l.resumes)
 	}
-	request := l.request()
-	request.Revision = &coded.Revision
 	for range mostAttempts {
 		var ticket apitypes.LoadTicket
-		if ticket, err = l.cluster.BeginLoad(ctx, l.dataset, request); err != nil {
+		if ticket, err = l.beginAgain(ctx, coded); err != nil {
 			return nil, l.failed(ctx, err)
 		}
-		if !bytes.Equal(ticket.HashKey, coded.HashKey) {
-			return nil, l.failed(ctx, errors.New("the dataset was deleted meanwhile and another has its name, or the source was given other IDs; run the load again if that is as it should be"))
-		}
-		report, err = l.attempt(ctx, ticket)
-		if !apitypes.HasCode(err, apitypes.CodeLoadConflict) && !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
+		if report, err = l.attempt(ctx, ticket); !mayPassAgain(err) {
 			break
 		}
 	}
 	return report, err
+}
+
+// beginAgain returns a new ticket for the rows that were coded under an earlier one.
+func (l *loader) beginAgain(ctx context.Context, coded apitypes.LoadTicket) (apitypes.LoadTicket, error) {
+	request := l.request()
+	request.Revision = &coded.Revision
+	ticket, err := l.cluster.BeginLoad(ctx, l.dataset, request)
+	if err == nil && !bytes.Equal(ticket.HashKey, coded.HashKey) {
+		err = errors.New("the dataset was deleted meanwhile and another has its name, or the source was given other IDs; run the load again if that is as it should be")
+	}
+	return ticket, err
+}
+
+// mayPassAgain reports whether a load that has failed is worth another ticket.
+func mayPassAgain(err error) bool {
+	return apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadIncomplete)
+}
+
+// send uploads the rows, and adds their parts to a commit's request.
+func (l *loader) send(ctx context.Context, id string, request *apitypes.CommitRequest) (err error) {
+	if request.Parts, err = l.uploadParts(ctx, id); err != nil {
+		return err
+	}
+	return l.checkFiles((*ingest.Days).CheckCrowding)
 }
 
 // attempt uploads the rows under one ticket, and commits or tries them.
@@ -71,9 +89,7 @@ func (l *loader) attempt(ctx context.Context, ticket apitypes.LoadTicket) (*Repo
 	if l.options.DryRun && !ticket.SeesCounts {
 		return l.describe(ctx, ticket, nil)
 	}
-	if request.Parts, err = l.uploadParts(ctx, ticket.ID); err == nil {
-		err = l.checkFiles((*ingest.Days).CheckCrowding)
-	}
+	err = l.send(ctx, ticket.ID, &request)
 	if apitypes.HasCode(err, apitypes.CodeLoadPublished) && !l.options.DryRun { // by another resume of the same try
 		return l.finish(ctx, ticket, request)
 	}
@@ -108,10 +124,11 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	if err == nil {
 		err = cmp.Or(l.checkEmptyDays(ticket), l.checkOtherDays(), l.checkUnreadOrders())
 	}
-	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 {
+	// A folder must load again as it did at first, empty columns included. The cluster still stops a load that would blank stored values.
+	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 && l.folder == nil {
 		err = l.checkFiles((*ingest.Days).CheckReplacing)
 	}
-	if err == nil && o.DryRun && !o.Delete {
+	if err == nil && o.DryRun && !o.Delete && l.folder == nil {
 		err = l.rows.TryLimits(ctx)
 	}
 	return request, err

@@ -199,35 +199,15 @@ type Report struct {
 // it is appended with KeepRepeats. After an *UnknownOutcome, use Options.Resume.
 // A dry run that fails with *ExcessLoss returns its report too.
 func File(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*Report, error) {
-	if options.Progress == nil {
-		options.Progress = func(Stage, int64, int64) {}
-	}
-	if options.Undated {
-		options.From, options.To = day.Undated, day.Undated
-	}
-	days := day.Range{First: options.From, Last: options.To}
-	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}
-	ticket, err := cluster.BeginLoad(ctx, dataset, l.request())
-	if request := l.request(); apitypes.HasCode(err, apitypes.CodeDayLost) && options.AllowFewer {
-		request.GivesUpLostDays = true
-		ticket, err = cluster.BeginLoad(ctx, dataset, request)
-	}
+	l := newLoader(cluster, dataset, path, options)
+	ticket, err := l.begin(ctx)
 	if err != nil {
 		return nil, l.withEarlierOutcome(ctx, err)
 	}
-	reading, err := options.reading(ticket)
-	if err != nil {
+	if err := l.readFiles(ctx, ticket); err != nil {
 		return nil, err
 	}
-	l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, path, reading)
-	if err != nil {
-		return nil, l.failed(ctx, err)
-	}
 	defer l.closeFiles()
-	if err := l.readFurtherFiles(ctx, ticket); err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	l.hashKey = ticket.HashKey
 	if options.Resume != "" && !options.DryRun {
 		if l.resumes, err = l.earlierTry(); err != nil {
 			return nil, err
@@ -245,6 +225,43 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		return nil, err
 	}
 	return report, err
+}
+
+func newLoader(cluster *client.Client, dataset, path string, options Options) *loader {
+	if options.Progress == nil {
+		options.Progress = func(Stage, int64, int64) {}
+	}
+	if options.Undated {
+		options.From, options.To = day.Undated, day.Undated
+	}
+	return &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: day.Range{First: options.From, Last: options.To}}
+}
+
+// begin returns the ticket under which the rows are coded.
+func (l *loader) begin(ctx context.Context) (apitypes.LoadTicket, error) {
+	ticket, err := l.cluster.BeginLoad(ctx, l.dataset, l.request())
+	if request := l.request(); apitypes.HasCode(err, apitypes.CodeDayLost) && l.options.AllowFewer {
+		request.GivesUpLostDays = true
+		return l.cluster.BeginLoad(ctx, l.dataset, request)
+	}
+	return ticket, err
+}
+
+// readFiles codes the rows. Unless it fails, the caller calls closeFiles.
+func (l *loader) readFiles(ctx context.Context, ticket apitypes.LoadTicket) error {
+	reading, err := l.options.reading(ticket)
+	if err != nil {
+		return err
+	}
+	if l.rows, err = ingest.Read(ctx, ticket.Schema, ticket.HashKey, l.path, reading); err != nil {
+		return l.failed(ctx, err)
+	}
+	if err := l.readFurtherFiles(ctx, ticket); err != nil {
+		l.closeFiles()
+		return l.failed(ctx, err)
+	}
+	l.hashKey = ticket.HashKey
+	return nil
 }
 
 // canReadAgain is false for a pipe.
@@ -277,6 +294,9 @@ func (l *loader) failed(ctx context.Context, err error) error {
 	if l.options.Resume != "" { // the earlier try, or an earlier resume of it, may yet be committed
 		return &UnknownOutcome{ID: l.options.Resume, Cause: err}
 	}
+	if l.folder != nil { // which knows what became of the other tables
+		return err
+	}
 	return fmt.Errorf("nothing was loaded: %w", err)
 }
 
@@ -292,6 +312,8 @@ type loader struct {
 	withIDsOf []string // see apitypes.CommitRequest
 	hashKey   []byte   // which no other dataset has
 	resumes   string   // the ID of the ticket in Options.Resume
+
+	folder *folderLoad // if the file is one of a folder's tables
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

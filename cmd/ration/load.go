@@ -38,12 +38,17 @@ for --allow-fewer. With --source, it replaces only that source's rows. Spent
 budget stays spent. All of the days change at once, or none does. A table of
 patients has no days, so its load takes neither --from nor --to.
 
+For a dataset of several tables, give --table, or else a folder in which each
+table is the file or the subfolder of its name. All are checked before any is
+loaded, and the same command finishes a load that was cut off.
+
 A load that would misread the file or lose much of it stops, and names the flag
 or the setting that it needs. Otherwise a number out of bounds is clamped and an
 unreadable value becomes NULL. The report of these stays on this machine.`,
 		Example: `  ration load visits visits.csv --from 2026-12-01 --to 2026-12-31
   ration load visits late.csv.gz --from 2026-12-01 --to 2026-12-31 --append
   ration load health labs.parquet --table labs --source north --from 2026-12-31 --to 2026-12-31
+  ration load health export/ --from 2017-01-01 --to 2026-12-31
   ration load health patients.csv --table patients
   ration load encounters encounters.csv --patients patients.csv --from 2023-01-01 --to 2023-12-31`,
 		Args: cobra.ExactArgs(2),
@@ -119,6 +124,15 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		options.From, options.To, options.Undated = from.day, to.day, !flags.Changed("from")
 		progress := stagedProgress{command: command}
 		options.Progress = progress.show
+		if isFolder, err := load.IsFolderOfTables(command.Context(), cluster, args[0], args[1], options); err != nil {
+			return err
+		} else if isFolder {
+			report, err := load.Folder(command.Context(), cluster, args[0], args[1], options)
+			if progress.clear(); report == nil {
+				return err
+			}
+			return cmp.Or(printResult(command, report, func(w io.Writer) { printFolderReport(w, report, options) }), err)
+		}
 		report, err := load.File(command.Context(), cluster, args[0], args[1], options)
 		progress.clear()
 		if report == nil {

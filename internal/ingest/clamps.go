@@ -47,9 +47,10 @@ func (c *coder) noteClampedText(row int, f *field, problem Problem, text []byte,
 }
 
 // noteClamped notes a value that is out of bounds. A code for no value, such as 9999, was never part of a true sum.
+// A literal column has such codes too, and nothing tells them from real values.
 func (c *coder) noteClamped(row int, column *schema.Column, problem Problem, value int64) {
 	cut := math.Abs(float64(value) - float64(min(max(value, column.Min), column.Max)))
-	if problem == MissingCode {
+	if problem == MissingCode || column.Literal {
 		cut = 0
 	}
 	c.clamped = append(c.clamped, clampedValue{row, column, cut})

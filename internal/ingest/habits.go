@@ -65,6 +65,7 @@ func checkHabits(coders []*coder) error {
 }
 
 func (h *habits) check(p *plan, l *layout) error {
+	h.trustLiteralPoints(l)
 	all := numberReader{mark: l.decimalMark}
 	for field := range h.numbers {
 		all.merge(&h.numbers[field])
@@ -91,6 +92,18 @@ func (h *habits) check(p *plan, l *layout) error {
 		}
 	}
 	return nil
+}
+
+// trustLiteralPoints ends the doubt about 1.234 in a literal column, unless some number of the file has a comma.
+func (h *habits) trustLiteralPoints(l *layout) {
+	if l.decimalMark == ',' || slices.ContainsFunc(h.numbers, func(r numberReader) bool { return r.sawComma || r.commaInDoubt }) {
+		return
+	}
+	for i, f := range l.fields {
+		if f.column != nil && f.column.Literal {
+			h.numbers[i].doubtful = doubt{}
+		}
+	}
 }
 
 func (r *numberReader) check(l *layout) error {

@@ -12,6 +12,7 @@ type dateVocabulary struct {
 	namedDates   map[string]uint32 // the column's missing and map
 	missingDates []day.Day         // those of missing that are dates, which match in any spelling
 	otherDate    *uint32           // for every unreadable text
+	isLiteral    bool              // 1900-01-01 and 9999-12-31 are dates like any other
 }
 
 // nameDates fills in the dateVocabulary of a field that has its parsers.
@@ -23,7 +24,7 @@ func (f *field) nameDates(column *schema.Column) {
 		}
 		return noDate
 	}
-	f.namedDates, f.missingDates = map[string]uint32{}, column.MissingDates()
+	f.namedDates, f.missingDates, f.isLiteral = map[string]uint32{}, column.MissingDates(), column.Literal
 	for _, text := range column.Missing {
 		f.namedDates[text] = noDate
 		if reading, err := f.readDate([]byte(text)); err == nil {

@@ -19,6 +19,8 @@ type numberReader struct {
 	doubtful           doubt // the first such value
 	commaInDoubt       bool  // in any of them
 
+	isRounded bool // the last number of a literal column had more places than that keeps
+
 	buffer []byte
 }
 
@@ -124,7 +126,12 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 	}
 	wholeDigits := len(r.buffer)
 	r.buffer = append(r.buffer, fraction...)
-	if value = round(r.buffer, wholeDigits+exponent+f.column.Places); negative {
+	if kept := wholeDigits + exponent + f.column.Places; f.column.Literal {
+		value, r.isRounded = roundToOdd(r.buffer, kept)
+	} else {
+		value = round(r.buffer, kept)
+	}
+	if negative {
 		value = -value
 	}
 	return value, true
@@ -202,6 +209,23 @@ func round(digits []byte, count int) (value int64) {
 		value++
 	}
 	return value
+}
+
+// roundToOdd is round for a literal column. A number between two whole ones becomes the odd one, so it stays on its side of
+// every even number, and so of every threshold that has fewer places than the column. Digits after the fifteenth are only
+// rounded off, since 5.0999999999999996 is how some programs write 5.1.
+func roundToOdd(digits []byte, count int) (value int64, isRounded bool) {
+	const floatDigits = 15
+	sure := min(len(digits), len(digits)-len(bytes.TrimLeft(digits, "0"))+floatDigits)
+	cut := min(max(count, 0), sure)
+	value = round(digits[:cut], count)
+	switch rest, carries := digits[cut:sure], sure < len(digits) && digits[sure] >= '5'; {
+	case !carries && len(bytes.Trim(rest, "0")) == 0:
+		return value, false
+	case carries && count >= 0 && len(bytes.Trim(rest, "9")) == 0:
+		return value + 1, false
+	}
+	return value | 1, true
 }
 
 // cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that

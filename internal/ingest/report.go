@@ -69,6 +69,7 @@ const (
 	OverSpans
 	OverRows
 	OthersPatient
+	Rounded
 	problemCount
 )
 
@@ -81,6 +82,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	AboveMax:       {"above_max", "above max: clamped"},
 	NoDay:          {"no_day", "no readable date: dropped"},
 	NoPatient:      {"no_patient", "no patient ID: dropped"},
+	Rounded:        {"rounded", "more places than the column has: rounded to an odd last digit"},
 	Other:          {"other", "not a declared value: stored as the schema's other"},
 	OtherDate:      {"other_date", "unreadable, and perhaps a date in another format: stored as the schema's other"},
 	MissingCode:    {"missing_code", "out of bounds, and perhaps a code for no value: clamped"},

@@ -172,6 +172,7 @@ func boolean(text []byte) (uint32, Problem) {
 }
 
 func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem) {
+	r.isRounded = false
 	value, ok := r.read(text, f, line)
 	if !ok {
 		value, ok = r.read(plainText(text), f, line)
@@ -188,8 +189,10 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 		}
 	}
 	code, problem := clamp(f.column, value)
-	if problem == 0 {
-		return code, 0
+	if problem == 0 && r.isRounded {
+		return code, Rounded
+	} else if problem == 0 || f.column.Literal {
+		return code, problem
 	}
 	finely := readFinely(text, r.mark, f.column)
 	if problem == BelowMin && value < 0 && f.column.Min >= 0 || isNines(finely, f.column) || isNines(sevenDigits(finely), f.column) {

@@ -68,6 +68,9 @@ type Column struct {
 	IgnoreCase bool              `json:"ignore_case,omitempty"` // of a category's values
 	// OtherIsRare says that Other is for a few patients' new codes. A load stops if many rows would go there.
 	OtherIsRare bool `json:"other_is_rare,omitempty"`
+	// Literal says that a number or a date comes from a database's own export, and must compare as it did there.
+	// A point is then a decimal mark, no value stands for a missing one, and a number between two codes gets the odd one.
+	Literal bool `json:"literal,omitempty"`
 }
 
 // Numeric reports whether c holds integers or decimals.

@@ -160,7 +160,7 @@ func (c *Column) declaresNulls() bool {
 
 // IsReadAs reports whether two revisions of a column make the same of each field of a file, apart from the codes that one lacks.
 func (c *Column) IsReadAs(other *Column) bool {
-	return c.Source == other.Source && c.Format == other.Format && c.IgnoreCase == other.IgnoreCase && reflect.DeepEqual(c.Other, other.Other) &&
+	return c.Source == other.Source && c.Format == other.Format && c.IgnoreCase == other.IgnoreCase && c.Literal == other.Literal && reflect.DeepEqual(c.Other, other.Other) &&
 		slices.Equal(c.YearsBetween, other.YearsBetween) && slices.Equal(c.DaysBetween, other.DaysBetween) && slices.Equal(c.Missing, other.Missing) && maps.Equal(c.Map, other.Map)
 }
 

@@ -93,10 +93,12 @@ func (f *File) listFolder() error {
 		return nil
 	})
 	if err == nil && len(f.members) == 0 {
-		return errors.New("the folder has no files")
+		return errNoFiles
 	}
 	return err
 }
+
+var errNoFiles = errors.New("the folder has no files")
 
 var plainTextName = regexp.MustCompile(`(?i)^(|\.([ctp]sv|txt|tab|dat))$`)
 
