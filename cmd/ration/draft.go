@@ -13,6 +13,7 @@ func init() { datasetCommands = append(datasetCommands, newDraftCommand) }
 
 func newDraftCommand() *cobra.Command {
 	var options ingest.DraftOptions
+	var isOMOP bool
 	command := &cobra.Command{
 		Use:   "draft FILE...",
 		Short: "Draft a schema for one or more files",
@@ -22,14 +23,23 @@ files about the same patients give a table each. It needs no cluster.
 The columns come from the header. The limits on a patient and the bounds of
 numbers are the smallest round ones that keep nearly all of the rows, so give
 it a year of data if you can. A schema is public, and no value or code in the
-rows is copied into it.`,
-		Example: "  ration dataset draft encounters.csv > encounters.yaml",
+rows is copied into it.
+
+With --omop, it takes one folder that has the tables of an OMOP database, of
+version 5.3 or 5.4. Save the schema in that folder, where it works as it is.`,
+		Example: `  ration dataset draft encounters.csv > encounters.yaml
+  ration dataset draft --omop cdm > cdm/schema.yaml`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			options.Unfitted = func(why error) {
 				fmt.Fprintln(command.ErrOrStderr(), "Note: the limits and bounds are not fitted to the rows:", printable(why.Error()))
 			}
-			text, err := ingest.Draft(command.Context(), args, options)
+			options.Note = func(text string) { fmt.Fprintln(command.ErrOrStderr(), "Note:", printable(text)) }
+			draft := ingest.Draft
+			if isOMOP {
+				draft = ingest.DraftOMOP
+			}
+			text, err := draft(command.Context(), args, options)
 			if err != nil {
 				return err
 			}
@@ -37,6 +47,7 @@ rows is copied into it.`,
 			return printResult(command, result, func(w io.Writer) { _, _ = w.Write(text) })
 		},
 	}
+	command.Flags().BoolVar(&isOMOP, "omop", false, "draft a whole schema for a folder of OMOP CDM tables and their vocabulary")
 	command.Flags().StringVar(&options.Encoding, "encoding", "", "`name` of the encoding of CSV, such as windows-1252")
 	command.Flags().Int64Var(&options.HeaderLine, "header-line", 0, "`number` of the line that names the columns, if that is unclear")
 	command.Flags().StringVar(&options.DateFormat, "date-format", "", "`format` of the dates, such as MM/DD/YYYY, if they need one")

@@ -27,6 +27,8 @@ type DraftOptions struct {
 	Multiline  bool
 	// Unfitted, if set, is told why the rows could not be read. The draft then has the usual limits and bounds.
 	Unfitted func(why error)
+	// Note, if set, is told what DraftOMOP leaves out or can't keep exactly. That may be about a few patients, so no schema says it.
+	Note func(text string)
 }
 
 // Draft writes a schema file to start from, with a table for each file. A schema is public, so the rows only choose among

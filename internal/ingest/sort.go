@@ -120,6 +120,11 @@ func sortAcrossDays(ctx context.Context, days day.Range, read func(day.Day) ([]u
 	if err != nil {
 		return err
 	}
+	return visitSorted(ctx, byPart, visit)
+}
+
+// visitSorted sorts each "day" of a spill, for several at once.
+func visitSorted(ctx context.Context, byPart *spill, visit func(sorted []entry) error) error {
 	return inParallel(ctx, byPart.days, func(part day.Day) error {
 		rows, numbers, err := byPart.read(part)
 		if err != nil {

@@ -61,9 +61,6 @@ var Tables = []Table{
 	events("dose_era", "dose_era_start_date", "dose_era_end_date drug_concept_id unit_concept_id dose_value"),
 }
 
-// VocabularyTables are the public ones. Only the first is required.
-var VocabularyTables = []string{"concept", "concept_ancestor", "concept_relationship"}
-
 const (
 	visits = "visit_occurrence_id visit_detail_id"
 	// transfers has the names of version 5.4, and then those of 5.3.

@@ -233,7 +233,7 @@ func (c *Column) validateMapping() error {
 	switch {
 	case c.IgnoreCase && c.Type != Category:
 		return errors.New("only a category has ignore_case")
-	case c.Literal && (!c.Bounded() || c.Derived()):
+	case c.Literal && (!c.Numeric() && c.Type != Date || c.Derived()):
 		return errors.New("only a number or a date that is read from one field has literal")
 	case c.OtherIsRare && (c.Type != Category || c.Other == nil):
 		return errors.New("only a category with other has other_is_rare")

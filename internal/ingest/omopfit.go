@@ -1,0 +1,267 @@
+package ingest
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"ration/internal/bucket"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// A load stops if the limits drop 2% of any one table's year. So each of the three limits on events may take draftLoss of each.
+
+// A yearlyStrain is what one setting would take from a table's sample.
+type yearlyStrain struct {
+	whole  strain
+	years  map[day.Day]*strain // by 1 January
+	scale  float64             // the patients whom one of the sample's stands for
+	last   *strain             // that of a year which includes within
+	within day.Range
+}
+
+func newYearlyStrain(highestHash uint64) *yearlyStrain {
+	return &yearlyStrain{years: map[day.Day]*strain{}, scale: math.MaxUint64 / float64(highestHash)}
+}
+
+// addPatient takes a patient's rows, and how many of them are kept on each day.
+func (y *yearlyStrain) addPatient(history History, kept func(position int) int) {
+	var lost, all float64
+	for i, of := range history.Days {
+		if y.last == nil || !y.within.Contains(of) {
+			y.within = day.Range{First: of.NewYear(0), Last: of.NewYear(1) - 1}
+			if y.years[y.within.First] == nil {
+				y.years[y.within.First] = new(strain)
+			}
+			y.last = y.years[y.within.First]
+		}
+		rows, dropped := float64(history.Rows[i]), float64(history.Rows[i]-kept(i))
+		y.last.lost, y.last.all, lost, all = y.last.lost+dropped, y.last.all+rows, lost+dropped, all+rows
+	}
+	y.whole.addPatient(lost, all)
+}
+
+// passes reports whether no year loses more than so many times its share. A load always allows some rows.
+func (y *yearlyStrain) passes(shares float64) bool {
+	const freeRows = 50
+	return !slices.ContainsFunc(slices.Collect(maps.Values(y.years)), func(year *strain) bool {
+		return year.lost > shares*max(draftLoss*year.all, freeRows/y.scale)
+	})
+}
+
+func (y *yearlyStrain) isBearable() bool {
+	return y.whole.patients < fewPatients || y.whole.isBearable() && y.passes(1)
+}
+
+// patients yields each sampled patient's rows.
+func (s *survey) patients() iter.Seq[[]sampledRow] {
+	return func(yield func([]sampledRow) bool) {
+		for start, end := 0, 0; start < len(s.sampled); start = end {
+			for end < len(s.sampled) && s.sampled[end].patient == s.sampled[start].patient {
+				end++
+			}
+			if !yield(s.sampled[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+// histories yields the same by day. A History is valid until the next.
+func (s *survey) histories() iter.Seq2[uint64, History] {
+	return func(yield func(uint64, History) bool) {
+		var history History
+		for rows := range s.patients() {
+			history = History{history.Days[:0], history.Rows[:0]}
+			for _, row := range rows {
+				history.add(row.start)
+			}
+			if !yield(rows[0].patient, history) {
+				return
+			}
+		}
+	}
+}
+
+// fitOMOP fills in each table's limits, and returns those on a patient's days.
+func fitOMOP(tables []*survey, note func(string)) schema.Unit {
+	var events []*survey
+	for _, s := range tables {
+		if s.Day != "" {
+			events = append(events, s)
+		} else if s.Start != "" {
+			s.limits.RowsPerYear = s.fitSpans()
+		}
+	}
+	unit, strains := fitOMOPDays(events)
+	for i, s := range events {
+		const stoppingShares = 4
+		if byRows := s.fitRows(); !byRows.passes(stoppingShares) || !strains[i].passes(stoppingShares) {
+			note(fmt.Sprintf("the limits drop much of some year of %s, since they are never widened for under %d patients. "+
+				"If the load stops there, widen them yourself, or give it --max-loss", s.Name, fewPatients))
+		}
+	}
+	return unit
+}
+
+// fitSpans returns the limit on a patient's spans in a year.
+func (s *survey) fitSpans() int {
+	var most []int // of each patient in any year, which is one in which a span starts
+	for rows := range s.patients() {
+		var open []day.Day
+		most = append(most, 0)
+		for _, row := range rows {
+			newYear := row.start.NewYear(0)
+			open = append(slices.DeleteFunc(open, func(end day.Day) bool { return end < newYear }), row.end)
+			most[len(most)-1] = max(most[len(most)-1], len(open))
+		}
+	}
+	return climb([]int{2, 4, 8, 16, 32, 64, 128, 366, schema.MaxRowsPerDay}, func(limit int) bool {
+		var total strain
+		for _, spans := range most {
+			total.addPatient(float64(max(0, spans-limit)), 0) // a patient who loses a span loses years, so only few may
+		}
+		return total.patients < fewPatients || float64(total.patients) <= draftLoss/10*float64(len(most))
+	})
+}
+
+// fitRows fills in the limits on the rows of a table of events, and returns what they take together.
+func (s *survey) fitRows() *yearlyStrain {
+	if s.Name == "death" {
+		s.rowsPerDay = climb([]int{1, 2, 4, 8, 16}, func(rows int) bool { return s.strain(rows, schema.RowLimits{RowsPerPatient: rows}).isBearable() })
+		s.limits.RowsPerPatient = s.rowsPerDay
+		return s.strain(s.rowsPerDay, s.limits)
+	}
+	// No limit can be raised later. So a small one, which saves little, is chosen only if half of it would do for all but a few patients.
+	fit := func(ladder []int, roomy int, try func(rung int) *yearlyStrain) int {
+		return climb(ladder, func(rung int) bool {
+			if rung < roomy {
+				return try(rung/2).whole.patients < fewPatients
+			}
+			return try(rung).isBearable()
+		})
+	}
+	perDay := []int{8, 16, 32, 64, 128, 256, 512, schema.MaxRowsPerDay}
+	if s.Name == "visit_occurrence" {
+		perDay = append([]int{2, 4}, perDay...)
+	}
+	s.rowsPerDay = fit(perDay, 8, func(rows int) *yearlyStrain { return s.strain(rows, schema.RowLimits{}) })
+	// The later limits are judged by what they take from the rows that the earlier ones keep.
+	s.limits.RowsPerYear = fit(roundNumbers(max(50, s.rowsPerDay), 500_000), 200, func(rows int) *yearlyStrain {
+		return s.strainAfter(s.rowsPerDay, s.rowsPerDay, schema.RowLimits{RowsPerYear: rows})
+	})
+	// Over a few years the yearly limit keeps slabs short enough. A lifetime needs its own, with room for further years.
+	if years := s.years(); years > 15 {
+		rows := fit(roundNumbers(2*s.limits.RowsPerYear, 1_000_000), 0, func(rows int) *yearlyStrain {
+			return s.strainAfter(s.rowsPerDay, s.rowsPerDay, schema.RowLimits{RowsPerPatient: rows / 2})
+		})
+		if rows < years*s.limits.RowsPerYear {
+			s.limits.RowsPerPatient = rows
+		}
+	}
+	return s.strain(s.rowsPerDay, s.limits)
+}
+
+// years returns about how many years the rows cover, leaving out a hundredth of the patients at each end, and at least a few.
+func (s *survey) years() int {
+	var firsts, lasts []day.Day
+	for rows := range s.patients() {
+		firsts, lasts = append(firsts, rows[0].start), append(lasts, rows[len(rows)-1].start)
+	}
+	skipped := max(fewPatients-1, len(firsts)/100)
+	if skipped >= len(firsts) {
+		return 0
+	}
+	slices.Sort(firsts)
+	slices.Sort(lasts)
+	return int(lasts[len(lasts)-1-skipped]-firsts[skipped]) / schema.YearDays
+}
+
+func (s *survey) strain(rowsPerDay int, limits schema.RowLimits) *yearlyStrain {
+	return s.strainAfter(math.MaxInt, rowsPerDay, limits)
+}
+
+// strainAfter returns what some limits take from the first so many rows of each patient-day, if days are loaded in order.
+func (s *survey) strainAfter(firstRows, rowsPerDay int, limits schema.RowLimits) *yearlyStrain {
+	total := newYearlyStrain(s.highestHash.Load())
+	var kept []int
+	for _, history := range s.histories() {
+		kept = kept[:0]
+		var oldest, inYear, inAll int
+		for i, of := range history.Days {
+			for ; history.Days[oldest] <= of-schema.YearDays; oldest++ {
+				inYear -= kept[oldest]
+			}
+			history.Rows[i] = min(history.Rows[i], firstRows)
+			rows := min(history.Rows[i], rowsPerDay)
+			if limits.RowsPerYear > 0 {
+				rows = min(rows, limits.RowsPerYear-inYear)
+			}
+			if limits.RowsPerPatient > 0 {
+				rows = min(rows, limits.RowsPerPatient-inAll)
+			}
+			kept, inYear, inAll = append(kept, rows), inYear+rows, inAll+rows
+		}
+		total.addPatient(history, func(i int) int { return kept[i] })
+	}
+	return total
+}
+
+// omopDayLimits go from the one that gives each day the most budget.
+var omopDayLimits = []schema.Unit{
+	{DaysPerYear: 104, Burst: 14}, {DaysPerYear: 104, Burst: 30}, {DaysPerYear: 183, Burst: 14}, {DaysPerYear: 183, Burst: 30},
+	{DaysPerYear: 183, Burst: 60}, {DaysPerYear: 260, Burst: 60}, {DaysPerYear: schema.YearDays, Burst: 1},
+}
+
+// fitOMOPDays returns the limit on a patient's days in all tables, and what it takes from each.
+func fitOMOPDays(tables []*survey) (unit schema.Unit, strains []*yearlyStrain) {
+	highest, begins := uint64(math.MaxUint64), day.Day(math.MaxInt32)
+	for _, s := range tables {
+		highest = min(highest, s.highestHash.Load())
+	}
+	days := map[uint64][]day.Day{}
+	for _, s := range tables {
+		for patient, history := range s.histories() {
+			if patient <= highest {
+				days[patient], begins = append(days[patient], history.Days...), min(begins, history.Days[0])
+			}
+		}
+	}
+	for patient, own := range days {
+		slices.Sort(own)
+		days[patient] = slices.Compact(own)
+	}
+	for _, unit = range omopDayLimits {
+		passes := make(map[uint64][]bool, len(days))
+		for patient, own := range days {
+			// Each patient is given the longest delay that their hash could draw.
+			if passing := bucket.AdmitDays(nil, unit, math.MaxUint64, begins, own); slices.Contains(passing, false) {
+				passes[patient] = passing
+			}
+		}
+		strains = nil
+		for _, s := range tables {
+			total := newYearlyStrain(highest)
+			for patient, history := range s.histories() {
+				if patient > highest {
+					break
+				}
+				own, passing := days[patient], passes[patient]
+				total.addPatient(history, func(i int) int {
+					if at, _ := slices.BinarySearch(own, history.Days[i]); passing != nil && !passing[at] {
+						return 0
+					}
+					return history.Rows[i]
+				})
+			}
+			strains = append(strains, total)
+		}
+		if !slices.ContainsFunc(strains, func(total *yearlyStrain) bool { return !total.isBearable() }) {
+			break
+		}
+	}
+	return unit, strains
+}
