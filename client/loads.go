@@ -26,6 +26,11 @@ type (
 	LoadCommit = apitypes.LoadCommit
 )
 
+// DatasetToLoad is Dataset for whoever may load it, which a source's own token may too.
+func (c *Client) DatasetToLoad(ctx context.Context, dataset string) (Dataset, error) {
+	return call[Dataset](ctx, c, request{method: http.MethodGet, path: loadsPath(dataset)})
+}
+
 // BeginLoad starts a load. Nothing changes until CommitLoad.
 func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest) (LoadTicket, error) {
 	ticket, err := call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})

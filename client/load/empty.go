@@ -17,7 +17,7 @@ const (
 
 // checkEmptyDays stops a load that would create years of days before the file's first row, since a loaded day can't be taken back.
 func (l *loader) checkEmptyDays(ticket apitypes.LoadTicket) error {
-	if l.options.AllowEmptyDays || l.folder != nil || l.sumOfFiles(l.rows.Report()).Rows <= sparseRows {
+	if l.options.AllowEmptyDays || l.isInFolder || l.sumOfFiles(l.rows.Report()).Rows <= sparseRows {
 		return nil
 	}
 	if created := l.newDaysBeforeRows(ticket); created > mostEmptyDays {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,7 +57,10 @@ func IsFolderOfTables(ctx context.Context, cluster *client.Client, dataset, path
 	if info, err := os.Stat(path); options.Table != "" || err != nil || !info.IsDir() {
 		return false, nil
 	}
-	stored, err := cluster.Dataset(ctx, dataset)
+	stored, err := cluster.DatasetToLoad(ctx, dataset)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
+		return false, nil // a node of release 0.5.0 still takes one table's parts, and File names any other cause
+	}
 	return err == nil && len(stored.Schema.Tables) > 1, err
 }
 
@@ -100,7 +104,7 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 	if options.Rows != nil || options.With != nil || options.Resume != "" || options.Restore != "" || options.Repeats == KeepRepeats && options.Append {
 		return nil, errors.New("--rows, --with, --resume, --restore and --append with --repeats keep are about one file; name its table with --table")
 	}
-	stored, err := cluster.Dataset(ctx, dataset)
+	stored, err := cluster.DatasetToLoad(ctx, dataset)
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +133,8 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 			return nil, err
 		}
 		outcome.State = NotLoaded
-		f.tables = append(f.tables, &tableLoad{loader: newLoader(cluster, dataset, filepath.Join(path, outcome.File), own), outcome: outcome})
-		f.tables[len(f.tables)-1].folder = f
+		l := newLoader(cluster, dataset, filepath.Join(path, outcome.File), own)
+		l.isInFolder, f.tables = true, append(f.tables, &tableLoad{loader: l, outcome: outcome})
 	}
 	return f, nil
 }

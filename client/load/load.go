@@ -294,7 +294,7 @@ func (l *loader) failed(ctx context.Context, err error) error {
 	if l.options.Resume != "" { // the earlier try, or an earlier resume of it, may yet be committed
 		return &UnknownOutcome{ID: l.options.Resume, Cause: err}
 	}
-	if l.folder != nil { // which knows what became of the other tables
+	if l.isInFolder { // which knows what became of the other tables
 		return err
 	}
 	return fmt.Errorf("nothing was loaded: %w", err)
@@ -313,7 +313,7 @@ type loader struct {
 	hashKey   []byte   // which no other dataset has
 	resumes   string   // the ID of the ticket in Options.Resume
 
-	folder *folderLoad // if the file is one of a folder's tables
+	isInFolder bool // the file is one of the tables of a Folder
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

@@ -57,6 +57,21 @@ func (s *Server) addLoadRoutes() {
 	})
 
 	handleJSON(s, route{
+		name: "getTablesToLoad", method: http.MethodGet, path: "/v1/datasets/{name}/loads", roles: loaders,
+		summary: "Get the schema and the days that a load of several tables starts from. A source's own token may ask too.",
+	}, func(c *call, _ none) (described apitypes.Dataset, _ error) {
+		dataset, err := s.dataset(c)
+		if err == nil {
+			dataset, err = upload.Known(c.user, dataset)
+		}
+		if err == nil {
+			described = describeDataset(dataset, nil)
+			described.MaxLoss = 0 // which a steward may have raised to accept a held load
+		}
+		return described, err
+	})
+
+	handleJSON(s, route{
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders,
 		summary: "Begin a load. Nothing changes until it is committed.",
 	}, func(c *call, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {

@@ -81,6 +81,7 @@ var access = map[string]string{
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 
+	"GET /v1/datasets/{name}/loads":                   "steward",
 	"POST /v1/datasets/{name}/loads":                  "steward",
 	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
 	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",

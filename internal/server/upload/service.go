@@ -116,6 +116,11 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 	return reply, nil
 }
 
+// Known returns a dataset as one of its loaders may know it. To a source's own user, a held load looks like a committed one.
+func Known(user *catalog.User, dataset *catalog.Dataset) (*catalog.Dataset, error) {
+	return knownTo(user, dataset), checkUser(user, dataset, user.Source.Name)
+}
+
 // CheckChange refuses to update a dataset's schema or give it a source while some of its rows are out of reach. See journal/regaining-loads.md.
 func CheckChange(ctx context.Context, store Store, dataset *catalog.Dataset) error {
 	if dataset == nil || len(dataset.Loads) == 0 {
