@@ -29,7 +29,7 @@ With --omop, it takes one folder that has the tables of an OMOP database, of
 version 5.3 or 5.4. Save the schema in that folder, where it works as it is.`,
 		Example: `  ration dataset draft encounters.csv > encounters.yaml
   ration dataset draft --omop cdm > cdm/schema.yaml`,
-		Args:    cobra.MinimumNArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			options.Unfitted = func(why error) {
 				fmt.Fprintln(command.ErrOrStderr(), "Note: the limits and bounds are not fitted to the rows:", printable(why.Error()))
