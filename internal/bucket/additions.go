@@ -102,6 +102,7 @@ func (e *editor) add(of day.Day, more openDay) {
 		e.set(of, before, slices.Concat(before, more))
 		return
 	}
+	e.state.counting.replace(e.part.partKey, nil, more)
 	if !e.hasAdded {
 		e.hasAdded, e.part.additions = true, append(slices.Clip(e.part.additions), addition{data: appendUint32s(nil, additionFormat)})
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Apply returns the State after one more load. It writes files only if the load has too many rows to hold in memory.
-// Unless the load KeepsPlaces, it doesn't read a segment all of whose rows ReplaceAll removes.
+// Unless the load KeepsPlaces or the bucket has a census, it doesn't read a segment all of whose rows ReplaceAll removes.
 func (s *State) Apply(load Load, files Files) (*State, error) {
 	if load.Kind.Withdraws() {
 		return s.withdraw(load, files)
@@ -98,6 +98,10 @@ func (a *applier) apply(before *State) error {
 	if err := a.start(before); err != nil {
 		return err
 	}
+	if err := a.state.beginCounting(a.load, a.files); err != nil {
+		return err
+	}
+	defer a.state.endCounting(a.load)
 	if err := a.settleLostDays(); err != nil {
 		return err
 	}
@@ -224,7 +228,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 	}
 	e := a.state.editAs(a.load.Table, admitted.bound, run, a.files)
 	replacesRun := a.replacesRun(&e.part, days)
-	if replacesRun && a.tallies == nil && !a.load.follows(KeepsPlaces) {
+	if replacesRun && a.tallies == nil && !a.load.follows(KeepsPlaces) && a.state.counting == nil {
 		e.clear()
 	}
 	lost, bystanders := e.part.lost&^maskOf(days), a.bystanders(e)

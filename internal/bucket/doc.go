@@ -4,6 +4,7 @@
 //
 //   - a number for each patient, which segments hold in place of the hash;
 //   - each patient's kept days, which all tables share;
+//   - each patient's class and the noisy counter of classes, if the dataset has shapes;
 //   - one segment for each table and run of 28 days.
 //
 // [State.Apply] enforces the limits on a patient, and returns the next State. It keeps the changed

@@ -74,6 +74,7 @@ func (e *editor) readFile() (err error) {
 
 // set gives a day other rows than those that day returned.
 func (e *editor) set(of day.Day, before, after openDay) {
+	e.state.counting.replace(e.part.partKey, before, after)
 	e.part.changedRows += after.len() - e.part.changed[of].len()
 	e.part.changed[of] = after
 	e.part.rows += after.len() - before.len()

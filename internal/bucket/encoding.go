@@ -22,6 +22,13 @@ func appendUint64s(data []byte, values ...uint64) []byte {
 	return data
 }
 
+func appendBool(data []byte, value bool) []byte {
+	if value {
+		return appendUint32s(data, 1)
+	}
+	return appendUint32s(data, 0)
+}
+
 // appendList appends the length of a list, and then the list.
 func appendList(data []byte, values []uint64) []byte {
 	return appendUint64s(appendUint32s(data, uint32(len(values))), values...)

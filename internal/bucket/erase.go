@@ -77,6 +77,8 @@ func (s *State) withdraw(load Load, files Files) (*State, error) {
 		return s.Retire(load.Revisions[0], load.Days.Last+1, load.Stamp, files)
 	case Reclaim:
 		return s.reclaim(load.Revisions[0], load.Days, files)
+	case TakeCensus:
+		return s.takeCensus(load, files)
 	case Prepare:
 		return s.prepare(load, files)
 	}
@@ -112,10 +114,15 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint
 		return nil, err
 	}
 	var erased RowSet
+	var numbers []uint32
 	for _, patient := range patients {
 		if number, found := next.numbers.find(patient); found && !next.erased.has(patient) {
 			erased.Add(int(number))
+			numbers = append(numbers, number)
 		}
+	}
+	if next.census, err = s.census.without(numbers, files); err != nil {
+		return nil, err
 	}
 	next.erased = next.erased.with(patients, s.hashes)
 	for _, key := range s.partKeys() {

@@ -29,6 +29,7 @@ const (
 	KeptDaysFile FileKind = "kept_days"
 	NumbersFile  FileKind = "numbers"
 	ErasedFile   FileKind = "erased"
+	RanksFile    FileKind = "ranks"
 	SpilledFile  FileKind = "spilled" // which no merged State has
 )
 

@@ -28,6 +28,7 @@ type history struct {
 	twin          twin
 	calm, hurried *State
 	days          day.Range
+	census        twinCensus
 }
 
 func runHistory(seed uint64, mistake string) error {
@@ -37,12 +38,15 @@ func runHistory(seed uint64, mistake string) error {
 func runLimitedHistory(seed uint64, mistake string, rowLimits schema.RowLimits) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	limits := [][2]int{{0, 0}, {24, 3}, {60, 2}, {8, 1}, {5, 5}, {120, 8}}[seed%6]
-	h := &history{random, newDataset(limits[0], limits[1]), newFiles(), twin{mistake: mistake}, Empty(allHashes), Empty(allHashes), historyDays}
+	h := &history{random, newDataset(limits[0], limits[1]), newFiles(), twin{mistake: mistake}, Empty(allHashes), Empty(allHashes), historyDays, nil}
 	if rowLimits.SpanDays() && seed%4 > 0 {
 		h.dataset, h.days = newDataset(0, 0), longHistoryDays
 	}
 	for _, table := range h.dataset.Tables {
 		table.RowLimits = rowLimits
+	}
+	if seed/6%2 == 1 {
+		h.dataset, h.census = withShapes(h.dataset), twinCensus{}
 	}
 	var pinned *State
 	var pinnedTwin twin
@@ -59,6 +63,9 @@ func runLimitedHistory(seed uint64, mistake string, rowLimits schema.RowLimits) 
 			h.retire()
 		default:
 			h.revise()
+		}
+		if err == nil {
+			err = h.checkCensus()
 		}
 		if err != nil {
 			return fmt.Errorf("step %d: %w", step, err)
@@ -150,6 +157,7 @@ func (h *history) change(next func(*State) *State, stays func(twinRow) bool) {
 
 func (h *history) split() {
 	middle, takesLow := h.calm.hashes.First/2+h.calm.hashes.Last/2, h.random.IntN(2) == 0
+	h.census.noteCut()
 	h.change(func(s *State) *State {
 		low, high, err := s.Split(h.dataset, middle, h.files)
 		if takesLow {
@@ -162,6 +170,7 @@ func (h *history) split() {
 func (h *history) erase() {
 	patient := hashOf(h.random.IntN(6))
 	h.twin.erased = append(h.twin.erased, patient)
+	delete(h.census, patient)
 	h.change(func(s *State) *State {
 		return must(s.Erase([]*schema.Dataset{h.dataset}, []uint64{patient}, 0, h.files))
 	},
@@ -170,6 +179,7 @@ func (h *history) erase() {
 
 func (h *history) retire() {
 	before := historyDays.First + day.Day(h.random.IntN(60))
+	h.census.noteRetired(h.twin.rows, before)
 	h.change(func(s *State) *State { return must(s.Retire(h.dataset, before, 0, h.files)) }, func(r twinRow) bool { return r.day >= before })
 }
 
@@ -179,6 +189,7 @@ func (h *history) revise() {
 	h.dataset = newDataset(unit.DaysPerYear, unit.Burst)
 	for _, table := range h.dataset.Tables {
 		table.RowLimits = rowLimits
+		table.ReservesShapes = h.census != nil
 	}
 	for position := range h.calm.firstNulls {
 		table := h.dataset.Tables[position]

@@ -34,10 +34,12 @@ const (
 	Reclaim
 	// Prepare changes no row. It counts the days that have lost their record against its patients, so that another table can be restored.
 	Prepare
+	// TakeCensus changes no row. It gives a bucket of a stored dataset its first count of patients by class. It has no parcels.
+	TakeCensus
 )
 
 // Withdraws reports whether a load only takes rows away, or changes which days count. Such a load is of no source, and creates no day.
-func (k Kind) Withdraws() bool { return k == Erase || k == Retire || k == Reclaim || k == Prepare }
+func (k Kind) Withdraws() bool { return Erase <= k && k <= TakeCensus }
 
 // Folds reports whether a load may free a patient's place on a day. The ledger must then fold all of the load's days.
 func (k Kind) Folds() bool { return k != Append && k != AppendRepeats && !k.Withdraws() }
@@ -71,6 +73,8 @@ type Load struct {
 	Seed   Seed
 	// Stamp must differ from that of every earlier load. It goes into each segment of the load's days.
 	Stamp uint64
+	// LaterCuts counts the cuts that made this bucket after the load was committed. The bucket before each may have shown its shape after the load.
+	LaterCuts uint32
 	// Parcels hold the load's rows. Rows of other buckets in them are passed over.
 	Parcels []Parcel
 	// StatedPatients is how many patients the steward expects in the bucket, or 0. It is public.

@@ -69,7 +69,7 @@ func (s *State) doubtUnrecorded(before day.Day, files Files) error {
 //
 // loaded is the days that the loads up to this State covered.
 // later is the loads after this State that can't be applied. Their days are lost in their own tables, and their parcels are not read.
-// Erasures and retirements among them still take effect.
+// Erasures and retirements among them still take effect. If the dataset has shapes, Recounted must follow.
 func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, isLost func(Name) bool, files Files) (*State, error) {
 	lacks := func(file stored) bool { return file.exists() && isLost(file.name) }
 	// Without the whole list, an append could fill an erased patient's places again. So every day must be replaced, which folds it.
@@ -83,8 +83,10 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 	later = slices.DeleteFunc(slices.Clone(later), func(load Load) bool {
 		isUnknown := load.Kind == Erase && slices.ContainsFunc(load.Parcels, func(parcel Parcel) bool { return isLost(parcel.Name) })
 		lacksErased = lacksErased || isUnknown
-		return isUnknown || load.Kind == Prepare
+		return isUnknown || load.Kind == Prepare || load.Kind == TakeCensus
 	})
+	// Patients may have been counted in a load that is lost, and an erased one may come back with no class.
+	losesCensus := s.census != nil && (lacks(s.census.file) || lacksErased || slices.ContainsFunc(later, func(load Load) bool { return load.mayRaiseClasses() }))
 	if len(s.firstNulls) == 0 || slices.ContainsFunc(s.numbers.areas, func(a area) bool { return lacks(a.file) }) {
 		// Nobody can tell whose any row is.
 		erased, seed := s.erased, s.seed
@@ -104,6 +106,9 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 	next, err := s.readPatients(files)
 	if err != nil {
 		return nil, err
+	}
+	if losesCensus {
+		next.census = nil
 	}
 	loadedIn := map[day.Run]dayMask{}
 	for _, days := range loaded {

@@ -15,22 +15,28 @@ import (
 // each table's first codes of NULL, and the segments. A file is its name and its size.
 // Only while some tables are prepared for a restore, a list of those comes last.
 // Format 2 is that of a bucket that follows the rule DrawsRoom, and is otherwise firstManifestFormat.
-const ManifestFormat, firstManifestFormat = 2, 1
+// Format 3 is that of a bucket with a census. Before the lists, it says whether the bucket follows that rule, and has the census.
+const ManifestFormat, manifestFormatWithRoom, firstManifestFormat = 3, 2, 1
 
 // Encode returns the manifest of a State that Merge, Split or Decode returned. It is secret.
 func (s *State) Encode() ([]byte, error) {
 	merged := len(s.erased.patients) == 0 || s.erased.file.exists()
 	format := uint32(firstManifestFormat)
-	if s.drawsRoom {
+	if s.census != nil {
 		format = ManifestFormat
+	} else if s.drawsRoom {
+		format = manifestFormatWithRoom
 	}
 	data := appendUint64s(appendUint32s(nil, format), s.hashes.First, s.hashes.Last)
 	data = s.erased.file.appendTo(append(appendUint32s(data, uint32(s.begins)), s.seed[:]...))
-	var isPartial uint32
-	if s.erased.isPartial {
-		isPartial = 1
+	data = appendBool(data, s.erased.isPartial)
+	if s.census != nil {
+		var err error
+		if data, err = s.census.appendTo(appendBool(data, s.drawsRoom)); err != nil {
+			return nil, err
+		}
+		merged = merged && s.census.file.exists()
 	}
-	data = appendUint32s(data, isPartial)
 
 	data = appendUint32s(data, uint32(len(s.numbers.areas)))
 	for _, area := range s.numbers.areas {
@@ -69,17 +75,25 @@ func (s *State) Encode() ([]byte, error) {
 // Decode returns the State of a manifest. It reads no other file.
 func Decode(manifest []byte) (*State, error) {
 	format := uint32(ManifestFormat)
-	if bytes.HasPrefix(manifest, appendUint32s(nil, firstManifestFormat)) {
-		format = firstManifestFormat
+	for _, earlier := range []uint32{firstManifestFormat, manifestFormatWithRoom} {
+		if bytes.HasPrefix(manifest, appendUint32s(nil, earlier)) {
+			format = earlier
+		}
 	}
 	d, err := newDecoder("a bucket's manifest", manifest, format)
 	if err != nil {
 		return nil, err
 	}
 	s := Empty(Range{d.uint64(), d.uint64()})
-	s.begins, s.drawsRoom = day.Day(d.uint32()), format == ManifestFormat
+	s.begins, s.drawsRoom = day.Day(d.uint32()), format == manifestFormatWithRoom
 	copy(s.seed[:], d.bytes(len(s.seed)))
 	s.erased = erasedPatients{file: d.stored(), isPartial: d.uint32() != 0}
+	if format == ManifestFormat {
+		s.drawsRoom = d.uint32() != 0
+		if s.census, err = d.census(); err != nil {
+			return nil, err
+		}
+	}
 	for range d.count {
 		s.numbers.areas = append(s.numbers.areas,
 			area{first: s.Numbers(), end: d.uint32(), patients: int(d.uint32()), fullAt: int(int32(d.uint32())), file: d.stored()})

@@ -37,6 +37,12 @@ func (s *State) Split(dataset *schema.Dataset, at uint64, files Files) (low, hig
 			}
 		}
 	}
+	for i := 0; i < len(halves) && s.census != nil; i++ {
+		if halves[i].census, err = s.census.cut(halves[i], files); err != nil {
+			return nil, nil, err
+		}
+		halves[i].counting = nil
+	}
 	if low, err = halves[0].Merge(files); err != nil {
 		return nil, nil, err
 	}
@@ -57,6 +63,9 @@ func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
 	h := &half{State: Empty(hashes), renumbered: slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
 	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
 	h.prepared, h.drawsRoom = s.prepared, s.drawsRoom
+	if s.census != nil {
+		h.counting = new(rankEditor)
+	}
 	if s.Numbers() == 0 { // no load has brought a seed yet, so any noise would be known
 		return h
 	}

@@ -40,6 +40,9 @@ type State struct {
 	// firstNulls has, for each table, the codes that NULL had at its first load: see rank.
 	firstNulls map[int][]uint32
 	erased     erasedPatients
+	// census is nil until a load has counted the patients by class. counting is set only while a load or a cut makes the State.
+	census   *census
+	counting *rankEditor
 	// unread is set by Decode, which leaves the lists in numbers and erased on disk. It keeps what readPatients read.
 	unread *atomic.Pointer[State]
 	// keyPrints keeps, until the next merge, what printsOf and ownersInFile have found in some segments' files.
@@ -131,6 +134,9 @@ func (s *State) Files() (files []File) {
 		add(area.file, NumbersFile, 0, noDays)
 	}
 	add(s.erased.file, ErasedFile, 0, noDays)
+	if s.census != nil {
+		add(s.census.file, RanksFile, 0, noDays)
+	}
 	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
 		add(s.kept[run].file, KeptDaysFile, 0, run.Days())
 	}

@@ -18,7 +18,26 @@ type Storage struct {
 	Oldest, Newest *Checkpoint
 	Changed        uint64 // the version that last changed either
 
-	gaveUp uint64 // the version of the last checkpoint with GivesUpFiles
+	// Losses counts the checkpoints with GivesUpFiles, and gaveUp is the version of the last.
+	Losses uint32
+	gaveUp uint64
+	cuts   []cut
+}
+
+// A cut is a checkpoint that doubled the buckets.
+type cut struct {
+	version uint64 // of its commit
+	buckets int    // after it
+}
+
+// CutsAfter returns how many of the cuts that led to a number of buckets were committed after a version.
+func (s *Storage) CutsAfter(version uint64, buckets int) (count uint32) {
+	for _, one := range s.cuts {
+		if one.version > version && one.buckets <= buckets {
+			count++
+		}
+	}
+	return count
 }
 
 // A Checkpoint names the files that hold all loads up to a version.
@@ -82,12 +101,15 @@ func (v *draft) commitCheckpoint(change *catalogpb.Checkpoint) error {
 		}
 		next.Newest = &Checkpoint{Number: next.Newest.Number + 1, Version: change.Version, SizeClass: int(change.SizeClass), GivesUpFiles: change.GivesUpFiles}
 		if change.GivesUpFiles {
-			next.gaveUp = v.Version
+			next.Losses, next.gaveUp = next.Losses+1, v.Version
 		}
 		for _, name := range change.Manifests {
 			next.Newest.Manifests = append(next.Newest.Manifests, [sha256.Size]byte(name))
 		}
 		next.Newest.Manifests = slices.Repeat(next.Newest.Manifests, max(1, int(change.ThinBuckets)))
+		if buckets := len(next.Newest.Manifests); buckets > len(dataset.Storage.Newest.Manifests) {
+			next.cuts = append(slices.Clip(next.cuts), cut{v.Version, buckets})
+		}
 		next.Newest.digest = digestOfManifests(change)
 		v.lastLoad = v.Version // a removal must count the new files' copies too
 	}

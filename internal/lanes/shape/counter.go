@@ -46,14 +46,26 @@ type Rise struct{ From, To Class }
 // Step returns the counter after a change of the dataset's rows, which has a secret seed of its own.
 // A patient whose rows need no higher class may be among the rises, and changes nothing.
 func (c Counter) Step(seed []byte, rises []Rise) Counter {
-	for _, rise := range rises {
-		c.census[rise.From]--
-		c.census[max(rise.From, rise.To)]++
-	}
-	c.census[None] = 0
+	c.census.raise(rises)
 	c.steps++
 	c.seeds = append(slices.Clone(c.seeds[:len(nodeEnds(c.steps))-1]), c.nextSeed("step", seed))
 	return c
+}
+
+// Repeat is Step for a change that the bucket took before it was cut, and that a part now takes again. The whole has counted its rises
+// already, so they join the part's fresh count. Only the counter after the last such change may give a shape.
+func (c Counter) Repeat(seed []byte, rises []Rise) Counter {
+	c.census.raise(rises)
+	c.seeds = append(slices.Clone(c.seeds[:len(c.seeds)-1]), c.nextSeed("repeat", seed))
+	return c
+}
+
+func (c *Census) raise(rises []Rise) {
+	for _, rise := range rises {
+		c[rise.From]--
+		c[max(rise.From, rise.To)]++
+	}
+	c[None] = 0
 }
 
 // Cut returns the counter of one part of the bucket, which has a name of its own. The census is of the highest classes

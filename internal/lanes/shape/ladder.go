@@ -34,9 +34,7 @@ func (c Class) leastDays() int {
 
 // A Ladder gives each class its heights and its price. It follows from public facts alone.
 type Ladder struct {
-	tables []*schema.Schema
-	// slotsPerDay is never less than a table's rows_per_day, or a patient could reach a class before they had paid for it.
-	slotsPerDay     []int
+	tables          []*schema.Schema
 	dayCap          privacy.Rho
 	protectsPatient bool
 }
@@ -46,26 +44,37 @@ type Ladder struct {
 // A table of events gets its slots_per_day for each day of a class's rung, or else its rows_per_day. Padding is least if these
 // numbers are in proportion to the tables' rows. Tables of patients and of spans have the same height in every class.
 func NewLadder(dataset *schema.Dataset) *Ladder {
-	l := &Ladder{tables: dataset.Tables, dayCap: dataset.DayCap(), protectsPatient: dataset.Unit.ProtectsPatient()}
-	for _, table := range l.tables {
-		l.slotsPerDay = append(l.slotsPerDay, max(table.SlotsPerDay, table.Unit.RowsPerDay))
-	}
-	return l
+	return &Ladder{tables: dataset.Tables, dayCap: dataset.DayCap(), protectsPatient: dataset.Unit.ProtectsPatient()}
 }
 
 // ClassOf returns the lowest class that has room for a patient with so many stored rows in each table.
 func (l *Ladder) ClassOf(rows []int) Class {
 	class := None
 	for i, table := range l.tables {
-		if table.HasSpans() && rows[i] > 0 {
-			class = max(class, 1)
-		}
-		for table.HasEvents() && class < Top && rows[i] > l.slotsPerDay[i]*rungs[class] {
-			class++
-		}
+		class = max(class, ClassIn(table, rows[i]))
 	}
 	return class
 }
+
+// ClassIn returns the lowest class that Holds so many rows of one table.
+func ClassIn(table *schema.Schema, rows int) Class {
+	class := None
+	for !class.Holds(table, rows) {
+		class++
+	}
+	return class
+}
+
+// Holds reports whether a patient of the class has room for so many stored rows in a table.
+func (c Class) Holds(table *schema.Schema, rows int) bool {
+	if c == Top || table.IsUndated() || table.HasSpans() && c > None {
+		return true
+	}
+	return rows <= slotsPerDay(table)*rungs[c]
+}
+
+// slotsPerDay is never less than a table's rows_per_day, or a patient could reach a class before they had paid for it.
+func slotsPerDay(table *schema.Schema) int { return max(table.SlotsPerDay, table.Unit.RowsPerDay) }
 
 // Heights returns the slots that a patient of a class has in each table, if all of the dataset's rows are on these days.
 func (l *Ladder) Heights(class Class, days day.Range) []int {
@@ -73,7 +82,7 @@ func (l *Ladder) Heights(class Class, days day.Range) []int {
 	for i, table := range l.tables {
 		heights[i] = table.MostRows(days)
 		if table.HasEvents() && class < Top {
-			heights[i] = min(heights[i], l.slotsPerDay[i]*rungs[class])
+			heights[i] = min(heights[i], slotsPerDay(table)*rungs[class])
 		}
 	}
 	return heights

@@ -101,17 +101,17 @@ func (w *world) run(history []event) {
 
 func (w *world) setLadder(added bool) {
 	w.ladder = smallLadders()[[2]bool{w.protectsDay, added}]
-	if added && w.mistake == lowTable {
-		low := *w.ladder
-		low.slotsPerDay = append(slices.Clone(low.slotsPerDay[:len(low.tables)-1]), 3)
-		w.ladder = &low
-	}
 }
 
 func (w *world) class() Class {
 	rows := make([]int, len(w.ladder.tables))
 	for i, table := range w.ladder.tables {
 		rows[i] = w.fullDays * table.Unit.RowsPerDay
+	}
+	if last := len(rows) - 1; w.mistake == lowTable && w.ladder == smallLadders()[[2]bool{w.protectsDay, true}] {
+		low := *w.ladder.tables[last]
+		low.SlotsPerDay, low.Unit.RowsPerDay = 3, 3
+		return max(w.ladder.ClassOf(rows), ClassIn(&low, rows[last]))
 	}
 	return w.ladder.ClassOf(rows)
 }

@@ -262,5 +262,9 @@ func (s *Store) withoutLost(files *bucketFiles, at point, lost map[key]bool) (*b
 		return lost[key{name: name, dataset: dataset.ID}] ||
 			slices.ContainsFunc(files.parcels, func(parcel liveFile) bool { return parcel.name == name && lost[parcel.key] })
 	}
-	return state.Lose(revision, loaded, later, isLost, files)
+	left, err := state.Lose(revision, loaded, later, isLost, files)
+	if err != nil || !revision.Tables[0].ReservesShapes {
+		return left, err
+	}
+	return left.Recounted(revision, dataset.Storage.Losses+1, dataset.History(at.version), files)
 }

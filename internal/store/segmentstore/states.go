@@ -286,6 +286,9 @@ func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catal
 	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Rules: load.Rules, Seed: load.Seed, Restore: load.Restore}
 	applied.Order, applied.ShortDays = load.Order, load.ShortDays
 	applied.Stamp = load.ID ^ xxhash.Sum64(load.Seed[:]) // the two tell loads apart, as in isCommitted
+	if load.Version != 0 {                               // a trial is after every cut
+		applied.LaterCuts = dataset.Storage.CutsAfter(load.Version, b.count())
+	}
 	applied.StatedPatients = min(revision.Size.Patients/b.count(), mostStatedPatients(revision))
 	for _, parcel := range parcelsWithin(&load, b.hashes()) {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
