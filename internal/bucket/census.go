@@ -261,16 +261,16 @@ func (e *rankEditor) finish() *ranks {
 	return r
 }
 
-// ranksFormat holds the classes, and then the rows of each table up to the last that has any.
+// ranksFormat holds the bucket's range, so that no two buckets share a file, then the classes, and then the rows of each table up to the last that has any.
 // Each is its length up to its last value that isn't 0, and then those values as varints.
 const ranksFormat = 1
 
-func (r *ranks) encode() []byte {
+func (r *ranks) encode(hashes Range) []byte {
 	tables := len(r.rows)
 	for tables > 0 && r.rows[tables-1].len() == 0 {
 		tables--
 	}
-	data := appendUint32s(nil, ranksFormat)
+	data := append(appendUint32s(nil, ranksFormat), hashes.name()...)
 	for _, values := range append([]paged{r.classes}, r.rows[:tables]...) {
 		data = appendUint32s(data, values.len())
 		for number := range values.len() {
@@ -296,6 +296,7 @@ func (c *census) read(files Files) (*ranks, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.bytes(len(Range{}.name()))
 	r := &ranks{classes: d.paged()}
 	for len(d.rest) > 0 {
 		r.rows = append(r.rows, d.paged())
@@ -307,13 +308,13 @@ func (c *census) read(files Files) (*ranks, error) {
 	return r, nil
 }
 
-func (c *census) merged(files Files) (*census, error) {
+func (c *census) merged(hashes Range, files Files) (*census, error) {
 	if c == nil || c.file.exists() {
 		return c, nil
 	}
 	next := newCensus(c.counter, c.ranks.Load())
 	var err error
-	next.file, err = write(files, c.ranks.Load().encode())
+	next.file, err = write(files, c.ranks.Load().encode(hashes))
 	return next, err
 }
 

@@ -149,7 +149,7 @@ func TestAnErasureLeavesOnlyCounts(t *testing.T) {
 	c := newClinic()
 	before := c.after(Empty(allHashes), c.load(1, 0, 2, 1))
 	after := must(before.Erase([]*schema.Dataset{c.dataset}, []uint64{hashOf(0)}, 7, c.files))
-	if stored := c.files.files[after.census.file.name]; !slices.Equal(stored, new(ranks).encode()) {
+	if stored := c.files.files[after.census.file.name]; !slices.Equal(stored, new(ranks).encode(allHashes)) {
 		t.Errorf("the ranks of nobody are %v", stored)
 	}
 	if !reflect.DeepEqual(c.shapeOf(after), c.shapeOf(before)) || countedBy(after) != countedBy(before) {

@@ -30,7 +30,7 @@ func (s *State) Merge(files Files) (_ *State, err error) {
 	if next.erased, err = s.erased.merged(files); err != nil {
 		return nil, err
 	}
-	if next.census, err = s.census.merged(files); err != nil {
+	if next.census, err = s.census.merged(s.hashes, files); err != nil {
 		return nil, err
 	}
 	return next, nil

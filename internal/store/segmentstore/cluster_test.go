@@ -115,7 +115,7 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 		packed := schema.Of(declared).Pack()
 		packed.Size = c.statedSize
 		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: &catalogpb.CreateDataset{
-			SchemaJson: must(json.Marshal(packed)), OnSegments: true,
+			SchemaJson: must(json.Marshal(packed)), OnSegments: true, HasShapes: true,
 		}}}))
 		for _, founder := range founders {
 			c.start(founder.ID, vfs.NewCrashableMem(), c.view())
