@@ -51,6 +51,8 @@ func printJob(command *cobra.Command, cluster *client.Client, job *client.Job) e
 	case wantsCSV(command):
 		printAnswerNotes(command.ErrOrStderr(), job, priceOf(command.Context(), cluster, job))
 		return writeAnswerCSV(command.OutOrStdout(), job)
+	case len(job.Columns) == 0: // it saved or dropped a view
+		return printResult(command, job.Raw, func(w io.Writer) { fmt.Fprintln(w, printable(strings.Join(job.Notes, " "))) })
 	default:
 		return printResult(command, job.Raw, func(w io.Writer) { printAnswer(w, job, priceOf(command.Context(), cluster, job)) })
 	}

@@ -22,6 +22,7 @@ type Change struct {
 	// The kind restate is an order that asked for what was so already.
 	// A steward says whose patient IDs some sources use with declare_shared_ids and declare_own_ids.
 	// A stopped load of a source's own user is hold_load. A steward then loads it, or gives it up with dismiss_load.
+	// An analyst changes their own views with save_view and drop_views.
 	// The kinds about access are set_access, set_roles, set_groups, set_roles_and_groups, admit_user, set_sign_on and sign_on_keys.
 	Kind string `json:"kind"`
 
@@ -29,6 +30,7 @@ type Change struct {
 	Roles           []string        `json:"roles,omitempty"`
 	Dataset         string          `json:"dataset,omitempty"`
 	Sources         []string        `json:"sources,omitempty"`
+	Views           []string        `json:"views,omitempty"`
 	Schema          json.RawMessage `json:"schema,omitempty"`
 	Settings        json.RawMessage `json:"settings,omitempty"`
 	From            *day.Day        `json:"from,omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/syntax"
 )
 
 // State is where a job stands.
@@ -59,7 +60,7 @@ const FromWhere day.Day = math.MinInt32
 // JobRequest asks for one noisy answer. The API hands the job service only
 // requests whose range is present and in order and whose patience is in bounds.
 type JobRequest struct {
-	SQL           string      `json:"sql" doc:"One aggregate SELECT over one dataset."`
+	SQL           string      `json:"sql" doc:"One aggregate SELECT over one dataset. Or a CREATE VIEW or DROP VIEW, which needs no other field, is free and leaves no job."`
 	From          day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows."`
 	To            day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows."`
 	Rho           json.Number `json:"rho,omitempty" doc:"Cost as ρ, for Gaussian noise. Give exactly one of rho, epsilon and error."`
@@ -73,6 +74,8 @@ type JobRequest struct {
 	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
 	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier answer to the same question, free. Default: true."`
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
+	// Views has the definitions of the views that SQL reads. No client sends them: a node adds them, and the job keeps them.
+	Views []syntax.View `json:"-"`
 	// MaxCost, if above 0, has a new job refused that would cost more. It travels as the parameter max_cost.
 	MaxCost privacy.Rho `json:"-"`
 	// Mark, if above 0, lets the sender cancel the job only if its own copy got the ID. It travels as the parameter mark.
@@ -170,6 +173,7 @@ type Quote struct {
 	From             day.Day       `json:"from" doc:"First day that would pay."`
 	To               day.Day       `json:"to" doc:"Last day that would pay."`
 	Price            Price         `json:"price"`
+	ViewsDigest      string        `json:"views_digest,omitempty" doc:"Only if the query reads views: it changes with their definitions."`
 	Available        privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
 	DailyCost        privacy.Rho   `json:"daily_cost,omitempty" doc:"For a job with a wide charge: what the same noise costs each day that is read, at the daily price with no slice."`
 	Saving           float64       `json:"saving,omitempty" doc:"For a job that lowers its limits: how many times as much the same accuracy would cost without them."`

@@ -79,6 +79,7 @@ func (v *draft) deleteDataset(change *catalogpb.DeleteDataset) error {
 		}
 		// This checkpoint follows every other, and names no file. So the nodes delete them all.
 		final := &Checkpoint{Number: math.MaxInt64, Version: v.Version, Manifests: newStorage().Newest.Manifests}
+		v.dropViewsOf(d.ID)
 		d.Deleted, d.Storage = v.Version, &Storage{Oldest: final, Newest: final, Changed: v.Version}
 		for _, user := range v.users {
 			if user.Source.Dataset == change.Dataset && user.Roles == Source { // or else they could load the next dataset of this name

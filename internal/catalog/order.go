@@ -107,11 +107,19 @@ func (s subjects) note(entry *catalogpb.Entry) {
 	if subject := subjectOf(entry); subject != "" {
 		s[subject] = entry.Version
 	}
+	for _, subject := range viewSubjects(entry) {
+		s[subject] = entry.Version
+	}
 }
 
 // check refuses a proposal that has been overtaken. One that has seen more than the newest
 // version is from a history that was lost, and could overtake anything.
 func (s subjects) check(proposal *catalogpb.Entry, view *View) error {
+	for _, subject := range viewSubjects(proposal) {
+		if seen := proposal.GetSeen(); seen > view.Version || s[subject] > seen {
+			return errOvertaken(subject)
+		}
+	}
 	subject := subjectOf(proposal)
 	if subject == "" || proposal.Seen == nil || proposal.GetAttachVault() != nil && !view.Allows(Release060) { // which replicas of 0.5.0 let pass
 		return nil

@@ -140,6 +140,11 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		r.Kind, r.Allowance = "attach_vault", allowanceRecord(change.AttachVault.Allowance, release)
 	case *catalogpb.Entry_DeclineVault:
 		r.Kind = "decline_vault"
+	case *catalogpb.Entry_ChangeViews:
+		r.Kind, r.Views = "drop_views", viewNames(change.ChangeViews)
+		if save := change.ChangeViews.Save; save != nil {
+			r.Kind, r.Dataset = "save_view", c.View().DatasetByID(save.Dataset).Schema.Name
+		}
 	case *catalogpb.Entry_Restate:
 		r.Kind, r.Dataset, r.User = "restate", change.Restate.Dataset, change.Restate.User
 	case *catalogpb.Entry_Migrate:

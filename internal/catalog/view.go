@@ -33,6 +33,7 @@ type View struct {
 	Members
 	access
 	datasetList
+	savedViewList
 
 	// Restored is the version at which a group last began a new epoch.
 	Restored uint64
@@ -157,6 +158,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.restore(change.Restore, time.UnixMilli(entry.UnixMillis))
 	case *catalogpb.Entry_DeclineVault:
 		err = next.declineVault()
+	case *catalogpb.Entry_ChangeViews:
+		err = next.changeViews(change.ChangeViews)
 	case *catalogpb.Entry_Restate:
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")

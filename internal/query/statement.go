@@ -59,20 +59,22 @@ func (s *Statement) On(lanes Lanes) *Statement {
 }
 
 // Parse reads one SELECT statement.
-func Parse(sql string) (*Statement, error) {
-	parsed, err := syntax.Parse(sql)
-	if err != nil {
-		return nil, err
-	}
-	return &Statement{tree: parsed, sampler: Sampler}, nil
-}
+func Parse(sql string) (*Statement, error) { return ParseSharing(sql, nil, nil) }
 
-// ParseSharing is Parse, for a statement whose parsing and planning give way through sharer.
-func ParseSharing(sql string, sharer Sharer) (*Statement, error) {
+// ParseSharing is Parse, for a statement that may read some views, and whose parsing and planning give way through sharer. Either may be nil.
+func ParseSharing(sql string, views syntax.Views, sharer Sharer) (*Statement, error) {
 	statement := &Statement{sampler: Sampler, sharer: sharer}
-	var fault error
-	parse := func() { statement.tree, fault = syntax.Parse(sql) }
-	ended := sharer.Compute(time.Duration(len(sql))*byteTime, parse)
+	var fault, ended error
+	parse := func() { statement.tree, fault = syntax.ParseWith(sql, views) }
+	bytes := len(sql)
+	if views != nil { // only parsing tells which it reads
+		bytes += syntax.MaxBytes
+	}
+	if sharer == nil {
+		parse()
+	} else {
+		ended = sharer.Compute(time.Duration(bytes)*byteTime, parse)
+	}
 	if err := cmp.Or(ended, fault); err != nil {
 		return nil, err
 	}

@@ -151,7 +151,7 @@ func (s *countingSharer) Compute(_ time.Duration, work func()) error {
 
 func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
 	plan := func(sql string, sharer *countingSharer) error {
-		_, err := Prepare(must(ParseSharing(sql, sharer)), schema.Of(synth.Schema()), threeYears, modestRho)
+		_, err := Prepare(must(ParseSharing(sql, nil, sharer)), schema.Of(synth.Schema()), threeYears, modestRho)
 		return err
 	}
 	var short, long, intricate countingSharer

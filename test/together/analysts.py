@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import re
+import threading
 import time
 from typing import Any
 
@@ -30,9 +31,10 @@ class Analyst:
         return 0.00002 if self.modest else random.choice([0.0005, 0.002, 0.006])
 
     def send(self, job: str, dataset: str, body: Any, began: float, method: str = "PUT") -> int:
-        sent = time.time()
+        sent, wired = time.time(), dict(body)
+        wired["sql"] = wired.pop("with_view", body["sql"])
         status, text = self.session.cluster.request(
-            method, f"/v1/jobs/{job}?wait=2", self.token, body if method == "PUT" else None
+            method, f"/v1/jobs/{job}?wait=2", self.token, wired if method == "PUT" else None
         )
         self.session.note(
             "reply",
@@ -80,12 +82,31 @@ class Analyst:
         status, text = self.session.cluster.request("POST", "/v1/quote", self.token, body)
         return json.loads(text)["available"] if status == 200 else if_refused
 
+    def through_view(self, dataset: str, request: dict[str, Any]) -> dict[str, Any]:
+        """Gives a view a new definition. The request that reads it has the written-out query for the checker."""
+        view, visits = f"dear_{dataset}_{threading.get_ident()}", f"{dataset}.visits"
+        definition = f"SELECT * FROM {visits} WHERE cost >= {random.randrange(6)}"
+        path = f"/v1/jobs/view-{next(self.numbers)}"
+        body, status = {"sql": f"CREATE OR REPLACE VIEW {view} AS {definition}"}, 0
+        while status in UNDECIDED and self.session.in_time():
+            status, text = self.session.cluster.request("PUT", path, self.token, body)
+            time.sleep(0.1)
+        if status != 200:
+            raise RuntimeError(f"{body} got {status} {text}")
+        sql = request["sql"]
+        return request | {
+            "sql": sql.replace(visits, f"({definition})"),
+            "with_view": sql.replace(visits, view),
+        }
+
     def step(self) -> None:
         dataset = random.choice(self.datasets)
         first, *others = questions.draw(dataset.name, dataset.newest)
         rho = self.cost(dataset.name)
         if random.random() < 0.1 and dataset.name == "wide":
             self.ask_in_postgres(dataset.name, first | {"rho": rho})
+        elif random.random() < 0.1 and ".visits" in first["sql"]:
+            self.ask(dataset.name, self.through_view(dataset.name, first) | {"rho": rho})
         else:
             self.ask(dataset.name, first | {"rho": rho, "reuse": random.random() < 0.6})
         for request in others:

@@ -130,6 +130,7 @@ type Entry struct {
 	//	*Entry_DeleteDataset
 	//	*Entry_Restate
 	//	*Entry_DeclineVault
+	//	*Entry_ChangeViews
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -559,6 +560,15 @@ func (x *Entry) GetDeclineVault() *DeclineVault {
 	return nil
 }
 
+func (x *Entry) GetChangeViews() *ChangeViews {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_ChangeViews); ok {
+			return x.ChangeViews
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -707,6 +717,10 @@ type Entry_DeclineVault struct {
 	DeclineVault *DeclineVault `protobuf:"bytes,161,opt,name=decline_vault,json=declineVault,proto3,oneof"`
 }
 
+type Entry_ChangeViews struct {
+	ChangeViews *ChangeViews `protobuf:"bytes,230,opt,name=change_views,json=changeViews,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -778,6 +792,8 @@ func (*Entry_DeleteDataset) isEntry_Change() {}
 func (*Entry_Restate) isEntry_Change() {}
 
 func (*Entry_DeclineVault) isEntry_Change() {}
+
+func (*Entry_ChangeViews) isEntry_Change() {}
 
 // Restate records an order that asked for what was so already. It changes nothing, but no earlier order can follow it.
 type Restate struct {
@@ -1021,6 +1037,257 @@ func (x *DeleteDataset) GetClosed() uint64 {
 	return 0
 }
 
+// Saves one of a user's views, or drops some.
+type ChangeViews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
+	Save          *SaveView              `protobuf:"bytes,2,opt,name=save,proto3" json:"save,omitempty"`
+	Drop          *DropViews             `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeViews) Reset() {
+	*x = ChangeViews{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeViews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeViews) ProtoMessage() {}
+
+func (x *ChangeViews) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeViews.ProtoReflect.Descriptor instead.
+func (*ChangeViews) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChangeViews) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
+func (x *ChangeViews) GetSave() *SaveView {
+	if x != nil {
+		return x.Save
+	}
+	return nil
+}
+
+func (x *ChangeViews) GetDrop() *DropViews {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
+type SaveView struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Sql     string                 `protobuf:"bytes,3,opt,name=sql,proto3" json:"sql,omitempty"`
+	Replace bool                   `protobuf:"varint,4,opt,name=replace,proto3" json:"replace,omitempty"`
+	// The views that its own text names.
+	Reads         []string `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveView) Reset() {
+	*x = SaveView{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveView) ProtoMessage() {}
+
+func (x *SaveView) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveView.ProtoReflect.Descriptor instead.
+func (*SaveView) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SaveView) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
+}
+
+func (x *SaveView) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SaveView) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *SaveView) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
+}
+
+func (x *SaveView) GetReads() []string {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+type DropViews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []*ViewName            `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	IfExists      bool                   `protobuf:"varint,2,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	Cascade       bool                   `protobuf:"varint,3,opt,name=cascade,proto3" json:"cascade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropViews) Reset() {
+	*x = DropViews{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropViews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropViews) ProtoMessage() {}
+
+func (x *DropViews) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropViews.ProtoReflect.Descriptor instead.
+func (*DropViews) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DropViews) GetNames() []*ViewName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *DropViews) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *DropViews) GetCascade() bool {
+	if x != nil {
+		return x.Cascade
+	}
+	return false
+}
+
+type ViewName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the statement gave none.
+	Dataset       string `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewName) Reset() {
+	*x = ViewName{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewName) ProtoMessage() {}
+
+func (x *ViewName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewName.ProtoReflect.Descriptor instead.
+func (*ViewName) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ViewName) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *ViewName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Found is the first entry, and only the first.
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1038,7 +1305,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1317,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1330,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Found) GetShards() uint32 {
@@ -1121,7 +1388,7 @@ type AttachVault struct {
 
 func (x *AttachVault) Reset() {
 	*x = AttachVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1400,7 @@ func (x *AttachVault) String() string {
 func (*AttachVault) ProtoMessage() {}
 
 func (x *AttachVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1413,7 @@ func (x *AttachVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachVault.ProtoReflect.Descriptor instead.
 func (*AttachVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttachVault) GetUrl() string {
@@ -1181,7 +1448,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1460,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1473,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backfill) GetEnded() uint64 {
@@ -1227,7 +1494,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1506,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1519,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -1281,7 +1548,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1560,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1573,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Token) GetHash() []byte {
@@ -1340,7 +1607,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1619,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1632,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddUser) GetName() string {
@@ -1428,7 +1695,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1707,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1720,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Identity) GetIssuer() string {
@@ -1482,7 +1749,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1761,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1774,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetGroups() []string {
@@ -1541,7 +1808,7 @@ type SetUser struct {
 
 func (x *SetUser) Reset() {
 	*x = SetUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1820,7 @@ func (x *SetUser) String() string {
 func (*SetUser) ProtoMessage() {}
 
 func (x *SetUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1833,7 @@ func (x *SetUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
 func (*SetUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetUser) GetUser() string {
@@ -1627,7 +1894,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1906,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1919,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetAccess) GetDataset() string {
@@ -1717,7 +1984,7 @@ type SetProvider struct {
 
 func (x *SetProvider) Reset() {
 	*x = SetProvider{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1996,7 @@ func (x *SetProvider) String() string {
 func (*SetProvider) ProtoMessage() {}
 
 func (x *SetProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +2009,7 @@ func (x *SetProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
 func (*SetProvider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetProvider) GetIssuer() string {
@@ -1825,7 +2092,7 @@ type GroupRoles struct {
 
 func (x *GroupRoles) Reset() {
 	*x = GroupRoles{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2104,7 @@ func (x *GroupRoles) String() string {
 func (*GroupRoles) ProtoMessage() {}
 
 func (x *GroupRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2117,7 @@ func (x *GroupRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
 func (*GroupRoles) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupRoles) GetGroup() string {
@@ -1878,7 +2145,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2157,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2170,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetProviderKeys) GetKeys() []byte {
@@ -1929,7 +2196,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2208,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2221,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 // HoldLoad keeps a load for the stewards, in place of its commit. See catalog.HeldLoad.
@@ -1972,7 +2239,7 @@ type HoldLoad struct {
 
 func (x *HoldLoad) Reset() {
 	*x = HoldLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2251,7 @@ func (x *HoldLoad) String() string {
 func (*HoldLoad) ProtoMessage() {}
 
 func (x *HoldLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2264,7 @@ func (x *HoldLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLoad.ProtoReflect.Descriptor instead.
 func (*HoldLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldLoad) GetLoad() *CommitLoad {
@@ -2039,7 +2306,7 @@ type DismissLoad struct {
 
 func (x *DismissLoad) Reset() {
 	*x = DismissLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2318,7 @@ func (x *DismissLoad) String() string {
 func (*DismissLoad) ProtoMessage() {}
 
 func (x *DismissLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2331,7 @@ func (x *DismissLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissLoad.ProtoReflect.Descriptor instead.
 func (*DismissLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DismissLoad) GetDataset() string {
@@ -2093,7 +2360,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2372,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2385,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddToken) GetUser() string {
@@ -2153,7 +2420,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2432,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2445,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -2211,7 +2478,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2490,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2503,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -2292,7 +2559,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2571,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2584,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -2379,7 +2646,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2658,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2671,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -2490,7 +2757,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2769,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2782,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Configure) GetDataset() string {
@@ -2578,7 +2845,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2857,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2870,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -2762,7 +3029,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +3041,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3054,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -2882,7 +3149,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3161,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3174,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -2966,7 +3233,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3245,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3258,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3044,7 +3311,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3323,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3336,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3132,7 +3399,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3411,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3424,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -3235,7 +3502,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3514,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3527,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -3312,7 +3579,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3591,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3604,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -3399,7 +3666,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3678,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3691,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -3468,7 +3735,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3747,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3760,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -3523,7 +3790,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3802,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3815,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -3582,7 +3849,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3861,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3874,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -3636,7 +3903,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3915,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3928,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -3694,7 +3961,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3973,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3986,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -3763,7 +4030,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +4042,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +4055,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -3823,7 +4090,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +4102,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +4115,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -3871,7 +4138,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4150,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4163,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -3926,7 +4193,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4205,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4218,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -3988,7 +4255,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4267,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4280,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4061,7 +4328,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4340,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4353,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4106,7 +4373,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4385,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4398,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -4155,7 +4422,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4434,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4447,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -4236,7 +4503,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4515,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4528,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -4324,7 +4591,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xff\x13\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc2\x14\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -4379,7 +4646,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\fdismiss_load\x18\x8e\x01 \x01(\v2\x1b.ration.catalog.DismissLoadH\x00R\vdismissLoad\x12F\n" +
 	"\x0edelete_dataset\x18K \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDataset\x124\n" +
 	"\arestate\x18\xa0\x01 \x01(\v2\x17.ration.catalog.RestateH\x00R\arestate\x12D\n" +
-	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVaultB\b\n" +
+	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVault\x12A\n" +
+	"\fchange_views\x18\xe6\x01 \x01(\v2\x1b.ration.catalog.ChangeViewsH\x00R\vchangeViewsB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"t\n" +
@@ -4403,7 +4671,24 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x06DELETE\x10\x00\x12\t\n" +
 	"\x05CLOSE\x10\x01\x12\n" +
 	"\n" +
-	"\x06REOPEN\x10\x02J\x04\b\x03\x10\x04\"\xf7\x01\n" +
+	"\x06REOPEN\x10\x02J\x04\b\x03\x10\x04\"~\n" +
+	"\vChangeViews\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\rR\x04user\x12,\n" +
+	"\x04save\x18\x02 \x01(\v2\x18.ration.catalog.SaveViewR\x04save\x12-\n" +
+	"\x04drop\x18\x03 \x01(\v2\x19.ration.catalog.DropViewsR\x04drop\"z\n" +
+	"\bSaveView\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\rR\adataset\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
+	"\x03sql\x18\x03 \x01(\tR\x03sql\x12\x18\n" +
+	"\areplace\x18\x04 \x01(\bR\areplace\x12\x14\n" +
+	"\x05reads\x18\x05 \x03(\tR\x05reads\"r\n" +
+	"\tDropViews\x12.\n" +
+	"\x05names\x18\x01 \x03(\v2\x18.ration.catalog.ViewNameR\x05names\x12\x1b\n" +
+	"\tif_exists\x18\x02 \x01(\bR\bifExists\x12\x18\n" +
+	"\acascade\x18\x03 \x01(\bR\acascade\"8\n" +
+	"\bViewName\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xf7\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
@@ -4693,7 +4978,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(*Entry)(nil),             // 1: ration.catalog.Entry
@@ -4701,118 +4986,126 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*DeclineVault)(nil),      // 3: ration.catalog.DeclineVault
 	(*UpdateDataset)(nil),     // 4: ration.catalog.UpdateDataset
 	(*DeleteDataset)(nil),     // 5: ration.catalog.DeleteDataset
-	(*Found)(nil),             // 6: ration.catalog.Found
-	(*AttachVault)(nil),       // 7: ration.catalog.AttachVault
-	(*Backfill)(nil),          // 8: ration.catalog.Backfill
-	(*Allowance)(nil),         // 9: ration.catalog.Allowance
-	(*Token)(nil),             // 10: ration.catalog.Token
-	(*AddUser)(nil),           // 11: ration.catalog.AddUser
-	(*Identity)(nil),          // 12: ration.catalog.Identity
-	(*Membership)(nil),        // 13: ration.catalog.Membership
-	(*SetUser)(nil),           // 14: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 15: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 16: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 17: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 18: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 19: ration.catalog.StopLoad
-	(*HoldLoad)(nil),          // 20: ration.catalog.HoldLoad
-	(*DismissLoad)(nil),       // 21: ration.catalog.DismissLoad
-	(*AddToken)(nil),          // 22: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 23: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 24: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 25: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 26: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 27: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 28: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 29: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 30: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 31: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 32: ration.catalog.Parcel
-	(*Tally)(nil),             // 33: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 34: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 35: ration.catalog.Arrange
-	(*Settle)(nil),            // 36: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 37: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 38: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 39: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 40: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 41: ration.catalog.Barrier
-	(*Restore)(nil),           // 42: ration.catalog.Restore
-	(*RotateKey)(nil),         // 43: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 44: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 45: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 46: ration.catalog.Node
-	(*Members)(nil),           // 47: ration.catalog.Members
-	(*Batch)(nil),             // 48: ration.catalog.Batch
-	(*Outcome)(nil),           // 49: ration.catalog.Outcome
-	(*Exchange)(nil),          // 50: ration.catalog.Exchange
-	nil,                       // 51: ration.catalog.Settle.DisksEntry
+	(*ChangeViews)(nil),       // 6: ration.catalog.ChangeViews
+	(*SaveView)(nil),          // 7: ration.catalog.SaveView
+	(*DropViews)(nil),         // 8: ration.catalog.DropViews
+	(*ViewName)(nil),          // 9: ration.catalog.ViewName
+	(*Found)(nil),             // 10: ration.catalog.Found
+	(*AttachVault)(nil),       // 11: ration.catalog.AttachVault
+	(*Backfill)(nil),          // 12: ration.catalog.Backfill
+	(*Allowance)(nil),         // 13: ration.catalog.Allowance
+	(*Token)(nil),             // 14: ration.catalog.Token
+	(*AddUser)(nil),           // 15: ration.catalog.AddUser
+	(*Identity)(nil),          // 16: ration.catalog.Identity
+	(*Membership)(nil),        // 17: ration.catalog.Membership
+	(*SetUser)(nil),           // 18: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 19: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 20: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 21: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 22: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 23: ration.catalog.StopLoad
+	(*HoldLoad)(nil),          // 24: ration.catalog.HoldLoad
+	(*DismissLoad)(nil),       // 25: ration.catalog.DismissLoad
+	(*AddToken)(nil),          // 26: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 27: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 28: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 29: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 30: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 31: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 32: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 33: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 34: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 35: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 36: ration.catalog.Parcel
+	(*Tally)(nil),             // 37: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 38: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 39: ration.catalog.Arrange
+	(*Settle)(nil),            // 40: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 41: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 42: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 43: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 44: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 45: ration.catalog.Barrier
+	(*Restore)(nil),           // 46: ration.catalog.Restore
+	(*RotateKey)(nil),         // 47: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 48: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 49: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 50: ration.catalog.Node
+	(*Members)(nil),           // 51: ration.catalog.Members
+	(*Batch)(nil),             // 52: ration.catalog.Batch
+	(*Outcome)(nil),           // 53: ration.catalog.Outcome
+	(*Exchange)(nil),          // 54: ration.catalog.Exchange
+	nil,                       // 55: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
-	6,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	11, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	22, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	23, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	24, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	27, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	28, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	34, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	35, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	40, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	41, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	43, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	45, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	36, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	37, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	39, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	42, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	15, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	14, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	16, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	18, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
-	7,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	9,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	8,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	44, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	10, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
+	15, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	26, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	27, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	28, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	31, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	32, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	38, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	39, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	44, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	45, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	47, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	49, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	40, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	41, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	43, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	46, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	19, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	18, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	20, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	22, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	11, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	13, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	12, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	48, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
 	4,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	25, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	26, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	30, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	19, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	31, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
-	20, // 31: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
-	21, // 32: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
+	29, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	30, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	34, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	23, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	35, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	24, // 31: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
+	25, // 32: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
 	5,  // 33: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
 	2,  // 34: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
 	3,  // 35: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	0,  // 36: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	35, // 37: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	11, // 38: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	7,  // 39: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	9,  // 40: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	10, // 41: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	12, // 42: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	13, // 43: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	13, // 44: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	17, // 45: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	28, // 46: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	49, // 47: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
-	10, // 48: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	29, // 49: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	49, // 50: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	33, // 51: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	29, // 52: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	32, // 53: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	46, // 54: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	47, // 55: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	51, // 56: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	38, // 57: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	1,  // 58: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	6,  // 36: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
+	0,  // 37: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	7,  // 38: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
+	8,  // 39: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
+	9,  // 40: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
+	39, // 41: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	15, // 42: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	11, // 43: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	13, // 44: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	14, // 45: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	16, // 46: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	17, // 47: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	17, // 48: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	21, // 49: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	32, // 50: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	53, // 51: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	14, // 52: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	33, // 53: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	53, // 54: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	37, // 55: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	33, // 56: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	36, // 57: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	50, // 58: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	51, // 59: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	55, // 60: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	42, // 61: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	1,  // 62: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -4857,16 +5150,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_DeleteDataset)(nil),
 		(*Entry_Restate)(nil),
 		(*Entry_DeclineVault)(nil),
+		(*Entry_ChangeViews)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,11 @@ func (c *Client) AwaitMeanings(ctx context.Context, version uint64) error {
 	return c.awaitLiving(ctx, "The schema", version)
 }
 
+// AwaitViews waits for a change of an analyst's views, so that any shard can tell a node that has missed it.
+func (c *Client) AwaitViews(ctx context.Context, version uint64) error {
+	return c.awaitLiving(ctx, "The view", version)
+}
+
 // AwaitRotation waits for the receipt key that is in force from this version.
 func (c *Client) AwaitRotation(ctx context.Context, version uint64) error {
 	return c.awaitLiving(ctx, "The new key", version)

@@ -79,8 +79,10 @@ func Abandon(err error) {
 }
 
 // Catch, when deferred, turns a call of Refuse into an *Error about sql, and one of Abandon into its error.
-func Catch(sql string, err *error) {
-	switch caught := recover().(type) {
+func Catch(sql string, err *error) { report(recover(), sql, err) }
+
+func report(recovered any, sql string, err *error) {
+	switch caught := recovered.(type) {
 	case nil:
 	case refusal:
 		*err = caught.locate(sql)
@@ -102,15 +104,19 @@ func RefuseOnlyIf(binds func() bool, check func()) {
 	check()
 }
 
-func (r refusal) locate(sql string) *Error {
+func (r refusal) locate(text string) *Error {
 	if r.offset == Nowhere {
 		return &Error{Code: r.code, Message: r.message}
 	}
-	before := sql[:r.offset]
+	view, sql, offset := partAt(text, r.offset)
+	before := sql[:offset]
 	place := "at the end of the query"
-	if excerpt, _, _ := strings.Cut(sql[r.offset:], "\n"); excerpt != "" {
+	if excerpt, _, _ := strings.Cut(sql[offset:], "\n"); excerpt != "" {
 		line, lineStart := strings.Count(before, "\n")+1, strings.LastIndexByte(before, '\n')+1
 		place = fmt.Sprintf("at line %d, column %d, near %.24q", line, utf8.RuneCountInString(before[lineStart:])+1, excerpt)
+	}
+	if view != "" {
+		return &Error{Code: r.code, Message: "in the view " + view + ", " + place + ": " + r.message}
 	}
 	return &Error{r.code, place + ": " + r.message, utf8.RuneCountInString(before) + 1}
 }

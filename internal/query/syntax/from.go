@@ -68,7 +68,10 @@ func (p *parser) alias(source *FromItem) {
 	}
 }
 
-// table reads the name of a table, a lookup or a WITH query.
+// publicSchema is where PostgreSQL's tools see the tables of all datasets.
+const publicSchema = "public"
+
+// table reads the name of a table, a lookup, a view or a WITH query.
 func (p *parser) table(source *FromItem) {
 	if source.Alias = p.name("the name of a table"); p.accept(".") {
 		source.Dataset = source.Alias
@@ -80,8 +83,11 @@ func (p *parser) table(source *FromItem) {
 			return
 		}
 	}
-	if source.Dataset == "public" { // where PostgreSQL's tools see the tables of all datasets
-		source.Dataset = ""
+	if source.Dataset == publicSchema || source.Dataset == "" {
+		source.Dataset = p.dataset
+	}
+	if source.Common = p.view(source); source.Common != nil {
+		return
 	}
 	source.Table, p.tables = source.Alias, append(p.tables, source)
 }

@@ -32,14 +32,19 @@ func (t token) appendCanonical(canonical []byte) []byte {
 // lex splits sql into tokens, the last of which is an end.
 func lex(sql string) []token {
 	checkText(sql)
-	tokens, lower := make([]token, 0, len(sql)/3+2), lowerASCII(sql)
-	for at := skipSpace(sql, 0); at < len(sql); at = skipSpace(sql, at) {
+	return lexFrom(sql, 0)
+}
+
+// lexFrom is lex for the rest of a text that has been checked.
+func lexFrom(sql string, start int) []token {
+	tokens, lower := make([]token, 0, (len(sql)-start)/3+2), lowerASCII(sql[start:])
+	for at := skipSpace(sql, start); at < len(sql); at = skipSpace(sql, at) {
 		next := token{offset: at}
 		switch c := sql[at]; {
 		case isLetter(c):
 			for at++; at < len(sql) && (isLetter(sql[at]) || isDigit(sql[at])); at++ {
 			}
-			next.kind, next.text = word, lower[next.offset:at]
+			next.kind, next.text = word, lower[next.offset-start:at-start]
 		case isDigit(c) || c == '.' && at+1 < len(sql) && isDigit(sql[at+1]):
 			at = endOfNumber(sql, at)
 			next.kind, next.text = number, sql[next.offset:at]

@@ -8,19 +8,29 @@ import (
 )
 
 // Parse reads one query. Its error is an *Error.
-func Parse(sql string) (statement *Select, err error) {
-	defer Catch(sql, &err)
-	p := parser{tokens: lex(sql), flat: true}
-	statement = p.query()
+func Parse(sql string) (*Select, error) { return ParseWith(sql, nil) }
+
+// ParseWith is Parse for a query that may read views. Each becomes one of its WITH queries.
+func ParseWith(sql string, views Views) (statement *Select, err error) {
+	p := parser{flat: true, expansion: expansion{find: views, text: sql}}
+	defer func() { report(recover(), p.expansion.text, &err) }()
+	p.tokens = lex(sql)
+	statement = p.wholeQuery()
+	statement.Digest, statement.Overlaps = digestOf(p.tokens), p.periodEnds
+	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
+	p.expansion.addTo(statement)
+	return statement, nil
+}
+
+// wholeQuery reads a query that ends its text.
+func (p *parser) wholeQuery() *Select {
+	statement := p.query()
 	for p.accept(";") {
 	}
 	if p.peek().kind != end {
 		p.expected("the end of the query; clauses go in the order WHERE, GROUP BY, HAVING, ORDER BY, LIMIT")
 	}
-	statement.SQL, statement.Digest = sql, digestOf(p.tokens)
-	statement.Overlaps = p.periodEnds
-	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
-	return statement, nil
+	return statement
 }
 
 func digestOf(tokens []token) [sha256.Size]byte {
@@ -33,14 +43,21 @@ func digestOf(tokens []token) [sha256.Size]byte {
 	return sha256.Sum256(canonical)
 }
 
-type parser struct {
-	tokens []token
-	next   int // never past the end token
-	depth  int
-	spare  []Expr // allocated in batches
+// input is one text that is being parsed: the statement's, or a view's.
+type input struct {
+	tokens  []token
+	next    int    // never past the end token
+	dataset string // of the names that give none; empty in the statement itself
 
 	commons []*Common // that a name in FROM can mean here, innermost last
 	windows []*Window // of this SELECT, that name another
+}
+
+type parser struct {
+	input
+	depth     int
+	spare     []Expr // allocated in batches
+	expansion expansion
 
 	// See the fields of Select.
 	tables     []*FromItem
@@ -195,7 +212,7 @@ func (p *parser) operand() *Select {
 	case p.peek().is("("):
 		return p.subquery()
 	case !p.accept("values"):
-		p.expected("SELECT, as in SELECT COUNT(*) FROM visits; no other statement is supported")
+		p.expected("SELECT, as in SELECT COUNT(*) FROM visits; CREATE VIEW and DROP VIEW have no quote or dry run, and no other statement is supported")
 	}
 	s := &Select{Limit: NoLimit}
 	for more := true; more; more = p.accept(",") {

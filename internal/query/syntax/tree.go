@@ -17,7 +17,10 @@ const (
 // Select is a parsed statement, or a query within one. It has Items, Values or a Combination.
 type Select struct {
 	// Only a whole statement has the fields down to Counted.
+	// SQL is its text, followed by those of any views that it reads. Offsets count in it.
 	SQL string
+	// NamedViews are the views that its own text names.
+	NamedViews []string
 	// Digest is the same for statements that differ only in spacing, comments
 	// and the case of keywords and names. A subquery in an expression has one too.
 	Digest [32]byte

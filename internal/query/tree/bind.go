@@ -55,6 +55,21 @@ func BindPublic(statement *syntax.Select, dataset *schema.Dataset, spent func(st
 	return program
 }
 
+// A Typed is a column of a subquery. Its Value has only a type.
+type Typed struct {
+	Name  string
+	Value *expr.Node
+}
+
+// Describe binds a statement as the subquery of another, and returns its columns.
+func Describe(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) (columns []Typed) {
+	b := newBinder(dataset, &expr.Rules{Sampler: expr.NewestSampler}, spent)
+	for _, item := range b.selection(statement, nil).Items {
+		columns = append(columns, Typed{item.Name, b.variableFor(item.Expr)})
+	}
+	return columns
+}
+
 func newBinder(dataset *schema.Dataset, rules *expr.Rules, spent func(steps int)) *binder {
 	b := &binder{dataset: dataset, defined: map[*syntax.Common]*scope{}}
 	b.builder = builder{compiler: compiler{rules: rules, spent: spent, steps: maxSteps}, query: &Query{sampler: rules.Sampler}, terms: maxTerms}

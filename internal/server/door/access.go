@@ -14,12 +14,7 @@ import (
 
 // permitted parses a query, and returns it with its dataset if the caller may query all that it reads.
 func (c Checks) permitted(ctx context.Context, sql string, planning *admission.Planning) (*query.Statement, *catalog.Dataset, error) {
-	statement, err := query.ParseSharing(sql, planning)
-	if err != nil {
-		return nil, nil, err
-	}
-	dataset, err := pipeline.Permitted(ctx, c.Catalog, catalog.ActorOf(ctx), statement)
-	return statement, dataset, err
+	return pipeline.Permitted(ctx, c.Catalog, catalog.ActorOf(ctx), sql, planning)
 }
 
 // DatasetWith finds the one dataset that has some tables or lookups. It says that there is none only once the catalog's majority agrees.

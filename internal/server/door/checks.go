@@ -17,8 +17,9 @@ import (
 // MaxRequestBytes bounds a job as it is sent.
 const MaxRequestBytes = 256 << 10
 
-// A Witness has other nodes show that this one has missed no change of a user's standing.
+// A Witness has other nodes show that this one has missed no change of a user's standing, and has them log a change of a view.
 type Witness interface {
+	AwaitViews(ctx context.Context, version uint64) error
 	ConfirmToken(context.Context, *catalog.User) error
 }
 
@@ -69,7 +70,11 @@ func (c Checks) Dataset(ctx context.Context, name string) (*catalog.Dataset, err
 	if doubt != nil {
 		return nil, doubt
 	}
-	return nil, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
+	return nil, unknownDataset(name)
+}
+
+func unknownDataset(name string) error {
+	return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
 }
 
 // Describe returns the columns of a query's result. It needs no cost and no range, and charges nothing.

@@ -8,6 +8,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/syntax"
 	"ration/internal/server/door"
 )
 
@@ -57,6 +58,7 @@ func (s *Server) addJobRoutes() {
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
 	}, s.dryRunJob)
 	s.addStrandedRoutes()
+	s.addViewRoutes()
 }
 
 func (s *Server) submitJob(c *call) error {
@@ -79,6 +81,9 @@ func (s *Server) submitJob(c *call) error {
 	}
 	if request.Mark, err = c.mark(); err != nil {
 		return err
+	}
+	if syntax.IsDefinition(request.SQL) {
+		return c.replyOutcome(s.checks().Define(c.context(), id, request.SQL, func() bool { return c.request.Context().Err() == nil }))
 	}
 	outcome, err := s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {

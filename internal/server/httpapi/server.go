@@ -54,6 +54,7 @@ type Accounts interface {
 	AwaitRevocation(ctx context.Context, user *catalog.User) error
 	AwaitAccess(ctx context.Context, version uint64) error
 	AwaitMeanings(ctx context.Context, version uint64) error
+	AwaitViews(ctx context.Context, version uint64) error
 	AwaitRotation(ctx context.Context, version uint64) error
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error

@@ -125,6 +125,7 @@ func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, 
 
 func (j *recordingJobs) AwaitRevocation(context.Context, *catalog.User) error  { return j.err }
 func (j *recordingJobs) AwaitAccess(context.Context, uint64) error             { return j.err }
+func (j *recordingJobs) AwaitViews(context.Context, uint64) error              { return j.err }
 func (j *recordingJobs) AwaitMeanings(context.Context, uint64) error           { return j.err }
 func (j *recordingJobs) AwaitRotation(context.Context, uint64) error           { return j.err }
 func (j *recordingJobs) AwaitSettings(context.Context, *catalog.Dataset) error { return j.err }

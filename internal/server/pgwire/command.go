@@ -38,6 +38,8 @@ func (s *session) commandOf(sql tokens) (command, error) {
 		return s.releaseCommand(rest), nil
 	case "set":
 		return s.setCommand(rest)
+	case "create", "drop":
+		return s.definitionCommand(sql)
 	case "explain":
 		q, err := s.questionIn(rest)
 		if err != nil {
@@ -85,7 +87,14 @@ var columnsProbe = regexp.MustCompile(`^select (?:"?\w+"?\.)?\* from (?:"?(\w+)"
 
 func (s *session) probeCommand(namespace, name string) (command, error) {
 	view, err := s.confirmedView()
-	if err == nil && namespace == "" {
+	if err != nil {
+		return command{}, err
+	}
+	if found := view.SavedViewsOf(s.user).Finder().Find(datasetIn(namespace), name); len(found) == 1 {
+		columns, err := s.DescribeView(s.request.ctx, view, found[0])
+		return probeOf(columns), err
+	}
+	if namespace == "" {
 		namespace, err = s.namespaceOf(view, strings.ToLower(name))
 	}
 	if err != nil {
@@ -98,9 +107,13 @@ func (s *session) probeCommand(namespace, name string) (command, error) {
 	if dataset.HiddenFrom(s.user).Covers(name, "") || dataset.VisibleTo(s.user) == nil {
 		return command{}, refuse(stateDenied, "you may not query %.80q: ask a steward for access", name)
 	}
+	return probeOf(query.ColumnsOf(dataset.VisibleTo(s.user), name)), nil
+}
+
+func probeOf(columns []query.Column) command {
 	probe := action(selectTag, func() {})
-	for _, c := range query.ColumnsOf(dataset.VisibleTo(s.user), name) {
+	for _, c := range columns {
 		probe.columns = append(probe.columns, column{c.Name, oids[c.Type]})
 	}
-	return probe, nil
+	return probe
 }

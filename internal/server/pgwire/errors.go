@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ration/internal/catalog"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
 	"ration/internal/server/door"
@@ -47,6 +48,7 @@ var (
 		syntax.BadSyntax: stateSyntax, syntax.Unsupported: stateUnsupported, syntax.CrossesPatients: stateUnsupported, syntax.Subquery: stateUnsupported,
 		query.AccessDenied: stateDenied, syntax.RawRows: stateDenied, syntax.ProtectedColumn: stateDenied, syntax.UnknownDataset: stateNoTable, syntax.UnknownColumn: "42703",
 		syntax.UnknownFunction: "42883", syntax.WrongType: "42804", syntax.Ungrouped: "42803", syntax.Misplaced: "42803", syntax.AmbiguousName: "42702",
+		catalog.CodeViewExists: "42P07", catalog.CodeUnknownView: stateNoTable, catalog.CodeViewInUse: "2BP01",
 	}
 	statesByClass = map[int]string{
 		http.StatusBadRequest: "42000", http.StatusUnauthorized: stateBadPassword, http.StatusForbidden: stateNotAuthorized,

@@ -20,7 +20,7 @@ import (
 )
 
 func (s *session) jobCommand(q question) (command, error) {
-	meanings := s.Catalog.View().Meanings()
+	meanings := s.meanings(s.Catalog.View())
 	described, err := s.Describe(s.request.ctx, q.sql)
 	if err != nil {
 		return command{}, err
@@ -51,7 +51,7 @@ func (s *session) checkDescribed(q question, described []query.Column, meanings 
 	if !q.implied.holdsIn(view) { // another dataset has since taken the tables' names
 		return errOtherColumns
 	}
-	if view.Meanings() == meanings {
+	if s.meanings(view) == meanings {
 		return nil
 	}
 	columns, err := s.Describe(s.request.ctx, q.sql)

@@ -47,8 +47,16 @@ func (s *session) path() []string {
 	return names
 }
 
+// datasetIn returns the dataset that a schema's name gives, which is none for public.
+func datasetIn(namespace string) string {
+	if namespace == publicNamespace {
+		return ""
+	}
+	return namespace
+}
+
 func qualified(namespace, name string) string {
-	if namespace == "" || namespace == publicNamespace {
+	if datasetIn(namespace) == "" {
 		return name
 	}
 	return namespace + "." + name
@@ -94,7 +102,7 @@ func (s *session) findTables(q *parsedQuery) error {
 	namespaces, written := map[int]string{}, slices.Clone(q.tables)
 	for i, source := range q.tree.Tables {
 		at, _ := slices.BinarySearch(offsets, source.Offset)
-		if q.at(at + 1).Is(".") {
+		if source.Dataset != "" || q.at(at+1).Is(".") { // as every table of a view has
 			continue
 		}
 		namespace, err := s.namespaceOf(view, source.Table)

@@ -34,7 +34,8 @@ func (s *session) compute(sql tokens, work func()) error {
 func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
 	var fault error
 	q := parsedQuery{tokens: sql}
-	ended := s.compute(sql, func() { q.tree, fault = syntax.Parse(sql.String()) })
+	views := s.Catalog.View().SavedViewsOf(s.user).Finder()
+	ended := s.compute(sql, func() { q.tree, fault = syntax.ParseWith(sql.String(), views) })
 	if err := cmp.Or(ended, fault); err != nil {
 		return q, err
 	}

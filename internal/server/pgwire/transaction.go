@@ -13,9 +13,10 @@ type transaction struct {
 	inTransaction bool
 	// hasFailed is set by an error once settings have changed, and bars all but the transaction's end. PostgreSQL sets it after
 	// any error, but a transaction that has nothing to undo may as well go on.
-	hasFailed  bool
-	atBegin    settings
-	savepoints []*savepoint
+	hasFailed       bool
+	hasChangedViews bool
+	atBegin         settings
+	savepoints      []*savepoint
 }
 
 type savepoint struct {
@@ -67,6 +68,7 @@ func (s *session) endTransaction(tag string, rest tokens) command {
 		goesOn := s.inTransaction && chained
 		if s.hasFailed || tag == "ROLLBACK" {
 			s.settings = s.atBegin
+			s.warnOfLastingViews()
 		}
 		s.commit()
 		s.inTransaction = goesOn

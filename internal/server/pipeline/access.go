@@ -80,7 +80,7 @@ func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored 
 		return err
 	}
 	return s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(sqlOf(stored), planning)
+		statement, err := parse(askedOf(&stored.Request), planning)
 		if err != nil {
 			return err
 		}
@@ -102,7 +102,7 @@ func (w worker) checkAllowed(ctx context.Context, job *client.Request, standing,
 		return errDenied
 	}
 	err := w.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(sqlOf(&client.Job{Request: *job}), planning)
+		statement, err := parse(askedOf(job), planning)
 		if err != nil {
 			return err
 		}

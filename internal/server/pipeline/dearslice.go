@@ -6,7 +6,6 @@ import (
 	"ration/internal/admission"
 	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/query"
 )
 
 // dropSliceThatHinders takes a job whose slice makes it dearer, and returns it with no slice if it would
@@ -18,7 +17,7 @@ func (s *Service) dropSliceThatHinders(ctx context.Context, user *catalog.User, 
 	}
 	unsliced := sliced
 	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(sliced.asked.SQL, planning)
+		statement, err := parse(sliced.asked, planning)
 		if err == nil {
 			unsliced.Plan, err = planStatement(s.Catalog.View(), statement.Unsliced(), sliced.dataset, sliced.asked)
 		}

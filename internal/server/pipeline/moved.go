@@ -11,7 +11,6 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/query"
 	"ration/internal/schema"
 )
 
@@ -22,16 +21,18 @@ import (
 // mostEarlierPlans bounds the work of finding those homes. Beyond it, every shard of the request's range counts as one.
 const mostEarlierPlans = 64
 
-// mayHaveMoved reports whether an update may have given a request another home.
-func (s *Service) mayHaveMoved(request apitypes.JobRequest, dataset *catalog.Dataset) bool {
-	return s.Ledger.Shards() > 1 && dataset.Revision != 0 && len(lookupsNamedIn(request.SQL, dataset.Schema)) > 0
+// mayHaveMoved reports whether an update, or a change of a view, may have given a request another home.
+func (s *Service) mayHaveMoved(user *catalog.User, r resolved) bool {
+	return s.Ledger.Shards() > 1 &&
+		(r.dataset.Revision != 0 && len(lookupsNamedIn(r.asked, r.dataset.Schema)) > 0 || viewsMayHaveChanged(s.Catalog.View(), user, r.asked))
 }
 
 // ruleOutEarlierHomes returns nil only if no other shard has the job, or can still take it, under an earlier meaning.
 func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, sent apitypes.JobRequest, p prepared, job *client.Request) error {
-	if !s.mayHaveMoved(sent, p.dataset) {
+	if !s.mayHaveMoved(user, p.resolved) {
 		return nil
 	}
+	sent.Views = p.asked.Views
 	shards, named := s.Ledger.Shards(), sent.Days()
 	if lacksRange(sent) {
 		named = day.Range{Last: day.Day(shards * day.RunDays)}
@@ -40,6 +41,9 @@ func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, s
 	unsure, err := s.Ledger.RuleOut(ctx, user, job, others)
 	if len(unsure) == 0 {
 		return err
+	}
+	if viewsMayHaveChanged(s.Catalog.View(), user, p.asked) { // no earlier definition is kept
+		return s.Ledger.MustRuleOut(ctx, user, job, unsure)
 	}
 	homes, err := s.earlierHomes(ctx, sent, p.dataset, unsure)
 	if err != nil {
@@ -52,16 +56,16 @@ func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, s
 func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, dataset *catalog.Dataset, among []int) (homes []int, err error) {
 	view := s.Catalog.View()
 	for revision, plans := dataset.Revision, 0; revision != 0 && len(homes) < len(among); {
-		later := lookupsNamedIn(sent.SQL, dataset.SchemaAt(revision))
+		later := lookupsNamedIn(sent, dataset.SchemaAt(revision))
 		revision = dataset.RevisionAsOf(revision - 1)
-		if slices.EqualFunc(later, lookupsNamedIn(sent.SQL, dataset.SchemaAt(revision)), func(a, b *schema.Lookup) bool { return a.Digest() == b.Digest() }) {
+		if slices.EqualFunc(later, lookupsNamedIn(sent, dataset.SchemaAt(revision)), func(a, b *schema.Lookup) bool { return a.Digest() == b.Digest() }) {
 			continue
 		}
 		if plans++; plans > mostEarlierPlans {
 			return among, nil
 		}
 		err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-			statement, err := query.ParseSharing(sent.SQL, planning)
+			statement, err := parse(sent, planning)
 			if err != nil {
 				return err
 			}
@@ -87,7 +91,7 @@ func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, da
 }
 
 // lookupsNamedIn returns at least those that a query reads. It spares a kept plan's query from being parsed again.
-func lookupsNamedIn(sql string, dataset *schema.Dataset) []*schema.Lookup {
-	sql = strings.ToLower(sql)
+func lookupsNamedIn(request apitypes.JobRequest, dataset *schema.Dataset) []*schema.Lookup {
+	sql := strings.ToLower(string(appendViews([]byte(request.SQL), request.Views)))
 	return slices.DeleteFunc(slices.Clone(dataset.Lookups), func(lookup *schema.Lookup) bool { return !strings.Contains(sql, lookup.Name) })
 }

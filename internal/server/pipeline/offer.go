@@ -124,8 +124,7 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 		return nil
 	}
 	defer turn.Release()
-	var request apitypes.JobRequest
-	_ = json.Unmarshal(job.Text, &request) // identityOf wrote it
+	request := askedOf(job)
 	offer := s.offer(ctx, user, dataset, job.Claim, request)
 	request.Reuse = &job.Reuse
 	p, err := s.prepareOn(ctx, dataset.ID, request)

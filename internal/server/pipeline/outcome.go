@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -96,7 +95,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	}}
 	switch outcome.State {
 	case apitypes.Waiting:
-		outcome.SQL = sqlOf(stored.Job)
+		outcome.SQL = askedOf(&stored.Request).SQL
 	case apitypes.Refused:
 		// A retry must not say that the job would run now: under this ID it never will.
 		if stored.Created && outcome.Reason.Code != scheduler.CodeNotFree {
@@ -127,10 +126,10 @@ func (s *Service) datasetOf(ctx context.Context, job *client.Request) (*catalog.
 	return nil, client.ErrBehind
 }
 
-func sqlOf(stored *client.Job) string {
-	var request apitypes.JobRequest
-	_ = json.Unmarshal(stored.Text, &request) // identityOf wrote it
-	return request.SQL
+// askedOf returns a stored job's request.
+func askedOf(job *client.Request) apitypes.JobRequest {
+	request, _ := requestOf(job.Text) // identityOf wrote it
+	return request
 }
 
 func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
@@ -140,7 +139,7 @@ func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
 		stored.Obstacle.Verdict = verdict
 	}
 	return apitypes.JobSummary{
-		ID: stored.ID, SQL: sqlOf(stored), From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
+		ID: stored.ID, SQL: askedOf(&stored.Request).SQL, From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
 		Charged: stored.Cost(), Reason: reasonFor(stored, s.Catalog.View().DatasetByID(stored.Dataset)), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
 	}
 }

@@ -83,7 +83,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if err != nil {
 		return err
 	}
-	statement, err := query.Parse(request.SQL)
+	statement, err := parse(request, nil)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 
 // asksTheSameOf returns the request as a later revision resolves it, if the values that were added can change nothing of its answer. Otherwise it returns nil.
 func (r resolved) asksTheSameOf(later *catalog.Dataset) *resolved {
-	statement, err := query.Parse(r.asked.SQL)
+	statement, err := parse(r.asked, nil)
 	if err != nil || later.Revision == r.dataset.Revision {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
 
@@ -30,16 +31,21 @@ type planKey struct {
 	// meanings decides the schema, unless that is given.
 	meanings uint64
 	schema   *schema.Dataset
+	// viewsOf and viewsVersion name the views of a user who has had any, unless the definitions are given.
+	viewsOf      uint32
+	viewsVersion uint64
+	definitions  string
 }
 
 func keyOfPlan(view *catalog.View, request apitypes.JobRequest) planKey {
-	return planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), request.Daily, view.Release, view.Meanings(), nil}
+	return planKey{sql: request.SQL, days: request.Days(), ask: askOf(request), limits: limitsOf(request), daily: request.Daily, release: view.Release, meanings: view.Meanings()}
 }
 
 type keptPlan struct {
 	key     planKey
 	plan    *query.Plan
 	days    day.Range // with both ends
+	views   []syntax.View
 	dataset uint32
 	schema  *schema.Dataset
 	slabs   day.Range // see daysOfSlabs
@@ -57,7 +63,7 @@ func (p *plans) slot(key planKey) *atomic.Pointer[keptPlan] {
 	return &p.slots[maphash.Comparable(planSeed, key)%keptPlans]
 }
 
-// find returns a kept plan with its dataset in a view. Its request has only the range. It returns nil if no plan is kept for a key.
+// find returns a kept plan with its dataset in a view. Its request has only the range and the views. It returns nil if no plan is kept for a key.
 func (p *plans) find(view *catalog.View, key planKey) *resolved {
 	kept := p.slot(key).Load()
 	if kept == nil || kept.key != key {
@@ -67,18 +73,18 @@ func (p *plans) find(view *catalog.View, key planKey) *resolved {
 	if dataset == nil || dataset.Schema != kept.schema || daysOfSlabs(dataset) != kept.slabs || !sharesPlans(dataset) {
 		return nil
 	}
-	return &resolved{kept.plan, apitypes.JobRequest{From: kept.days.First, To: kept.days.Last}, dataset}
+	return &resolved{kept.plan, apitypes.JobRequest{From: kept.days.First, To: kept.days.Last, Views: kept.views}, dataset}
 }
 
 // as gives a kept plan to a request with its key.
 func (r resolved) as(request apitypes.JobRequest) resolved {
-	request.From, request.To = r.asked.From, r.asked.To
+	request.From, request.To, request.Views = r.asked.From, r.asked.To, r.asked.Views
 	return resolved{r.Plan, request, r.dataset}
 }
 
 func (p *plans) keep(key planKey, r resolved) {
 	if r.Work.PlanBytes <= mostKeptPlanBytes && sharesPlans(r.dataset) {
-		p.slot(key).Store(&keptPlan{key, r.Plan, r.asked.Days(), r.dataset.ID, r.dataset.Schema, daysOfSlabs(r.dataset)})
+		p.slot(key).Store(&keptPlan{key, r.Plan, r.asked.Days(), r.asked.Views, r.dataset.ID, r.dataset.Schema, daysOfSlabs(r.dataset)})
 	}
 }
 

@@ -90,9 +90,9 @@ func (s *Service) prepare(ctx context.Context, user *catalog.User, request apity
 		return prepared{}, err
 	}
 	err = confirmDenial(ctx, s.Catalog, user, func(view *catalog.View) error {
-		if p, err = s.prepareWith(ctx, view, user, request); isNotInCatalog(err) {
+		if p, err = s.prepareCurrent(ctx, view, user, request); isNotInCatalog(err) {
 			s.Catalog.Refresh(ctx)
-			p, err = s.prepareWith(ctx, s.Catalog.View(), user, request)
+			p, err = s.prepareCurrent(ctx, s.Catalog.View(), user, request)
 		}
 		return err
 	})
@@ -211,8 +211,9 @@ func (s *Service) replan(ctx context.Context, draw *client.Draw) (plan *query.Pl
 // chargeOf returns a stored job's request, and what a charge pins of its plan.
 func chargeOf(job *client.Request) (request apitypes.JobRequest, charge query.Charge, err error) {
 	charge = query.Charge{Sampler: job.Sampler, Days: job.Claim.Days, Cost: job.Claim.Cost, Slice: job.Claim.Sliced.Slice}
+	request, unread := requestOf(job.Text)
 	charge.Terms, err = termsIn(job.Plan)
-	err = errors.Join(err, json.Unmarshal(job.Text, &request), json.Unmarshal(job.Noise, &charge.Noises))
+	err = errors.Join(err, unread, json.Unmarshal(job.Noise, &charge.Noises))
 	return request, charge, err
 }
 
@@ -226,7 +227,7 @@ func planCharged(draw *client.Draw, dataset *catalog.Dataset, sharer query.Share
 		return planPurchase(job, dataset, charge)
 	}
 	charge.Waited = job.Sampler == 1 && draw.Data.History != 0 // no charge of the releases with that sampler has one
-	statement, err := query.ParseSharing(request.SQL, sharer)
+	statement, err := parse(request, sharer)
 	if err != nil {
 		return nil, err
 	}
@@ -277,5 +278,8 @@ func identityOf(request apitypes.JobRequest) []byte {
 	count(`"min_group_size":`, request.MinGroupSize)
 	cost(`"rho":`, request.Rho)
 	text = canonical.AppendString(append(text, `"sql":`...), request.SQL)
-	return append(request.To.Append(append(text, `,"to":"`...)), `"}`...)
+	if text = append(request.To.Append(append(text, `,"to":"`...)), '"'); request.Views != nil {
+		text = appendViews(append(text, `,"views":`...), request.Views)
+	}
+	return append(text, '}')
 }

@@ -55,7 +55,7 @@ func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p pr
 		return
 	}
 	_ = s.Admission.Plan(ctx, func(planning *admission.Planning) error { // a quote is of use without its hint
-		statement, err := query.ParseSharing(request.SQL, planning)
+		statement, err := parse(request, planning)
 		if err == nil && p.CostsTheSameGroupedBy(column.Name, asNewJob(statement, p.dataset, request), p.dataset.Schema, askOf(request)) {
 			quote.Hint = fmt.Sprintf("All %d values of %s would cost about the same as this one, at the same accuracy: use GROUP BY %[2]s in place of the condition on it.",
 				column.Size(), column.Name)

@@ -28,6 +28,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	if p.Wide.Cost > 0 {
 		quote.DailyCost = p.DailyCost
 	}
+	quote.ViewsDigest = digestOfViews(request.Views)
 	match, err := s.quoteShared(ctx, &quote, p, user, request)
 	if err != nil {
 		return quote, err

@@ -34,13 +34,17 @@ type resolved struct {
 // resolve plans a request under a view of the catalog, if the user may query all that it reads there.
 // A refusal may be wrong if the view is old: see prepare.
 func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (resolved, error) {
+	request.Views = nil
 	key, r := keyOfPlan(view, request), resolved{asked: request}
+	if own := view.SavedViewsOf(user); own != nil {
+		key.viewsOf, key.viewsVersion = user.ID, own.Version()
+	}
 	if kept := s.plans.find(view, key); kept != nil && kept.dataset.HiddenFrom(user) == nil {
 		return kept.as(request), nil
 	}
 	err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(request.SQL, planning)
-		if err != nil {
+		statement, views, err := parseFor(view, user, request.SQL, planning)
+		if request.Views, r.asked.Views = views, views; err != nil {
 			return err
 		}
 		if r.dataset, err = permitted(view, user, statement); err != nil {
@@ -67,12 +71,12 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest) (plan *query.Plan, err error) {
 	view := s.Catalog.View()
 	key := keyOfPlan(view, request)
-	key.schema = dataset.Schema
+	key.schema, key.definitions = dataset.Schema, string(appendViews(nil, request.Views))
 	if kept := s.plans.find(view, key); kept != nil {
 		return kept.Plan, nil
 	}
 	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(request.SQL, planning)
+		statement, err := parse(request, planning)
 		if err == nil {
 			plan, err = planStatement(view, statement, dataset, request)
 		}
@@ -115,20 +119,29 @@ func permitted(view *catalog.View, user *catalog.User, statement *query.Statemen
 	return dataset, nil
 }
 
-// Permitted is the start of resolve, for a statement that makes no job. It refuses one for its dataset or
+// Permitted is the start of resolve, for a query that makes no job. It refuses one for its dataset or
 // for a steward's rules only once the catalog's majority agrees.
-func Permitted(ctx context.Context, from *catalog.Catalog, user *catalog.User, statement *query.Statement) (dataset *catalog.Dataset, err error) {
+func Permitted(
+	ctx context.Context, from *catalog.Catalog, user *catalog.User, sql string, sharer query.Sharer,
+) (statement *query.Statement, dataset *catalog.Dataset, err error) {
+	try := func(view *catalog.View) (err error) {
+		if statement, _, err = parseFor(view, user, sql, sharer); err == nil {
+			dataset, err = permitted(view, user, statement)
+		}
+		return err
+	}
 	err = confirmDenial(ctx, from, user, func(view *catalog.View) error {
-		if dataset, err = permitted(view, user, statement); !isNotInCatalog(err) {
+		if err := try(view); !isNotInCatalog(err) {
 			return err
 		}
 		doubt := from.Recheck(ctx, "dataset")
-		if dataset, err = permitted(from.View(), user, statement); isNotInCatalog(err) {
+		err := try(from.View())
+		if isNotInCatalog(err) {
 			return cmp.Or(doubt, err)
 		}
 		return err
 	})
-	return dataset, err
+	return statement, dataset, err
 }
 
 // DatasetWith returns the one dataset that a query's tables and lookups belong to, or tells a user why there is none.

@@ -12,7 +12,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/query"
 )
 
 // A retry is found by its ID, whatever its text would mean now. So no request is refused before the ledger
@@ -38,7 +37,7 @@ func (s *Service) retryOfRefused(
 	if missing, unknown := errors.AsType[notInCatalog](refusal); unknown {
 		if version = missing.version; missing.plan == nil {
 			homes = nil
-		} else if !s.Catalog.View().MeaningsHaveChanged() {
+		} else if !s.Catalog.View().MeaningsHaveChanged() && asked.Views == nil {
 			homes = []int{s.Ledger.Home(missing.plan.Days)}
 		}
 	}
@@ -50,13 +49,14 @@ func (s *Service) retryOfRefused(
 // when it meant something else. That job may have another range, another home and another dataset.
 func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error) (*client.Job, error) {
 	isConflict, isDenied := errors.Is(refusal, client.ErrConflict), apitypes.HasCode(refusal, apitypes.CodeAccessDenied)
-	if !isConflict && !isDenied && (!isRefusal(refusal) || !lacksRange(request)) { // retryOfRefused has asked all of the range's shards
+	// Given a range, retryOfRefused has asked all of its shards, but only for a job with today's views.
+	if !isConflict && !isDenied && (!isRefusal(refusal) || !lacksRange(request) && s.Catalog.View().SavedViewsOf(user) == nil) {
 		return nil, refusal
 	}
 	if isConflict { // the job may have come through a node with a newer catalog
 		s.Catalog.Refresh(ctx)
 	}
-	if !s.Catalog.View().MeaningsHaveChanged() {
+	if view := s.Catalog.View(); !view.MeaningsHaveChanged() && view.SavedViewsOf(user) == nil {
 		return nil, refusal
 	}
 	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
@@ -75,15 +75,16 @@ func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, i
 	return stored, s.checkReadable(ctx, user, stored)
 }
 
-// isRetryOf reports whether a request is a stored job's, with any ends of its range as they were under that job's schema.
+// isRetryOf reports whether a request is a stored job's, with that job's views, and with any ends of its range as they were under its schema.
 func (s *Service) isRetryOf(ctx context.Context, stored *client.Job, request apitypes.JobRequest) (bool, error) {
-	if lacksRange(request) && request.SQL == sqlOf(stored) {
+	asked := askedOf(&stored.Request)
+	if request.Views = asked.Views; lacksRange(request) && request.SQL == asked.SQL {
 		dataset, err := s.datasetAsPlanned(ctx, stored)
 		if err != nil {
 			return false, err
 		}
 		err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-			statement, err := query.ParseSharing(request.SQL, planning)
+			statement, err := parse(request, planning)
 			if err == nil {
 				request, err = withRange(request, statement, dataset)
 			}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ration/internal/apitypes"
@@ -33,7 +34,7 @@ func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request
 	var number int
 	request.Mark = ledger.ConnectionMark
 	id := func(whole apitypes.JobRequest) string {
-		if whole.Days() != asked.Days() { // another range is another series
+		if whole.Days() != asked.Days() || !slices.Equal(whole.Views, asked.Views) { // those are another series
 			number = 0
 		}
 		asked = whole
@@ -109,7 +110,7 @@ func (s *Service) findInSeries(ctx context.Context, user *catalog.User, asked ap
 			return s.Ledger.Find(ctx, user, id)
 		}
 		atHome, err := s.Ledger.FindAtHome(ctx, user, id, now.Days)
-		if errors.Is(err, client.ErrUnknownJob) && s.mayHaveMoved(asked, now.dataset) {
+		if errors.Is(err, client.ErrUnknownJob) && s.mayHaveMoved(user, now) {
 			if elsewhere, err := s.Ledger.Find(ctx, user, id); err == nil {
 				return elsewhere, nil
 			}
@@ -160,7 +161,7 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 
 // hasOtherSchema reports whether a job's tables now name another dataset, or another revision, than it was planned under.
 func (s *Service) hasOtherSchema(ctx context.Context, user *catalog.User, stored *client.Job) (bool, error) {
-	statement, err := query.Parse(sqlOf(stored))
+	statement, err := parse(askedOf(&stored.Request), nil)
 	if err != nil {
 		return false, err
 	}

@@ -3,7 +3,6 @@ package pipeline
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -248,7 +247,8 @@ func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later r
 // prepareAgain plans a stored job as if it were new. The plan is nil if that fails, or if it would be about other data.
 // It returns an error only if the node is too busy to tell.
 func (s *Service) prepareAgain(ctx context.Context, job *client.Job) (request apitypes.JobRequest, _ prepared, _ error) {
-	if json.Unmarshal(job.Text, &request) != nil {
+	request, err := requestOf(job.Text)
+	if err != nil {
 		return request, prepared{}, nil //nolint:nilerr // No other try could read it.
 	}
 	p, err := s.prepareOn(ctx, job.Dataset, request)

@@ -17,7 +17,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
-	"ration/internal/query"
 	"ration/internal/sharedtable"
 )
 
@@ -135,7 +134,7 @@ func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, analys
 // maySend reports whether a steward's rules would let an analyst send a request now.
 func (s *Service) maySend(ctx context.Context, analyst *catalog.User, p prepared) bool {
 	return p.dataset.HiddenFrom(analyst) == nil || s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(p.asked.SQL, planning)
+		statement, err := parse(p.asked, planning)
 		if err != nil {
 			return err
 		}

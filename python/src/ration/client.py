@@ -228,6 +228,12 @@ class Client:
             raise RefusedError(Reason("unknown_dataset", f"{table!r} does not name one table. {advice}"))
         return columns_frame(*found[0])
 
+    def views(self) -> pd.DataFrame:
+        """Lists the views that you have saved with query("CREATE VIEW ..."). It is free."""
+        return pd.DataFrame(
+            json.loads(self._nodes.send("GET", "/v1/views"))["views"], columns=["name", "dataset"]
+        )
+
     def _datasets(self) -> list[Dataset]:
         return list(json.loads(self._nodes.send("GET", "/v1/datasets"))["datasets"] or [])
 

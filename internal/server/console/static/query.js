@@ -65,14 +65,19 @@ export async function queryPage({ argument, signal }) {
     if (!stillHolds) runButton.disabled = true;
     try {
       await sleep(pauseMillis, current);
+      if (isDefinition(draft.sql)) {
+        showMistake();
+        runButton.disabled = false;
+        return fill(price, notice("info", "Saving or dropping a view is free."));
+      }
       const mistake = mistakeIn(draft, inputs);
       if (mistake) return showMistake(mistake);
       const body = request(draft);
       const quote = await call("POST", "/v1/quote", { body, signal: current });
       const [days, free, { latest }] = [{ from: quote.from, to: quote.to }, quote.reused, recall()];
-      const repeats = latest !== undefined && sameBody(latest.body, body);
+      const repeats = latest !== undefined && sameBody(latest.body, body) && latest.views === quote.views_digest;
       const again = repeats && undelivered ? latest : undefined;
-      const { earlier = [], unsure } = repeats ? {} : await standing({ body, days, free }, current);
+      const { earlier = [], unsure } = repeats ? {} : await standing({ body, quote, days, free }, current);
       replace.checked = idsOf(earlier) !== recall().spared;
       priced = { body, quote, days, free, again, earlier };
       showMistake();
@@ -96,8 +101,8 @@ export async function queryPage({ argument, signal }) {
   }
 
   // An earlier answer is of no use to a form that is free.
-  async function standing({ body, days, free }, current) {
-    const found = await standingOf(body.sql, days, { insteadOf: draft.insteadOf, onItsWay: recall().latest?.id, signal: current });
+  async function standing({ body, quote, days, free }, current) {
+    const found = await standingOf(body.sql, days, { views: quote.views_digest, insteadOf: draft.insteadOf, onItsWay: recall().latest?.id, signal: current });
     return { ...found, earlier: found.earlier.filter((job) => !(free && isAnswered(job))) };
   }
 
@@ -126,7 +131,16 @@ export async function queryPage({ argument, signal }) {
     requote();
   }
 
+  async function define() {
+    runButton.disabled = true;
+    const current = takeResult();
+    await call("PUT", `/v1/jobs/${crypto.randomUUID()}`, { body: { sql: draft.sql }, signal: current })
+      .then(({ notes }) => fill(result, notice("info", notes.join(" "))), showFailure(result));
+    requote();
+  }
+
   async function run() {
+    if (isDefinition(draft.sql)) return define();
     if (mistakeIn(draft, inputs)) return requote(0);
     pricing.abort();
     runButton.disabled = true;
@@ -163,7 +177,7 @@ export async function queryPage({ argument, signal }) {
       if (replacing && earlier.some(isAnswered) && !answered) {
         throw new Error("Nothing was sent, since your earlier job has no answer after all. See the price, and choose Run again.");
       }
-      remember({ latest: { id: (answered ?? now).id, body, delivered: answered !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
+      remember({ latest: { id: (answered ?? now).id, body, views: quote.views_digest, delivered: answered !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
       showLatest(current, answered ? undefined : atPrice(body));
     } catch (error) {
       showFailure(result)(error);
@@ -235,10 +249,11 @@ export async function queryPage({ argument, signal }) {
   ];
 }
 
+const isDefinition = (sql) => /^(?:\s|--.*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:create|drop)\b/i.test(sql);
 const isAnswered = (job) => job.state === "answered";
 const idsOf = (jobs) => jobs.map(({ id }) => id).join(" ");
 const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
-const termsOf = ({ cost, from, to, errors, price }) => JSON.stringify([cost, from, to, errors, price?.slice]);
+const termsOf = ({ cost, from, to, errors, price, views_digest: views }) => JSON.stringify([cost, from, to, errors, views, price?.slice]);
 
 // warnOfAccuracy returns a sentence, unless an earlier job is known to have asked for the same accuracy as a body.
 function warnOfAccuracy({ asked }, body) {

@@ -17,8 +17,8 @@ function words(sql) {
 }
 
 // seriesOf names a question by its 64-bit FNV-1a hash.
-function seriesOf(sql, { from, to }) {
-  const bytes = new TextEncoder().encode(`${words(sql)} ${from} ${to}`);
+function seriesOf(sql, { from, to }, views = "") {
+  const bytes = new TextEncoder().encode(`${words(sql)} ${from} ${to}${views}`);
   return `console-${bytes.reduce((hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n).toString(36)}`;
 }
 
@@ -26,8 +26,8 @@ export const sameBody = (a, b) => JSON.stringify({ ...a, sql: words(a.sql) }) ==
 
 // walk returns a question's next ID, and the job before it unless this tab has shown that one's end.
 // Only all shards together can say that an ID is free, so unsure is set while one is away.
-async function walk(sql, days, signal) {
-  const series = seriesOf(sql, days);
+async function walk(sql, days, views, signal) {
+  const series = seriesOf(sql, days, views);
   let last;
   for (let number = firstUnseen(series); ; number++) {
     const id = `${series}-${number}`;
@@ -62,9 +62,10 @@ async function waiting(sql, days, signal) {
 
 // standingOf returns the ID for a new job about some days, and the earlier jobs with its question that wait or were
 // answered unseen. insteadOf, if given, has the days that these were offered for. onItsWay is the ID of a job that may yet arrive.
-export async function standingOf(sql, days, { insteadOf, onItsWay, signal }) {
+// views is the digest of the definitions that the query reads, since others make it another question.
+export async function standingOf(sql, days, { views, insteadOf, onItsWay, signal }) {
   const found = await Promise.all([days, insteadOf].filter(Boolean).map(async (days) => {
-    const [next, listed] = await Promise.all([walk(sql, days, signal), waiting(sql, days, signal)]);
+    const [next, listed] = await Promise.all([walk(sql, days, views, signal), waiting(sql, days, signal)]);
     return { ...next, days, listed };
   }));
   const [{ id, unsure }, replaced] = found;

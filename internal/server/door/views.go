@@ -1,0 +1,128 @@
+package door
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"ration/internal/admission"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/query"
+	"ration/internal/query/syntax"
+	"ration/internal/server/pipeline"
+)
+
+// Define runs a CREATE VIEW or a DROP VIEW of the caller's. It charges nothing, and its outcome has no days and no rows.
+// Statements with the same ID and text apply once. It changes nothing unless isWanted says that its caller is still there.
+func (c Checks) Define(ctx context.Context, id, sql string, isWanted func() bool) (pipeline.Outcome, error) {
+	user := catalog.ActorOf(ctx)
+	definition, err := syntax.ParseDefinition(sql)
+	if err == nil {
+		err = c.Admission.MayStore(ctx)
+	}
+	if err == nil {
+		err = c.Catalog.Confirm(ctx)
+	}
+	if err != nil {
+		return pipeline.Outcome{}, err
+	}
+
+	view, change, note := c.Catalog.View(), new(catalogpb.ChangeViews), "You no longer have any view that this statement names."
+	if definition.Query == "" {
+		change.Drop = &catalogpb.DropViews{IfExists: definition.IfExists, Cascade: definition.Cascade}
+		for _, name := range definition.Names {
+			change.Drop.Names = append(change.Drop.Names, &catalogpb.ViewName{Dataset: name.Dataset, Name: name.Name})
+		}
+	} else if change.Save, err = c.checkView(ctx, view, user, definition); err != nil {
+		return pipeline.Outcome{}, err
+	} else {
+		note = "Saved the view " + change.Save.Name + "."
+	}
+
+	if !isWanted() { // its caller may since have made a later change, which the view has
+		return pipeline.Outcome{}, context.Canceled
+	}
+	order := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", user.ID, id, sql))
+	version, err := c.Catalog.ChangeViews(catalog.WithOrder(ctx, catalog.Order{ID: order[:], Seen: view.Version}), user, change)
+	if err != nil {
+		return pipeline.Outcome{}, err
+	}
+	c.Admission.Stored(ctx, len(sql))
+	answer, _ := json.Marshal(map[string][]string{"columns": {}, "rows": {}, "intervals": {}, "notes": {note}}) // texts can't fail
+	return pipeline.Outcome{Job: apitypes.Job{ID: id, State: apitypes.Answered}, Answer: answer}, c.Witness.AwaitViews(ctx, version)
+}
+
+// checkView returns what to save of a CREATE VIEW, if its query makes sense in what the user may see of its dataset.
+func (c Checks) checkView(ctx context.Context, view *catalog.View, user *catalog.User, d *syntax.Definition) (save *catalogpb.SaveView, err error) {
+	name, own := d.Names[0], view.SavedViewsOf(user)
+	if slices.ContainsFunc(view.DatasetsWith(name.Name), func(other *catalog.Dataset) bool { return !other.HiddenFrom(user).Covers(name.Name, "") }) {
+		return nil, apitypes.Errorf(http.StatusConflict, catalog.CodeViewExists, "%s is the name of a table: choose another for the view", name.Name)
+	}
+	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		dataset, err := datasetOfView(view, user, d, planning)
+		if err != nil {
+			return err
+		}
+		visible := dataset.VisibleTo(user)
+		if visible == nil {
+			return apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
+		}
+		// The first pass points at a fault in the statement itself, and the second meets what only a reader would.
+		find, saved := own.Finder().Within(dataset.Schema.Name), syntax.View{Dataset: dataset.Schema.Name, Name: name.Name, SQL: d.Query}
+		statement, err := query.ParseSharing(d.Located, find, planning)
+		if err == nil {
+			_, err = statement.DescribeRows(visible)
+		}
+		if err != nil {
+			return err
+		}
+		save = &catalogpb.SaveView{Dataset: dataset.ID, Name: saved.Name, Sql: saved.SQL, Replace: d.Replace, Reads: statement.NamedViews()}
+		_, err = query.DescribeView(saved, find, visible, planning)
+		return err
+	})
+	return save, err
+}
+
+// datasetOfView returns the dataset that a CREATE VIEW names, or else the one that its query reads, or else the user's only one.
+func datasetOfView(view *catalog.View, user *catalog.User, d *syntax.Definition, planning *admission.Planning) (*catalog.Dataset, error) {
+	if name := d.Names[0].Dataset; name != "" {
+		if dataset := view.Dataset(name); dataset != nil {
+			return dataset, nil
+		}
+		return nil, unknownDataset(name)
+	}
+	statement, err := query.ParseSharing(d.Located, view.SavedViewsOf(user).Finder(), planning)
+	if err != nil {
+		return nil, err
+	}
+	if statement.Tables() == nil {
+		if visible := slices.DeleteFunc(slices.Clone(view.Datasets()), func(d *catalog.Dataset) bool { return d.VisibleTo(user) == nil }); len(visible) == 1 {
+			return visible[0], nil
+		}
+		return nil, apitypes.Errorf(http.StatusBadRequest, syntax.AmbiguousName, "this view reads no table: name its dataset, as in CREATE VIEW DATASET.%s", d.Names[0].Name)
+	}
+	dataset, refusal := pipeline.DatasetWith(view, user, statement.Tables()...)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return dataset, nil
+}
+
+// DescribeView returns the columns of one of the caller's views.
+func (c Checks) DescribeView(ctx context.Context, view *catalog.View, saved syntax.View) (columns []query.Column, err error) {
+	user := catalog.ActorOf(ctx)
+	visible := view.Dataset(saved.Dataset).VisibleTo(user)
+	if visible == nil {
+		return nil, apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
+	}
+	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		columns, err = query.DescribeView(saved, view.SavedViewsOf(user).Finder(), visible, planning)
+		return err
+	})
+	return columns, err
+}

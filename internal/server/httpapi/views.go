@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/query/syntax"
+)
+
+func (s *Server) addViewRoutes() {
+	handleJSON(s, route{
+		name: "listViews", method: http.MethodGet, path: "/v1/views", roles: catalog.Analyst,
+		summary: "List your views, which a job with CREATE VIEW saves",
+	}, s.listViews)
+	handleJSON(s, route{
+		name: "getView", method: http.MethodGet, path: "/v1/views/{name}", roles: catalog.Analyst,
+		summary: "Get one of your views, with its definition and its columns",
+		query:   []parameter{{"dataset", "Needed only if you have views of this name in several datasets.", ""}},
+	}, s.getView)
+}
+
+func (s *Server) listViews(c *call, _ none) (apitypes.ViewList, error) {
+	list := apitypes.ViewList{Views: []apitypes.View{}}
+	for _, saved := range s.Catalog.View().SavedViewsOf(c.user).All() {
+		list.Views = append(list.Views, apitypes.View{Dataset: saved.Dataset, Name: saved.Name})
+	}
+	return list, nil
+}
+
+func (s *Server) getView(c *call, _ none) (apitypes.View, error) {
+	view, name := s.Catalog.View(), c.request.PathValue("name")
+	found := view.SavedViewsOf(c.user).Finder().Find(c.request.URL.Query().Get("dataset"), name)
+	switch {
+	case len(found) == 0:
+		return apitypes.View{}, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownView, `you have no view named %.80q: "ration view list" shows yours`, name)
+	case len(found) > 1:
+		return apitypes.View{}, badRequest(syntax.AmbiguousName, "you have views of this name in %s and %s: name the dataset", found[0].Dataset, found[1].Dataset)
+	}
+	described := apitypes.View{Dataset: found[0].Dataset, Name: name, SQL: found[0].SQL}
+	columns, _ := s.checks().DescribeView(c.context(), view, found[0]) // one that no longer makes sense must still be readable, to be mended
+	for _, column := range columns {
+		described.Columns = append(described.Columns, apitypes.ViewColumn{Name: column.Name, Type: column.Type.String()})
+	}
+	return described, nil
+}

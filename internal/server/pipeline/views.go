@@ -1,0 +1,102 @@
+package pipeline
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/canonical"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/query"
+	"ration/internal/query/syntax"
+)
+
+// resolve gives a request the definitions of the views that it reads, and every later step uses those. See journal/views.md.
+
+// parse reads a request that has been resolved, or a stored job's. The sharer may be nil.
+func parse(request apitypes.JobRequest, sharer query.Sharer) (*query.Statement, error) {
+	return query.ParseSharing(request.SQL, syntax.Among(request.Views), sharer)
+}
+
+// parseFor reads a user's query with their views as they are. It returns those that it has met, even with an error.
+func parseFor(view *catalog.View, user *catalog.User, sql string, sharer query.Sharer) (_ *query.Statement, met []syntax.View, _ error) {
+	find := view.SavedViewsOf(user).Finder()
+	if find == nil {
+		statement, err := query.ParseSharing(sql, nil, sharer)
+		return statement, nil, err
+	}
+	statement, err := query.ParseSharing(sql, func(dataset, name string) []syntax.View {
+		found := find(dataset, name)
+		for _, saved := range found {
+			if !slices.Contains(met, saved) {
+				met = append(met, saved)
+			}
+		}
+		return found
+	}, sharer)
+	return statement, met, err
+}
+
+// requestOf returns the request that identityOf wrote.
+func requestOf(text []byte) (apitypes.JobRequest, error) {
+	var stored struct {
+		apitypes.JobRequest
+		Definitions []syntax.View `json:"views"`
+	}
+	err := json.Unmarshal(text, &stored)
+	stored.Views = stored.Definitions
+	return stored.JobRequest, err
+}
+
+// appendViews appends a list of views as canonical JSON.
+func appendViews(text []byte, views []syntax.View) []byte {
+	text = append(text, '[')
+	for i, view := range views {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = canonical.AppendString(append(text, `{"dataset":`...), view.Dataset)
+		text = canonical.AppendString(append(text, `,"name":`...), view.Name)
+		text = append(canonical.AppendString(append(text, `,"sql":`...), view.SQL), '}')
+	}
+	return append(text, ']')
+}
+
+// digestOfViews is empty if there are none.
+func digestOfViews(views []syntax.View) string {
+	if views == nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(appendViews(nil, views)))
+}
+
+// prepareCurrent is prepareWith, under views that no confirmed change has replaced.
+func (s *Service) prepareCurrent(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
+	p, err := s.prepareWith(ctx, view, user, request)
+	if p.asked.Views == nil {
+		return p, err
+	}
+	var days day.Range // a change waits for every shard, so that of any day can vouch for it
+	if p.Plan != nil {
+		days = p.Days
+	}
+	if doubt := s.Accounts.ConfirmDays(ctx, user, days); doubt != nil {
+		return prepared{resolved: resolved{asked: p.asked}}, doubt
+	}
+	if now := s.Catalog.View(); now.SavedViewsOf(user).Version() != view.SavedViewsOf(user).Version() {
+		return s.prepareWith(ctx, now, user, request)
+	}
+	return p, err
+}
+
+// viewsMayHaveChanged reports whether a resolved request may have been sent before with other definitions.
+func viewsMayHaveChanged(view *catalog.View, user *catalog.User, asked apitypes.JobRequest) bool {
+	return slices.ContainsFunc(asked.Views, func(read syntax.View) bool {
+		saved := view.SavedViewsOf(user).Named(read.Dataset, read.Name)
+		return saved == nil || saved.MayHaveChanged
+	})
+}
