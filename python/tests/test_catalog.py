@@ -58,3 +58,18 @@ def test_an_analyst_lists_datasets_tables_and_columns(
         "2030-12-31"
     )
     assert list(client.columns("sets")["nullable"]) == [False, True]
+
+
+def test_an_analyst_saves_lists_and_reads_a_view(client: ration.Client) -> None:
+    saved = client.query("CREATE VIEW people AS SELECT DISTINCT patient_id FROM visits")
+    assert saved.attrs["notes"] == ["Saved the view people."]
+    assert client.views().to_numpy().tolist() == [["people", "visits"]]
+    days = {"start": "2026-12-01", "end": "2026-12-02"}
+    assert list(client.query("SELECT COUNT(*) AS n FROM people", rho=0.001, **days)) == [
+        "n",
+        "n_low",
+        "n_high",
+    ]
+
+    client.query("DROP VIEW people")
+    assert client.views().empty

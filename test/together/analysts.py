@@ -83,9 +83,9 @@ class Analyst:
         return json.loads(text)["available"] if status == 200 else if_refused
 
     def through_view(self, dataset: str, request: dict[str, Any]) -> dict[str, Any]:
-        """Gives a view a new definition. The request that reads it has the written-out query for the checker."""
+        """Redefines a view. The request that reads it has the written-out query too, for the checker."""
         view, visits = f"dear_{dataset}_{threading.get_ident()}", f"{dataset}.visits"
-        definition = f"SELECT * FROM {visits} WHERE cost >= {random.randrange(6)}"
+        definition = f"SELECT * FROM {visits} WHERE cost <> {random.randrange(6)}"
         path = f"/v1/jobs/view-{next(self.numbers)}"
         body, status = {"sql": f"CREATE OR REPLACE VIEW {view} AS {definition}"}, 0
         while status in UNDECIDED and self.session.in_time():

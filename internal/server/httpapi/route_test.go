@@ -22,6 +22,8 @@ var access = map[string]string{
 	"DELETE /v1/jobs/{id}": "analyst",
 	"GET /v1/jobs":         "analyst",
 	"GET /v1/prices/{id}":  "analyst",
+	"GET /v1/views":        "analyst",
+	"GET /v1/views/{name}": "analyst",
 	"POST /v1/quote":       "analyst",
 	"POST /v1/dry-run":     "analyst",
 
