@@ -19,7 +19,7 @@ func TestAViewIsSavedFromTheQueryPage(t *testing.T) {
 	for _, key := range []string{"sex", "payer"} { // the same words must then be another question
 		b.set("#sql", "-- a cohort\nCREATE OR REPLACE VIEW chosen AS SELECT "+key+" AS kind FROM visits")
 		b.expect("#price", "is free")
-		b.run()
+		b.click("#run")
 		b.expect("#result", "Saved the view chosen")
 		b.set("#sql", "SELECT kind, COUNT(*) FROM chosen GROUP BY kind")
 		b.expect("#price", "Cost")
