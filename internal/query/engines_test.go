@@ -180,7 +180,7 @@ func TestCompilingPausesAndHappensOnce(t *testing.T) {
 	}
 	pausesOf := func(lanes Lanes, most int) (int, error) {
 		sharer := &pausesUntil{most}
-		_, err := Prepare(must(ParseSharing(cohortPatients, sharer)).On(lanes), shapedWard, wardDays, privacy.Ask{Rho: "0.001"})
+		_, err := Prepare(must(ParseSharing(cohortPatients, nil, sharer)).On(lanes), shapedWard, wardDays, privacy.Ask{Rho: "0.001"})
 		return most - sharer.left, err
 	}
 	planning, compiling := must(pausesOf(lanesThatSay(1, nil), 1000)), must(pausesOf(counting, 1000))
