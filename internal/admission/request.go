@@ -18,6 +18,9 @@ const Strangers uint32 = 0
 // Absentees is the user that the cluster's own care of stored answers counts as. No user has so high an ID.
 const Absentees uint32 = 1<<32 - 1
 
+// Builders is the user that the building of slabs counts as.
+const Builders = Absentees - 1
+
 // bodyCopies is how many times its size a body takes while it is decoded.
 const bodyCopies = 4
 

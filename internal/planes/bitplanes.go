@@ -44,9 +44,14 @@ func (p Planes) vectorsAt(offset int) (first unsafe.Pointer, step int) {
 
 // Get returns the numbers of count rows, from the row first on.
 func (p Planes) Get(first, count int) []uint32 {
+	return p.GetInto(make([]uint32, 64*ceilingDivide(first%64+count, 64)), first, count)
+}
+
+// GetInto is Get in a buffer that has room for all the whole words of those rows. For no planes it must have zeros.
+func (p Planes) GetInto(buffer []uint32, first, count int) []uint32 {
 	skip := first % 64
-	numbers := make([]uint32, 64*ceilingDivide(skip+count, 64))
-	var planes [][]uint64
+	numbers := buffer[:64*ceilingDivide(skip+count, 64)]
+	planes := make([][]uint64, 0, len(bitMatrix{}))
 	for plane := range p.Count {
 		planes = append(planes, p.words(plane)[first/64:])
 	}

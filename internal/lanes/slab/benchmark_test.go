@@ -2,6 +2,7 @@ package slab
 
 import (
 	"flag"
+	"slices"
 	"testing"
 
 	"ration/internal/day"
@@ -41,6 +42,10 @@ func BenchmarkHealth(b *testing.B) {
 	inMemory, rows := decoded{Segments(bucket), make([][]Batch, len(bucket))}, 0
 	for table := range bucket {
 		err := inMemory.Source.Batches(table, func(batch Batch) error {
+			batch.Patients, batch.Values = slices.Clone(batch.Patients), slices.Clone(batch.Values)
+			for i, values := range batch.Values {
+				batch.Values[i] = slices.Clone(values)
+			}
 			inMemory.tables[table], rows = append(inMemory.tables[table], batch), rows+len(batch.Patients)
 			return nil
 		})

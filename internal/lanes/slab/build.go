@@ -2,7 +2,6 @@ package slab
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"ration/internal/cohort"
@@ -14,21 +13,16 @@ import (
 var ErrNoRoom = errors.New("the slabs have no room for a patient")
 
 // Build returns slabs of a shape, in its order, with all of a source's rows. The counts are that source's.
-// The seed decides the bits of the empty slots.
+// The seed decides the bits of the empty slots. It is a Builder that has one core, and all the memory that it wants.
 func Build(l *Layout, source Source, counts Counts, tiers shape.Shape, seed [32]byte) ([]Slab, error) {
-	seated, err := seat(l, counts, tiers)
-	if err != nil {
-		return nil, err
+	slabs := newSlabs(l, tiers)
+	b := Builder{Layout: l, Shape: tiers, Seed: seed, Sources: []Source{source}, Cores: 1, Words: make([]uint64, counts.mostWords(l))}
+	b.Place = func(table, slab int, fill Fill) error {
+		first, end := l.PlanesOf(table)
+		return fill(slabs[slab].Planes[first:end], func() bool { return true })
 	}
-	slabs, rows, random := newSlabs(l, tiers), newPackedRows(l, counts), newFiller(seed)
-	for table := range l.Tables {
-		if err := rows.read(table, source, counts); err != nil {
-			return nil, fmt.Errorf("put %s into slabs: %w", l.Tables[table].Name, err)
-		}
-		for i, slab := range slabs {
-			first := min(i*circuit.Lanes, len(seated))
-			rows.fill(slab, seated[first:min(first+circuit.Lanes, len(seated))], random)
-		}
+	if err := b.Build(counts); err != nil {
+		return nil, err
 	}
 	return slabs, nil
 }
@@ -112,7 +106,7 @@ func newSlabs(l *Layout, tiers shape.Shape) (slabs []Slab) {
 		for _, slab := range slabs {
 			height += slab.Heights[table]
 		}
-		for _, place := range l.places(table) {
+		for _, place := range l.Places(table) {
 			vectors := circuit.NewVectors(height * place.Bits)
 			for i := range slabs {
 				rows := slabs[i].Heights[table]

@@ -110,7 +110,7 @@ func readBack(t *testing.T, l *Layout, slabs []Slab) (histories []history) {
 				latest := uint64(0)
 				for row := range slab.Heights[table] {
 					var numbers []uint64
-					for _, place := range l.places(table) {
+					for _, place := range l.Places(table) {
 						if plane := slab.Planes[place.Position]; plane.Bits != place.Bits || plane.Rows != slab.Heights[table] {
 							t.Fatalf("the plane at %v has %d rows of %d bits", place, plane.Rows, plane.Bits)
 						}

@@ -11,16 +11,22 @@ type lane struct {
 }
 
 // fill writes the table's planes of one slab, which has these patients in its first lanes.
-func (p *packedRows) fill(slab Slab, patients []uint32, random *filler) {
-	height, isReal := slab.Heights[p.table], slab.Planes[p.layout.Real(p.table).Position]
+func (p *packedRows) fill(planes []circuit.Plane, patients []uint32, random *filler, proceed func() bool) error {
+	isReal, height := planes[0], planes[0].Rows
+	clear(isReal.Vectors)
 	var lanes [circuit.Lanes]lane
 	for i := range lanes {
 		var rows []uint64
 		if i < len(patients) {
-			rows = p.sorted(patients[i])
+			if rows = p.sorted(patients[i]); !p.keepsLimits(rows) {
+				return errPastLimits
+			}
 		}
 		if lanes[i] = p.newLane(rows, height, random); len(rows) > 0 {
 			isReal.Set(i, lanes[i].empty, 1)
+		}
+		if !proceed() {
+			return ErrStopped
 		}
 	}
 	var square square
@@ -40,10 +46,14 @@ func (p *packedRows) fill(slab Slab, patients []uint32, random *filler) {
 				if isColumn := i > 0; isColumn {
 					random.scramble(bits, mask)
 				}
-				write(slab.Planes[f.Position], row, bits)
+				write(planes[1+i], row, bits)
 			}
 		}
+		if !proceed() {
+			return ErrStopped
+		}
 	}
+	return nil
 }
 
 func (p *packedRows) newLane(rows []uint64, height int, random *filler) lane {

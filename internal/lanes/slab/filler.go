@@ -16,9 +16,12 @@ type filler struct {
 	unused []byte // the end of buffer
 }
 
-func newFiller(seed [32]byte) *filler {
+// newFiller returns the stream of one table of one slab.
+func newFiller(seed [32]byte, table, slab int) *filler {
 	block, _ := aes.NewCipher(seed[:]) // fails only on a key of another length
-	return &filler{stream: cipher.NewCTR(block, make([]byte, aes.BlockSize))}
+	var first [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(first[:], uint64(table)<<32|uint64(slab))
+	return &filler{stream: cipher.NewCTR(block, first[:])}
 }
 
 // take returns random bytes, which stay as they are until the next call.

@@ -62,6 +62,11 @@ func (l *Layout) Column(table, column int) Place {
 	return Place{l.firstPlanes[table] + planesBeforeColumns + column, bits.Len32(l.Tables[table].Columns[column].Size())}
 }
 
+// PlanesOf returns the position of a table's first plane, and the position after its last.
+func (l *Layout) PlanesOf(table int) (first, end int) {
+	return l.firstPlanes[table], l.firstPlanes[table+1]
+}
+
 // lastDay returns the largest number in a table's plane of days.
 func (l *Layout) lastDay(table int) int {
 	if l.Tables[table].IsUndated() {
@@ -70,8 +75,8 @@ func (l *Layout) lastDay(table int) int {
 	return max(l.Days.Len()-1, 0)
 }
 
-// places returns all of a table's planes, in order.
-func (l *Layout) places(table int) []Place {
+// Places returns all of a table's planes, in order.
+func (l *Layout) Places(table int) []Place {
 	places := []Place{l.Real(table), l.Day(table)}
 	for column := range l.Tables[table].Columns {
 		places = append(places, l.Column(table, column))

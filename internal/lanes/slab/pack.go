@@ -2,6 +2,7 @@ package slab
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 )
@@ -12,78 +13,121 @@ type field struct {
 	word, shift int
 }
 
-// packedRows has one table's rows, by patient. A row is a few words. The day is in the top bits of the first, and the
-// columns follow in order, so that rows compare as their words do.
+// fields returns the places of a table's day and then of its columns, and the number of words of a row.
+// The day is in the top bits of the first word, and the columns follow in order, so that rows compare as their words do.
+func (l *Layout) fields(table int) (fields []field, width int) {
+	word, free := 0, 64
+	for _, place := range l.Places(table)[1:] {
+		if place.Bits > free {
+			word, free = word+1, 64
+		}
+		free -= place.Bits
+		fields = append(fields, field{place, word, free})
+	}
+	return fields, word + 1
+}
+
+// RowWords returns the number of words that a table's row takes while slabs are built.
+func (l *Layout) RowWords(table int) int {
+	_, width := l.fields(table)
+	return width
+}
+
+// packedRows has one table's rows of some patients, by patient.
 type packedRows struct {
 	layout *Layout
 	table  int
-	fields []field // the day, and then the columns
-	width  int     // the words of a row
-	// A patient's rows are those from starts[patient] up to starts[patient+1].
-	starts []int
+	fields []field
+	width  int
+	// A patient's rows are those from starts[patient] up to starts[patient+1]. A patient who is left out has none.
+	starts []uint32
 	words  []uint64
-	places []int // in words, of the rows of one batch
 }
 
 var (
 	errMiscounted = errors.New("its rows are not those that were counted")
 	errOutOfRange = errors.New("a row has a day, a column or a code that the layout lacks")
 	errOutOfOrder = errors.New("its days are out of order")
+	errPastLimits = errors.New("a patient has more rows than the schema allows")
 )
 
-// newPackedRows returns room for the largest table. Fresh memory is slow, so all tables use it in turn.
-func newPackedRows(l *Layout, counts Counts) *packedRows {
-	p, most := &packedRows{layout: l}, 0
-	for table := range l.Tables {
-		p.layOut(table, counts)
-		most = max(most, p.starts[counts.Patients()]*p.width)
+// newPackedRows returns room for the rows of some patients, in some words.
+func newPackedRows(l *Layout, table int, counts Counts, patients []uint32, words []uint64) (*packedRows, error) {
+	p := &packedRows{layout: l, table: table, starts: make([]uint32, counts.Patients()+1)}
+	p.fields, p.width = l.fields(table)
+	rows := 0
+	for _, patient := range patients {
+		p.starts[patient+1] = uint32(counts.Of(int(patient))[table])
+		rows += counts.Of(int(patient))[table]
 	}
-	p.words = make([]uint64, most)
-	return p
+	if rows*p.width > len(words) || rows >= leftOut {
+		return nil, errors.New("there is no memory for its rows")
+	}
+	for patient := range counts.Patients() {
+		p.starts[patient+1] += p.starts[patient]
+	}
+	p.words = words[:rows*p.width]
+	return p, nil
 }
 
-// read replaces the rows with those of a table.
-func (p *packedRows) read(table int, source Source, counts Counts) error {
-	p.layOut(table, counts)
-	l := p.layout
-	next, latest := slices.Clone(p.starts[:counts.Patients()]), 0
-	var packed []uint64
-	err := source.Batches(table, func(batch Batch) (err error) {
+// leftOut is the next place of a patient whose rows are not wanted.
+const leftOut = math.MaxUint32
+
+// A dealer puts one source's rows into their places. Those follow the places of all earlier sources' rows.
+type dealer struct {
+	*packedRows
+	next, ends []uint32 // by patient
+	// The numbers of the first and the last day that has rows. The first is above the last while there is none.
+	firstDay, lastDay int
+
+	packed []uint64
+	moves  []move // of one batch
+}
+
+type move struct{ from, to uint32 }
+
+// dealers returns one for each source that was counted.
+func (p *packedRows) dealers(counts Counts) (dealers []*dealer) {
+	starts := slices.Clone(p.starts[:counts.Patients()])
+	for patient := range starts {
+		if p.starts[patient+1] == p.starts[patient] {
+			starts[patient] = leftOut
+		}
+	}
+	for _, tables := range counts.bySource {
+		d := &dealer{packedRows: p, next: slices.Clone(starts), firstDay: math.MaxInt}
+		for patient, count := range tables[p.table] {
+			if starts[patient] != leftOut {
+				starts[patient] += count
+			}
+		}
+		d.ends, dealers = slices.Clone(starts), append(dealers, d)
+	}
+	return dealers
+}
+
+func (d *dealer) read(source Source) error {
+	l := d.layout
+	err := source.Batches(d.table, func(batch Batch) (err error) {
 		dayNumber := int(batch.Day - l.Days.First)
 		switch {
-		case l.Tables[table].IsUndated():
+		case l.Tables[d.table].IsUndated():
 			dayNumber = 0
 		case !l.Days.Contains(batch.Day):
 			return errOutOfRange
-		case dayNumber < latest:
+		case dayNumber < d.lastDay:
 			return errOutOfOrder
 		}
-		latest = dayNumber
-		if packed, err = p.pack(packed, dayNumber, batch); err != nil {
+		d.firstDay, d.lastDay = min(d.firstDay, dayNumber), dayNumber
+		if d.packed, err = d.pack(d.packed, dayNumber, batch); err != nil {
 			return err
 		}
-		return p.deal(packed, batch.Patients, next)
+		return d.deal(batch.Patients)
 	})
-	if err == nil && !slices.Equal(next, p.starts[1:]) {
+	if err == nil && !slices.Equal(d.next, d.ends) {
 		return errMiscounted
 	}
 	return err
-}
-
-func (p *packedRows) layOut(table int, counts Counts) {
-	p.table, p.fields, p.starts = table, nil, append(p.starts[:0], 0)
-	for patient := range counts.Patients() {
-		p.starts = append(p.starts, p.starts[patient]+counts.Of(patient)[table])
-	}
-	word, free := 0, 64
-	for _, place := range p.layout.places(table)[1:] {
-		if place.Bits > free {
-			word, free = word+1, 64
-		}
-		free -= place.Bits
-		p.fields = append(p.fields, field{place, word, free})
-	}
-	p.width = word + 1
 }
 
 // pack returns a batch's rows as words, in the memory of a buffer.
@@ -111,19 +155,27 @@ func (p *packedRows) pack(buffer []uint64, dayNumber int, batch Batch) ([]uint64
 
 // deal puts each packed row at the next place of its patient. Both the patient's entry and the place miss the cache.
 // With a short loop for each, many of those misses overlap.
-func (p *packedRows) deal(packed []uint64, patients []uint32, next []int) error {
-	p.places = slices.Grow(p.places[:0], len(patients))[:len(patients)]
-	words, places, width := p.words, p.places, p.width
+func (d *dealer) deal(patients []uint32) error {
+	d.moves = slices.Grow(d.moves[:0], len(patients))
+	next, moves, packed, words, width := d.next, d.moves[:len(patients)], d.packed, d.words, d.width
+	wanted := 0
 	for row, patient := range patients {
-		if int(patient) >= len(next) || next[patient]*width >= len(words) {
+		if int(patient) >= len(next) {
 			return errMiscounted
 		}
-		places[row] = next[patient] * width
-		next[patient]++
+		to, isWanted := next[patient], uint32(0)
+		if to != leftOut {
+			isWanted = 1
+		}
+		moves[wanted], next[patient], wanted = move{uint32(row), to}, to+isWanted, wanted+int(isWanted)
 	}
 	for word := range width {
-		for row, to := range places {
-			words[to+word] = packed[row*width+word]
+		for _, m := range moves[:wanted] {
+			to := int(m.to)*width + word
+			if to >= len(words) {
+				return errMiscounted
+			}
+			words[to] = packed[int(m.from)*width+word]
 		}
 	}
 	return nil
@@ -131,7 +183,7 @@ func (p *packedRows) deal(packed []uint64, patients []uint32, next []int) error 
 
 // sorted returns a patient's rows, after sorting those of each day.
 func (p *packedRows) sorted(patient uint32) []uint64 {
-	rows, width, dayShift := p.words[p.starts[patient]*p.width:p.starts[patient+1]*p.width], p.width, p.fields[0].shift
+	rows, width, dayShift := p.words[int(p.starts[patient])*p.width:int(p.starts[patient+1])*p.width], p.width, p.fields[0].shift
 	for first := 0; first < len(rows); {
 		end := first + width
 		for end < len(rows) && (rows[first]^rows[end])>>dayShift == 0 {

@@ -8,7 +8,7 @@ import (
 	"ration/internal/segment"
 )
 
-// Segments returns a bucket's segments as a Source. It decodes one day at a time.
+// Segments returns a bucket's segments as a Source.
 func Segments(tables cohort.Segments) Source { return segments{tables} }
 
 type segments struct{ tables cohort.Segments }
@@ -24,24 +24,22 @@ func (s segments) of(table int) []*segment.Segment {
 }
 
 func (s segments) Owners(table int, use func([]uint32)) error {
+	return s.decode(table, false, func(batch Batch) error {
+		use(batch.Patients)
+		return nil
+	})
+}
+
+func (s segments) Batches(table int, use func(Batch) error) error { return s.decode(table, true, use) }
+
+func (s segments) decode(table int, withColumns bool, use func(Batch) error) error {
 	for _, stored := range s.of(table) {
-		rows, err := stored.Owners()
+		decoder, err := stored.Decoder(withColumns)
 		if err != nil {
 			return err
 		}
-		use(rows.Patients)
-	}
-	return nil
-}
-
-func (s segments) Batches(table int, use func(Batch) error) error {
-	for _, stored := range s.of(table) {
-		for d := stored.Days.First; d <= stored.Days.Last; d++ {
-			rows, err := stored.Rows(d)
-			if err == nil && len(rows.Patients) > 0 {
-				err = use(Batch{d, rows.Patients, rows.Values})
-			}
-			if err != nil {
+		for of, rows := range decoder.All {
+			if err := use(Batch{of, rows.Patients, rows.Values}); err != nil {
 				return err
 			}
 		}

@@ -44,12 +44,12 @@ func TestSegmentsFitTheirNoisyShape(t *testing.T) {
 name: health
 cap: {epsilon: 10, delta: 1.0e-7}
 unlock: paced
-unit: {column: patient_id, days_per_year: 100, burst: 14}
+unit: {column: patient_id, days_per_year: 300, burst: 56}
 tables:
   patients: {one_row_per: patient, columns: {sex: {type: category, values: [F, M, X]}}}
   visits:
     day: {column: seen}
-    rows_per_day: 3
+    rows_per_day: 12
     columns:
       kind: {type: category, values: [a, b, c, d]}
       cost: {type: integer, min: -5, max: 100000}

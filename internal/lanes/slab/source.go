@@ -9,7 +9,7 @@ import (
 	"ration/internal/day"
 )
 
-// A Batch is some of a table's rows of one day, in any order.
+// A Batch is some of a table's rows of one day, in any order. It is valid only during the call that gives it.
 type Batch struct {
 	Day      day.Day // ignored in a table of patients
 	Patients []uint32
@@ -17,7 +17,7 @@ type Batch struct {
 	Values [][]uint32
 }
 
-// A Source gives the rows of one state of a bucket.
+// A Source gives the rows of one state of a bucket, or those of some days of each table.
 type Source interface {
 	// Patients returns a number above that of every patient.
 	Patients() int
@@ -27,30 +27,54 @@ type Source interface {
 	Batches(table int, use func(Batch) error) error
 }
 
-// Counts has the number of rows of each patient, by patient and then by table.
+// Counts has the number of rows of each patient.
 type Counts struct {
-	tables int
-	rows   []int
+	tables   int
+	rows     []int        // by patient, and then by table
+	bySource [][][]uint32 // by source, then by table, and then by patient
 }
 
-// Count counts each patient's rows.
-func Count(l *Layout, source Source) (Counts, error) {
-	c := Counts{len(l.Tables), make([]int, source.Patients()*len(l.Tables))}
-	ofTable := make([]uint32, source.Patients()) // which fits the cache better
-	for table := range l.Tables {
-		err := source.Owners(table, func(patients []uint32) {
-			for _, patient := range patients {
-				ofTable[patient]++
+// Count counts each patient's rows in one or more sources, which it reads at once. All must have the same Patients.
+func Count(l *Layout, sources ...Source) (Counts, error) {
+	c := Counts{len(l.Tables), make([]int, sources[0].Patients()*len(l.Tables)), make([][][]uint32, len(sources))}
+	err := atOnce(len(sources), len(sources), func(i int) error {
+		for table := range l.Tables {
+			counted := make([]uint32, c.Patients())
+			err := sources[i].Owners(table, func(patients []uint32) {
+				for _, patient := range patients {
+					counted[patient]++
+				}
+			})
+			if err != nil {
+				return fmt.Errorf("count the rows of %s: %w", l.Tables[table].Name, err)
 			}
-		})
-		if err != nil {
-			return Counts{}, fmt.Errorf("count the rows of %s: %w", l.Tables[table].Name, err)
+			c.bySource[i] = append(c.bySource[i], counted)
 		}
-		for patient, count := range ofTable {
-			c.rows[patient*c.tables+table], ofTable[patient] = int(count), 0
+		return nil
+	})
+	if err != nil {
+		return Counts{}, err
+	}
+	for _, tables := range c.bySource {
+		for table, counted := range tables {
+			for patient, count := range counted {
+				c.rows[patient*c.tables+table] += int(count)
+			}
 		}
 	}
 	return c, nil
+}
+
+// mostWords returns what the rows of the largest table take when they are packed.
+func (c Counts) mostWords(l *Layout) (most int) {
+	for table := range l.Tables {
+		rows := 0
+		for patient := range c.Patients() {
+			rows += c.Of(patient)[table]
+		}
+		most = max(most, (rows+1)*l.RowWords(table))
+	}
+	return most
 }
 
 // Patients returns a number above that of every patient.

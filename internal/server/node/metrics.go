@@ -142,6 +142,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	counter("answer_reads_failed_total", "Reads of a stored answer that found no copy on any reachable node.",
 		g.answers.FailedReads())
 	gauge("totals_bytes", "Memory of the running totals that spare wide scans their rows.", float64(blocks.TotalsBytes), nil)
+	gauge("slab_memory_bytes", "Memory of the slabs that cohort queries run on.", float64(blocks.Slabs.MemoryBytes), nil)
+	gauge("slab_file_bytes", "Disk space of the slabs that did not fit memory.", float64(blocks.Slabs.FileBytes), nil)
+	gauge("slab_builds_running", "Builds of a bucket's slabs that are under way or waiting.", float64(blocks.Slabs.Building), nil)
+	counter("slab_builds_total", "Builds of a bucket's slabs that have ended.", blocks.Slabs.Builds)
+	counter("slab_builds_failed_total", "Those that failed.", blocks.Slabs.Failures)
+	counter("slab_builds_overrun_total", "Those that outlasted the time which hides their work.", blocks.Slabs.Overruns)
 	counter("scan_calls_total", "Calls to other nodes to scan their buckets.", blocks.Calls)
 	counter("scan_hedges_total", "Scan calls that failed, and were repeated elsewhere.", blocks.Failures)
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {

@@ -68,6 +68,23 @@ func Allocate[Owner any](m *Memory, owner *Owner, size int) ([]byte, error) {
 	return pages[:size], nil
 }
 
+// Take returns zeros that start at a page, whether or not there is room. They must not be used after release.
+func (m *Memory) Take(size int) (_ []byte, release func(), _ error) {
+	page := os.Getpagesize()
+	pages, err := m.carve((size/page + 1) * page)
+	if err != nil {
+		return nil, nil, err
+	}
+	m.used.Add(int64(size))
+	return pages[:size], func() {
+		unmap(pages)
+		m.used.Add(-int64(size))
+	}, nil
+}
+
+// Excess returns the bytes in use beyond the limit.
+func (m *Memory) Excess() int64 { return max(0, m.used.Load()-m.limit) }
+
 func (m *Memory) carve(size int) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -195,7 +195,7 @@ func (s *shelf) newSection(wanted span, fill func(data []byte) error) (_ *sectio
 
 // evict begins a new round of the cache. If scans have lacked room, it first frees the sections that have been idle longest.
 func (s *shelf) evict() {
-	now, wanted := s.clock.Add(1)-1, s.wantedBytes.Swap(0)
+	now, wanted := s.clock.Add(1)-1, s.wantedBytes.Swap(0)+s.memory.Excess() // slabs take their room without asking
 	if wanted == 0 {
 		return
 	}

@@ -34,6 +34,7 @@ import (
 type cluster struct {
 	statedSize  schema.Size
 	dayLimit    string // ends the schema's unit
+	hasLanes    bool   // and so its programs run in them
 	t           *testing.T
 	limits      limits
 	memoryBytes int64
@@ -100,6 +101,7 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 			t: t, limits: standardLimits, memoryBytes: 1 << 30, vault: vault.NewMemory(), random: rand.New(rand.NewPCG(1, 1)),
 			views: []*catalog.View{{}}, nodes: map[transport.NodeID]*simulatedNode{}, refused: map[uint64]error{}, pins: map[*uint64]bool{},
 		}
+		c.limits.showsBuildTime = true
 		for _, option := range options {
 			option(c)
 		}
@@ -110,7 +112,11 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 		founding, _, err := catalog.Found(founders, 1, replicas)
 		c.must(err)
 		c.must(c.commit(founding))
-		declared := must(schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 64` + c.dayLimit + `},
+		limits := `cap: {rho: 1}, unit: {column: patient, rows_per_day: 64` + c.dayLimit + `}`
+		if c.hasLanes { // under which slabs are small, and no row is dropped
+			limits = `cap: {rho: 1000}, unit: {column: patient, rows_per_day: 16, days_per_year: 365}`
+		}
+		declared := must(schema.Parse([]byte(`{name: visits, ` + limits + `,
   day: {column: date, zone: UTC}, columns: {value: {type: integer, min: 0, max: 6}}}`)))
 		packed := schema.Of(declared).Pack()
 		packed.Size = c.statedSize

@@ -76,7 +76,7 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 			return nil, err
 		}
 		p := s.placementOf(view, dataset)
-		if round == 0 && !g.isLastResort && !at.isDerived() {
+		if round == 0 && !g.isLastResort && !at.isDerived() && !g.scan.InLanes() {
 			if popular := s.popularOf(view, dataset); popular.isNear(g.days) {
 				p = popular.near
 			}

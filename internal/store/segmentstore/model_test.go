@@ -177,6 +177,13 @@ func scanOf(days day.Range) *scan.Scan {
 	return &scan.Scan{Days: days, Measures: []scan.Measure{{Kind: scan.Count}, {Kind: scan.Sum}, {Kind: scan.Distinct}}}
 }
 
+func programOf(spec *scan.Scan) *cohort.Program {
+	return &cohort.Program{
+		Root:    &cohort.Node{Op: cohort.Read, Days: spec.Days, Columns: []int{0}},
+		Columns: []cohort.Column{{Value: &cohort.Expr{Kind: cohort.Field}, Size: 7}}, Scan: spec,
+	}
+}
+
 // scan asks a node for some days' totals, in one of three ways. A wrong answer fails the test, and an error does not.
 func (c *cluster) scan(through transport.NodeID, pinned *catalog.View, days day.Range) (err error) {
 	n, dataset, spec := c.node(through), pinned.DatasetByID(1), scanOf(days)
@@ -188,10 +195,10 @@ func (c *cluster) scan(through transport.NodeID, pinned *catalog.View, days day.
 	var partial *scan.Partial
 	switch c.draw(3) {
 	case 0:
-		partial, err = n.store.Run(ctx, dataset, &cohort.Program{
-			Root:    &cohort.Node{Op: cohort.Read, Days: days, Columns: []int{0}},
-			Columns: []cohort.Column{{Value: &cohort.Expr{Kind: cohort.Field}, Size: 7}}, Scan: spec,
-		})
+		if c.hasLanes {
+			spec.Gates = 1
+		}
+		partial, err = n.store.Run(ctx, dataset, programOf(spec))
 	case 1:
 		spec.Measures = spec.Measures[:2]
 		fallthrough

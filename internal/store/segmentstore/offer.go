@@ -19,6 +19,9 @@ const mostSubstitutes = 3
 
 // isLong goes by public and noisy numbers alone.
 func (g *gather) isLong(base *catalog.Checkpoint, one batch) bool {
+	if g.scan.InLanes() { // which runs on all of a bucket's days
+		return true
+	}
 	m := g.store.knownManifest(g.dataset, base, one.buckets[0])
 	if m == nil {
 		return false

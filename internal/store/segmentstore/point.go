@@ -32,6 +32,15 @@ func headOf(dataset *catalog.Dataset) point {
 	return head
 }
 
+// lastLoadUpTo returns the version of the last load of some days, among the loads up to a version.
+func lastLoadUpTo(dataset *catalog.Dataset, days day.Range, version uint64) uint64 {
+	last, _ := dataset.Version(days)
+	if last > version {
+		last, _ = dataset.AsOf(version).Version(days)
+	}
+	return last
+}
+
 // pointFor returns a point at which some days have the rows that they had after the load with a
 // version. A load changes only its own days, so any point will do that is before their next load.
 func pointFor(dataset *catalog.Dataset, days day.Range, version uint64) (point, error) {
@@ -39,11 +48,7 @@ func pointFor(dataset *catalog.Dataset, days day.Range, version uint64) (point, 
 		if version >= base.Version {
 			return point{base, version}, nil
 		}
-		last, _ := dataset.Version(days)
-		if last > base.Version {
-			last, _ = dataset.AsOf(base.Version).Version(days)
-		}
-		if last == version {
+		if lastLoadUpTo(dataset, days, base.Version) == version {
 			return point{base, base.Version}, nil
 		}
 	}

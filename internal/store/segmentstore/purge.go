@@ -128,7 +128,7 @@ func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
 			return errNotPurged
 		}
 	}
-	if s.shelf.hungWrites.Load() > 0 {
+	if s.shelf.hungWrites.Load() > 0 || !s.slabs.Purge(id, withdrawal) {
 		return errNotPurged
 	}
 	// The folder has more than the shelf knows of: day blocks, unfinished files, and files that could not be deleted.

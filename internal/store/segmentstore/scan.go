@@ -28,7 +28,7 @@ type question struct {
 	table   int              // of a plain scan
 	scanner *segment.Scanner // likewise
 	program *cohort.Program  // nil for a plain scan
-	cohort  *cohort.Checked
+	cohort  *cohort.Checked  // nil for a program in lanes too
 
 	result *scan.Checked // whose partial results add up across buckets
 	cost   scan.Cost
@@ -56,18 +56,24 @@ func plainQuestion(revision *schema.Dataset, table int, spec *scan.Scan) (q *que
 
 func cohortQuestion(revision *schema.Dataset, program *cohort.Program) (q *question, err error) {
 	q = &question{scan: program.Scan, schema: revision, program: program, days: noDays, reads: slices.Repeat([]day.Range{noDays}, len(revision.Tables))}
+	if program.Scan.InLanes() {
+		return q, q.prepareForLanes()
+	}
 	if q.cohort, err = cohort.Check(revision.Tables, program); err != nil {
 		return nil, err
 	}
 	q.result, q.cost = q.cohort.Result(), q.cohort.Result().Cost()
 	for _, reading := range q.cohort.Readings() {
-		table := reading.Table.Position
-		if q.reads[table] = spanning(q.reads[table], reading.Days); !reading.Table.IsUndated() {
-			q.days = spanning(q.days, reading.Days)
-		}
+		q.addRead(reading.Table, reading.Days)
 	}
 	q.addCounters(revision, q.cohort.Shift(revision.Unit.MostDays(q.days.Len())))
 	return q, nil
+}
+
+func (q *question) addRead(table *schema.Schema, days day.Range) {
+	if q.reads[table.Position] = spanning(q.reads[table.Position], days); !table.IsUndated() {
+		q.days = spanning(q.days, days)
+	}
 }
 
 func spanning(a, b day.Range) day.Range {

@@ -12,6 +12,7 @@
 //   - checkpoint.go turns those loads into a new checkpoint, and cuts buckets that have grown.
 //   - maintain.go fetches the live files that belong on this node, and deletes all others.
 //   - gather.go sends a scan to one holder of each bucket, and local.go runs it there.
+//   - lanes.go has slabs built of the buckets that this node holds, and runs programs on those.
 //   - totals.go keeps sums of many days in memory, which spare scans those rows.
 //   - reach.go knows which files can't be found, so that no job on them is charged.
 //
@@ -37,6 +38,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/store/scanning"
+	"ration/internal/store/slabstore"
 	"ration/internal/vault"
 )
 
@@ -103,7 +105,8 @@ type limits struct {
 	popularRows     float64 // the most that a node copies of the newest days, by the size class
 	classesOnShards int     // is how many size classes have copies on their shards' nodes
 
-	eagerTotals bool // builds each total at once, whether or not it pays
+	showsBuildTime bool // see slabstore.Config
+	eagerTotals    bool // builds each total at once, whether or not it pays
 }
 
 var standardLimits = limits{
@@ -123,6 +126,7 @@ type Store struct {
 	placements sync.Map // from a number of groups to a *placement
 	states     states
 	totals     totalsCache
+	slabs      *slabstore.Store
 	questions  recentQuestions
 	doubts     doubts
 	leftovers  leftovers
@@ -145,7 +149,7 @@ type Store struct {
 	lackedRoom  atomic.Bool    // for the last merge
 	cannotStore rate.Sometimes // limits the log lines about a full disk
 
-	maintenance, applying, searching, checkpointing alarm
+	maintenance, applying, searching, checkpointing, laying alarm
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
@@ -163,7 +167,7 @@ func open(config Config, limits limits) (*Store, error) {
 		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
 		doubts:      doubts{buckets: map[bucketKey]doubt{}},
 		storing:     make(chan struct{}, parallelStores),
-		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(),
+		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(), laying: newAlarm(),
 	}
 	var err error
 	if s.shelf, err = openShelf(config, limits.stalled, s.maintenance); err != nil {
@@ -172,6 +176,10 @@ func open(config Config, limits limits) (*Store, error) {
 	s.shelf.mostLentBytes = max(leastLentBytes, config.Memory.Limit()/lentParts)
 	s.usage.Patience = limits.stalled
 	s.convoys = scanning.NewConvoys(config.Admission.Cores, &s.progress)
+	s.slabs = slabstore.New(slabstore.Config{
+		Disk: config.Disk, Dir: config.Dir, CheckRoom: func(sizeBytes int) error { return s.checkRoom(sizeBytes, halfReserve) }, Patience: limits.stalled,
+		Admission: config.Admission, Memory: config.Memory, Progress: &s.progress, Logger: config.Logger, ShowsBuildTime: limits.showsBuildTime,
+	})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(new(steering))
 	s.report.Store(new(Status))
@@ -184,6 +192,7 @@ func open(config Config, limits limits) (*Store, error) {
 			s.maintenance.ring()
 			s.applying.ring()
 			s.checkpointing.ring()
+			s.laying.ring()
 			s.searching.ring()
 		}
 		seen = view
@@ -196,6 +205,7 @@ func open(config Config, limits limits) (*Store, error) {
 	s.repeat(s.applying, s.applyLoads)
 	s.repeat(s.searching, s.search)
 	s.repeat(s.checkpointing, newCheckpointer(s).step)
+	s.repeat(s.laying, slabKeeper{s}.step)
 	s.repeat(nil, s.scrub)
 	s.repeat(nil, s.endIdleLoads)
 	s.repeat(nil, func() time.Duration {
@@ -213,6 +223,7 @@ func open(config Config, limits limits) (*Store, error) {
 func (s *Store) Close() {
 	s.stop()
 	s.loops.Wait()
+	s.slabs.Close()
 	s.shelf.close()
 }
 
@@ -300,6 +311,7 @@ type Status struct {
 	Fetched, Calls, Failures uint64
 
 	TotalsBytes int64 // follows from requests and the schema
+	Slabs       slabstore.Status
 }
 
 // LostDays are consecutive days of which no node has a sound copy.
@@ -313,7 +325,7 @@ func (s *Store) Status() Status {
 	status := *s.report.Load()
 	status.Lost, status.Fetched = s.lostDays(), s.fetched.Load()
 	status.Calls, status.Failures = s.peers.Counts()
-	status.TotalsBytes = s.totals.usedBytes()
+	status.TotalsBytes, status.Slabs = s.totals.usedBytes(), s.slabs.Status()
 	if status.AwaitsMerge && status.Fault == nil && s.lackedRoom.Load() {
 		status.Fault = errNoRoom
 	}

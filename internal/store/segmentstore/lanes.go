@@ -1,0 +1,251 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/lanes/shape"
+	"ration/internal/lanes/slab"
+	"ration/internal/schema"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+	"ration/internal/store/slabstore"
+)
+
+// A holder builds a bucket's slabs once all loads are merged, and a job takes any whose state has the rows that it pinned.
+// A node without such slabs is not ready for the job. So the job goes to a holder that has them, and has them built only as its last resort.
+
+func (q *question) prepareForLanes() (err error) {
+	for _, n := range slices.Concat(q.program.Root.All(), q.program.Anchors) {
+		if n.Op == cohort.Read {
+			q.addRead(q.schema.Tables[n.Table], n.Days)
+		}
+	}
+	if q.result, err = q.program.Result(); err == nil {
+		q.cost = q.result.Cost()
+	}
+	return err
+}
+
+// slabsOf returns what the question needs of a bucket.
+func (g *gather) slabsOf(b bucketID) slabstore.Need {
+	days := g.days
+	return slabstore.Need{Bucket: slabstore.Bucket{Dataset: g.dataset, Bucket: uint32(b)}, Reads: g.reads, Agrees: func(state slabstore.State) bool {
+		dataset := g.store.view().DatasetByID(g.dataset) // which is at least as new as any state here
+		return state.Version >= g.pinVersion && lastLoadUpTo(dataset, days, state.Version) == g.pinVersion && dataset.History(state.Version) == state.History
+	}}
+}
+
+// runInLanes is scanHere for a program in lanes.
+func (g *gather) runInLanes(ctx context.Context, dataset *catalog.Dataset, at point, own batch) (skipped []batch, err error) {
+	s, left, sets := g.store, batch{node: own.node, isUntouched: true}, make([]*slabstore.Set, len(own.buckets))
+	var waits sync.WaitGroup
+	for i, b := range own.buckets {
+		need := g.slabsOf(b)
+		acquire := func() {
+			sets[i], _ = s.slabs.Acquire(ctx, need, func() (slabstore.Order, error) { return g.orderFor(ctx, dataset, b, at) }) // a failed build is logged
+		}
+		if s.slabs.Has(need) {
+			acquire()
+		} else if b.isOf(dataset) && (g.isLastResort || !g.isServed) {
+			waits.Go(acquire)
+		}
+	}
+	waits.Wait()
+	for i, set := range sets {
+		if set == nil {
+			left.buckets = append(left.buckets, own.buckets[i])
+		} else {
+			defer s.slabs.Release(set)
+		}
+	}
+	if len(left.buckets) == len(own.buckets) {
+		return []batch{left}, nil
+	}
+	partial := g.result.NewPartial()
+	worked, err := s.slabs.Run(ctx, g.schema.Tables, g.program, those(sets, func(set *slabstore.Set) bool { return set != nil }), partial)
+	if errors.Is(err, slabstore.ErrUnusable) {
+		return []batch{own}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return []batch{left}, g.addOwn(ctx, partial, worked)
+}
+
+// orderFor returns the build that a job needs. It first fetches the job's own segments, so that a job on lost days causes none.
+func (g *gather) orderFor(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) (slabstore.Order, error) {
+	s := g.store
+	base, err := s.manifestOf(ctx, dataset, at.base, b)
+	if err != nil {
+		return slabstore.Order{}, err
+	}
+	if at.isDerived() {
+		if head := headOf(dataset); head.base == at.base && lastLoadUpTo(dataset, g.days, head.version) == g.pinVersion {
+			at = head // which serves more jobs
+		}
+		return slabKeeper{s}.order(dataset, b, at), nil
+	}
+	for table, days := range g.reads {
+		parts, err := base.state.Segments(table, days)
+		for i := 0; i < len(parts) && err == nil; i++ {
+			if file, _ := parts[i].File(); !s.shelf.has(key{name: file.Name, dataset: dataset.ID}) {
+				_, err = s.filesOf(ctx, dataset, b, base).Read(file.Name)
+			}
+		}
+		if err != nil {
+			return slabstore.Order{}, err
+		}
+	}
+	return slabKeeper{s}.order(dataset, b, at), nil
+}
+
+// slabKeeper decides which slabs a node should have, and gives their builds the rows.
+type slabKeeper struct{ *Store }
+
+// step begins the builds that are due, and drops the slabs that are not needed. A burst of loads has one checkpoint at its end, and so one build.
+func (k slabKeeper) step() (pause time.Duration) {
+	view, pause := k.view(), k.limits.round
+	for _, dataset := range datasetsOf(view) {
+		head := headOf(dataset)
+		if dataset.Lanes() == nil || dataset.IsDeleted() || !dataset.HasDays() || head.isDerived() || k.isGrowing(dataset) {
+			continue
+		}
+		p, reads := k.placementOf(view, dataset), allReads(dataset.Schema, dataset.UnretiredDays())
+		for _, b := range bucketsOf(dataset) {
+			if !slices.Contains(p.holders(b), k.self) {
+				continue
+			}
+			m := k.knownManifest(dataset.ID, head.base, b)
+			if m == nil || !k.shelf.hasSegments(dataset.ID, m, reads) || !k.slabs.Prepare(k.order(dataset, b, head)) {
+				pause = k.limits.round / 20
+			}
+		}
+	}
+	k.slabs.Sweep(func(state slabstore.State) slabstore.Fate { return k.fateOf(k.view(), state) })
+	return pause
+}
+
+func (k slabKeeper) fateOf(view *catalog.View, state slabstore.State) slabstore.Fate {
+	dataset, b := view.DatasetByID(state.Dataset), bucketID(state.Bucket.Bucket)
+	switch {
+	case dataset == nil || !dataset.OnSegments() || !b.isOf(dataset) || dataset.History(state.Version) != state.History:
+		return slabstore.Drop
+	case state.Version < dataset.Withdrawn && dataset.Storage.Oldest.Version >= dataset.Withdrawn:
+		return slabstore.Drop
+	case dataset.Lanes() == nil || dataset.IsDeleted() || !slices.Contains(k.placementOf(view, dataset).holders(b), k.self):
+		return slabstore.Expire
+	}
+	return slabstore.Keep
+}
+
+// allReads returns, for each table, the range that has all of its rows if those of dated tables are on some days.
+func allReads(revision *schema.Dataset, days day.Range) (reads []day.Range) {
+	for _, table := range revision.Tables {
+		if reads = append(reads, days); table.IsUndated() {
+			reads[table.Position] = day.UndatedRange
+		}
+	}
+	return reads
+}
+
+func (k slabKeeper) order(dataset *catalog.Dataset, b bucketID, at point) slabstore.Order {
+	state := slabstore.State{Bucket: slabstore.Bucket{Dataset: dataset.ID, Bucket: uint32(b)}, Version: at.version, History: dataset.History(at.version)}
+	return slabstore.Order{State: state, Open: func(ctx context.Context) (*slabstore.Rows, func(), error) {
+		end := k.shelf.beginTask()
+		rows, err := k.rowsAt(ctx, dataset, b, at)
+		if err != nil {
+			end()
+		}
+		return rows, end, err
+	}}
+}
+
+// rowsAt waits for the ticks that hide the time of applying loads, as a scan does.
+func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) (*slabstore.Rows, error) {
+	days := dataset.AsOf(at.version).UnretiredDays()
+	if slices.ContainsFunc(dataset.LoadsAfter(at.version), func(load catalog.Load) bool { return load.Retires() }) {
+		days = dataset.AsOf(at.version).LoadedDays() // since AsOf takes no retirement back
+	}
+	reads := allReads(dataset.Schema, days)
+	base, err := k.manifestOf(ctx, dataset, at.base, b)
+	if err != nil {
+		return nil, err
+	}
+	shown := k.scannables(ctx, dataset, at, []bucketID{b}, reads)[b]
+	if shown == nil {
+		return nil, errors.New("the bucket's loads could not be applied")
+	}
+	rows := &slabstore.Rows{Layout: slab.NewLayout(dataset.Schema.Tables, days), Patients: int(shown.state.Numbers())}
+	if rows.Shape, err = k.shapeAt(ctx, dataset, b, at, shape.NewLadder(dataset.Schema), days); err != nil {
+		return nil, err
+	}
+	files := k.filesOf(ctx, dataset, b, base)
+	for table, days := range reads {
+		parts, lost := partsOf(shown.state, table, days)
+		segments := make([]slabstore.Segment, len(parts))
+		for i, part := range parts {
+			built := shown.built[segmentID{table, part.Days().First}]
+			segments[i] = slabstore.Segment{Days: part.Days(), Open: func(withColumns bool) (*segment.Decoder, error) {
+				if built != nil {
+					return built.Decoder(withColumns)
+				}
+				return files.decoder(part, withColumns)
+			}}
+		}
+		rows.Segments, rows.Lost = append(rows.Segments, segments), append(rows.Lost, lost)
+	}
+	return rows, nil
+}
+
+// partsOf returns a table's segments that have some days, and those of the days that are lost.
+func partsOf(state *bucket.State, table int, days day.Range) (parts []*bucket.Part, lost []day.Range) {
+	parts, err := state.Segments(table, days)
+	for of := days.First; err != nil && of <= days.Last; of++ {
+		one := day.Range{First: of, Last: of}
+		if found, err := state.Segments(table, one); err != nil {
+			lost = append(lost, one)
+		} else {
+			parts = append(parts, found...)
+		}
+	}
+	return slices.Compact(parts), lost
+}
+
+// decoder reads just the sections that slabs need, and leaves the cache to scans. If the node's own copy is slow or damaged, it takes a whole file.
+func (f *bucketFiles) decoder(part *bucket.Part, withColumns bool) (*segment.Decoder, error) {
+	shelf := f.store.shelf
+	if file, isWritten := part.File(); isWritten && !shelf.lastReadWasSlow.Load() {
+		stops := new(route)
+		opened, err := (&reading{shelf: shelf, mostChecks: scanning.StallChecks}).openFile(f, file, stops)
+		if err == nil {
+			if decoder, err := opened.From(shelf.uncached(stops.last.file)).Decoder(withColumns); err == nil {
+				return decoder, nil
+			}
+		}
+	}
+	whole, err := part.Build(f)
+	if err != nil {
+		return nil, err
+	}
+	return whole.Decoder(withColumns)
+}
+
+func (s *shelf) uncached(c *fileCopy) segment.ReadFunc {
+	return func(offset, length int, check func([]byte) error) ([]byte, error) {
+		data, _, err := s.readPiece(c.key, int64(offset), int64(length))
+		if err != nil {
+			return nil, err
+		}
+		if err := check(data); err != nil {
+			return nil, s.noteDamage(c, err)
+		}
+		return data, nil
+	}
+}

@@ -1,0 +1,271 @@
+package slabstore
+
+import (
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"ration/internal/day"
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/shape"
+	"ration/internal/lanes/slab"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+// A build's allowance is the sum of these, in time of one core. It is about twice what the work took on a busy machine.
+const (
+	leastAllowance = 5 * time.Millisecond
+	// For each word of each slot, as if it held a row.
+	allowedPerWord = 25 * time.Nanosecond
+	// For each slot and column, in each pass over its table.
+	allowedPerValue   = 4 * time.Nanosecond
+	allowedPerSegment = 500 * time.Microsecond
+	// For each of the bucket's patient numbers, in each pass.
+	allowedPerPatient = 100 * time.Nanosecond
+	// For each vector that goes to a file.
+	allowedPerWritten = 100 * time.Nanosecond
+)
+
+const (
+	// Each seat needs its own counts of every patient's rows.
+	mostSeats = 8
+	wordBytes = 8
+)
+
+// Rows are what a set is built from. All but the segments' contents must be public or paid for.
+type Rows struct {
+	Layout   *slab.Layout
+	Shape    shape.Shape
+	Patients int         // is above every patient's number
+	Segments [][]Segment // by table, the oldest first
+	// Lost has, for each table, the days that have been given up.
+	Lost [][]day.Range
+}
+
+// A Segment is opened once for each pass over its table.
+type Segment struct {
+	Days day.Range
+	Open func(withColumns bool) (*segment.Decoder, error)
+}
+
+// A site is one build under way.
+type site struct {
+	*Rows
+	store *Store
+	set   *Set
+	crew  *scanning.Crew
+
+	// buffers has an item for each seat, if the set has a file. Each holds one table of one slab.
+	buffers chan []circuit.Vector
+
+	mutex      sync.Mutex
+	unreadable map[*Segment]bool // when their rows were counted
+}
+
+// build makes a set, and shows it at the end of its allowance.
+func (s *Store) build(order Order) error {
+	rows, end, err := order.Open(s.ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	cores, seats := s.config.Admission.Cores, seatsFor(rows.Shape, s.config.Admission.Cores.Count())
+	if err := s.seats.Acquire(s.ctx, int64(seats)); err != nil {
+		return err
+	}
+	defer s.seats.Release(int64(seats))
+
+	b := &site{Rows: rows, store: s, set: newSet(order.State, rows.Layout, rows.Shape), unreadable: map[*Segment]bool{}}
+	least, most := slab.Words(rows.Layout, rows.Shape)
+	words := min(most, max(least, int(s.config.Memory.Limit()/workParts/wordBytes)*seats/cores.Count()))
+	if err = s.makeRoom(b, seats); err == nil {
+		b.crew = &scanning.Crew{Cores: cores, Progress: s.config.Progress, Seats: seats}
+		if !s.config.ShowsBuildTime {
+			b.crew.Allowance = b.allowance(words)
+		}
+		err = b.crew.Run(s.ctx, func() error { return b.fill(words) })
+	}
+	s.mutex.Lock()
+	if err != nil {
+		s.free(b.set)
+	} else if b.crew.Overran() {
+		s.status.Overruns++
+	}
+	s.mutex.Unlock()
+	if err == nil {
+		s.show(b.set)
+	}
+	return err
+}
+
+// seatsFor returns how many cores a build can keep at work. One core fills all of the tallest slab.
+func seatsFor(tiers shape.Shape, cores int) int {
+	if len(tiers) == 0 {
+		return 1
+	}
+	tallest := shape.Shape{{Heights: tiers[0].Heights, Slabs: 1}}
+	return max(1, min(cores, mostSeats, tiers.Slots()/max(1, tallest.Slots())))
+}
+
+// makeRoom gives a new set its memory, or else a file.
+func (s *Store) makeRoom(b *site, seats int) error {
+	fits, err := s.allocate(b.set)
+	if fits || err != nil {
+		return err
+	}
+	if b.set.file, err = s.newFile(b.set.sizeBytes()); err != nil {
+		return err
+	}
+	for _, c := range b.set.columns {
+		c.sums = make([]uint32, len(b.set.heights))
+	}
+	b.buffers = make(chan []circuit.Vector, seats)
+	for range seats {
+		b.buffers <- nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.FileBytes += b.set.sizeBytes()
+	return nil
+}
+
+// allowance follows from the shape, the layout, the number of segments and the bound on the patients' numbers.
+func (b *site) allowance(words int) time.Duration {
+	allowance := leastAllowance
+	for table, declared := range b.Layout.Tables {
+		slots, passes := 0, len(slab.Passes(b.Layout, b.Shape, table, words))
+		for _, tier := range b.Shape {
+			slots += tier.Slabs * circuit.Lanes * tier.Heights[table]
+		}
+		allowance += time.Duration(slots*b.Layout.RowWords(table))*allowedPerWord + time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue
+		allowance += time.Duration(1+passes) * (time.Duration(len(b.Segments[table]))*allowedPerSegment + time.Duration(b.Patients)*allowedPerPatient)
+	}
+	if b.set.file != nil {
+		allowance += time.Duration(b.set.sizeBytes()/circuit.VectorBytes) * allowedPerWritten
+	}
+	return allowance
+}
+
+func (b *site) fill(words int) error {
+	working, release, err := b.store.config.Memory.Take(words * wordBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Place: b.place}
+	builder.Words = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)
+	_, _ = rand.Read(builder.Seed[:]) // it never fails
+	for part := range b.crew.Seats {
+		builder.Sources = append(builder.Sources, source{b, part})
+	}
+	counts, err := slab.Count(b.Layout, builder.Sources...)
+	if err != nil {
+		return err
+	}
+	for table, segments := range b.Segments {
+		b.set.lacks = append(b.set.lacks, slices.Clone(b.Lost[table]))
+		for i := range segments {
+			if b.unreadable[&segments[i]] {
+				b.set.lacks[table] = append(b.set.lacks[table], segments[i].Days)
+			}
+		}
+	}
+	return builder.Build(counts)
+}
+
+// place has one table of one slab filled, where it will stay or else for the file.
+func (b *site) place(table, slab int, fill slab.Fill) error {
+	first, end := b.Layout.PlanesOf(table)
+	columns, planes := b.set.columns[first:end], make([]circuit.Plane, end-first)
+	if b.set.file == nil {
+		for i, c := range columns {
+			planes[i] = b.set.plane(c, slab, c.vectors[c.starts[slab]:])
+		}
+		return b.crew.Do(func(proceed func() bool) error { return fill(planes, proceed) })
+	}
+	buffer, length := <-b.buffers, 0
+	defer func() { b.buffers <- buffer }()
+	for _, c := range columns {
+		length += c.length(slab)
+	}
+	if len(buffer) < length {
+		buffer = make([]circuit.Vector, length)
+	}
+	stretches, rest := make([]stretch, len(columns)), buffer
+	for i, c := range columns {
+		planes[i], rest = b.set.plane(c, slab, rest), rest[c.length(slab):]
+		stretches[i] = stretch{c, slab, asBytes(planes[i].Vectors)}
+	}
+	err := b.crew.Do(func(proceed func() bool) error {
+		err := fill(planes, proceed)
+		for _, p := range stretches {
+			p.column.sums[slab] = b.set.file.crypt(p, false, proceed)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err = b.store.write(b.set, stretches); err != nil {
+		buffer = nil // which a write that hangs still has
+	}
+	return err
+}
+
+// A source is one seat's part of each table's segments. It reads them without a seat, and decodes them on one.
+type source struct {
+	*site
+	part int
+}
+
+func (s source) Patients() int { return s.Rows.Patients }
+
+// Owners leaves out a segment that can't be read. So one lost file stops only the jobs on its days.
+func (s source) Owners(table int, use func([]uint32)) error {
+	return s.decode(table, false, func(batch slab.Batch) error {
+		use(batch.Patients)
+		return nil
+	})
+}
+
+func (s source) Batches(table int, use func(slab.Batch) error) error {
+	return s.decode(table, true, use)
+}
+
+func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) error {
+	all := s.Segments[table]
+	for i := len(all) * s.part / s.crew.Seats; i < len(all)*(s.part+1)/s.crew.Seats; i++ {
+		if withColumns && s.unreadable[&all[i]] { // which no longer changes
+			continue
+		}
+		decoder, err := all[i].Open(withColumns)
+		if err != nil && !withColumns {
+			s.mutex.Lock()
+			s.unreadable[&all[i]] = true
+			s.mutex.Unlock()
+			continue
+		}
+		if err == nil {
+			err = s.crew.Do(func(proceed func() bool) error { return give(decoder, use, proceed) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func give(decoder *segment.Decoder, use func(slab.Batch) error, proceed func() bool) error {
+	for of, rows := range decoder.All {
+		if !proceed() {
+			return slab.ErrStopped
+		}
+		if err := use(slab.Batch{Day: of, Patients: rows.Patients, Values: rows.Values}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

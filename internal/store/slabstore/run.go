@@ -1,0 +1,234 @@
+package slabstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"ration/internal/admission"
+	"ration/internal/cohort"
+	"ration/internal/lanes"
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/compiled"
+	"ration/internal/lanes/slab"
+	"ration/internal/scan"
+	"ration/internal/schema"
+	"ration/internal/store/scanning"
+)
+
+const (
+	// gatesPerMicrosecond is about what one core does, with the planes in memory.
+	gatesPerMicrosecond = 500
+	// A core takes slabs until they have this many gates, so that it can fetch each while it runs the one before.
+	shiftGates = 100_000
+	// compileTime is an estimate for the cores' queue.
+	compileTime = 2 * time.Millisecond
+)
+
+// Run adds a program's exact result on some sets to a partial. It returns for how long the first core worked. The work counts
+// against the context's user. It fails with the context's cause, with a refusal of memory, or with ErrUnusable.
+func (s *Store) Run(ctx context.Context, tables []*schema.Schema, program *cohort.Program, sets []*Set, result *scan.Partial) (worked time.Duration, _ error) {
+	for sets = slices.Clone(sets); len(sets) > 0; {
+		// Sets of different states may differ in their layout, and then need different circuits.
+		layout, r := sets[0].layout, &run{store: s, result: result}
+		var alike []*Set
+		sets = slices.DeleteFunc(sets, func(set *Set) bool {
+			if set.layout.Days == layout.Days && slices.Equal(set.layout.Tables, layout.Tables) {
+				alike = append(alike, set)
+			}
+			return slices.Contains(alike, set)
+		})
+		var err error
+		if r.job, err = s.compile(ctx, tables, program, alike); err != nil {
+			return 0, err
+		}
+		took, err := r.run(ctx, alike, program.Scan.JitterFor(r.job.Gates))
+		if worked += took; err != nil {
+			return 0, err
+		}
+	}
+	return worked, nil
+}
+
+// compile takes a core only if the job is not known yet. The sets have one layout.
+func (s *Store) compile(ctx context.Context, tables []*schema.Schema, program *cohort.Program, sets []*Set) (*lanes.Job, error) {
+	var classes [][]int
+	for _, set := range sets {
+		for _, tier := range set.shape {
+			classes = append(classes, tier.Heights)
+		}
+	}
+	turn := s.config.Admission.Cores.Turn(ctx)
+	defer turn.End()
+	var began, paused time.Time
+	return compiled.Job(tables, program, sets[0].layout, classes, lanes.MostForChargedJob, func() (err error) {
+		if time.Since(paused) >= admission.Quantum {
+			began = cmp.Or(began, time.Now())
+			err, paused = turn.Yield(max(compileTime, time.Since(began))), time.Now()
+			s.config.Progress.Note()
+		}
+		return err
+	})
+}
+
+// A run is one job on sets of one layout.
+type run struct {
+	store  *Store
+	job    *lanes.Job
+	shifts []shift
+	// bufferLength is the most vectors that one slab needs from a file.
+	bufferLength int
+
+	mutex   sync.Mutex
+	result  *scan.Partial
+	workers []*worker
+}
+
+// A shift is some slabs of one tier, which one core takes at a time.
+type shift struct {
+	set        *Set
+	resident   [][]circuit.Vector // by position; nil for a column that must be read from the file
+	positions  []int              // of the planes that are read
+	first, end int
+	gates      int64
+}
+
+// A worker is what one core has added up.
+type worker struct {
+	machine *machine // is nil until it has a shift
+	totals  circuit.Totals
+	planes  [2][]circuit.Plane // of this slab, and of the next
+	partial *scan.Partial
+	err     error
+}
+
+func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worked time.Duration, _ error) {
+	shared, gates := r.store.config.Admission, int64(0)
+	for _, set := range sets {
+		defer r.addShifts(set)()
+		gates += r.job.GatesOn(set.shape)
+	}
+	slices.SortStableFunc(r.shifts, func(a, b shift) int { return cmp.Compare(b.gates/shiftGates, a.gates/shiftGates) }) // so that the cores end together
+
+	each := 1 + r.job.ScratchBytes + int64(r.bufferLength)*circuit.VectorBytes + r.job.Result().Cost().PartialBytes()
+	cores := max(1, min(shared.Cores.Count(), len(r.shifts), int(shared.Patients.LargestTake()/each)))
+	release, err := shared.TakeForScan(ctx, each*int64(cores))
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	defer r.end()
+	work := scanning.Spread[*worker]{
+		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitter, MostTotals: cores,
+		Typical:  time.Duration(gates/gatesPerMicrosecond) * time.Microsecond / time.Duration(max(1, len(r.shifts))),
+		NewTotal: r.newWorker, Do: r.do, Rest: r.finish,
+	}
+	workers, err := work.Run(ctx)
+	for i := 0; i < len(workers) && err == nil; i++ {
+		err = workers[i].err
+	}
+	return work.Worked, err
+}
+
+// addShifts keeps the set's columns in memory until release is called.
+func (r *run) addShifts(set *Set) (release func()) {
+	var all []int
+	byTier := make([][]int, len(set.shape))
+	for position := range set.columns {
+		for i, tier := range set.shape {
+			if r.job.Reads(tier.Heights, position) {
+				byTier[i], all = append(byTier[i], position), append(all, position)
+			}
+		}
+	}
+	resident, release := r.store.hold(set, slices.Compact(all))
+	first := 0
+	for i, tier := range set.shape {
+		gates, length := max(1, r.job.GatesOf(tier.Heights)), 0
+		for _, position := range byTier[i] {
+			if resident[position] == nil {
+				length += set.columns[position].length(first)
+			}
+		}
+		r.bufferLength = max(r.bufferLength, length)
+		for end := first + tier.Slabs; first < end; {
+			count := min(end-first, int(shiftGates/gates)+1)
+			r.shifts = append(r.shifts, shift{set, resident, byTier[i], first, first + count, int64(count) * gates})
+			first += count
+		}
+	}
+	return release
+}
+
+func (r *run) newWorker() *worker {
+	w := new(worker)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.workers = append(r.workers, w)
+	return w
+}
+
+func (r *run) do(w *worker, index int, proceed func() bool) {
+	one := &r.shifts[index]
+	if w.machine == nil {
+		w.machine = r.store.machines.take()
+		w.planes = [2][]circuit.Plane{make([]circuit.Plane, len(one.resident)), make([]circuit.Plane, len(one.resident))}
+	}
+	m := w.machine
+	if m.Continue = proceed; len(m.buffer) < r.bufferLength {
+		clear(m.buffer)
+		m.buffer = circuit.NewVectors(r.bufferLength)
+	}
+	for i := one.first; i < one.end && w.err == nil; i++ {
+		if unread := one.planes(w.planes[0], i, m.buffer); len(unread) > 0 {
+			if w.err = r.store.read(one.set, unread, proceed); w.err != nil {
+				return
+			}
+		} else if i+1 < one.end {
+			one.planes(w.planes[1], i+1, nil)
+			m.Expect(w.planes[1])
+		}
+		w.err = r.job.Run(m.Machine, []slab.Slab{{Heights: one.set.heights[i], Planes: w.planes[0]}}, &w.totals)
+	}
+}
+
+// planes sets those of one slab that are read. It returns the ones that are in the buffer, and have yet to be read into it.
+func (one *shift) planes(planes []circuit.Plane, slab int, buffer []circuit.Vector) (unread []stretch) {
+	for _, position := range one.positions {
+		c := one.set.columns[position]
+		if vectors := one.resident[position]; vectors != nil {
+			planes[position] = one.set.plane(c, slab, vectors[c.starts[slab]:])
+		} else if planes[position], buffer = one.set.plane(c, slab, buffer), buffer[c.length(slab):]; c.length(slab) > 0 {
+			unread = append(unread, stretch{c, slab, asBytes(planes[position].Vectors)})
+		}
+	}
+	return unread
+}
+
+// finish adds a core's totals to the result.
+func (r *run) finish(w *worker) {
+	if w.machine == nil || w.err != nil {
+		return
+	}
+	w.partial = r.job.Result().NewPartial()
+	if w.err = r.job.Finish(w.machine.Machine, &w.totals, w.partial); w.err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.result.Merge(w.partial)
+	}
+}
+
+func (r *run) end() {
+	for _, w := range r.workers {
+		if w.totals.Wipe(); w.machine == nil {
+			continue
+		}
+		if errors.Is(w.err, scanning.ErrDiskHangs) { // and the read may yet write to it
+			w.machine.buffer = nil
+		}
+		r.store.machines.giveBack(w.machine)
+	}
+}

@@ -1,0 +1,40 @@
+# Slabs in nodes
+
+## The problem
+
+A job [in lanes](lanes-compiler.md) needs a bucket's slabs as of the loads that it pinned. [Building them](slabs.md) takes seconds, and that time follows the rows of *all* days. No job pays for it, and it recurs after every load.
+So a node must have slabs ready before jobs ask, keep old days served during a night's loads, and [show no build's time](shapes.md#what-the-nodes-must-do). The code is `internal/store/slabstore`, and `lanes.go` in `segmentstore`.
+
+## Which slabs a node has
+
+A *set* is all slabs of one bucket after one load. It is a local copy that never changes, and nothing of it is durable.
+
+- **A job takes any set that agrees with its pin:** one whose last load of the job's days is the pinned one. A load of a table of patients, and an erasure, count as loads of all days. So a job on old days never waits for a night's loads.
+- **A holder builds a set when all loads are merged,** and after a restart. A burst of loads has one checkpoint at its end, and so one build. It keeps its newest set. Others go after ten idle seconds, and it has three of those at most.
+- **A node without an agreeing set is not ready,** so the job is offered to the other holders. Only as its last resort does one keeper build the pinned state. Any node can do that, since it fetches the files that it lacks.
+- **A segment that is lost or unreadable is left out,** and the set then serves no job on its days. Otherwise one lost month would stop all cohort queries.
+
+## Why a build's time does not show
+
+1. **The state is given to the build at a tick,** by [the rule for scans](waiting-for-a-tick.md). That hides the work of applying unmerged loads.
+2. **The build has an allowance of processor time,** which follows from the shape, the layout, the number of segments and the bound on the patients' numbers. So do its number of cores, its memory, its passes, and whether it goes to a file.
+   All of those are public, or [paid](shapes.md) once however often they are seen.
+3. **Its cores stay busy until their time adds up to the allowance.** Each *seat* holds an ordinary turn, and spins when it has no task: between phases, during reads of the disk, and after the work has ended.
+   Seats pause at the same random intervals in both. Time spent in the cores' queue does not count, so an analyst who fills the queue brings the work no nearer to its allowance.
+4. **The set comes into use only then,** and so does a failure. The next build begins only then too.
+5. **So a build that ends within its allowance shows nothing but its shape,** to a job that waits for it or to one that probes the cores.
+
+An analyst can cause a build only with a charged job whose pin agrees with no set on any holder. That takes a load of the job's days, so it happens about once for each load, which is public.
+A job that was held up until its set had expired causes another. A state is not built again for five seconds, builds share the cores as one user, and step 5 holds for each.
+
+### What is left
+
+- **Work that outlasts its allowance** shows the first of 2, 4 and 8 allowances by which it has ended, and beyond that the second. `ration_slab_builds_overrun_total` counts those.
+  A patient who adds *t* changes that only if the work ends within *t* of such a moment. It takes a slow disk, or a machine on which other programs take half of the processors.
+- **Work and spinning use the caches, the memory and the disk differently,** and a job beside a build could feel which it is. That is as for a load's merge.
+- **A probe of the cores sees a shape with no charge,** as it sees the bound on the numbers. A steward who deletes an unspent dataset and loads it again draws both anew.
+
+## Erasures
+
+A node confirms an erasure only when it has no earlier set, in memory, in a file or being built, and every machine that ran one has been overwritten. Planes and a build's packed rows are outside Go's heap, and are unmapped at once.
+Decoded rows pass through the heap, as those of a merge do. A set's file has no name, and its key is only in memory.
