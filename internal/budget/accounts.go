@@ -105,7 +105,7 @@ func (b *Book) post(analyst Analyst, n note) {
 	}
 }
 
-// note takes only days that are loaded, so the runs that they touch are the same when it is posted.
+// note takes only days that have a balance, so the runs that they touch are the same when it is posted.
 func (b *Book) note(analyst Analyst, added note) {
 	own := b.notesOf(analyst)
 	own.claimed, own.proposed = min(b.cap, own.claimed+max(0, added.used)), own.proposed+added.proposed

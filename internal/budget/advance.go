@@ -96,7 +96,7 @@ func (b *Book) termsFor(claim Claim) terms {
 	t.isPurchase = claim.Analyst == Buyer
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
-		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
+		t.reach = int64(claim.Charged().Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
 		t.appetite = scale(max(0, claim.Cost), t.reach, RateDays)
 		t.loan, t.crowding = max(b.cap/firstLevelParts, min(scale(t.share, loanShares, 1), b.cap)), b.crowdingFor(claim)
 	}
@@ -124,17 +124,21 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	if t.isPurchase {
 		room = t.cap // it unlocks what it spends
 	} else if t.advances {
-		modest := t.share
-		if own.asked[i] > t.share {
-			modest /= 2
-		}
-		room = max(room, modest-mine)
+		room = max(room, t.modest(own.asked[i])-mine)
 		if room < t.cost {
 			lent := min(mine, used-r.unlocked[i]) // at most this much of the block's advance is the analyst's
 			room = max(room, min(t.entitlement(r, i, mine, own.asked[i]), t.ceiling(r.unlocked[i])-used, t.loan-lent))
 		}
 	}
 	return r.inOutage(i, min(room, t.cap-used, t.limit-r.againstLimits[i]-mine), t.saved)
+}
+
+// modest returns what an analyst may have of a block whatever its level, given what they have asked of it.
+func (t *terms) modest(asked privacy.Rho) privacy.Rho {
+	if asked > t.share {
+		return t.share / 2
+	}
+	return t.share
 }
 
 // ceiling returns how much of a block may be in use once the level has let a

@@ -14,14 +14,18 @@ import (
 // Fits reports whether the policy lets a claim run now. It stops at the first obstacle.
 func (b *Book) Fits(claim Claim) bool {
 	for days, charged := range b.portions(claim) {
-		if terms := b.termsFor(charged); !b.fitsOn(&terms, charged.on(days)) {
+		if charged.IsWide() {
+			if terms := b.wideTermsFor(charged); !terms.fits(charged.on(days)) {
+				return false
+			}
+		} else if terms := b.termsFor(charged); !b.fitsOn(&terms, charged.on(days)) {
 			return false
 		}
 	}
 	return true
 }
 
-// FitsButForProposals is Fits for one shard's book, as if nothing were proposed.
+// FitsButForProposals is Fits for one shard's book, as if nothing were proposed. It judges only the days that a claim reads.
 func (b *Book) FitsButForProposals(claim Claim) bool {
 	terms := b.termsFor(b.asCharged(claim))
 	terms.alone = true
@@ -58,7 +62,7 @@ func (b *Book) fitsOn(terms *terms, claim Claim) bool {
 func (b *Book) HowMany(claim Claim) int {
 	return sort.Search(int(b.cap/max(1, claim.Cost)), func(fitting int) bool {
 		more, times := claim, privacy.Rho(fitting+1)
-		more.Cost, more.Sliced.Cost = times*claim.Cost, times*claim.Sliced.Cost
+		more.Cost, more.Sliced.Cost, more.Wide.Cost = times*claim.Cost, times*claim.Sliced.Cost, times*claim.Wide.Cost
 		return !b.Fits(more)
 	})
 }
@@ -85,6 +89,11 @@ func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool 
 func (b *Book) Check(claim Claim) *Verdict {
 	var verdict *Verdict
 	for days, charged := range b.portions(claim) {
+		if charged.IsWide() {
+			terms := b.wideTermsFor(charged)
+			verdict = Merge(verdict, terms.check(charged.on(days)))
+			continue
+		}
 		terms := b.termsFor(charged)
 		if b.fitsOn(&terms, charged.on(days)) {
 			continue
@@ -123,23 +132,34 @@ func (b *Book) TakeBack(claim Claim) {
 
 // Propose makes advice count a claim that a leader has put in its log, and has
 // yet to apply. Proposals are no part of the replicated state.
-func (b *Book) Propose(claim Claim) { b.moveProposal(claim, claim.Cost) }
+func (b *Book) Propose(claim Claim) { b.moveProposal(claim, 1) }
 
 // Withdraw undoes Propose.
-func (b *Book) Withdraw(claim Claim) { b.moveProposal(claim, -claim.Cost) }
+func (b *Book) Withdraw(claim Claim) { b.moveProposal(claim, -1) }
 
-func (b *Book) moveProposal(claim Claim, cost privacy.Rho) {
-	for _, r := range b.overlapping(claim.Days) {
-		from, to := offsets(r.number, claim.Days)
+func (b *Book) moveProposal(claim Claim, times privacy.Rho) {
+	b.addProposed(claim.Analyst, claim.Days, times*(claim.Cost-claim.Wide.Cost))
+	if wide := claim.Wide; claim.IsWide() {
+		b.addProposed(claim.Analyst, wide.Days, times*wide.Cost)
+		for _, r := range b.overlapping(wide.Days) {
+			from, to := offsets(r.number, wide.Days)
+			r.wide.proposed.add(from, to, times*wide.Cost)
+		}
+	}
+}
+
+func (b *Book) addProposed(analyst Analyst, days day.Range, cost privacy.Rho) {
+	for _, r := range b.overlapping(days) {
+		from, to := offsets(r.number, days)
 		r.proposed.add(from, to, cost)
 	}
-	b.note(claim.Analyst, note{days: claim.Days, proposed: cost})
+	b.note(analyst, note{days: days, proposed: cost})
 }
 
 // WithdrawAll undoes every Propose.
 func (b *Book) WithdrawAll() {
 	for _, r := range b.runs {
-		r.proposed = amounts{}
+		r.proposed, r.wide.proposed = amounts{}, amounts{}
 		for _, own := range r.accounts {
 			own.proposed = nil
 		}

@@ -30,6 +30,9 @@ type Claim struct {
 	Cost    privacy.Rho
 	Sliced  slicing.Part
 	Wide    Wide
+
+	// onNeighbours marks a portion of a wide claim whose days are not read, and so need not be loaded.
+	onNeighbours bool
 }
 
 // amounts has one amount for each day of a run.
@@ -51,7 +54,8 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
-	shared   amounts             // the part of used that shared tables have spent
+	shared   amounts // the part of used that shared tables have spent
+	wide     wideAmounts
 	excess   amounts             // spent besides used: see ForceCharge
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
@@ -115,12 +119,14 @@ func (b *Book) Newest() day.Day { return b.newest }
 // HasDays reports whether any shard holds a day of the dataset.
 func (b *Book) HasDays() bool { return b.newest != math.MinInt32 }
 
-// Span returns the days from the book's oldest run to the newest day.
+// Span returns the days from the book's oldest loaded one to the newest day.
 func (b *Book) Span() day.Range {
-	if len(b.runs) == 0 {
-		return day.Range{First: 1}
+	for _, r := range b.runs {
+		if r.loaded != 0 {
+			return day.Range{First: r.day(bits.TrailingZeros32(r.loaded)), Last: b.newest}
+		}
 	}
-	return day.Range{First: b.runs[0].number.Days().First + day.Day(bits.TrailingZeros32(b.runs[0].loaded)), Last: b.newest}
+	return day.Range{First: 1}
 }
 
 // Configure puts settings in force, and keeps them. What is unlocked stays so.
@@ -132,7 +138,7 @@ func (b *Book) Configure(settings *Settings) {
 }
 
 // Open records that days were loaded at a data version, which is above zero.
-// A day that was loaded before keeps its spend.
+// Each day keeps its spend. What wide claims had spent on it before its first load is unlocked.
 func (b *Book) Open(days day.Range, version uint64, newest day.Day) {
 	b.newest, b.changed = max(b.newest, newest, days.Last), true
 	for number, part := range days.Runs() {
@@ -143,7 +149,7 @@ func (b *Book) Open(days day.Range, version uint64, newest day.Day) {
 		r.changed = true
 		for i, end := offsets(number, part); i < end; i++ {
 			if r.versions[i] == 0 {
-				r.levels[i] = b.freshLevel
+				r.levels[i], r.unlocked[i] = b.freshLevel, r.used[i]-r.held[i]
 			}
 			r.loaded |= 1 << i
 			r.versions[i] = max(r.versions[i], version, 1)
@@ -163,7 +169,7 @@ func (b *Book) Version(days day.Range) (version uint64) {
 	return version
 }
 
-// Block is the balance of one loaded day. Held + Spent ≤ Unlocked ≤ Cap.
+// Block is the balance of one day. Held + Spent ≤ Unlocked ≤ Cap.
 type Block struct {
 	Day     day.Day
 	Version uint64
@@ -177,6 +183,8 @@ type Block struct {
 	WrittenOff privacy.Rho
 	// Shared is the part of Spent that bought shared tables.
 	Shared privacy.Rho
+	// Wide and WideHeld are the parts of Spent and Held that count against the patient share.
+	Wide, WideHeld privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
@@ -191,14 +199,19 @@ func (b *Book) Blocks(days day.Range) []Block { return slices.Collect(b.All(days
 func (b *Book) All(days day.Range) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
 		for r, i := range b.loadedDays(days) {
-			if !yield(Block{
-				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
-				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
-				Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Shared: r.shared[i], Steps: r.steps[i],
-			}) {
+			if !yield(r.block(i, b.cap)) {
 				return
 			}
 		}
+	}
+}
+
+func (r *run) block(i int, cap privacy.Rho) Block {
+	return Block{
+		Day: r.day(i), Version: r.versions[i], Cap: cap,
+		Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
+		Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Shared: r.shared[i],
+		Wide: r.wide.spent(i), WideHeld: r.wide.held[i], Steps: r.steps[i],
 	}
 }
 
@@ -209,7 +222,7 @@ func (b *Book) Spend(analyst Analyst, days day.Range) []privacy.Rho {
 	for _, r := range runs {
 		own := accounts.on(r)
 		for i, end := offsets(r.number, days); i < end; i++ {
-			if r.loaded&(1<<i) != 0 {
+			if r.isLoaded(i) {
 				spend = append(spend, own.used[i])
 			}
 		}
@@ -278,13 +291,28 @@ func (b *Book) loadedDays(days day.Range) iter.Seq2[*run, int] {
 	return func(yield func(*run, int) bool) {
 		for _, r := range b.overlapping(days) {
 			for i, end := offsets(r.number, days); i < end; i++ {
-				if r.loaded&(1<<i) != 0 && !yield(r, i) {
+				if r.isLoaded(i) && !yield(r, i) {
 					return
 				}
 			}
 		}
 	}
 }
+
+// everyDay is loadedDays for all the days that have a balance.
+func (b *Book) everyDay(days day.Range) iter.Seq2[*run, int] {
+	return func(yield func(*run, int) bool) {
+		for _, r := range b.overlapping(days) {
+			for i, end := offsets(r.number, days); i < end; i++ {
+				if !yield(r, i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *run) isLoaded(i int) bool { return r.loaded&(1<<i) != 0 }
 
 func (r *run) day(offset int) day.Day { return r.number.Days().First + day.Day(offset) }
 

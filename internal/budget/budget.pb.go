@@ -208,9 +208,11 @@ type Settings struct {
 	// Whose earlier answers may be given again at no cost.
 	Reuse Reuse `protobuf:"varint,10,opt,name=reuse,proto3,enum=ration.budget.Reuse" json:"reuse,omitempty"`
 	// Absent for a dataset that spends nothing on shared tables, and never has.
-	Sharing       *Sharing `protobuf:"bytes,45,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sharing *Sharing `protobuf:"bytes,45,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	// The schema's patient_share, in hundredths. The catalog fills it in for the shards, as it does analysts.
+	PatientPercent uint32 `protobuf:"varint,46,opt,name=patient_percent,json=patientPercent,proto3" json:"patient_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -318,6 +320,13 @@ func (x *Settings) GetSharing() *Sharing {
 		return x.Sharing
 	}
 	return nil
+}
+
+func (x *Settings) GetPatientPercent() uint32 {
+	if x != nil {
+		return x.PatientPercent
+	}
+	return 0
 }
 
 // Sharing says which shared tables are bought for each day.
@@ -566,7 +575,9 @@ type Verdict struct {
 	// The vault is out of reach, and the claim would pass a ceiling.
 	AwaitsVault bool `protobuf:"varint,50,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	// The most jobs of about the same cost or less that wait for one of those days.
-	Ahead         uint32 `protobuf:"varint,51,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead uint32 `protobuf:"varint,51,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// What the tightest day lacks is room in the patient share, and free is what that has.
+	InShare       bool `protobuf:"varint,52,opt,name=in_share,json=inShare,proto3" json:"in_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +689,13 @@ func (x *Verdict) GetAhead() uint32 {
 	return 0
 }
 
+func (x *Verdict) GetInShare() bool {
+	if x != nil {
+		return x.InShare
+	}
+	return false
+}
+
 // Step is one round of unlocking, the same for every shard.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -786,8 +804,12 @@ type Ask struct {
 	Cost    int64                  `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
 	Weight  uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	// The claim's slice, and the part of the cost that is on it. No claim has one before the ledger's format 4.
-	Slice         []byte `protobuf:"bytes,40,opt,name=slice,proto3" json:"slice,omitempty"`
-	SlicedCost    int64  `protobuf:"varint,41,opt,name=sliced_cost,json=slicedCost,proto3" json:"sliced_cost,omitempty"`
+	Slice      []byte `protobuf:"bytes,40,opt,name=slice,proto3" json:"slice,omitempty"`
+	SlicedCost int64  `protobuf:"varint,41,opt,name=sliced_cost,json=slicedCost,proto3" json:"sliced_cost,omitempty"`
+	// The claim's Wide. No claim has one before the ledger's format 5.
+	WideFirst     int32 `protobuf:"zigzag32,42,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
+	WideLast      int32 `protobuf:"zigzag32,43,opt,name=wide_last,json=wideLast,proto3" json:"wide_last,omitempty"`
+	WideCost      int64 `protobuf:"varint,44,opt,name=wide_cost,json=wideCost,proto3" json:"wide_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +889,27 @@ func (x *Ask) GetSlice() []byte {
 func (x *Ask) GetSlicedCost() int64 {
 	if x != nil {
 		return x.SlicedCost
+	}
+	return 0
+}
+
+func (x *Ask) GetWideFirst() int32 {
+	if x != nil {
+		return x.WideFirst
+	}
+	return 0
+}
+
+func (x *Ask) GetWideLast() int32 {
+	if x != nil {
+		return x.WideLast
+	}
+	return 0
+}
+
+func (x *Ask) GetWideCost() int64 {
+	if x != nil {
+		return x.WideCost
 	}
 	return 0
 }
@@ -1601,6 +1644,9 @@ type RunState struct {
 	CountsWhole   bool    `protobuf:"varint,44,opt,name=counts_whole,json=countsWhole,proto3" json:"counts_whole,omitempty"`
 	// What shared tables have spent. Empty if it is zero on every day.
 	Shared []int64 `protobuf:"varint,45,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	// The parts of used and held that wide claims have. Each is empty if it is zero on every day.
+	WideUsed []int64 `protobuf:"varint,46,rep,packed,name=wide_used,json=wideUsed,proto3" json:"wide_used,omitempty"`
+	WideHeld []int64 `protobuf:"varint,47,rep,packed,name=wide_held,json=wideHeld,proto3" json:"wide_held,omitempty"`
 	// Its shard's. Never in a savepoint.
 	Crowding      Crowding `protobuf:"varint,60,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1756,6 +1802,20 @@ func (x *RunState) GetShared() []int64 {
 	return nil
 }
 
+func (x *RunState) GetWideUsed() []int64 {
+	if x != nil {
+		return x.WideUsed
+	}
+	return nil
+}
+
+func (x *RunState) GetWideHeld() []int64 {
+	if x != nil {
+		return x.WideHeld
+	}
+	return nil
+}
+
 func (x *RunState) GetCrowding() Crowding {
 	if x != nil {
 		return x.Crowding
@@ -1847,7 +1907,7 @@ var File_internal_budget_budget_proto protoreflect.FileDescriptor
 
 const file_internal_budget_budget_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/budget/budget.proto\x12\rration.budget\"\xcc\x04\n" +
+	"\x1cinternal/budget/budget.proto\x12\rration.budget\"\xf5\x04\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1c\n" +
 	"\tparameter\x18\x02 \x01(\rR\tparameter\x12\x1c\n" +
@@ -1861,7 +1921,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\rdefault_limit\x18\t \x01(\x03H\x00R\fdefaultLimit\x88\x01\x01\x12*\n" +
 	"\x05reuse\x18\n" +
 	" \x01(\x0e2\x14.ration.budget.ReuseR\x05reuse\x120\n" +
-	"\asharing\x18- \x01(\v2\x16.ration.budget.SharingR\asharing\x1a:\n" +
+	"\asharing\x18- \x01(\v2\x16.ration.budget.SharingR\asharing\x12'\n" +
+	"\x0fpatient_percent\x18. \x01(\rR\x0epatientPercent\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a9\n" +
@@ -1887,7 +1948,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\tfirst_day\x18\x04 \x01(\x05H\x00R\bfirstDay\x88\x01\x01\x12\x18\n" +
 	"\abacking\x18\x05 \x01(\x03R\abackingB\f\n" +
 	"\n" +
-	"_first_day\"\xb3\x02\n" +
+	"_first_day\"\xce\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1899,7 +1960,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\tby_chance\x18\b \x01(\bR\bbyChance\x12\x19\n" +
 	"\bin_doubt\x18\t \x01(\bR\ainDoubt\x12!\n" +
 	"\fawaits_vault\x182 \x01(\bR\vawaitsVault\x12\x14\n" +
-	"\x05ahead\x183 \x01(\rR\x05ahead\"\xde\x01\n" +
+	"\x05ahead\x183 \x01(\rR\x05ahead\x12\x19\n" +
+	"\bin_share\x184 \x01(\bR\ainShare\"\xde\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
@@ -1907,7 +1969,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\bforecast\x18\x04 \x01(\fR\bforecast\x12\x16\n" +
 	"\x06levels\x18\x05 \x03(\x03R\x06levels\x120\n" +
 	"\aoutlook\x18\x06 \x01(\v2\x16.ration.budget.OutlookR\aoutlook\x12&\n" +
-	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\"\xac\x01\n" +
+	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\"\x85\x02\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1916,7 +1978,11 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x12\x14\n" +
 	"\x05slice\x18( \x01(\fR\x05slice\x12\x1f\n" +
 	"\vsliced_cost\x18) \x01(\x03R\n" +
-	"slicedCost\"\xa5\x01\n" +
+	"slicedCost\x12\x1d\n" +
+	"\n" +
+	"wide_first\x18* \x01(\x11R\twideFirst\x12\x1b\n" +
+	"\twide_last\x18+ \x01(\x11R\bwideLast\x12\x1b\n" +
+	"\twide_cost\x18, \x01(\x03R\bwideCost\"\xa5\x01\n" +
 	"\aOutlook\x12\x1f\n" +
 	"\vfresh_level\x18\x01 \x01(\x03R\n" +
 	"freshLevel\x12\x1a\n" +
@@ -1974,7 +2040,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\x8f\x04\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xc9\x04\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1993,7 +2059,9 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x06outage\x186 \x01(\bR\x06outage\x12%\n" +
 	"\x0eagainst_limits\x18+ \x03(\x03R\ragainstLimits\x12!\n" +
 	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\x12\x16\n" +
-	"\x06shared\x18- \x03(\x03R\x06shared\x123\n" +
+	"\x06shared\x18- \x03(\x03R\x06shared\x12\x1b\n" +
+	"\twide_used\x18. \x03(\x03R\bwideUsed\x12\x1b\n" +
+	"\twide_held\x18/ \x03(\x03R\bwideHeld\x123\n" +
 	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowdingJ\x04\b\x06\x10\a\"\x91\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +

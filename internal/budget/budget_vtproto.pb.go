@@ -49,6 +49,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PatientPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatientPercent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Sharing != nil {
 		size, err := m.Sharing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -367,6 +374,18 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InShare {
+		i--
+		if m.InShare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Ahead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
 		i--
@@ -587,6 +606,27 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WideCost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideCost))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.WideLast != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.WideLast)<<1)^uint32((m.WideLast>>31))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.WideFirst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.WideFirst)<<1)^uint32((m.WideFirst>>31))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SlicedCost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlicedCost))
@@ -1500,14 +1540,14 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if len(m.Shared) > 0 {
+	if len(m.WideHeld) > 0 {
 		var pksize10 int
-		for _, num := range m.Shared {
+		for _, num := range m.WideHeld {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num1 := range m.Shared {
+		for _, num1 := range m.WideHeld {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
@@ -1518,6 +1558,52 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j9++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.WideUsed) > 0 {
+		var pksize12 int
+		for _, num := range m.WideUsed {
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize12
+		j11 := i
+		for _, num1 := range m.WideUsed {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j11++
+			}
+			dAtA[j11] = uint8(num)
+			j11++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.Shared) > 0 {
+		var pksize14 int
+		for _, num := range m.Shared {
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize14
+		j13 := i
+		for _, num1 := range m.Shared {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j13++
+			}
+			dAtA[j13] = uint8(num)
+			j13++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1536,23 +1622,23 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe0
 	}
 	if len(m.AgainstLimits) > 0 {
-		var pksize12 int
+		var pksize16 int
 		for _, num := range m.AgainstLimits {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize16
+		j15 := i
 		for _, num1 := range m.AgainstLimits {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j15++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j15] = uint8(num)
+			j15++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1566,55 +1652,14 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if len(m.Excess) > 0 {
-		var pksize14 int
-		for _, num := range m.Excess {
-			pksize14 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize14
-		j13 := i
-		for _, num1 := range m.Excess {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j13++
-			}
-			dAtA[j13] = uint8(num)
-			j13++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if len(m.Levels) > 0 {
-		var pksize16 int
-		for _, num := range m.Levels {
-			pksize16 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize16
-		j15 := i
-		for _, num1 := range m.Levels {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j15++
-			}
-			dAtA[j15] = uint8(num)
-			j15++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
-		i--
-		dAtA[i] = 0x42
-	}
-	if len(m.Steps) > 0 {
 		var pksize18 int
-		for _, num := range m.Steps {
+		for _, num := range m.Excess {
 			pksize18 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize18
 		j17 := i
-		for _, num := range m.Steps {
+		for _, num1 := range m.Excess {
+			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1625,16 +1670,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x4a
 	}
-	if len(m.Held) > 0 {
+	if len(m.Levels) > 0 {
 		var pksize20 int
-		for _, num := range m.Held {
+		for _, num := range m.Levels {
 			pksize20 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize20
 		j19 := i
-		for _, num1 := range m.Held {
+		for _, num1 := range m.Levels {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
@@ -1646,17 +1691,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x42
 	}
-	if len(m.Used) > 0 {
+	if len(m.Steps) > 0 {
 		var pksize22 int
-		for _, num := range m.Used {
+		for _, num := range m.Steps {
 			pksize22 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize22
 		j21 := i
-		for _, num1 := range m.Used {
-			num := uint64(num1)
+		for _, num := range m.Steps {
 			for num >= 1<<7 {
 				dAtA[j21] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1667,16 +1711,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize22))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x3a
 	}
-	if len(m.Unlocked) > 0 {
+	if len(m.Held) > 0 {
 		var pksize24 int
-		for _, num := range m.Unlocked {
+		for _, num := range m.Held {
 			pksize24 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize24
 		j23 := i
-		for _, num1 := range m.Unlocked {
+		for _, num1 := range m.Held {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j23] = uint8(uint64(num)&0x7f | 0x80)
@@ -1688,16 +1732,17 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize24))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x2a
 	}
-	if len(m.Versions) > 0 {
+	if len(m.Used) > 0 {
 		var pksize26 int
-		for _, num := range m.Versions {
+		for _, num := range m.Used {
 			pksize26 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize26
 		j25 := i
-		for _, num := range m.Versions {
+		for _, num1 := range m.Used {
+			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j25] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1707,6 +1752,47 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j25++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize26))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Unlocked) > 0 {
+		var pksize28 int
+		for _, num := range m.Unlocked {
+			pksize28 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize28
+		j27 := i
+		for _, num1 := range m.Unlocked {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j27] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j27++
+			}
+			dAtA[j27] = uint8(num)
+			j27++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize28))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Versions) > 0 {
+		var pksize30 int
+		for _, num := range m.Versions {
+			pksize30 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize30
+		j29 := i
+		for _, num := range m.Versions {
+			for num >= 1<<7 {
+				dAtA[j29] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j29++
+			}
+			dAtA[j29] = uint8(num)
+			j29++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize30))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1861,6 +1947,9 @@ func (m *Settings) SizeVT() (n int) {
 		l = m.Sharing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PatientPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatientPercent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1986,6 +2075,9 @@ func (m *Verdict) SizeVT() (n int) {
 	if m.Ahead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ahead))
 	}
+	if m.InShare {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2061,6 +2153,15 @@ func (m *Ask) SizeVT() (n int) {
 	}
 	if m.SlicedCost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlicedCost))
+	}
+	if m.WideFirst != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.WideFirst))
+	}
+	if m.WideLast != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.WideLast))
+	}
+	if m.WideCost != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WideCost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2423,6 +2524,20 @@ func (m *RunState) SizeVT() (n int) {
 	if len(m.Shared) > 0 {
 		l = 0
 		for _, e := range m.Shared {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.WideUsed) > 0 {
+		l = 0
+		for _, e := range m.WideUsed {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.WideHeld) > 0 {
+		l = 0
+		for _, e := range m.WideHeld {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2932,6 +3047,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatientPercent", wireType)
+			}
+			m.PatientPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PatientPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3682,6 +3816,26 @@ func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InShare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InShare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4222,6 +4376,67 @@ func (m *Ask) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlicedCost |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideFirst", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.WideFirst = v
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideLast", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.WideLast = v
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideCost", wireType)
+			}
+			m.WideCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideCost |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6988,6 +7203,158 @@ func (m *RunState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+		case 46:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WideUsed = append(m.WideUsed, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WideUsed) == 0 {
+					m.WideUsed = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WideUsed = append(m.WideUsed, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideUsed", wireType)
+			}
+		case 47:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WideHeld = append(m.WideHeld, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WideHeld) == 0 {
+					m.WideHeld = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WideHeld = append(m.WideHeld, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideHeld", wireType)
 			}
 		case 50:
 			if wireType == 0 {

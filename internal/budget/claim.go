@@ -14,7 +14,7 @@ import (
 // and nothing of fairness, so a log means the same under any policy.
 
 // Bar returns what forbids a claim under every policy, or nil: a day that is not
-// loaded, the cap, or the analyst's limit.
+// loaded, the cap, the patient share, or the analyst's limit.
 func (b *Book) Bar(claim Claim) (verdict *Verdict) {
 	for days, charged := range b.portions(claim) {
 		verdict = Merge(verdict, b.barAsItIs(charged.on(days)))
@@ -28,7 +28,11 @@ func (b *Book) barAsItIs(claim Claim) *Verdict {
 	}
 	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
-		return min(b.cap-r.less(saved, i, r.used[i]), limit-r.againstLimits[i]-r.less(savedOwn, i, own.used[i])), estimate{}
+		room := min(b.cap-r.less(saved, i, r.used[i]), limit-r.againstLimits[i]-r.less(savedOwn, i, own.used[i]))
+		if inShare := b.settings.WideLimit(b.cap) - r.wide.used[i]; claim.IsWide() && room >= claim.Cost && inShare < claim.Wide.Cost {
+			return inShare, estimate{inShare: true}
+		}
+		return room, estimate{}
 	})
 }
 
@@ -54,7 +58,7 @@ func (r *run) mostInTheWay(saved slicing.Profile, days day.Range, used *amounts)
 
 func (b *Book) allows(claim Claim) bool {
 	runs, loaded := b.runsOf(claim)
-	if !loaded {
+	if !loaded || claim.IsWide() && b.passesShare(runs, claim) {
 		return false
 	}
 	saved := b.saving(tallyUsed, claim)
@@ -91,11 +95,14 @@ func (b *Book) limitOf(analyst Analyst) privacy.Rho {
 }
 
 // runsOf returns the book's runs among a claim's days. It reports false if the
-// cost could fit no block, or one of this shard's days is not loaded.
+// cost could fit no block, or one of this shard's days is missing.
 func (b *Book) runsOf(claim Claim) (runs []*run, possible bool) {
 	runs = b.overlapping(claim.Days)
 	if claim.Cost <= 0 || claim.Cost > b.cap || !claim.wellFormed() || len(runs) != b.ownedRuns(claim.Days) {
 		return nil, false
+	}
+	if claim.onNeighbours {
+		return runs, true
 	}
 	for _, r := range runs {
 		from, to := offsets(r.number, claim.Days)
@@ -127,10 +134,10 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	if b.ownedRuns(claim.Days) == 0 {
 		return nil
 	}
-	if missing := b.missing(claim.Days); missing != nil {
+	if missing := b.missing(claim); missing != nil {
 		return missing
 	}
-	verdict, limit, accounts := &Verdict{}, b.limitOf(claim.Analyst), b.accountsOf(claim.Analyst)
+	verdict, limit, wideLimit, accounts := &Verdict{}, b.limitOf(claim.Analyst), b.settings.WideLimit(b.cap), b.accountsOf(claim.Analyst)
 	saved, savedOwn, heldOwn := b.saving(tallySpent, claim), b.saving(tally(claim.Analyst), claim), b.heldBy(claim.Analyst)
 	for _, r := range b.overlapping(claim.Days) {
 		own := accounts.on(r)
@@ -140,6 +147,8 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 			switch {
 			case claim.Cost <= 0 || !claim.wellFormed() || claim.Cost > unspent:
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, estimate{})
+			case claim.IsWide() && claim.Wide.Cost > wideLimit-r.wide.spent(i):
+				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), max(0, wideLimit-r.wide.spent(i)), estimate{inShare: true})
 			case claim.Cost > limit-max(0, mine-r.held[i]-heldOwn): // any hold may be theirs, and be released
 				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, limit-mine), estimate{})
 			case claim.Cost > free:
@@ -152,15 +161,19 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	return verdict
 }
 
-// missing returns a verdict on this shard's days that are not loaded, if any.
-func (b *Book) missing(days day.Range) *Verdict {
+// missing returns a verdict on this shard's days that a claim reads and that are not loaded, if any.
+// A neighbour is missing only if it has no balance, as in a copy that lacks its shard.
+func (b *Book) missing(claim Claim) *Verdict {
 	var verdict *Verdict
-	for number, part := range days.Runs() {
+	for number, part := range claim.Days.Runs() {
 		if !b.owns(number) {
 			continue
 		}
 		var loaded uint32
 		if at := b.position(number); at < len(b.runs) && b.runs[at].number == number {
+			if claim.onNeighbours {
+				continue
+			}
 			loaded = b.runs[at].loaded
 		}
 		for i, end := offsets(number, part); i < end; i++ {
@@ -179,7 +192,7 @@ func (b *Book) missing(days day.Range) *Verdict {
 func (b *Book) Hold(claim Claim) *Verdict {
 	verdict := b.Bar(claim)
 	if verdict == nil {
-		b.move(b.asCharged(claim), movement{used: 1})
+		b.moveWhole(b.asCharged(claim), movement{used: 1})
 	}
 	return verdict
 }
@@ -196,10 +209,10 @@ func (b *Book) Charge(claim Claim) *Verdict {
 }
 
 // Settle turns a held claim into spend. Each Hold ends in one Settle or Refund.
-func (b *Book) Settle(claim Claim) { b.move(claim, movement{spent: 1}) }
+func (b *Book) Settle(claim Claim) { b.moveWhole(claim, movement{spent: 1}) }
 
 // Refund gives a held claim back.
-func (b *Book) Refund(claim Claim) { b.move(claim, movement{used: -1}) }
+func (b *Book) Refund(claim Claim) { b.moveWhole(claim, movement{used: -1}) }
 
 // A movement says how many times a claim is added to what is in use, and to the part of that which is spent.
 type movement struct{ used, spent privacy.Rho }
@@ -212,6 +225,9 @@ func (b *Book) move(claim Claim, how movement) {
 	}
 	if claim.Sliced.Slice != "" {
 		b.moveSliced(claim, how)
+	}
+	if claim.IsWide() {
+		b.moveWide(claim, how)
 	}
 	for _, r := range b.overlapping(claim.Days) {
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {

@@ -5,8 +5,11 @@ import "math"
 // A waiting job is told only what no later job, and no later step, can make false. When it will run is not
 // such a thing: later jobs may go first, and every step sets the levels anew. See journal/stated-waits.md.
 
-// estimate is a Verdict's Steps and Ahead.
-type estimate struct{ steps, ahead uint32 }
+// estimate is a Verdict's Steps, Ahead and InShare.
+type estimate struct {
+	steps, ahead uint32
+	inShare      bool
+}
 
 // estimate returns the fewest steps that could make room for the claim on a block that is short, and its queue.
 func (t *terms) estimate(r *run, i int) estimate {
@@ -22,5 +25,5 @@ func (t *terms) estimate(r *run, i int) estimate {
 	if t.crowding != nil {
 		pace = t.cap/fewestSteps + 1 // what repays other values' advances is spare for this one
 	}
-	return estimate{uint32(min(max(0, lacking-1)/pace+1, math.MaxInt32)), r.queue.ahead(i, t.cost)}
+	return estimate{steps: uint32(min(max(0, lacking-1)/pace+1, math.MaxInt32)), ahead: r.queue.ahead(i, t.cost)}
 }

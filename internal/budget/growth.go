@@ -46,9 +46,13 @@ func (b *Book) asCharged(claim Claim) Claim {
 }
 
 // portions yields a new claim's days, with the claim as it would be charged on them. Each shard decides that
-// for its own days, so only a copy of several shards' books can have more than one portion.
+// for its own days, so only a wide claim, or a copy of several shards' books, can have more than one portion.
 func (b *Book) portions(claim Claim) iter.Seq2[day.Range, Claim] {
 	return func(yield func(day.Range, Claim) bool) {
+		if claim.IsWide() && claim.isProperlyWide() {
+			claim.widePortions(yield)
+			return
+		}
 		if charged := b.asCharged(claim); charged == claim || !b.scratch || b.allShards == 1 {
 			yield(claim.Days, charged)
 			return

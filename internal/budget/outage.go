@@ -102,6 +102,9 @@ func (b *Book) SetReach(reach Reach) {
 
 // awaitsVault reports whether an outage is in a claim's way.
 func (b *Book) awaitsVault(claim Claim) bool {
+	if claim.IsWide() {
+		return slices.ContainsFunc(b.overlapping(claim.Wide.Days), func(r *run) bool { return r.outage })
+	}
 	saved := b.saving(tallyUsed, claim)
 	for r, i := range b.loadedDays(claim.Days) {
 		if r.inOutage(i, claim.Cost, saved) < claim.Cost {

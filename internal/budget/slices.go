@@ -23,8 +23,11 @@ import (
 // their account is folded on every day, which can only overstate what they spend later.
 const mostOwnRanges = 2048
 
-// wellFormed reports whether a claim has no slice, or a proper part of its cost on one.
+// wellFormed reports whether a claim's sliced or wide part, if it has one, is a proper part of it.
 func (c Claim) wellFormed() bool {
+	if c.IsWide() {
+		return c.onNeighbours || c.isProperlyWide()
+	}
 	return c.Sliced.Slice == "" && c.Sliced.Cost == 0 || c.Sliced.Slice != "" && 0 < c.Sliced.Cost && c.Sliced.Cost < c.Cost
 }
 
@@ -34,8 +37,12 @@ func (c Claim) Whole() Claim {
 	return c
 }
 
-// Cheaper returns the claim at a lower cost. It keeps what is on the base, if the cost has room for that.
+// Cheaper returns the claim at a lower cost. It keeps what is neither sliced nor wide, if the cost has room for that.
 func (c Claim) Cheaper(cost privacy.Rho) Claim {
+	if c.IsWide() {
+		c.Cost, c.Wide.Cost = cost, max(1, c.Wide.Cost-(c.Cost-cost))
+		return c
+	}
 	if c.Cost, c.Sliced.Cost = cost, c.Sliced.Cost-(c.Cost-cost); c.Sliced.Cost <= 0 {
 		return c.Whole()
 	}

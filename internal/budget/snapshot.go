@@ -189,6 +189,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r.growth, r.crowding, r.shared = state.Growth, state.Crowding, toAmounts(state.Shared)
 		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
+		r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -208,7 +209,7 @@ func (r *run) state() *RunState {
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Levels: r.levels.list(),
 		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), AgainstLimits: r.againstLimits.listIfAny(), Growth: r.growth,
-		Shared: r.shared.listIfAny(),
+		Shared: r.shared.listIfAny(), WideUsed: r.wide.used.listIfAny(), WideHeld: r.wide.held.listIfAny(),
 	}
 }
 

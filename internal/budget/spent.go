@@ -3,15 +3,17 @@ package budget
 import "ration/internal/day"
 
 // Spent is a copy of what each day of a book had spent at one moment, without its holds.
-type Spent map[day.Run]amounts
+type Spent map[day.Run]runSpent
+
+type runSpent struct{ all, wide amounts }
 
 // CopySpent returns what each day has spent now.
 func (b *Book) CopySpent() Spent {
 	spent := make(Spent, len(b.runs))
 	for _, r := range b.runs {
-		settled := r.used
-		for i, held := range r.held {
-			settled[i] -= held
+		var settled runSpent
+		for i := range day.RunDays {
+			settled.all[i], settled.wide[i] = r.used[i]-r.held[i], r.wide.spent(i)
 		}
 		spent[r.number] = settled
 	}
@@ -21,11 +23,17 @@ func (b *Book) CopySpent() Spent {
 // ShowLaterAsHeld changes a snapshot so that whatever it has spent beyond the copy counts as held.
 func (s Spent) ShowLaterAsHeld(snapshot *Snapshot) {
 	for _, state := range snapshot.Runs {
-		for i, spent := range s[day.Run(state.Run)] {
+		copied := s[day.Run(state.Run)]
+		for i, spent := range copied.all {
 			state.Held[i] = max(state.Held[i], state.Used[i]-int64(spent))
 			if state.Shared != nil {
 				state.Shared[i] = min(state.Shared[i], int64(spent))
 			}
 		}
+		held := toAmounts(state.WideHeld)
+		for i, used := range toAmounts(state.WideUsed) {
+			held[i] = max(held[i], used-copied.wide[i])
+		}
+		state.WideHeld = held.listIfAny()
 	}
 }

@@ -90,6 +90,7 @@ func (a *Ask) Claim() Claim {
 	return Claim{
 		Analyst: Analyst(a.Analyst), Days: day.Range{First: day.Day(a.First), Last: day.Day(a.Last)}, Cost: privacy.Rho(a.Cost),
 		Sliced: slicing.Part{Slice: slicing.Slice(a.Slice), Cost: privacy.Rho(a.SlicedCost)},
+		Wide:   NewWide(a.WideFirst, a.WideLast, a.WideCost),
 	}
 }
 
@@ -100,10 +101,10 @@ func (b *Book) recordAsk(claim Claim) {
 	if claim.Cost <= 0 || claim.Cost > b.MaxAdvance() {
 		return
 	}
-	for _, r := range b.overlapping(claim.Days) {
+	for _, r := range b.overlapping(claim.Charged()) {
 		own := r.changeAccount(claim.Analyst)
-		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			own.asked[i] = min(b.cap, own.asked[i]+claim.Cost-claim.Sliced.Cost)
+		for i, end := offsets(r.number, claim.Charged()); i < end; i++ {
+			own.asked[i] = min(b.cap, own.asked[i]+claim.CostOn(r.day(i))-claim.Sliced.Cost)
 		}
 	}
 }

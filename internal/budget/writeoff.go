@@ -13,23 +13,40 @@ type Restart struct {
 	Day day.Day
 	// Spent is what the day's charges come to. The rest of Total is written off.
 	Spent, Total privacy.Rho
+	// Wide is the most of Total that wide claims can have taken.
+	Wide privacy.Rho
 }
 
 // Restarts yields each loaded day at its ceiling, or at what it has in use if that is more. The book's open holds
-// count at their whole cost, since a restore forgets their slices and their analysts.
+// count at their whole cost, since a restore forgets their slices and their analysts. A day that is not loaded
+// has no ceiling, and is yielded only if it has a hold.
 func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 	return func(yield func(Restart) bool) {
 		for r, ceilings := range b.ceilingsIn(ceilings) {
 			for i, ceiling := range ceilings {
 				total := max(ceiling, r.used[i]) - r.held[i]
 				for _, hold := range holds {
-					if hold.Days.Contains(r.day(i)) {
-						total = min(b.cap, total+hold.Cost)
-					}
+					total = min(b.cap, total+hold.CostOn(r.day(i)))
 				}
-				if r.versions[i] != 0 && !yield(Restart{r.day(i), r.used[i] - r.held[i], total}) {
+				if (r.isLoaded(i) || r.held[i] > 0) && !yield(Restart{r.day(i), r.used[i] - r.held[i], total, r.wide.used[i]}) {
 					return
 				}
+			}
+		}
+	}
+}
+
+// Forfeits is Restarts for a shard that has lost its log. It yields each loaded day at its cap, and each
+// other day that has a balance, up to the last that a wide claim can have charged, at the patient share.
+func (b *Book) Forfeits(last day.Day) iter.Seq[Restart] {
+	return func(yield func(Restart) bool) {
+		for r, i := range b.everyDay(day.Range{First: slicing.AllDays.First, Last: last}) {
+			restart := Restart{r.day(i), r.used[i] - r.held[i], b.cap, max(r.wide.used[i], b.settings.WideLimit(b.cap))}
+			if !r.isLoaded(i) {
+				restart.Total = max(r.used[i], restart.Wide)
+			}
+			if !yield(restart) {
+				return
 			}
 		}
 	}
@@ -63,10 +80,11 @@ func (b *Book) WriteOff(restarts []Restart, keepsCounters bool) {
 		}
 	}
 	for _, restart := range restarts {
-		for r, i := range b.loadedDays(day.Range{First: restart.Day, Last: restart.Day}) {
+		for r, i := range b.everyDay(day.Range{First: restart.Day, Last: restart.Day}) {
 			lost := max(0, restart.Total-r.used[i])
 			r.used[i], r.writtenOff[i] = r.used[i]+lost, r.writtenOff[i]+lost
 			r.againstLimits[i] += lost
+			r.wide.used[i] = min(r.wide.used[i]+lost, restart.Wide)
 		}
 	}
 	for _, r := range b.runs {

@@ -19,7 +19,7 @@ type Dataset struct {
 	HashKey         []byte // keys the hashes of patient IDs; secret
 	IDForm          []byte // an ingest.IDForm in JSON, or empty; secret
 	Settings        *budget.Settings
-	SettingsVersion uint64        // the catalog version that set Settings
+	SettingsVersion uint64        // the catalog version that set Settings, or the patient share
 	Loads           []Load        // in order of version: all on day blocks, and the recent ones on segments
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Storage         *Storage      // nil while its rows are in day blocks

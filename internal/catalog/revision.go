@@ -139,6 +139,9 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
 	updated.Share(d.Schema)
+	if updated.Unit.PatientShare != d.Schema.Unit.PatientShare {
+		d.SettingsVersion = version // the shards have the share among the settings
+	}
 	markReserve(updated, d.Schema.Tables[0].ReservesShapes)
 	d.schemaLog = d.schemaLog.then(d.schemaJSON, change.SchemaPatch)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema.Shelved(d.schemaLog.beforeLast)})

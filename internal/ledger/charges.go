@@ -7,6 +7,7 @@ import (
 	"errors"
 	"strconv"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
@@ -21,11 +22,12 @@ const ChargesPerPage = 256
 type Charge struct {
 	Millis         int64 // the shard leader's clock, for people only
 	Analyst        uint32
-	Days           day.Range // all the job's days, whichever shards they are on
+	Days           day.Range // all the days that the job reads, whichever shards they are on
 	Cost           privacy.Rho
 	Home           uint32
 	Term, Sequence uint64
 	Sliced         slicing.Part
+	Wide           budget.Wide
 	// OnBase says that this shard charged the whole cost on the base, though the job has a slice.
 	OnBase bool
 	// Only the home's entry has these.
@@ -38,17 +40,27 @@ type Charge struct {
 const (
 	chargeFixedBytes = 48
 	slicedFixedBytes = 19
-	// slicedFlag is added to the encoded Home of a charge that has a slice.
+	wideBytes        = 16
+	// One of these is added to the encoded Home of a charge that has a slice, or a wide part.
 	slicedFlag = 1 << 31
+	wideFlag   = 1 << 30
 )
+
+// Claim returns what the charge's job asked for.
+func (c Charge) Claim() budget.Claim {
+	return budget.Claim{Analyst: budget.Analyst(c.Analyst), Days: c.Days, Cost: c.Cost, Sliced: c.Sliced, Wide: c.Wide}
+}
 
 // Append encodes the charge: its numbers big-endian in the order of its fields,
 // then Seal and ID, each after a byte of length. A sliced charge goes on with its part's cost and
-// version, a byte for OnBase, and its slice after two bytes of length. The chain hashes these bytes.
+// version, a byte for OnBase, and its slice after two bytes of length. A wide one goes on with
+// the first day, the last day and the cost of its wide part. The chain hashes these bytes.
 func (c Charge) Append(data []byte) []byte {
 	order := binary.BigEndian
 	if c.Sliced.Slice != "" {
 		c.Home |= slicedFlag
+	} else if c.Wide.Cost != 0 {
+		c.Home |= wideFlag
 	}
 	data = order.AppendUint32(order.AppendUint64(data, uint64(c.Millis)), c.Analyst)
 	data = order.AppendUint32(order.AppendUint32(data, uint32(c.Days.First)), uint32(c.Days.Last))
@@ -56,6 +68,10 @@ func (c Charge) Append(data []byte) []byte {
 	data = order.AppendUint64(order.AppendUint64(data, c.Term), c.Sequence)
 	data = append(append(data, byte(len(c.Seal))), c.Seal...)
 	data = append(append(data, byte(len(c.ID))), c.ID...)
+	if c.Home&wideFlag != 0 {
+		data = order.AppendUint32(order.AppendUint32(data, uint32(c.Wide.Days.First)), uint32(c.Wide.Days.Last))
+		return order.AppendUint64(data, uint64(c.Wide.Cost))
+	}
 	if c.Sliced.Slice == "" {
 		return data
 	}
@@ -80,6 +96,16 @@ func (c *Charge) cutSliced(page []byte) (rest []byte, err error) {
 	return page[end:], nil
 }
 
+// cutWide is cutSliced for a wide charge.
+func (c *Charge) cutWide(page []byte) (rest []byte, err error) {
+	order := binary.BigEndian
+	if len(page) < wideBytes {
+		return nil, errCutShort
+	}
+	c.Home, c.Wide = c.Home&^wideFlag, budget.NewWide(int32(order.Uint32(page)), int32(order.Uint32(page[4:])), int64(order.Uint64(page[8:])))
+	return page[wideBytes:], nil
+}
+
 // DecodeCharges reads one page of a charge log.
 func DecodeCharges(page []byte) (charges []Charge, err error) {
 	for order := binary.BigEndian; len(page) > 0; {
@@ -100,9 +126,12 @@ func DecodeCharges(page []byte) (charges []Charge, err error) {
 		})
 		page = page[end:]
 		if last := &charges[len(charges)-1]; last.Home&slicedFlag != 0 {
-			if page, err = last.cutSliced(page); err != nil {
-				return nil, err
-			}
+			page, err = last.cutSliced(page)
+		} else if last.Home&wideFlag != 0 {
+			page, err = last.cutWide(page)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return charges, nil

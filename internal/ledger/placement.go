@@ -6,7 +6,7 @@ import (
 	"ration/internal/day"
 )
 
-// Home returns the shard that stores and decides a job that pays for days.
+// Home returns the shard that stores and decides a job that reads days.
 func Home(days day.Range, shards int) int { return days.Last.Run().Shard(shards) }
 
 // IndexShard returns the shard that lists an analyst's jobs.

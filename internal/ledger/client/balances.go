@@ -86,7 +86,7 @@ func (c *Client) Share(ctx context.Context, user *catalog.User, dataset *catalog
 // Check says what would become of a user's request, and changes nothing.
 func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
 	claim := request.Claim
-	read := readOf(dataset, claim.Days, pb.Freshness_FRESHNESS_LOOSE)
+	read := readOf(dataset, claim.Charged(), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns, read.Queue = budget.Outlines(claim), true
 	if request.Reuse && request.Fingerprint != nil {
 		read.Reuse = request.message(user)
@@ -95,7 +95,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	if err != nil {
 		return Prospect{}, err
 	}
-	book.UnlockForArrival(claim.Days)
+	book.UnlockForArrival(claim.Charged())
 	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim), Available: book.LargestCost(claim), Share: book.ShareOn(claim.Analyst, claim.Days)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
@@ -123,10 +123,10 @@ func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catal
 	return book, err
 }
 
-// Glance returns the balances of all loaded days, with one user's spend and some columns' counters, as far as the
+// Glance returns the balances of all days that can be charged, with one user's spend and some columns' counters, as far as the
 // shards that answer before ctx ends can tell.
 func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []*budget.Outline) *budget.Book {
-	read := readOf(dataset, dataset.LoadedDays(), pb.Freshness_FRESHNESS_LOOSE)
+	read := readOf(dataset, dataset.ChargeableDays(), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns = columns
 	book, _, _ := c.readBook(ctx, user, dataset, read, optional)
 	return book

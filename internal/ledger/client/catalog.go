@@ -44,10 +44,10 @@ func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (
 	return dataset, nil
 }
 
-// settingsOf returns a dataset's settings as the shards are given them: with the analysts who share its budget.
+// settingsOf returns a dataset's settings as the shards are given them: with the analysts who share its budget, and its patient share.
 func settingsOf(view *catalog.View, dataset *catalog.Dataset) *budget.Settings {
 	settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
-	settings.Analysts = uint32(view.Analysts)
+	settings.Analysts, settings.PatientPercent = uint32(view.Analysts), uint32(dataset.Schema.Unit.SharePercent())
 	maps.DeleteFunc(settings.Weights, func(id, _ uint32) bool { return !view.IsActiveAnalyst(id) })
 	return settings
 }
@@ -91,7 +91,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	for shard := 0; view.Restored != 0 && shard < view.Shards; shard++ {
 		configure.Epochs = append(configure.Epochs, uint64(view.Epoch(shard)))
 	}
-	if view.Allows(catalog.Release040) {
+	if view.Allows(catalog.Release060) {
+		configure.ReadableFormat = state.FormatV5
+	} else if view.Allows(catalog.Release040) {
 		configure.ReadableFormat = state.FormatV4
 	}
 	if after < view.Forks.Healed {

@@ -141,7 +141,7 @@ func (l *leader) proceed(a *attempt, original *pb.Original) {
 // them whether it fits, since one of them may know that it never will.
 func (l *leader) takeHolds(a *attempt) {
 	claim := a.claim
-	spans := ledger.SpansShards(claim.Days(), l.shards)
+	spans := ledger.SpansShards(claim.Charged(), l.shards)
 	if a.needsAcceptance && a.obstacle == nil && !a.probe && l.advise(claim) == nil {
 		if l.invite(a); !a.probe && !spans {
 			l.count(a) // or a job that ranks lower could take its room
@@ -150,7 +150,7 @@ func (l *leader) takeHolds(a *attempt) {
 		a.probe = true
 	}
 	if a.obstacle.GetUnchecked() { // a shard that is down may be why
-		for _, shard := range ledger.ShardsOf(claim.Days(), l.shards) {
+		for _, shard := range ledger.ShardsOf(claim.Charged(), l.shards) {
 			if l.isDown(shard) {
 				a.missShard(shard)
 			}
@@ -162,7 +162,7 @@ func (l *leader) takeHolds(a *attempt) {
 	if verdict := l.advise(claim); verdict != nil {
 		a.refuse(verdict)
 	}
-	shards := slices.DeleteFunc(ledger.ShardsOf(claim.Days(), l.shards), func(shard int) bool {
+	shards := slices.DeleteFunc(ledger.ShardsOf(claim.Charged(), l.shards), func(shard int) bool {
 		if l.isDown(shard) {
 			a.missShard(shard)
 		}

@@ -198,7 +198,7 @@ func (c *check) seekFreeAnswer() {
 		c.stop()
 	case whole != nil:
 		c.ask(&c.reading, &Question{Whole: whole}, func(finding ledger.Finding) { c.takeExcerpt(finding, whole, search) })
-	case slices.ContainsFunc(ledger.ShardsOf(a.claim.Days(), c.shards), c.isDown):
+	case slices.ContainsFunc(ledger.ShardsOf(a.claim.Charged(), c.shards), c.isDown):
 		a.probe = true // nobody can list that shard's purchases, and the job could not pay there either
 		c.start(a, c.job)
 	default:

@@ -22,7 +22,7 @@ type line struct {
 func (g *grantedJobs) add(waiter *pb.Waiter, shards int) {
 	var name line
 	if shards > 1 { // else a grant's jobs may fit only in its order
-		name = line{waiter.Claim.Analyst, len(ledger.ShardsOf(waiter.Claim.Days(), shards))}
+		name = line{waiter.Claim.Analyst, len(ledger.ShardsOf(waiter.Claim.Charged(), shards))}
 	}
 	if g.lines[name] == nil {
 		g.turns = append(g.turns, name)

@@ -131,7 +131,7 @@ func (l *leader) takeSparePlace(job *pb.Job) bool {
 	book.ExportOwnCounters(snapshot, claim.Days, columns, claim.Analyst)
 	afterArrival := budget.Assemble(snapshot)
 	// The copy lacks other shards' days, so only the job's last run of days is tested. That run is always the home's.
-	claim.Days = claim.Days.Intersect(claim.Days.Last.Run().Days())
+	claim.Days, claim.Wide = claim.Days.Intersect(claim.Days.Last.Run().Days()), budget.Wide{}
 	afterArrival.UnlockForArrival(claim.Days)
 	if afterArrival.Check(claim) != nil {
 		return false

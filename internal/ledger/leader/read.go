@@ -59,7 +59,7 @@ func (l *leader) settle(from caller, read *pb.Read) {
 	waiting := &settlingRead{from: from, read: read, deadline: l.now.Add(settleTimeout)}
 	for _, c := range l.chased {
 		claim := c.hold.Claim
-		if l.isOpen(c) && !c.inDoubt && claim.Dataset == read.Dataset && claim.First <= read.Last && read.First <= claim.Last {
+		if l.isOpen(c) && !c.inDoubt && claim.Dataset == read.Dataset && claim.Charged().Intersect(ledger.Days(read.First, read.Last)).Len() > 0 {
 			waiting.holds = append(waiting.holds, c)
 			l.askAbout(c)
 		}

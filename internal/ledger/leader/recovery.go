@@ -99,7 +99,7 @@ func (l *leader) askAbout(c *chase) {
 			return
 		}
 		c.peerAt = l.now.Add(peerInterval)
-		peers := slices.DeleteFunc(ledger.ShardsOf(c.hold.Claim.Days(), l.shards), func(shard int) bool {
+		peers := slices.DeleteFunc(ledger.ShardsOf(c.hold.Claim.Charged(), l.shards), func(shard int) bool {
 			return shard == home || shard == l.index
 		})
 		fence := func(int) *pb.Request {

@@ -26,6 +26,7 @@ func (d *Demand) Observe(claim budget.Claim) {
 	d.asks = append(d.asks, &budget.Ask{
 		Analyst: uint32(claim.Analyst), First: int32(claim.Days.First), Last: int32(claim.Days.Last), Cost: int64(claim.Cost), Weight: 1 << d.halvings,
 		Slice: []byte(claim.Sliced.Slice), SlicedCost: int64(claim.Sliced.Cost),
+		WideFirst: int32(claim.Wide.Days.First), WideLast: int32(claim.Wide.Days.Last), WideCost: int64(claim.Wide.Cost),
 	})
 	if len(d.asks) == maxAsks {
 		d.halve()

@@ -25,6 +25,41 @@ const (
 // Explain puts a verdict that is not nil into words, for a job with this much patience.
 // The wait is the least that the job must expect. It is zero if the verdict is final, or the next step may make room.
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
+	if !claim.IsWide() || verdict.Obstacle >= budget.Obstacle_OBSTACLE_MISSING_DAY || verdict.AwaitsVault {
+		return explainCost(verdict, claim, patience, settings)
+	}
+	const advice = ` With "daily": true it would pay more, but only on the days that it reads, and nothing from the patient share.`
+	tightest := day.Day(verdict.Tightest)
+	if verdict.InShare {
+		code, message, wait = explainShare(verdict, claim.Wide, patience, settings)
+		return code, message + advice, wait
+	}
+	claim.Cost = claim.CostOn(tightest)
+	code, message, wait = explainCost(verdict, claim, patience, settings)
+	if !claim.Days.Contains(tightest) {
+		message += fmt.Sprintf(" This job does not read %s, but it is about whole patients, so it is charged on every day from %s.%s", tightest, claim.Wide.Days, advice)
+	}
+	return code, message, wait
+}
+
+// explainShare is Explain for a wide job that the patient share blocks.
+func explainShare(verdict *budget.Verdict, wide budget.Wide, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
+	facts := fmt.Sprintf("This job is about whole patients, so it asks for rho %s of the patient share on every day from %s, and %s has %s of that share",
+		wide.Cost, wide.Days, day.Day(verdict.Tightest), privacy.Rho(verdict.Free))
+	switch {
+	case verdict.Final():
+		return CodeBudgetExhausted, facts + " left. Ask for less, or ask the steward to raise patient_share.", 0
+	case verdict.Steps == 0 && verdict.InDoubt:
+		return CodeBudgetInDoubt, facts + " free. More is held for a job whose ledger shard has no majority, so it waits until an operator has brought that shard back.", 0
+	case verdict.Steps == 0:
+		return CodeBudgetHeld, facts + " free. Jobs under way hold more, and it runs within seconds if they fail.", 0
+	}
+	start, wait := describeStart(verdict, patience, settings)
+	return CodeBudgetLocked, facts + " free for it. The rest is kept for analysts within their equal share, and opens as the day unlocks. " + start, wait
+}
+
+// explainCost is Explain for a job that the cap, a limit or the policy blocks, and that asks the tightest day for the claim's Cost.
+func explainCost(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
 	case budget.Obstacle_OBSTACLE_NOT_FREE:

@@ -101,7 +101,11 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		}
 		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
 	}
-	step.Outlook.FreshLevel = units(o.at(0, 0).level(1 - o.keptForSharing(book, budget.Block{Day: book.Newest()})))
+	fresh := 1 - o.keptForSharing(book, budget.Block{Day: book.Newest()})
+	for next := range book.Unloaded(day.Range{First: book.Newest() + 1, Last: book.Newest() + 1}) {
+		fresh -= float64(next.Spent) / limit
+	}
+	step.Outlook.FreshLevel = units(o.at(0, 0).level(fresh))
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
 		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.keptForSharing(book, block)))

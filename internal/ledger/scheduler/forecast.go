@@ -113,10 +113,10 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 		from, to := ages(book, claim)
 		cost, share := float64(claim.Cost)/limit, float64(max(1, min(book.Share(claim.Analyst), book.MaxAdvance())))/limit
 		taken := cost * book.UsualBurden(claim) // of each block
-		appetite := taken * float64(claim.Days.Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
+		appetite := taken * float64(claim.Charged().Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
 		class := classOf(appetite / ordinary * budget.OrdinaryWeight / float64(book.Settings().Weight(claim.Analyst)))
 		modest := f.chanceModest(at, from, to, cost, share)
-		if claim.Days.First <= span.First {
+		if claim.Charged().First <= span.First {
 			// It would have reached further back if the dataset were older.
 			to = max(to, min(2*to, horizon))
 		}
@@ -131,10 +131,13 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 	f.forgetAnalysts()
 }
 
-// ages returns the age of a claim's last day, and one more than its first day's.
+// ages returns the age of the last day that a claim charges, and one more than the first day's.
+// What a wide claim takes of days that are yet to come is no demand on them: they will have spent it when they are loaded.
 func ages(book *budget.Book, claim budget.Claim) (from, to int) {
-	from = max(0, int(book.Newest())-int(claim.Days.Last))
-	return from, from + claim.Days.Len()
+	days := claim.Charged()
+	days.Last = min(days.Last, max(claim.Days.Last, book.Newest()))
+	from = max(0, int(book.Newest())-int(days.Last))
+	return from, from + days.Len()
 }
 
 func (f *Forecast) learnAnalysts(book *budget.Book, asks []*budget.Ask) {

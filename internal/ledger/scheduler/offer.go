@@ -15,8 +15,11 @@ import (
 //
 // The nearest days are the most that can be kept of the claim's, extended to
 // the claim's length where there is room. If none can be kept, they are the
-// closest range of that length.
+// closest range of that length. A wide claim is offered none, since nearby days have the same neighbours.
 func Offer(book *budget.Book, claim budget.Claim, canRead func(day.Day) bool) (cost privacy.Rho, days day.Range) {
+	if claim.IsWide() {
+		return largestCost(book, claim), day.Range{First: 1}
+	}
 	return largestCost(book, claim), nearestDays(book, claim, canRead)
 }
 

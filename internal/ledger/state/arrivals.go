@@ -91,8 +91,8 @@ func (s *Shard) noteArrival(claim *pb.Claim) {
 		d.demand.Observe(claim.Budget())
 		return
 	}
-	d.book.UnlockForArrival(claim.Days())
-	if ledger.SpansShards(claim.Days(), s.shards) {
+	d.book.UnlockForArrival(claim.Charged())
+	if ledger.SpansShards(claim.Charged(), s.shards) {
 		s.arrivals.unlocked[s.index]++
 		s.arrivals.append(&pb.Listings{Arrivals: []*pb.Arrival{{
 			Number: s.arrivals.unlocked[s.index], Claim: claim, CatalogVersion: max(d.settingsVersion, s.DataVersion(claim)),
@@ -117,9 +117,9 @@ func (s *Shard) learn(arrived *pb.Listings) pb.Status {
 		if last := &s.arrivals.unlocked[ledger.Home(claim.Days(), s.shards)]; arrival.Number > *last {
 			*last = arrival.Number
 			if book := s.datasets[claim.Dataset].book; arrival.Parts > 0 {
-				book.UnlockPart(claim.Days(), arrival.Parts)
+				book.UnlockPart(claim.Charged(), arrival.Parts)
 			} else {
-				book.UnlockForArrival(claim.Days())
+				book.UnlockForArrival(claim.Charged())
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"ration/internal/kv"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/schema"
 	"ration/internal/slicing"
 )
 
@@ -29,6 +30,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		if d == nil {
 			d = s.addDataset(change.Id, change.Cap, nil)
 		}
+		hadShare := d.book.Settings().GetPatientPercent() > 0
 		d.book.Configure(settingsIn(change))
 		d.settingsVersion, d.isClosed, d.forfeits = change.SettingsVersion, change.Closed, change.Forfeits
 		for _, days := range change.Changes {
@@ -46,6 +48,9 @@ func (s *Shard) configure(configure *pb.Configure) {
 				s.addLoad(change.Id, days)
 			}
 		}
+		if d.book.Settings().GetPatientPercent() > 0 && (!hadShare || len(change.Changes) > 0) {
+			d.prepareNeighbours()
+		}
 	}
 	for _, revocation := range configure.Revocations {
 		s.revocations[revocation.User] = revocation
@@ -56,6 +61,19 @@ func (s *Shard) configure(configure *pb.Configure) {
 	s.setCrowding(s.crowding)
 	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }
+
+// prepareNeighbours gives a balance to each of the shard's days that a wide claim on any shard's loaded days can charge.
+func (d *Dataset) prepareNeighbours() {
+	prepared := slicing.AllDays.First
+	for _, number := range slices.Sorted(maps.Keys(d.loads.runs)) {
+		days := chargeableBy(number.Days())
+		days.First, prepared = max(days.First, prepared), days.Last
+		d.book.Prepare(days)
+	}
+}
+
+// chargeableBy returns the most days that a claim on some days can charge.
+func chargeableBy(read day.Range) day.Range { return schema.WideDays(read, true) }
 
 // forgetCatalog leaves every day its spend, and folds it, since the other history may have other rows.
 func (s *Shard) forgetCatalog(fork *pb.Fork) {

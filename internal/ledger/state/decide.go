@@ -94,7 +94,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 
 // charge spends a claim on this shard's blocks, or says why not.
 func (s *Shard) charge(claim *pb.Claim, attempt *pb.Attempt, take func(*budget.Book, budget.Claim) *budget.Verdict) *pb.Obstacle {
-	id, crosses := attempt.ID(), ledger.SpansShards(ledger.Days(claim.First, claim.Last), s.shards)
+	id, crosses := attempt.ID(), ledger.SpansShards(claim.Charged(), s.shards)
 	if crosses && (id.Home != uint32(s.index) || id.Term != s.term || s.outcomes.get(id) != pb.Outcome_OUTCOME_UNKNOWN) {
 		return &pb.Obstacle{} // the other shards may have let their holds go
 	}

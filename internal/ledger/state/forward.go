@@ -27,7 +27,7 @@ func forwardKey(forward *pb.Forward) []byte {
 func (s *Shard) oweCharge(dataset uint32, charge ledger.Charge) {
 	charge.Seal, charge.ID = nil, ""
 	recovery := &pb.Recover{Dataset: dataset, FromHome: true, Charges: []*pb.LostCharge{{Charge: charge.Append(nil)}}}
-	for _, shard := range ledger.ShardsOf(charge.Days, s.shards) {
+	for _, shard := range ledger.ShardsOf(charge.Claim().Charged(), s.shards) {
 		if shard == s.index {
 			continue
 		}

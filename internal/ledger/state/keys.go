@@ -16,9 +16,11 @@ const (
 	FormatV3 = 3
 	// FormatV4 has slices, epochs and ceilings.
 	FormatV4 = 4
+	// FormatV5 has wide claims.
+	FormatV5 = 5
 
 	// NewestFormat is the last that this release can read. See Shard.WriteFormat.
-	NewestFormat = FormatV4
+	NewestFormat = FormatV5
 )
 
 // The first byte of a key says what it holds. Numbers are big-endian. From format 3

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/budget"
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/shipping"
@@ -16,19 +17,16 @@ import (
 // With no allowance the old epoch has released nothing that the vault lacks. The restore is then lossless: like a
 // change of leader, it keeps the holds, and the attempts that have no outcome are aborted. See journal/exact-restores.md.
 
-// restartsOf lists how a restore would leave a dataset's days. With no ceilings it leaves each at its cap.
+// restartsOf lists how a restore would leave a dataset's days. With no ceilings it takes all to be spent that could be.
 func (s *Shard) restartsOf(dataset uint32, ceilings []byte) []budget.Restart {
 	if s.restoresLosslessly(ceilings) {
 		return nil
 	}
 	book := s.datasets[dataset].book
-	restarts := slices.Collect(book.Restarts(ceilingsOf(pb.Decode[pb.Ceilings](ceilings), dataset), s.heldClaims(dataset)))
-	if len(ceilings) == 0 {
-		for i := range restarts {
-			restarts[i].Total = book.Cap()
-		}
+	if len(ceilings) == 0 && book.HasDays() {
+		return slices.Collect(book.Forfeits(chargeableBy(day.Range{First: book.Newest(), Last: book.Newest()}).Last))
 	}
-	return restarts
+	return slices.Collect(book.Restarts(ceilingsOf(pb.Decode[pb.Ceilings](ceilings), dataset), s.heldClaims(dataset)))
 }
 
 func (s *Shard) heldClaims(dataset uint32) (claims []budget.Claim) {
@@ -137,7 +135,7 @@ func (s *Shard) NewAttempt(claim *pb.Claim, term, sequence uint64) *pb.Attempt {
 	epochs := make([]uint64, s.shards)
 	copy(epochs, s.epochs)
 	epochs[s.index] = uint64(s.epoch)
-	for _, shard := range ledger.ShardsOf(claim.Days(), s.shards) {
+	for _, shard := range ledger.ShardsOf(claim.Charged(), s.shards) {
 		if epochs[shard] != uint64(shipping.FirstEpoch) {
 			attempt.RestoredShards, attempt.Epochs = append(attempt.RestoredShards, uint32(shard)), append(attempt.Epochs, epochs[shard])
 		}

@@ -115,11 +115,7 @@ func (s *Shard) recoverCharges(recovery *pb.Recover) (r Result) {
 
 // recoverCharge reports false, and changes nothing, if it must be tried again later.
 func (s *Shard) recoverCharge(dataset uint32, charge ledger.Charge, record *pb.Record) bool {
-	claim := &pb.Claim{
-		Dataset: dataset, Analyst: charge.Analyst, Cost: int64(charge.Cost),
-		First: int32(charge.Days.First), Last: int32(charge.Days.Last),
-		Slice: []byte(charge.Sliced.Slice), SlicedCost: int64(charge.Sliced.Cost),
-	}
+	claim := pb.NewClaim(dataset, charge.Claim()).At(0)
 	attempt, atHome := pb.AttemptOf(charge).ID(), int(charge.Home) == s.index
 	if hold := s.holds[attempt]; hold != nil && !atHome {
 		if !proto.Equal(hold.Claim.At(0), claim) {

@@ -79,7 +79,7 @@ func (w *waitingJobs) count(waiter *pb.Waiter, sign int) {
 func (s *Shard) enqueue(record *pb.Record) []byte {
 	job, stored := record.Job, record.Append(nil)
 	patience := job.PatienceMillis
-	if ledger.SpansShards(job.Claim.Days(), s.shards) {
+	if ledger.SpansShards(job.Claim.Charged(), s.shards) {
 		patience = max(patience, conflictGraceMillis)
 	}
 	if s.format >= FormatV3 && s.datasets[job.Claim.Dataset].book.UnlocksByArrival() {

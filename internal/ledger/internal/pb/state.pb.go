@@ -152,7 +152,11 @@ type Claim struct {
 	SlicedCost int64  `protobuf:"varint,7,opt,name=sliced_cost,json=slicedCost,proto3" json:"sliced_cost,omitempty"`
 	// Only when a sliced claim is to be held, or is: a version of the catalog at which its days had
 	// the rows that it pays for, apart from appends.
-	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// From format 5 on: a budget.Wide, unless wide_cost is 0.
+	WideFirst     int32 `protobuf:"zigzag32,9,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
+	WideLast      int32 `protobuf:"zigzag32,10,opt,name=wide_last,json=wideLast,proto3" json:"wide_last,omitempty"`
+	WideCost      int64 `protobuf:"varint,11,opt,name=wide_cost,json=wideCost,proto3" json:"wide_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +243,27 @@ func (x *Claim) GetSlicedCost() int64 {
 func (x *Claim) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Claim) GetWideFirst() int32 {
+	if x != nil {
+		return x.WideFirst
+	}
+	return 0
+}
+
+func (x *Claim) GetWideLast() int32 {
+	if x != nil {
+		return x.WideLast
+	}
+	return 0
+}
+
+func (x *Claim) GetWideCost() int64 {
+	if x != nil {
+		return x.WideCost
 	}
 	return 0
 }
@@ -4407,7 +4432,7 @@ var File_internal_ledger_internal_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\"\xca\x01\n" +
+	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\"\xa3\x02\n" +
 	"\x05Claim\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x14\n" +
@@ -4417,7 +4442,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05slice\x18\x06 \x01(\fR\x05slice\x12\x1f\n" +
 	"\vsliced_cost\x18\a \x01(\x03R\n" +
 	"slicedCost\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\"\x8e\x01\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"wide_first\x18\t \x01(\x11R\twideFirst\x12\x1b\n" +
+	"\twide_last\x18\n" +
+	" \x01(\x11R\bwideLast\x12\x1b\n" +
+	"\twide_cost\x18\v \x01(\x03R\bwideCost\"\x8e\x01\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

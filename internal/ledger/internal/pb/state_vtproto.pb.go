@@ -53,6 +53,21 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WideCost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideCost))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.WideLast != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.WideLast)<<1)^uint32((m.WideLast>>31))))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.WideFirst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.WideFirst)<<1)^uint32((m.WideFirst>>31))))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -4163,6 +4178,15 @@ func (m *Claim) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.WideFirst != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.WideFirst))
+	}
+	if m.WideLast != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.WideLast))
+	}
+	if m.WideCost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WideCost))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6004,6 +6028,67 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideFirst", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.WideFirst = v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideLast", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.WideLast = v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideCost", wireType)
+			}
+			m.WideCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideCost |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -103,17 +103,33 @@ func NewClaim(dataset uint32, claim budget.Claim) *Claim {
 		Dataset: dataset, Analyst: uint32(claim.Analyst), Cost: int64(claim.Cost),
 		First: int32(claim.Days.First), Last: int32(claim.Days.Last),
 		Slice: []byte(claim.Sliced.Slice), SlicedCost: int64(claim.Sliced.Cost), Version: claim.Sliced.Version,
+		WideFirst: int32(claim.Wide.Days.First), WideLast: int32(claim.Wide.Days.Last), WideCost: int64(claim.Wide.Cost),
 	}
 }
 
-// Days returns the days that pay.
+// Days returns the days that are read.
 func (c *Claim) Days() day.Range { return ledger.Days(c.First, c.Last) }
+
+// IsWide reports whether the claim has a wide part.
+func (c *Claim) IsWide() bool { return c.WideCost != 0 }
+
+// Wide returns that part.
+func (c *Claim) Wide() budget.Wide { return budget.NewWide(c.WideFirst, c.WideLast, c.WideCost) }
+
+// Charged returns the days that pay.
+func (c *Claim) Charged() day.Range {
+	if c.IsWide() {
+		return c.Wide().Days
+	}
+	return c.Days()
+}
 
 // Budget returns the claim as a budget.Book takes it.
 func (c *Claim) Budget() budget.Claim {
 	return budget.Claim{
 		Analyst: budget.Analyst(c.Analyst), Days: c.Days(), Cost: privacy.Rho(c.Cost),
 		Sliced: slicing.Part{Slice: slicing.Slice(c.Slice), Cost: privacy.Rho(c.SlicedCost), Version: c.Version},
+		Wide:   c.Wide(),
 	}
 }
 
@@ -140,6 +156,7 @@ func (h *Hold) Charge() ledger.Charge {
 	return ledger.Charge{
 		Millis: h.SinceMillis, Analyst: h.Claim.Analyst, Days: h.Claim.Days(), Cost: privacy.Rho(h.Claim.Cost),
 		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence, Sliced: h.Claim.Budget().Sliced, OnBase: h.OnBase,
+		Wide: h.Claim.Wide(),
 	}
 }
 
@@ -147,7 +164,7 @@ func (h *Hold) Charge() ledger.Charge {
 func NoteDoubt(verdict *budget.Verdict, dataset uint32, inDoubt []*Hold) {
 	for _, hold := range inDoubt {
 		claim := hold.Claim
-		if verdict != nil && claim.Dataset == dataset && claim.First <= verdict.Tightest && verdict.Tightest <= claim.Last {
+		if verdict != nil && claim.Dataset == dataset && claim.Charged().Contains(day.Day(verdict.Tightest)) {
 			verdict.InDoubt = true
 		}
 	}
