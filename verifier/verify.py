@@ -189,10 +189,16 @@ class Cap(NamedTuple):
     epsilon: float
     delta: float
     days_per_year: int  # 0 if the cap is for one patient-day, and not for a year of a patient's history
+    wide_divisor: int  # the days over which a wide charge spreads a patient's loss
+    share_percent: int = 0  # the most of a day's cap that wide charges may spend
 
     @property
     def day_units(self) -> int:
         return self.units // max(1, self.days_per_year)
+
+    @property
+    def wide_units(self) -> int:
+        return self.day_units * self.share_percent // 100
 
     def price(self, noises: list[Json]) -> Fraction:
         """Return, in units, what a release with these noises costs each of its blocks."""
@@ -224,16 +230,24 @@ class Cap(NamedTuple):
         rest = (1 + ((1 - 2 * order) * epsilon).exp()) / (1 + (-epsilon).exp())
         return Fraction((epsilon + rest.ln() / (order - 1)) / order)
 
-    def patient(self, spent: int, days: int) -> Json:
-        """Bound the loss of a patient seen on so many days, none of which has spent more."""
+    def patient(self, spent: int, wide: int, days: int, years: int) -> Json:
+        """Bound the loss of a patient seen on so many days within so many years.
+
+        No day has spent more than `spent`, nor more than `wide` on wide charges. Those also take
+        from the patient for each other day that the years could have had.
+        """
         times = days if self.days_per_year else days**2
+        others = max(0, years * self.days_per_year - days)
+        so_far = (spent + math.ceil(Fraction(wide * others, days))) * times
+        at_cap = self.day_units * (times + math.ceil(Fraction(self.share_percent * others, 100)))
         return {
             "days": days,
-            **self.guarantee(spent * times),
-            "epsilon_at_cap": self.guarantee(self.day_units * times)["epsilon"],
+            **({"years": years} if self.share_percent else {}),
+            **self.guarantee(so_far),
+            "epsilon_at_cap": self.guarantee(at_cap)["epsilon"],
             # A changed value moves a cell up to twice as far as a removal.
-            "epsilon_changed": self.guarantee(4 * spent * times)["epsilon"],
-            "epsilon_changed_at_cap": self.guarantee(4 * self.day_units * times)["epsilon"],
+            "epsilon_changed": self.guarantee(4 * so_far)["epsilon"],
+            "epsilon_changed_at_cap": self.guarantee(4 * at_cap)["epsilon"],
         }
 
     def guarantee(self, spent: int) -> Json:
@@ -287,6 +301,34 @@ def read_slice(shown: Json, version: int, whole_cost: int) -> Sliced:
     return sliced
 
 
+class Wide(NamedTuple):
+    """The part of a job's cost that is charged on the neighbours of its days too."""
+
+    first: int
+    last: int
+    cost: int
+
+    @property
+    def days(self) -> range:
+        return range(self.first, self.last + 1)
+
+    def misses_a_day(self, read: range) -> bool:
+        return self.days not in (days_around(read, False), days_around(read, True))
+
+
+def days_around(read: range, reads_spans: bool) -> range:
+    """Return the days of a wide charge. A job that reads spans counts as reading to the end of its year."""
+    last = to_day(f"{to_date(read[-1])[:4]}-12-31") if reads_spans else read[-1]
+    return range(read[0] - (YEAR_DAYS - 1), last + YEAR_DAYS)
+
+
+def read_wide(shown: Json, whole_cost: int) -> Wide:
+    days, cost = to_days(shown), to_units(shown["cost"])
+    if not 0 < cost < whole_cost:
+        raise ValueError("its wide part is nothing, or is all of its cost")
+    return Wide(days[0], days[-1], cost)
+
+
 class Folds:
     """The changes that may have given stored rows other values. No counter outlasts its day's next fold."""
 
@@ -321,11 +363,17 @@ class Totals:
     def __init__(self, folds: Folds) -> None:
         self.folds = folds
         self.steps: Counter[int] = Counter()
+        self.wide_steps: Counter[int] = Counter()  # the part of the base that is wide
         # By the fold that ends them and their column, then by day, then by value.
         self.counters: defaultdict[tuple[int, int], defaultdict[int, Counter[int]]]
         self.counters = defaultdict(lambda: defaultdict(Counter))
 
-    def add(self, days: range, cost: int, sliced: Sliced | None = None) -> None:
+    def add(self, days: range, cost: int, sliced: Sliced | None = None, wide: Wide | None = None) -> None:
+        if wide:
+            cost -= wide.cost
+            for steps in self.steps, self.wide_steps:
+                steps[wide.first] += wide.cost
+                steps[wide.last + 1] -= wide.cost
         base = cost - sliced.cost if sliced else cost
         self.steps[days.start] += base
         self.steps[days.stop] -= base
@@ -345,6 +393,9 @@ class Totals:
         self.counters.clear()
         for day, amount in sums.items():
             self.add(range(day, day + 1), amount)
+
+    def wide_by_day(self) -> Counter[int]:
+        return running_sums(self.wide_steps)
 
     def by_day(self) -> Counter[int]:
         steps = self.steps.copy()
@@ -420,17 +471,30 @@ class Terms(NamedTuple):
     last: int
     cost: int
     sliced: Sliced | None = None  # its version is that of the newest fold of any of the days
+    wide: Wide | None = None
 
     def __str__(self) -> str:
         text = f"{to_rho(self.cost)} on {to_date(self.first)} to {to_date(self.last)}"
+        if self.wide:
+            return f"{text}, with {Terms(*self.wide)}"
         return f"{text}, {self.sliced}" if self.sliced else text
 
     @property
-    def spend(self) -> tuple[range, int, Sliced | None]:
+    def spend(self) -> tuple[range, int, Sliced | None, Wide | None]:
         """Return the arguments of Totals.add."""
-        return range(self.first, self.last + 1), self.cost, self.sliced
+        return range(self.first, self.last + 1), self.cost, self.sliced, self.wide
+
+    @property
+    def charged(self) -> range:
+        """Return every day that pays."""
+        return self.wide.days if self.wide else range(self.first, self.last + 1)
+
+    def cost_on(self, day: int) -> int:
+        return self.wide.cost if self.wide and not self.first <= day <= self.last else self.cost
 
     def pack(self) -> bytes:
+        if self.wide:
+            return TERMS.pack(*self[:3]) + TERMS.pack(*self.wide)
         numbers = (*self.sliced[:3], *self.sliced.ends) if self.sliced else ()
         return TERMS.pack(*self[:3]) + struct.pack(f">{len(numbers)}Q", *numbers)
 
@@ -448,6 +512,8 @@ def read_terms(packed: bytes) -> Terms:
     first, last, cost = TERMS.unpack_from(packed)
     if len(packed) == TERMS.size:
         return Terms(first, last, cost)
+    if len(packed) == 2 * TERMS.size:  # a slice takes more
+        return Terms(first, last, cost, None, Wide(*TERMS.unpack_from(packed, TERMS.size)))
     part, version, column, *ends = (number for (number,) in struct.iter_unpack(">Q", packed[TERMS.size :]))
     return Terms(first, last, cost, Sliced(part, version, column, tuple(ends)))
 
@@ -529,6 +595,7 @@ class Ledger:
         self.restored_at: dict[tuple[int, int], int] = {}  # catalog versions, by shard and number
         self.written_off: Counter[int] = Counter()
         self.on_slices: Counter[int] = Counter()  # forgotten jobs may have lain under these counters
+        self.stated_wide: Counter[int] = Counter()  # by each block's own line, so with any write-off
         self.exhausted: set[int] = set()  # days whose write-off may have stopped at the cap
         self.forgotten, self.forgotten_count = Totals(folds), 0
         self.homeless = Totals(folds)  # what other shards show of attempts that their home forgot
@@ -585,16 +652,18 @@ class Ledger:
         spent, used, base = (Totals(self.folds) for _ in range(3))
         self.shards.append(Shard(len(self.shards), head, settled, spent, used, base))
 
-    def terms_of(self, days: range, cost: int, sliced: Sliced | None) -> Terms:
+    def terms_of(self, days: range, cost: int, sliced: Sliced | None, wide: Wide | None) -> Terms:
         if sliced:
             sliced = sliced._replace(version=self.folds.around(days, sliced.version, sliced.column)[0])
-        return Terms(days[0], days[-1], cost, sliced)
+        return Terms(days[0], days[-1], cost, sliced, wide)
 
     def is_within_shard(self) -> bool:
         return bool(self.shards) and self.shards[-1].number not in self.absent
 
     def hide_days(self, shard: int) -> None:
-        self.unseen.update(day for days in self.loads.values() for day in days if self.shard_of(day) == shard)
+        for days in self.loads.values():
+            reached = days_around(days, True) if days and self.cap.share_percent else days
+            self.unseen.update(day for day in reached if self.shard_of(day) == shard)
 
     def unseen_shards(self, days: range) -> set[int]:
         return {self.shard_of(day) for day in self.unseen.intersection(days)} if self.unseen else set()
@@ -619,12 +688,11 @@ class Ledger:
 
     def excuse_missing_parts(self, job: Terms, shown: set[int]) -> bool:
         """Count the parts that restored shards lack against their write-offs, unless others lack some too."""
-        days, cost, sliced = job.spend
-        missing = [day for day in days if self.shard_of(day) not in shown and day not in self.unseen]
+        missing = [day for day in job.charged if self.shard_of(day) not in shown and day not in self.unseen]
         if not all(self.shards[self.shard_of(day)].kept for day in missing):
             return False
         for day in missing:
-            self.forgotten.add(range(day, day + 1), cost, sliced)
+            self.forgotten.add(range(day, day + 1), job.cost_on(day), job.sliced)
         return True
 
     def count_forgotten(self, signed: Terms) -> None:
@@ -659,7 +727,7 @@ class Ledger:
         decode_point(self.key)
         self.keys = {0: self.key}  # by the catalog version from which each is in force
         self.newest_key = self.key
-        if header["format"] not in (1, 2, 3, 4, 5) or self.shard_count < 1:
+        if header["format"] not in (1, 2, 3, 4, 5, 6) or self.shard_count < 1:
             raise ValueError("its format is unknown: use a newer verifier")
         was = self.earlier
         if was and (was.key, was.dataset, was.shard_count) != (self.key, self.dataset, self.shard_count):
@@ -693,6 +761,8 @@ class Ledger:
             self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
         elif ours and kind == "create_dataset":
             self.create(change["schema"]["cap"], change["schema"]["unit"])
+        elif ours and kind == "update_dataset" and self.unit and "schema" in change:
+            self.take_share(change["schema"].get("unit", {}))
         elif ours and kind == "delete_dataset":  # it released nothing, so no answer may name its loads
             self.unit, self.loads, self.loaded = "", {}, range(0)
         elif ours and kind == "load_patients":  # which any job on the loaded days may read
@@ -730,7 +800,9 @@ class Ledger:
         if not 0 <= self.burst <= per_year <= YEAR_DAYS:
             raise ValueError("its limit on a patient's days is out of range")
         order, epsilon, delta = (float(stated.get(name, 0)) for name in ("order", "epsilon", "delta"))
-        cap = self.cap = Cap(to_units(stated["rho"]), order, epsilon, delta, per_year)
+        divisor = max(1, per_year - (unit.get("keeps_new_years") is True))
+        cap = self.cap = Cap(to_units(stated["rho"]), order, epsilon, delta, per_year, divisor)
+        self.take_share(unit)
         column, rows = unit["column"], unit.get("rows_per_day", 0)
         if not column:
             raise ValueError("it has no unit")
@@ -743,6 +815,21 @@ class Ledger:
                 raise ValueError("its cap's order or delta is out of range")
             if not cap.guarantee(cap.units)["epsilon"] <= epsilon:
                 self.fail("wrong_cap", f"a cap of {to_rho(cap.units)} allows more than epsilon {epsilon}")
+
+    def take_share(self, unit: Json) -> None:
+        """Note a schema's share. The largest that the dataset has had bounds all its charges."""
+        share = unit.get("patient_share", 0)
+        if not 0 <= share <= 1 or (share and not self.cap.days_per_year):
+            raise ValueError("its patient share is out of range")
+        percent = math.floor(100 * share + Decimal("0.5"))
+        self.cap = self.cap._replace(share_percent=max(self.cap.share_percent, percent))
+
+    def years_for(self, days: int) -> int:
+        """Return the fewest years in which a patient can have so many days, up to as many as are loaded."""
+        years = 1
+        while years * YEAR_DAYS < len(self.loaded) and self.most_days(years * YEAR_DAYS) < days:
+            years += 1
+        return years
 
     def most_days(self, days: int) -> int:
         """Return the most days that one patient can have kept among so many in a row."""
@@ -762,6 +849,7 @@ class Ledger:
         if "mark" in line and len(answer) != MARK_BYTES:
             raise ValueError("its mark has the wrong length")
         sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
+        wide = read_wide(line["wide"], cost) if line.get("wide") is not None and not sliced else None
         on_base = line.get("on_base") is True
         if (
             shard.at.length in shard.folds_at and shard.at.length != shard.folded_at
@@ -770,22 +858,25 @@ class Ledger:
             shard.spent.fold()
             shard.used.fold()
         if charged:
-            flagged = home + 2**31 if sliced else home, *attempt[1:]
+            flagged = home + (2**31 if sliced else 2**30 if wide else 0), *attempt[1:]
             entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *flagged)
             for text in seal, job_id.encode():
                 entry += bytes([len(text)]) + text
-            shard.at = shard.at.after(entry + sliced.chained(on_base) if sliced else entry)
+            entry += sliced.chained(on_base) if sliced else TERMS.pack(*wide) if wide else b""
+            shard.at = shard.at.after(entry)
             if self.earlier and self.must_extend_earlier(shard):
                 self.check_extends(shard.at, self.earlier.shards[shard.number].head, f"shard {shard.number}")
 
-        width = self.width_of(days)
+        paying = wide.days if wide else days
+        width = self.width_of(paying)
         if not (
             cost > 0
             and (1 <= analyst <= len(self.users) or analyst == BUYER)
             and days[0] in self.loaded
             and days[-1] in self.loaded
             and home == self.shard_of(days[-1])
-            and (home - shard.number) % self.shard_count < width
+            and not (wide and wide.misses_a_day(days))
+            and (self.shard_of(paying[-1]) - shard.number) % self.shard_count < width
             and bool(seal) == (charged and home == shard.number)
             and (charged or width > 1)
         ):
@@ -793,11 +884,11 @@ class Ledger:
             return
         if analyst == BUYER and len(days) == 1 and answer:
             self.purchases[job_id, days[0]] = answer, cost
-        job = self.terms_of(days, cost, sliced)
+        job = self.terms_of(days, cost, sliced, wide)
         for totals in (shard.used, shard.spent) if charged else (shard.used,):
-            totals.add(days, cost, None if on_base else job.sliced)
+            totals.add(days, cost, None if on_base else job.sliced, wide)
         if charged:
-            shard.base.add(days, cost - (sliced.cost if sliced and not on_base else 0))
+            shard.base.add(days, cost - (sliced.cost if sliced and not on_base else 0), None, wide)
 
         terms = job.pack()
         payment = NO_PAYMENT
@@ -817,10 +908,10 @@ class Ledger:
         self.count(*job.spend)
         self.job_count += 1
 
-    def count(self, days: range, cost: int, sliced: Sliced | None = None) -> None:
+    def count(self, days: range, cost: int, sliced: Sliced | None = None, wide: Wide | None = None) -> None:
         """Count spend that the ledger is not known to have lost."""
         for totals in self.committed, self.logged:
-            totals.add(days, cost, sliced)
+            totals.add(days, cost, sliced, wide)
 
     def spent_and_lost(self) -> tuple[Counter[int], Counter[int]]:
         spent = self.committed.by_day()
@@ -853,25 +944,27 @@ class Ledger:
         if job is None:
             return
         agreed = read_terms(job[1])
-        (days, cost, sliced), last = agreed.spend, agreed.last
+        (days, cost, sliced, wide), last, paying = agreed.spend, agreed.last, agreed.charged
         if last in self.unseen:
-            self.unseen_shown.add(days, cost)
+            self.unseen_shown.add(days, cost, None, wide)
         home, _, sequence = ATTEMPT.unpack(attempt)
         if payment is None and sequence >> SEQUENCE_BITS < len(self.shards[home].kept):
-            for day in days:  # it may be spent on some shards and refunded on others
-                self.homeless.add(range(day, day + 1), cost if self.shard_of(day) in shown else 0)
+            for day in paying:  # it may be spent on some shards and refunded on others
+                if self.shard_of(day) in shown:
+                    self.homeless.add(range(day, day + 1), agreed.cost_on(day))
             return
         if not any_charged:
             return
         self.commit(agreed)
         if last in self.unseen:
-            self.unseen_uncharged.add(days, (sliced.cost if sliced else 0) - cost)
-        is_whole = payment is not None and count >= self.width_of(days)
+            undone = wide and wide._replace(cost=-wide.cost)
+            self.unseen_uncharged.add(days, (sliced.cost if sliced else 0) - cost, None, undone)
+        is_whole = payment is not None and count >= self.width_of(paying)
         if not is_whole:
-            unseen = self.unseen_shards(days)
+            unseen = self.unseen_shards(paying)
             home_is_unseen = self.shard_of(last) in unseen
             is_whole = (payment is not None or home_is_unseen) and (
-                count >= self.width_of(days) - len(unseen)
+                count >= self.width_of(paying) - len(unseen)
                 or (any_settled and self.excuse_missing_parts(agreed, shown))
             )
             self.unseen_home_count += home_is_unseen
@@ -895,6 +988,9 @@ class Ledger:
             self.fail("wrong_cap", f"{line['day']} does not have the dataset's cap")
         elif not held + spent <= unlocked <= cap:
             self.fail("over_cap", f"{line['day']} is over what it has unlocked, or over its cap")
+        self.stated_wide[day] = to_units(line.get("wide", "0"))
+        if self.stated_wide[day] > self.cap.wide_units:
+            self.fail("over_share", f"{line['day']} has spent more than the patient share on wide charges")
         if shard.kept:
             self.written_off[day] = to_units(line.get("written_off", "0"))
         if spent >= self.cap.day_units:
@@ -917,13 +1013,13 @@ class Ledger:
 
     def count_unseen(self, signed: Terms) -> None:
         """Count a release whose home is absent. If all its shards are, nothing else has counted it."""
-        days, cost, sliced = signed.spend
-        self.unseen_signed.add(days, cost, sliced)
-        if len(self.unseen_shards(days)) == self.width_of(days):
-            self.count(days, cost, sliced)
+        days, cost, sliced, wide = signed.spend
+        self.unseen_signed.add(*signed.spend)
+        if len(self.unseen_shards(signed.charged)) == self.width_of(signed.charged):
+            self.count(*signed.spend)
         else:
-            self.unseen_released.add(days, cost)
-            self.unseen_uncharged.add(days, cost - (sliced.cost if sliced else 0))
+            self.unseen_released.add(days, cost, None, wide)
+            self.unseen_uncharged.add(days, cost - (sliced.cost if sliced else 0), None, wide)
 
     def check_unseen_homes(self) -> None:
         """Require the shards that are shown to have paid, day by day, for the answers of absent homes."""
@@ -939,13 +1035,17 @@ class Ledger:
                 self.committed.add(range(day, day + 1), missing)
 
     def check_spend(self) -> None:
-        """Hold each day to its cap. What the ledger lost was still released, so it counts."""
+        """Hold each day to its cap and share. What the ledger lost was still released, so it counts."""
         spend, lost = self.spent_and_lost()
         for day, spent in spend.items():
             if spent > self.cap.day_units:
                 over = f"the jobs on {to_date(day)} cost {to_rho(spent)}, over its cap"
                 lacking = f". The ledger lacks {to_rho(lost[day])} of that" if lost[day] else ""
                 self.fail("over_cap", over + lacking)
+        for day, spent in self.committed.wide_by_day().items():
+            if spent > self.cap.wide_units:
+                over = f"the wide charges on {to_date(day)} come to {to_rho(spent)}, over the patient share"
+                self.fail("over_share", over)
 
     def check_shard(self, shard: Shard) -> None:
         name = f"shard {shard.number}"
@@ -958,8 +1058,12 @@ class Ledger:
         for day, amount in (spent - shard.base.by_day()).items():
             if self.shard_of(day) == shard.number:
                 self.on_slices[day] = amount
+        wide = shard.base.wide_by_day()
         for day in sorted({*spent, *held, *shard.blocks}):
-            if self.shard_of(day) == shard.number and shard.blocks.get(day) != (spent[day], held[day]):
+            if self.shard_of(day) == shard.number and not (
+                shard.blocks.get(day) == (spent[day], held[day])
+                and 0 <= self.stated_wide[day] - wide[day] <= self.written_off[day]
+            ):
                 self.fail("wrong_total", f"the balance of {to_date(day)} is not what its charges come to")
 
 
@@ -992,12 +1096,13 @@ class Receipt(NamedTuple):
     answer: bytes  # its mark, as an export would give it
     signature: bytes
     charge: tuple[int, Mark] | None  # the home, and its log just after the charge
-    price: int  # of its noise
+    price: int  # of its noise, on each day that pays for that
     alone: bool  # it came with no answer
     sliced: Sliced | None
     catalog_version: int
     purchases: Purchases | None
     request: bytes  # its hash
+    wide: Wide | None
 
 
 # The keys that signed last are tried first, as their tables are still cached.
@@ -1046,7 +1151,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         has_no_patients = reply.get("id") == "dry-run" or is_of_lookups
         if signed is None and has_no_patients and reply["charged"] == 0 and reply["charged"] is not False:
             return "not_answers"
-        if signed is None or signed["format"] not in (1, 2, 3, 4):
+        if signed is None or signed["format"] not in (1, 2, 3, 4, 5):
             raise ValueError("it is an answer without a receipt of a known format")
         signature = base64.b64decode(signed.pop("signature"), validate=True)
         problem = check_signer(keys, signed, signature)
@@ -1068,7 +1173,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             return Problem("altered_answer", "it is not the answer that its receipt was signed for")
         if release["dataset"] != dataset:
             return OtherDataset(str(release["dataset"]))
-        price = math.ceil(cap.price(release["noise"]))
+        wide = read_wide(release["wide"], cost) if signed["format"] == 5 else None
+        price = math.ceil(cap.price(release["noise"]) / (cap.wide_divisor if wide else 1))
         if charge is not None:
             charge = int(charge["shard"]), Mark(int(charge["charges"]), bytes.fromhex(charge["chain"]))
             if charge[1].length < 0:
@@ -1085,7 +1191,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             sealed["terms"] = sha256(canonical(terms).encode()).hex()
         seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
         analyst, job = str(signed["analyst"]), str(signed["job"])
-        whole = release.get("whole_sha256") if signed["format"] == 4 and not bought else None
+        whole = release.get("whole_sha256") if signed["format"] >= 4 and not bought else None
         if whole and charge:
             raise ValueError("it is an excerpt of another answer, and yet has a charge of its own")
         paid_for = whole or release["answer_sha256"]
@@ -1095,7 +1201,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             part = read_slice(release["slice"], release["catalog_version"], cost)
         logged = int(release.get("catalog_version", 0))
         fields = analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part
-        return Receipt(*fields, logged, bought, sha256(canonical(signed["request"]).encode()))
+        return Receipt(*fields, logged, bought, sha256(canonical(signed["request"]).encode()), wide)
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -1169,7 +1275,7 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     """Put a receipt where it will sort next to its charge."""
     name, days = f"job {receipt.job!r} of {receipt.analyst}", receipt.days
     home, mark = receipt.charge or (ledger.shard_of(days[-1]), None)
-    signed = ledger.terms_of(days, receipt.cost, receipt.sliced)
+    signed = ledger.terms_of(days, receipt.cost, receipt.sliced, receipt.wide)
     analyst, terms = ledger.user_numbers.get(receipt.analyst), signed.pack()
     forgettable = ledger.may_be_forgotten(receipt)
     if analyst == BUYER and forgettable:
@@ -1178,9 +1284,12 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
         seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
     elif problem := check_purchases(ledger, receipt, receipt.purchases):
         return problem._replace(message=f"{name} {problem.message}")
-    if receipt.price > receipt.cost:
-        short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
+    paid = receipt.wide.cost if receipt.wide else receipt.cost
+    if receipt.price > paid:
+        short = f"paid {to_rho(paid)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
+    if receipt.wide and receipt.wide.misses_a_day(days):
+        return Problem("underpriced", f"{name} is not charged on exactly the days within a year of its own")
     fold = signed.sliced.version if signed.sliced else 0
     if fold in ledger.loads and fold > receipt.data_version:
         stale = f"read rows from before load {fold}, and was charged on the counters of those after it"
@@ -1250,11 +1359,13 @@ def compare_terms(name: str, signed: bytes, paid: bytes) -> Problem | None:
 
 def count_lost(ledger: Ledger, counted: Terms | None, signed: Terms) -> Terms | None:
     """Add to the days' spend whatever a signed release cost beyond what is counted for it."""
-    missing = signed.cost - (counted.cost if counted and counted[:2] == signed[:2] else 0)
+    days, missing, sliced, wide = signed.spend
+    if counted and (counted[:2], counted.charged) == (signed[:2], signed.charged):
+        wide = wide and counted.wide and wide._replace(cost=max(0, wide.cost - counted.wide.cost))
+        missing = max(missing - counted.cost, wide.cost if wide else 0)
     if missing <= 0:
         return counted
-    days, _, sliced = signed.spend
-    ledger.committed.add(days, missing, sliced and sliced._replace(cost=min(missing, sliced.cost)))
+    ledger.committed.add(days, missing, sliced and sliced._replace(cost=min(missing, sliced.cost)), wide)
     ledger.lost_count += 1
     return signed
 
@@ -1459,6 +1570,8 @@ def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
     for day in ledger.unseen:
         spent[day] = max(spent[day], cap.day_units)
     most, days = max(spent.values(), default=0), {day for shard in ledger.shards for day in shard.blocks}
+    unseen_wide = cap.wide_units if ledger.unseen else 0
+    wide = max([unseen_wide, *ledger.committed.wide_by_day().values(), *ledger.stated_wide.values()])
     most_days = max(1, ledger.most_days(len(ledger.loaded)))
     usual_days = sorted(k for k in {1, 2, 5, 10, 30, cap.days_per_year, most_days} if 0 < k <= most_days)
     return {
@@ -1470,12 +1583,13 @@ def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
         "cap": {"rho": to_rho(cap.units)},
         "days_per_year": cap.days_per_year,
         "day_cap": to_rho(cap.day_units),
+        "patient_share": cap.share_percent / 100,
         "jobs": ledger.job_count,
         "jobs_of_unseen_homes": ledger.unseen_home_count,
         "lost_jobs": ledger.lost_count,
         "restores": restores,
         "forgotten_jobs": ledger.forgotten_count,
-        "patients": [cap.patient(most, k) for k in patient_days or usual_days],
+        "patients": [cap.patient(most, wide, k, ledger.years_for(k)) for k in patient_days or usual_days],
         "blocks": [
             {"day": to_date(day), "spent": to_rho(spent[day]), **cap.guarantee(spent[day])}
             | ({"lost": to_rho(lost[day])} if lost[day] else {})
@@ -1503,9 +1617,12 @@ def describe(report: Json) -> Iterator[str]:
         yield f"{b['day']}: spent {b['spent']}, epsilon {rounded_up(b['epsilon'])} at delta {b['delta']}"
     for p in report["patients"]:
         bounds = f"{rounded_up(p['epsilon'])} so far, {rounded_up(p['epsilon_at_cap'])} at the cap"
-        yield f"A patient seen on {p['days']} days: epsilon {bounds}, at delta {p['delta']}"
+        within = f" within {p['years']} years" if "years" in p else ""
+        yield f"A patient seen on {p['days']} days{within}: epsilon {bounds}, at delta {p['delta']}"
         changed, at_cap = rounded_up(p["epsilon_changed"]), rounded_up(p["epsilon_changed_at_cap"])
         yield f"  For a changed value: {changed} so far, {at_cap} at the cap"
+    if report["patient_share"]:
+        yield f"Each further year with a visit can cost {report['patient_share']} of a year's cap more"
     yield from (
         f"Job {name['id']!r} of {name['analyst']} names two requests" for name in report["shared_ids"]
     )

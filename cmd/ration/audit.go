@@ -235,12 +235,19 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	fmt.Fprintln(w)
 	rows = nil
 	for _, p := range r.Patients {
+		days := strconv.Itoa(p.Days)
+		if p.Years > 0 {
+			days += " within " + count(p.Years, "year")
+		}
 		rows = append(rows, []string{
-			strconv.Itoa(p.Days), roundedUp(p.Epsilon), roundedUp(p.EpsilonAtCap),
+			days, roundedUp(p.Epsilon), roundedUp(p.EpsilonAtCap),
 			roundedUp(p.EpsilonChanged), roundedUp(p.EpsilonChangedAtCap), fmt.Sprint(p.Delta),
 		})
 	}
 	printTable(w, []string{"A PATIENT'S DAYS", "PRESENCE: ε SO FAR", "AT THE CAP", "A CHANGED VALUE: ε SO FAR", "AT THE CAP", "δ"}, rows)
+	if r.PatientShare > 0 {
+		fmt.Fprintf(w, "\nThe patient share is %v, so each further year with a visit can cost that part of a year's cap more.\n", r.PatientShare)
+	}
 }
 
 // describeSigner names the newest key, and says whether the auditor knew it already.

@@ -68,10 +68,15 @@ func printBudget(w io.Writer, balances client.Budget) {
 	blocks := balances.Blocks
 	if len(blocks) == 0 {
 		fmt.Fprintln(w, "No day in that range is loaded.")
+		printNeighbours(w, balances)
 		return
 	}
 	var rows [][]string
 	var writtenOff client.Rho
+	headers := []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}
+	if balances.PatientShare > 0 {
+		headers = append(headers, "WIDE")
+	}
 	for first, end := 0, 0; first < len(blocks); first = end {
 		block := blocks[first]
 		for next := block; end < len(blocks) && blocks[end] == next; next.Day++ {
@@ -81,18 +86,34 @@ func printBudget(w io.Writer, balances client.Budget) {
 		rows = append(rows, []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
 			block.Available.String(), max(0, block.Unlocked-block.Held-block.Spent).String(),
-			block.Spent.String(), block.Held.String(), (block.Cap - block.Unlocked).String(), block.Mine.String(),
-		})
+			block.Spent.String(), block.Held.String(), (block.Cap - block.Unlocked).String(), block.Mine.String(), block.Wide.String(),
+		}[:len(headers)])
 	}
-	printTable(w, []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
+	printTable(w, headers, rows)
 	most := slices.MaxFunc(blocks, func(a, b client.Block) int { return cmp.Or(cmp.Compare(a.Mine, b.Mine), cmp.Compare(a.Share, b.Share)) })
 	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. You have spent at most %s on any of these days, as on %s, where an equal share is %s.\n",
 		most.Cap, most.Mine, most.Day, max(most.Share, balances.EqualShare))
+	if balances.PatientShare > 0 {
+		fmt.Fprintf(w, "WIDE is the part of SPENT that went on questions about whole patients. They may spend up to %s of each day.\n", balances.PatientShare)
+		printNeighbours(w, balances)
+	}
 	if writtenOff > 0 {
 		fmt.Fprintf(w, "Up to %s of a day's spend was written off by a restore. That counts against every analyst's limit.\n", writtenOff)
 	}
 	fmt.Fprintln(w, `A job on these days runs now if it costs no more than is open to you on each. That includes what you may draw ahead on locked budget.
 A job about some values of a column can have more room, which "ration quote" shows.`)
+}
+
+// printNeighbours sums up the days that have been charged before they are loaded.
+func printNeighbours(w io.Writer, balances client.Budget) {
+	var most client.Rho
+	for _, days := range balances.Neighbours {
+		most = max(most, days.Spent)
+	}
+	if most > 0 {
+		fmt.Fprintf(w, "Wide charges have also spent up to %s on days that are not loaded, between %s and %s. Each such day starts with that spent.\n",
+			most, balances.Neighbours[0].From, balances.Neighbours[len(balances.Neighbours)-1].To)
+	}
 }
 
 func newUsage() *cobra.Command {

@@ -9,8 +9,18 @@ import (
 
 // Budget lists the balances of the loaded days in a range.
 type Budget struct {
-	Blocks     []Block     `json:"blocks"`
-	EqualShare privacy.Rho `json:"equal_share" doc:"The share that each of these days can give the caller: what shared tables leave of the cap, over the number of analysts, or less on a day that is nearly spent."`
+	Blocks       []Block      `json:"blocks"`
+	EqualShare   privacy.Rho  `json:"equal_share" doc:"The share that each of these days can give the caller: what shared tables leave of the cap, over the number of analysts, or less on a day that is nearly spent."`
+	PatientShare privacy.Rho  `json:"patient_share,omitempty" doc:"The most that wide charges may spend of each day: the schema's patient_share times the cap."`
+	Neighbours   []Neighbours `json:"neighbours,omitempty" doc:"The days in the range that are not loaded, and on which wide charges have spent or hold budget."`
+}
+
+// Neighbours are consecutive days that are not loaded, and have the same balance. Each keeps it when it is loaded.
+type Neighbours struct {
+	From  day.Day     `json:"from"`
+	To    day.Day     `json:"to"`
+	Held  privacy.Rho `json:"held"`
+	Spent privacy.Rho `json:"spent"`
 }
 
 // Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap, unless a rollback let the cap be spent twice.
@@ -22,6 +32,7 @@ type Block struct {
 	Spent      privacy.Rho `json:"spent" doc:"It is above the cap only if a machine was rolled back, and charges that this lost have been put back."`
 	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that restores added, since it may have been spent unrecorded. It counts against every analyst's limit."`
 	Shared     privacy.Rho `json:"shared,omitempty" doc:"The part of spent that bought shared tables."`
+	Wide       privacy.Rho `json:"wide,omitempty" doc:"The part of spent that went on wide charges, which counts against the patient share."`
 	Mine       privacy.Rho `json:"mine" doc:"The caller's own spend."`
 	Share      privacy.Rho `json:"share" doc:"The equal share that this day can give the caller, counting mine."`
 	Available  privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`

@@ -89,7 +89,7 @@ func (v *verifier) signedTerms(release receipt.Release) terms {
 	if release.Sliced.Slice != "" {
 		release.Sliced.Version = release.CatalogVersion
 	}
-	return v.folds.termsOf(release.Days, release.Cost, release.Sliced)
+	return v.folds.termsOf(release.Days, release.Cost, release.Sliced, release.Wide)
 }
 
 func (v *verifier) sealUseOf(line uint64, opened *receipt.Opened) sealUse {
@@ -184,13 +184,14 @@ func (v *verifier) noteUnlogged(seen *sealSoFar, use sealUse) {
 
 // countLost adds to the days' spend whatever a signed release cost beyond what is counted for it.
 func (v *verifier) countLost(seen *sealSoFar, signed terms) {
-	missing := signed.cost
-	if signed.days == seen.counted.days {
-		missing -= seen.counted.cost
+	lost := signed
+	if signed.days == seen.counted.days && signed.wide.Days == seen.counted.wide.Days {
+		lost.wide.Cost = max(0, signed.wide.Cost-seen.counted.wide.Cost)
+		lost.cost = max(signed.cost-seen.counted.cost, lost.wide.Cost)
 	}
-	if missing > 0 {
-		lost := signed
-		lost.cost, lost.sliced.Cost = missing, min(missing, signed.sliced.Cost)
+	if lost.cost > 0 {
+		lost.sliced.Cost = min(lost.cost, signed.sliced.Cost)
+		v.share.spent.addWide(lost)
 		v.meter.add(&v.folds, lost, v.committed, v.lost)
 		v.report.LostJobs++
 		seen.counted = signed
@@ -298,8 +299,16 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {
 		return fail(CodeUnderpriced, "was priced for a patient-day, and the cap is a patient's")
 	}
-	if price, paid := privacy.Price(v.schema.Cap, opened.Noises), opened.Release.Cost; price > paid {
+	price, paid := privacy.Price(v.schema.Cap, opened.Noises), opened.Release.Cost
+	if wide := opened.Release.Wide; wide.Cost != 0 && price <= privacy.MaxRho {
+		days := privacy.Rho(max(1, v.schema.Unit.WideDivisor()))
+		price, paid = (price+days-1)/days, wide.Cost
+	}
+	if price > paid {
 		return fail(CodeUnderpriced, "paid %s for noise that costs %s", paid, price)
+	}
+	if release := opened.Release; (terms{days: release.Days, wide: release.Wide}).missesADay() {
+		return fail(CodeUnderpriced, "read %s, and its wide charge on %s is not on exactly the days within a year of those", release.Days, release.Wide.Days)
 	}
 	if release := opened.Release; release.Sliced.Slice != "" {
 		fold := v.signedTerms(release).sliced.Version

@@ -49,6 +49,8 @@ const (
 	FormatV4 = 4
 	// FormatV5 has restores that keep the counters of slices. An export with none has format 4.
 	FormatV5 = 5
+	// FormatV6 may have wide charges. Only a dataset with a patient share has it.
+	FormatV6 = 6
 )
 
 // Export is one dataset's ledger, as read from a live cluster.
@@ -61,7 +63,9 @@ type Export struct {
 	Changes []apitypes.Change
 	// CatalogUnconfirmed is set if the node could not reach a majority of the catalog, so Changes may lack the newest.
 	CatalogUnconfirmed bool
-	Shards             []Shard
+	// HasShare is set if the dataset has a patient share.
+	HasShare bool
+	Shards   []Shard
 }
 
 // Shard is one shard's state at one moment.
@@ -99,7 +103,9 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 		unconfirmed = `,"catalog":"unconfirmed"`
 	}
 	format := FormatV4
-	if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
+	if e.HasShare {
+		format = FormatV6
+	} else if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
 		format = FormatV5
 	}
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"%s}`+"\n",
@@ -140,6 +146,9 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 			if b.WrittenOff > 0 {
 				fmt.Fprintf(out, `,"written_off":"%s"`, b.WrittenOff)
 			}
+			if b.Wide > 0 {
+				fmt.Fprintf(out, `,"wide":"%s"`, b.Wide)
+			}
 			fmt.Fprintln(out, "}")
 		}
 	}
@@ -172,6 +181,9 @@ func appendCharge(line []byte, kind string, c ledger.Charge) []byte {
 		line = receipt.AppendSlice(append(line, `,"slice":`...), c.Sliced)
 		line = strconv.AppendUint(append(line, `,"version":`...), c.Sliced.Version, 10)
 	}
+	if c.Wide.Cost != 0 {
+		line = receipt.AppendWide(append(line, `,"wide":`...), c.Wide)
+	}
 	if c.OnBase {
 		line = append(line, `,"on_base":true`...)
 	}
@@ -196,6 +208,11 @@ func readCharge(line canonical.Value) (ledger.Charge, error) {
 			return charge, err
 		}
 		charge.Sliced.Version, charge.OnBase = line.Get("version").Whole(64), line.Get("on_base").True()
+	} else if line.Get("wide").Present() {
+		var err error
+		if charge.Wide, err = receipt.ReadWide(line.Get("wide"), charge.Cost); err != nil {
+			return charge, err
+		}
 	}
 	if line.Get("seal").Present() {
 		seal := line.Get("seal").Hash()

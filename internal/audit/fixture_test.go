@@ -152,8 +152,8 @@ func (b *books) answer(id string, days day.Range, ask privacy.Ask) receipt.Relea
 }
 
 func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
-	home, shards := ledger.Home(release.Days, shardCount), ledger.ShardsOf(release.Days, shardCount)
-	part := ledger.Charge{Millis: 1.8e12, Analyst: b.analyst.id, Days: release.Days, Cost: release.Cost, Home: uint32(home)}
+	home, shards := ledger.Home(release.Days, shardCount), ledger.ShardsOf(terms{days: release.Days, wide: release.Wide}.paying(), shardCount)
+	part := ledger.Charge{Millis: 1.8e12, Analyst: b.analyst.id, Days: release.Days, Cost: release.Cost, Wide: release.Wide, Home: uint32(home)}
 	if part.Sliced = release.Sliced; part.Sliced.Slice != "" {
 		part.Sliced.Version = release.CatalogVersion
 	}
@@ -185,7 +185,7 @@ func (b *books) reply(id string, release receipt.Release, charge *receipt.Charge
 }
 
 func (b *books) build() *Export {
-	export := &Export{Dataset: b.dataset, Changes: b.changes, FirstKey: b.firstKey}
+	export := &Export{Dataset: b.dataset, Changes: b.changes, FirstKey: b.firstKey, HasShare: b.unit.PatientShare > 0}
 	if b.firstKey == nil {
 		export.FirstKey = publicOf(b.key)
 	}
@@ -199,7 +199,7 @@ func (b *books) build() *Export {
 			for i := 0; i < len(log) && yield(log[i], nil); i++ {
 			}
 		}
-		for d := loaded.First; d <= loaded.Last; d++ {
+		for d := b.listedDays().First; d <= b.listedDays().Last; d++ {
 			if d.Run().Shard(shardCount) == index {
 				block, start := budget.Block{Day: d, Cap: b.dayCap(), Unlocked: b.dayCap(), WrittenOff: b.writtenOff[index]}, uint64(0)
 				for _, end := range shard.Restores {
@@ -207,7 +207,12 @@ func (b *books) build() *Export {
 				}
 				block.Spent += block.WrittenOff + b.spend(d, log[start:])
 				block.Held = b.spend(d, log[start:], shard.Holds) - b.spend(d, log[start:])
-				shard.Blocks = append(shard.Blocks, block)
+				for _, charge := range log {
+					block.Wide += min(charge.Wide.Cost, charge.Claim().CostOn(d))
+				}
+				if loaded.Contains(d) || block.Spent+block.Held > 0 {
+					shard.Blocks = append(shard.Blocks, block)
+				}
 			}
 		}
 		export.Shards = append(export.Shards, shard)
@@ -222,6 +227,7 @@ func (b *books) spend(d day.Day, logs ...[]ledger.Charge) (total privacy.Rho) {
 		for i := range log {
 			charge := &log[i]
 			if !charge.Days.Contains(d) {
+				total += charge.Claim().CostOn(d)
 				continue
 			}
 			if total += charge.Cost; charge.Sliced.Slice == "" || charge.OnBase {
@@ -354,7 +360,7 @@ func compareReports(t *testing.T, first, second *Report) {
 		reflect.DeepEqual(first.Answers, second.Answers) && slices.Equal(first.LaterKeys, second.LaterKeys) &&
 		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return near(a.Guarantee, b.Guarantee) }) &&
 		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool {
-			return a.Days == b.Days && near(a.Guarantee, b.Guarantee) && nearly(a.EpsilonAtCap, b.EpsilonAtCap) &&
+			return a.Days == b.Days && a.Years == b.Years && near(a.Guarantee, b.Guarantee) && nearly(a.EpsilonAtCap, b.EpsilonAtCap) &&
 				nearly(a.EpsilonChanged, b.EpsilonChanged) && nearly(a.EpsilonChangedAtCap, b.EpsilonChangedAtCap)
 		})
 	if !same {

@@ -26,6 +26,8 @@ type history struct {
 	loaded   day.Range // from the oldest loaded day to the newest
 }
 
+var errShare = errors.New("its patient share is out of range")
+
 func newHistory() history {
 	return history{
 		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
@@ -91,7 +93,9 @@ func (v *verifier) change(text []byte) error {
 		if unit := v.schema.Unit; unit.Burst < 0 || unit.Burst > unit.DaysPerYear || unit.DaysPerYear > schema.YearDays {
 			return fmt.Errorf("its limit on a patient's days is out of range")
 		}
-		return v.checkCap(v.schema.Cap)
+		return errors.Join(v.takeShare(change.Schema), v.checkCap(v.schema.Cap))
+	case ours && change.Kind == "update_dataset" && v.schema != nil && change.Schema != nil:
+		return v.takeShare(change.Schema)
 	case ours && change.Kind == "delete_dataset": // it released nothing, so no answer may name its loads
 		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
 	case ours && change.Kind == "load_patients": // which any job on the loaded days may read

@@ -50,7 +50,7 @@ func (v *verifier) addCharge(charge ledger.Charge) {
 		}
 		copy(payment.answer[:], charge.Mark)
 	}
-	if v.shardsOf(charge.Days) == 1 {
+	if v.shardsOf(agreed.paying()) == 1 {
 		v.commit(agreed)
 		v.pay(payment, true)
 		return
@@ -87,7 +87,13 @@ func (v *verifier) addSealUse(u sealUse) {
 
 func (v *verifier) commit(job terms) {
 	v.report.Jobs++
+	v.countSpend(job)
+}
+
+// countSpend counts a job against the cap and the patient share.
+func (v *verifier) countSpend(job terms) {
 	v.meter.add(&v.folds, job, v.committed)
+	v.share.spent.addWide(job)
 }
 
 // pay notes a home's charge. A hold on another shard counts towards a whole one: it can only turn into spend.
@@ -159,7 +165,7 @@ func (v *verifier) closeAttempt(a attempt) {
 		return
 	}
 	if v.unseen.days[a.first.days.Last] {
-		v.unseen.shown.add(a.first.days, a.first.cost)
+		v.unseen.shown.addJob(a.first.terms)
 	}
 	if v.isHomeless(a) {
 		v.countHomeless(a)
@@ -171,12 +177,12 @@ func (v *verifier) closeAttempt(a attempt) {
 	}
 	v.commit(a.first.terms)
 	if v.unseen.days[a.first.days.Last] {
-		v.unseen.chargedBase.add(a.first.days, a.first.cost-a.first.sliced.Cost)
+		v.unseen.chargedBase.addBase(a.first.terms)
 	}
-	shards := v.shardsOf(a.first.days)
+	shards := v.shardsOf(a.first.paying())
 	whole := a.payment != nil && len(a.shards) >= shards
 	if !whole {
-		unseen := v.unseenShards(a.first.days)
+		unseen := v.unseenShards(a.first.paying())
 		homeIsUnseen := unseen[ledger.Home(a.first.days, v.shards)]
 		whole = (a.payment != nil || homeIsUnseen) && (len(a.shards) >= shards-len(unseen) || a.settled && v.excuseMissingParts(a))
 		if homeIsUnseen {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
@@ -24,18 +25,25 @@ type terms struct {
 	days   day.Range
 	cost   privacy.Rho
 	sliced slicing.Part // see folds.termsOf
+	wide   budget.Wide
 }
 
 func (t terms) String() string {
 	if s := t.sliced; s.Slice != "" {
 		return fmt.Sprintf("%s on %s (%s on the values %v of column %d, after fold %d)", t.cost, t.days, s.Cost, s.Slice.Ranges(), s.Slice.Column(), s.Version)
 	}
+	if t.wide.Cost != 0 {
+		return fmt.Sprintf("%s on %s (%s of it on %s)", t.cost, t.days, t.wide.Cost, t.wide.Days)
+	}
 	return fmt.Sprintf("%s on %s", t.cost, t.days)
 }
 
 func (t terms) append(record fields) fields {
-	record = record.uint32(uint32(t.days.First)).uint32(uint32(t.days.Last)).uint64(uint64(t.cost)).bool(t.sliced.Slice != "")
-	if t.sliced.Slice == "" {
+	record = record.uint32(uint32(t.days.First)).uint32(uint32(t.days.Last)).uint64(uint64(t.cost)).bool(t.wide.Cost != 0)
+	if t.wide.Cost != 0 {
+		return record.uint32(uint32(t.wide.Days.First)).uint32(uint32(t.wide.Days.Last)).uint64(uint64(t.wide.Cost))
+	}
+	if record = record.bool(t.sliced.Slice != ""); t.sliced.Slice == "" {
 		return record
 	}
 	return append(record.uint32(uint32(len(t.sliced.Slice))), t.sliced.Slice...).uint64(uint64(t.sliced.Cost)).uint64(t.sliced.Version)
@@ -45,6 +53,8 @@ func (f *fields) takeTerms() terms {
 	days := day.Range{First: day.Day(int32(f.takeUint32())), Last: day.Day(int32(f.takeUint32()))}
 	t := terms{days: days, cost: privacy.Rho(f.takeUint64())}
 	if f.takeBool() {
+		t.wide = budget.NewWide(int32(f.takeUint32()), int32(f.takeUint32()), int64(f.takeUint64()))
+	} else if f.takeBool() {
 		t.sliced = slicing.Part{Slice: slicing.Slice(f.take(int(f.takeUint32()))), Cost: privacy.Rho(f.takeUint64()), Version: f.takeUint64()}
 	}
 	return t

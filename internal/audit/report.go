@@ -23,6 +23,7 @@ const (
 	CodeWrongTotal     = "wrong_total"
 	CodeWrongCap       = "wrong_cap"
 	CodeOverCap        = "over_cap"
+	CodeOverShare      = "over_share"
 	CodeMissingCharge  = "missing_charge"
 	CodeDoubleCharge   = "double_charge"
 	CodeUnequalCharges = "unequal_charges"
@@ -56,8 +57,10 @@ type Report struct {
 	// DaysPerYear is 0 if Cap is for a patient-day. Otherwise DayCap is one of so many parts of it.
 	DaysPerYear int         `json:"days_per_year,omitempty"`
 	DayCap      privacy.Rho `json:"day_cap"`
-	Shards      int         `json:"shards"`
-	Changes     uint64      `json:"changes"`
+	// PatientShare is the most of DayCap that wide charges may spend.
+	PatientShare float64 `json:"patient_share,omitempty"`
+	Shards       int     `json:"shards"`
+	Changes      uint64  `json:"changes"`
 	// Charges counts log entries, of which a job has one on each of its shards.
 	Charges int `json:"charges"`
 	Jobs    int `json:"jobs"`
@@ -137,6 +140,8 @@ type Block struct {
 // once every block is spent. Guarantee and EpsilonAtCap are for whether they are in the data.
 type Patient struct {
 	Days int `json:"days"`
+	// Years is set if the dataset has a patient share. The bounds then hold only if the days lie within so many years.
+	Years int `json:"years,omitempty"`
 	Guarantee
 	EpsilonAtCap float64 `json:"epsilon_at_cap"`
 	// These are for what their rows say on those days, such as one diagnosis against another.
@@ -158,6 +163,7 @@ func (v *verifier) conclude(patientDays []int) {
 	r, limit, unit := v.report, v.schema.Cap, v.schema.Unit
 	r.Valid, r.Cap, r.Changes = len(r.Problems) == 0, limit, v.changes.length
 	r.Unit, r.DaysPerYear, r.DayCap = unit.String(), unit.DaysPerYear, v.schema.DayCap()
+	r.PatientShare = unit.PatientShare
 	r.SharedIDs = slices.SortedFunc(maps.Keys(v.shared), func(a, b JobName) int {
 		return cmp.Or(cmp.Compare(a.Analyst, b.Analyst), cmp.Compare(a.ID, b.ID))
 	})
@@ -182,13 +188,18 @@ func (v *verifier) conclude(patientDays []int) {
 	if patientDays == nil {
 		patientDays = usualPatientDays(unit, v.loaded.Len())
 	}
+	wide := v.mostWide()
 	for _, k := range patientDays {
+		years := 0
+		if unit.PatientShare > 0 {
+			years = v.yearsFor(k)
+		}
+		soFar, times := spentOnPatient(unit, k, years, most, wide)
+		atCap := unit.Exposure(k, years)
 		// A changed value moves a cell up to twice as far as a removal, which costs four times as much.
-		years := (k-1)/max(1, unit.DaysPerYear) + 1
-		present, changed := unit.Exposure(k, years), 4*unit.Exposure(k, years)
 		r.Patients = append(r.Patients, Patient{
-			Days: k, Guarantee: guarantee(most, present), EpsilonAtCap: guarantee(r.DayCap, present).Epsilon,
-			EpsilonChanged: guarantee(most, changed).Epsilon, EpsilonChangedAtCap: guarantee(r.DayCap, changed).Epsilon,
+			Days: k, Years: years, Guarantee: guarantee(soFar, times), EpsilonAtCap: guarantee(r.DayCap, atCap).Epsilon,
+			EpsilonChanged: guarantee(soFar, 4*times).Epsilon, EpsilonChangedAtCap: guarantee(r.DayCap, 4*atCap).Epsilon,
 		})
 	}
 }

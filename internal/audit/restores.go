@@ -61,9 +61,9 @@ func (v *verifier) isHomeless(a attempt) bool {
 
 // countHomeless counts such an attempt only where it shows.
 func (v *verifier) countHomeless(a attempt) {
-	for run, days := range a.first.days.Runs() {
+	for run, days := range a.first.paying().Runs() {
 		if slices.Contains(a.shards, uint32(run.Shard(v.shards))) {
-			v.restores.homeless.add(days, a.first.cost)
+			v.restores.homeless.addJob(a.first.within(days))
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (v *verifier) countHomeless(a attempt) {
 // restored. If so, it counts those parts against the write-offs.
 func (v *verifier) excuseMissingParts(a attempt) bool {
 	var missing []day.Range
-	for run, days := range a.first.days.Runs() {
+	for run, days := range a.first.paying().Runs() {
 		switch shard := run.Shard(v.shards); {
 		case slices.Contains(a.shards, uint32(shard)) || v.unseen.days[days.First]:
 		case len(v.kept[shard]) == 0:
@@ -82,7 +82,7 @@ func (v *verifier) excuseMissingParts(a attempt) bool {
 		}
 	}
 	for _, days := range missing {
-		v.restores.meter.add(&v.folds, terms{days, a.first.cost, a.first.sliced}, v.restores.forgotten)
+		v.restores.meter.add(&v.folds, a.first.within(days), v.restores.forgotten)
 	}
 	return true
 }
@@ -91,7 +91,7 @@ func (v *verifier) excuseMissingParts(a attempt) bool {
 func (v *verifier) countForgotten(seen *sealSoFar, use sealUse) {
 	if seen.counted != use.terms {
 		v.restores.meter.add(&v.folds, use.terms, v.restores.forgotten)
-		v.meter.add(&v.folds, use.terms, v.committed)
+		v.countSpend(use.terms)
 		v.report.ForgottenJobs++
 	}
 	v.noteUnlogged(seen, use)

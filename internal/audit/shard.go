@@ -16,6 +16,7 @@ type shardLog struct {
 	at          mark
 	spent, held totals
 	base        totals // the part of spent that is on no slice
+	wide        totals // the part of base that is wide
 	meter       meter  // of the charges and then the holds, so held is what the holds would add to spent
 	blocks      map[day.Day]budget.Block
 	encoded     []byte
@@ -24,7 +25,7 @@ type shardLog struct {
 }
 
 func (v *verifier) openShard(head mark, settled uint64) {
-	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, base: totals{}, held: totals{}, meter: meter{}, blocks: map[day.Day]budget.Block{}}
+	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, base: totals{}, wide: totals{}, held: totals{}, meter: meter{}, blocks: map[day.Day]budget.Block{}}
 	v.heads = append(v.heads, head)
 }
 
@@ -44,9 +45,12 @@ func (v *verifier) charge(charge ledger.Charge) {
 		return
 	}
 	v.count(charge, s.spent)
-	if s.base.add(charge.Days, charge.Cost); !charge.OnBase {
-		s.base.add(charge.Days, -charge.Sliced.Cost)
+	job := terms{days: charge.Days, cost: charge.Cost, wide: charge.Wide}
+	if !charge.OnBase {
+		job.sliced = charge.Sliced
 	}
+	s.base.addBase(job)
+	s.wide.addWide(job)
 	v.addCharge(charge)
 	v.notePurchase(charge)
 }
@@ -68,14 +72,14 @@ func (v *verifier) passRestore() {
 }
 
 func (v *verifier) termsOf(c ledger.Charge) terms {
-	return v.folds.termsOf(c.Days, c.Cost, c.Sliced)
+	return v.folds.termsOf(c.Days, c.Cost, c.Sliced, c.Wide)
 }
 
 func (v *verifier) hold(hold ledger.Charge) {
 	v.report.Holds++
 	v.passRestore()
 	fault := v.faultOf(hold, false)
-	if fault == "" && v.shardsOf(hold.Days) == 1 {
+	if fault == "" && v.shardsOf(hold.Claim().Charged()) == 1 {
 		fault = "is for a job within one shard"
 	}
 	if fault != "" {
@@ -88,7 +92,8 @@ func (v *verifier) hold(hold ledger.Charge) {
 
 // faultOf says why a charge or a hold cannot be in this shard, if it cannot.
 func (v *verifier) faultOf(c ledger.Charge, sealed bool) string {
-	runsToShard := (v.shard.index - c.Days.First.Run().Shard(v.shards) + v.shards) % v.shards
+	charged := c.Claim().Charged()
+	runsToShard := (v.shard.index - charged.First.Run().Shard(v.shards) + v.shards) % v.shards
 	switch {
 	case c.Cost < 1:
 		return "costs nothing"
@@ -96,7 +101,9 @@ func (v *verifier) faultOf(c ledger.Charge, sealed bool) string {
 		return "is by a user who was never added"
 	case c.Days.Intersect(v.loaded) != c.Days:
 		return "covers days that were never loaded"
-	case runsToShard >= v.shardsOf(c.Days) || int(c.Home) != ledger.Home(c.Days, v.shards):
+	case terms{days: c.Days, wide: c.Wide}.missesADay():
+		return "is wide, and not on exactly the days within a year of those that it reads"
+	case runsToShard >= v.shardsOf(charged) || int(c.Home) != ledger.Home(c.Days, v.shards):
 		return "belongs to another shard"
 	case sealed != (c.Seal != nil):
 		return "has a seal where there is none, or none where there is one"
@@ -119,6 +126,9 @@ func (v *verifier) block(block budget.Block) {
 	if v.restores.stated[block.Day] = block.Spent; len(v.kept[s.index]) > 0 {
 		v.writtenOff[block.Day] = block.WrittenOff
 	}
+	if v.share.stated = max(v.share.stated, block.Wide); block.Wide > v.wideLimit() {
+		v.fail(CodeOverShare, "%s has %s spent on wide charges, over the patient share of %s", block.Day, block.Wide, v.wideLimit())
+	}
 	switch limit := v.schema.DayCap(); {
 	case block.Cap != limit:
 		v.fail(CodeWrongCap, "%s has a cap of %s, and the dataset's is %s", block.Day, block.Cap, limit)
@@ -139,15 +149,18 @@ func (v *verifier) closeShard() {
 	if v.earlier != nil && s.at.length < v.earlier.heads[s.index].length && !v.lostEarlierHead(s.index) {
 		v.fail(CodeRolledBack, "shard %d has %d charges, and had %d in the earlier export", s.index, s.at.length, v.earlier.heads[s.index].length)
 	}
-	spent, held, base := s.spent.byDay(), s.held.byDay(), s.base.byDay()
+	spent, held, base, wide := s.spent.byDay(), s.held.byDay(), s.base.byDay(), s.wide.byDay()
 	days := slices.Concat(slices.Collect(maps.Keys(spent)), slices.Collect(maps.Keys(held)), slices.Collect(maps.Keys(s.blocks)))
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {
-		if d.Run().Shard(v.shards) == s.index {
-			v.restores.onSlices[d] = spent[d] - base[d]
+		if d.Run().Shard(v.shards) != s.index {
+			continue
 		}
-		if block := s.blocks[d]; d.Run().Shard(v.shards) == s.index && (block.Spent-v.writtenOff[d] != spent[d] || block.Held != held[d]) {
+		v.restores.onSlices[d] = spent[d] - base[d]
+		if block := s.blocks[d]; block.Spent-v.writtenOff[d] != spent[d] || block.Held != held[d] {
 			v.fail(CodeWrongTotal, "%s shows %s spent and %s held, but its charges come to %s and its holds to %s", d, block.Spent, block.Held, spent[d], held[d])
+		} else if block.Wide < wide[d] || block.Wide-wide[d] > v.writtenOff[d] {
+			v.fail(CodeWrongTotal, "%s shows %s spent on wide charges, but those come to %s", d, block.Wide, wide[d])
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
@@ -34,11 +35,11 @@ func (f *folds) add(version uint64, days day.Range, spared ...uint32) {
 
 // termsOf returns the terms of a charge or a receipt. Each shard logs a sliced job at a version of
 // its own, so the terms have the version of the last fold of any of its days, on which all must agree.
-func (f *folds) termsOf(days day.Range, cost privacy.Rho, sliced slicing.Part) terms {
+func (f *folds) termsOf(days day.Range, cost privacy.Rho, sliced slicing.Part, wide budget.Wide) terms {
 	if sliced.Slice != "" {
 		sliced.Version = f.last(days, sliced.Version)
 	}
-	return terms{days, cost, sliced}
+	return terms{days, cost, sliced, wide}
 }
 
 // last returns the newest fold of any of some days, up to a version, or 0.
@@ -78,7 +79,9 @@ func (m meter) add(f *folds, job terms, into ...totals) {
 			t.add(days, max(0, by)) // a forged counter is far over the cap before it wraps around
 		}
 	}
-	raise(job.days, job.cost-job.sliced.Cost)
+	for _, t := range into {
+		t.addBase(job)
+	}
 	for first := job.days.First; job.sliced.Slice != "" && first <= job.days.Last; {
 		key, days := generationOfColumn{f.next(first, job.sliced), job.sliced.Slice.Column()}, day.Range{First: first, Last: first}
 		for days.Last < job.days.Last && f.next(days.Last+1, job.sliced) == key.endedBy {

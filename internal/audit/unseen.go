@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // unseen is what an export admits that it lacks. The report counts each such day as spent to
@@ -39,9 +40,12 @@ func (v *verifier) skipShard() {
 	v.hideDays(shard)
 }
 
-// hideDays makes all of a shard's days unseen that have been loaded so far.
+// hideDays makes all of a shard's days unseen that have been loaded so far, or that a wide charge on those can have reached.
 func (v *verifier) hideDays(shard int) {
 	for _, days := range v.loads {
+		if v.schema.Unit.PatientShare > 0 && days.Len() > 0 {
+			days = schema.WideDays(days, true)
+		}
 		for d := days.First; d <= days.Last; d++ {
 			if d.Run().Shard(v.shards) == shard {
 				v.unseen.days[d] = true
@@ -67,11 +71,11 @@ func (v *verifier) unseenShards(days day.Range) map[int]bool {
 // countUnseen counts a signed release whose home is absent.
 func (v *verifier) countUnseen(signed terms) {
 	v.unseen.meter.add(&v.folds, signed, v.unseen.signed)
-	if len(v.unseenShards(signed.days)) == v.shardsOf(signed.days) { // so no other shard has counted it
-		v.meter.add(&v.folds, signed, v.committed)
+	if len(v.unseenShards(signed.paying())) == v.shardsOf(signed.paying()) { // so no other shard has counted it
+		v.countSpend(signed)
 	} else {
-		v.unseen.released.add(signed.days, signed.cost)
-		v.unseen.releasedBase.add(signed.days, signed.cost-signed.sliced.Cost)
+		v.unseen.released.addJob(signed)
+		v.unseen.releasedBase.addBase(signed)
 	}
 }
 

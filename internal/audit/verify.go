@@ -102,6 +102,7 @@ func (v *verifier) check(export io.Reader, options Options) error {
 	v.checkUnseenHomes()
 	v.checkWriteOffs()
 	v.checkSpend()
+	v.checkShare()
 	v.listNotSeen(options)
 	v.conclude(options.PatientDays)
 	return v.sortError()
@@ -139,6 +140,7 @@ type verifier struct {
 	days     []day.Day // those with a block line
 	unseen   unseen
 	restores restores
+	share    patientShare
 	answerLines
 	// broken means that a line could not be read, and the rest was not tried.
 	broken, ended bool
@@ -147,7 +149,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: newUnseen(), restores: newRestores(), marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}, purchases: map[purchaseName]purchase{}},
+		unseen: newUnseen(), share: patientShare{spent: totals{}}, restores: newRestores(), marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}, purchases: map[purchaseName]purchase{}},
 	}
 }
 
@@ -186,6 +188,9 @@ func parseLine(reader *canonical.Reader, text []byte) line {
 		l.other = &otherLine{block: budget.Block{Day: get("day").Day(), Cap: get("cap").Rho(), Unlocked: get("unlocked").Rho(), Held: get("held").Rho(), Spent: get("spent").Rho()}}
 		if get("written_off").Present() {
 			l.other.block.WrittenOff = get("written_off").Rho()
+		}
+		if get("wide").Present() {
+			l.other.block.Wide = get("wide").Rho()
 		}
 	case "restore", "exact_restore":
 		l.other = &otherLine{head: mark{length: get("charges").Whole(64)}}
@@ -255,7 +260,7 @@ func (v *verifier) isNextShard(shard uint64) bool {
 }
 
 func (v *verifier) begin(header *otherLine) error {
-	if header.format < FormatV1 || header.format > FormatV5 {
+	if header.format < FormatV1 || header.format > FormatV6 {
 		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
 	}
 	if header.shards == 0 {

@@ -184,7 +184,7 @@ func TestPlainEditsAreRejected(t *testing.T) {
 		"cut within line":  {end, end[:40], []string{CodeMalformed}},
 		"line after end":   {end, end + charge, []string{CodeMalformed}},
 		"key given twice":  {`"cost":"0.2"`, `"cost":"0.2","cost":"0.1"`, []string{CodeMalformed}},
-		"a newer format":   {`"format":4`, `"format":6`, []string{CodeMalformed}},
+		"a newer format":   {`"format":4`, `"format":7`, []string{CodeMalformed}},
 		"a short mark":     {`"mark":"`, `"mark":"00`, []string{CodeMalformed}},
 		"everything gone":  {export, "", []string{CodeIncomplete}},
 		"signed by others": {end, endLine(digestOf(export[:len(export)-len(end)]), strangers), []string{CodeBadSignature}},

@@ -40,7 +40,10 @@ func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 // other day that has a balance, up to the last that a wide claim can have charged, at the patient share.
 func (b *Book) Forfeits(last day.Day) iter.Seq[Restart] {
 	return func(yield func(Restart) bool) {
-		for r, i := range b.everyDay(day.Range{First: slicing.AllDays.First, Last: last}) {
+		if len(b.runs) == 0 {
+			return
+		}
+		for r, i := range b.everyDay(day.Range{First: b.runs[0].day(0), Last: last}) {
 			restart := Restart{r.day(i), r.used[i] - r.held[i], b.cap, max(r.wide.used[i], b.settings.WideLimit(b.cap))}
 			if !r.isLoaded(i) {
 				restart.Total = max(r.used[i], restart.Wide)

@@ -5,11 +5,10 @@ import (
 	"ration/internal/schema"
 )
 
-// ChargeableDays returns the range outside which no job can have been charged. With a patient share it is wider than LoadedDays.
-func (d *Dataset) ChargeableDays() day.Range {
-	days := d.LoadedDays()
-	if days.Len() == 0 || d.Schema.Unit.PatientShare == 0 {
-		return days
+// ChargeableBy returns the most days that a job on some days can be charged on. With a patient share they reach further.
+func (d *Dataset) ChargeableBy(read day.Range) day.Range {
+	if read.Len() == 0 || d.Schema.Unit.PatientShare == 0 {
+		return read
 	}
-	return schema.WideDays(days, true)
+	return schema.WideDays(read, true)
 }

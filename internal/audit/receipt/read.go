@@ -50,7 +50,7 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, errors.New("it is an answer without a receipt")
 	}
 	format := signed.Get("format").Whole(32)
-	if reader.Err() == nil && (format < FormatV1 || format > FormatV4) {
+	if reader.Err() == nil && (format < FormatV1 || format > FormatV5) {
 		return nil, fmt.Errorf("its receipt has format %d: use a newer version of Ration", format)
 	}
 	opened := read(signed)
@@ -103,13 +103,16 @@ func (o *Opened) readRelease(release canonical.Value, format uint64) (err error)
 			o.Release.RequestSHA256 = sha256.Sum256(o.Request)
 		}
 	}
-	if whole := release.Get("whole_sha256"); format == FormatV4 && whole.Present() {
+	if whole := release.Get("whole_sha256"); format >= FormatV4 && whole.Present() {
 		if o.Release.WholeSHA256 = new(whole.Hash())[:]; o.Charge != nil {
 			return errors.New("it is an excerpt of another answer, and yet has a charge of its own")
 		}
 	}
 	if format == FormatV4 && (o.Release.WholeSHA256 == nil || release.Get("slice").Present()) {
 		o.Release.Sliced, err = ReadSlice(release.Get("slice"), o.Release.Cost)
+	}
+	if format == FormatV5 {
+		o.Release.Wide, err = ReadWide(release.Get("wide"), o.Release.Cost)
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"encoding/hex"
 	"strconv"
 
+	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/day"
 	"ration/internal/ledger"
@@ -30,6 +31,8 @@ const (
 	FormatV3 = 3
 	// FormatV4 is for a release that was charged on a slice, comes from shared tables, or is an excerpt. Any other keeps format 3.
 	FormatV4 = 4
+	// FormatV5 is for a release that paid a wide charge, or an excerpt of one.
+	FormatV5 = 5
 )
 
 // Release describes one noisy answer, without saying who asked for it.
@@ -50,6 +53,8 @@ type Release struct {
 	RequestSHA256 [sha256.Size]byte
 	// Sliced is the part of Cost that was charged on a slice, at CatalogVersion. It has no Version of its own.
 	Sliced slicing.Part
+	// Wide is the part of Cost that was charged on the neighbours of Days too.
+	Wide budget.Wide
 	// Purchases, from AppendPurchases, is set for an answer from shared tables. That has no cost, noise, nonce or plan.
 	Purchases []byte
 	// WholeSHA256 is set for an excerpt. It is of the answer that the charge paid for, which the other fields describe.
@@ -67,7 +72,7 @@ func (r Release) PaidSHA256() []byte {
 // Seal returns the hash that the ledger logs with the release's charge.
 func (r Release) Seal() []byte {
 	switch r.format() {
-	case FormatV3, FormatV4:
+	case FormatV3, FormatV4, FormatV5:
 		terms := ledger.Terms(r.Noise, r.Plan, r.RequestSHA256)
 		return ledger.SealTerms(r.CatalogVersion, r.DataVersion, r.Nonce, terms[:])
 	case FormatV2:
@@ -80,6 +85,8 @@ func (r Release) Seal() []byte {
 
 func (r Release) format() int64 {
 	switch {
+	case r.Wide.Cost != 0:
+		return FormatV5
 	case r.Purchases != nil || r.WholeSHA256 != nil:
 		return FormatV4
 	case r.Nonce == nil:
@@ -118,6 +125,9 @@ func (r Release) append(json []byte) []byte {
 	json = r.Days.Last.Append(append(json, `,"to":"`...))
 	if r.WholeSHA256 != nil {
 		json = hex.AppendEncode(append(json, `","whole_sha256":"`...), r.WholeSHA256)
+	}
+	if r.format() == FormatV5 {
+		return append(AppendWide(append(json, `","wide":`...), r.Wide), '}')
 	}
 	return append(json, `"}`...)
 }

@@ -126,7 +126,7 @@ func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catal
 // Glance returns the balances of all days that can be charged, with one user's spend and some columns' counters, as far as the
 // shards that answer before ctx ends can tell.
 func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []*budget.Outline) *budget.Book {
-	read := readOf(dataset, dataset.ChargeableDays(), pb.Freshness_FRESHNESS_LOOSE)
+	read := readOf(dataset, dataset.ChargeableBy(dataset.LoadedDays()), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns = columns
 	book, _, _ := c.readBook(ctx, user, dataset, read, optional)
 	return book

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"ration/internal/budget"
 	"ration/internal/catalog"
@@ -48,9 +49,10 @@ func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardSt
 			states[i].Err = cmp.Or(context.Cause(ctx), err, c.errSilent(i))
 			continue
 		}
+		book := budget.Assemble(reply.Snapshot)
 		states[i] = ShardState{
 			Settled: before[i].GetHead().GetCharges(), Head: Head{reply.Head.Charges, reply.Head.Chain},
-			Blocks: budget.Assemble(reply.Snapshot).Blocks(everyDay), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores, ExactRestores: reply.ExactRestores,
+			Blocks: slices.AppendSeq(book.Blocks(everyDay), book.Unloaded(everyDay)), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores, ExactRestores: reply.ExactRestores,
 		}
 		for _, hold := range reply.Holds {
 			states[i].Holds = append(states[i].Holds, hold.Charge())

@@ -16,13 +16,16 @@ import (
 // charge of every answer released before the call.
 func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (apitypes.Budget, error) {
 	balances := apitypes.Budget{Blocks: []apitypes.Block{}}
-	if days = days.Intersect(dataset.LoadedDays()); days.Len() == 0 {
+	chargeable := days.Intersect(dataset.ChargeableBy(dataset.LoadedDays()))
+	if chargeable.Len() == 0 {
 		return balances, nil
 	}
-	book, err := s.Settled(ctx, user, dataset, days)
+	book, err := s.Settled(ctx, user, dataset, chargeable)
 	if err != nil {
 		return balances, err
 	}
+	days = days.Intersect(dataset.LoadedDays())
+	balances.PatientShare, balances.Neighbours = book.Settings().WideLimit(book.Cap()), neighboursIn(book, chargeable)
 	balances.EqualShare = book.ShareOn(budget.Analyst(user.ID), days)
 	own, available := book.Spend(budget.Analyst(user.ID), days), book.Available(budget.Analyst(user.ID), days)
 	for i, block := range book.Blocks(days) {
@@ -31,11 +34,23 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 		}
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
 			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), WrittenOff: block.WrittenOff,
-			Shared: block.Shared, Mine: own[i], Available: available[i],
+			Shared: block.Shared, Wide: block.Wide, Mine: own[i], Available: available[i],
 			Share: max(0, book.ShareOn(budget.Analyst(user.ID), day.Range{First: block.Day, Last: block.Day})),
 		})
 	}
 	return balances, nil
+}
+
+func neighboursIn(book *budget.Book, days day.Range) (stretches []apitypes.Neighbours) {
+	for block := range book.Unloaded(days) {
+		next := apitypes.Neighbours{From: block.Day, To: block.Day, Held: block.Held, Spent: block.AllSpent()}
+		if at := len(stretches) - 1; at >= 0 && stretches[at].To+1 == next.From && stretches[at].Held == next.Held && stretches[at].Spent == next.Spent {
+			stretches[at].To = next.To
+		} else {
+			stretches = append(stretches, next)
+		}
+	}
+	return stretches
 }
 
 // Usage returns each analyst's spend on a range, heaviest first.

@@ -49,7 +49,7 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	if s.catalog.View().DatasetByID(dataset.ID).IsDeleted() {
 		return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, "the dataset %s was deleted during its export", export.Dataset)
 	}
-	export.Changes = changes
+	export.Changes, export.HasShare = changes, s.catalog.View().DatasetByID(dataset.ID).Schema.Unit.PatientShare > 0
 	for index, state := range states {
 		if state.Err != nil {
 			absent := mayLackLoads || hasDaysOn(view, dataset.ID, index)
@@ -79,11 +79,11 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	return export.Write(w, s.catalog.ReceiptKey(uint64(len(export.Changes))))
 }
 
-// hasDaysOn reports whether any of a shard's days was ever loaded into a dataset.
+// hasDaysOn reports whether any of a shard's days was ever loaded into a dataset, or may have a wide charge.
 func hasDaysOn(view *catalog.View, datasetID uint32, shard int) bool {
 	dataset := view.DatasetByID(datasetID)
 	return dataset == nil || slices.ContainsFunc(dataset.Spans(), func(span catalog.Span) bool {
-		return slices.Contains(ledger.ShardsOf(span.Days, view.Shards), shard)
+		return slices.Contains(ledger.ShardsOf(dataset.ChargeableBy(span.Days), view.Shards), shard)
 	})
 }
 

@@ -43,11 +43,12 @@ func (s *Server) checkUnread(c *call, view *catalog.View, dataset *catalog.Datas
 	budget, err := s.Accounts.Budget(c.context(), c.user, dataset, days)
 	if i := slices.IndexFunc(budget.Blocks, isCharged); i >= 0 {
 		return apitypes.Errorf(http.StatusConflict, "days_charged", "nothing was reclaimed, since a job or a shared table may have read %s; "+
-			`give only days on which "ration budget" shows nothing spent or held`, budget.Blocks[i].Day)
+			`give only days on which "ration budget" shows nothing held, and nothing spent but wide charges`, budget.Blocks[i].Day)
 	}
 	return err
 }
 
+// isCharged ignores wide spend. A job that has read the day has paid more than its wide part there.
 func isCharged(block apitypes.Block) bool {
-	return block.Spent > 0 || block.Held > 0 || block.WrittenOff > 0
+	return block.Spent > block.Wide || block.Held > 0 || block.WrittenOff > 0
 }

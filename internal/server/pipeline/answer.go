@@ -128,7 +128,7 @@ func describeDraw(stored *client.Job) receipt.Release {
 		whole = paid.Whole.SHA256[:]
 	}
 	return receipt.Release{
-		WholeSHA256: whole, Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost, Sliced: paid.Request.Claim.Sliced,
+		WholeSHA256: whole, Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost, Sliced: paid.Request.Claim.Sliced, Wide: paid.Request.Claim.Wide,
 		DataVersion: paid.Data.Version, Noise: paid.Request.Noise, Nonce: paid.Nonce, CatalogVersion: paid.CatalogVersion,
 		Plan: paid.Request.Plan, RequestSHA256: sha256.Sum256(paid.Request.Text),
 	}

@@ -244,7 +244,8 @@ class Client:
         """Returns each loaded day's balance in rho.
 
         mine is your spend, available is the most that a job of yours could cost now,
-        written_off is the part of spent that restores added, and attrs has the equal_share.
+        and written_off is the part of spent that restores added. attrs has the equal_share.
+        A dataset with a patient_share also has that in attrs, in rho, and the part of spent that is wide.
         """
         reply = self._read_days(dataset, "budget", start, end)
         frame = pd.DataFrame(
@@ -253,6 +254,9 @@ class Client:
         )
         frame = frame.set_index(pd.to_datetime(frame.pop("day"))).astype(float).fillna({"written_off": 0})
         frame.attrs = {"equal_share": reply["equal_share"]}
+        if "patient_share" in reply:
+            frame["wide"] = [float(block.get("wide", 0)) for block in reply["blocks"]]
+            frame.attrs["patient_share"] = reply["patient_share"]
         return frame
 
     def slices(self, dataset: str, start: Day | None = None, end: Day | None = None) -> pd.DataFrame:

@@ -60,14 +60,14 @@ export async function budgetPage({ user, argument, signal }) {
     if (cap) await followLoads(current);
     const days = { from: from.value || whole.from, to: to.value || whole.to };
     if (days.from > days.to) return fill(view, el("p.muted", "To is before From."));
-    const [{ blocks, equal_share: share }, usage, forecast] = await Promise.all(
+    const [{ blocks, equal_share: share, patient_share: wideLimit }, usage, forecast] = await Promise.all(
       ["budget", ...(oversees ? ["usage", "forecast"] : [])].map((part) => get(`${path}/${part}?${new URLSearchParams(days)}`, current, 60)));
     fill(asOf, `As of ${moment(Date.now())}`);
     if (blocks.length === 0) return fill(view, el("p.muted", "None of these days is loaded."));
     cap = blocks[0].cap;
     refill(view,
-      figures(blocks, schema, user.is("analyst") && shareFigure(blocks, share)),
-      card("Each day's budget", blocksChart(blocks, zoomTo), daysTable(blocks),
+      figures(blocks, schema, wideLimit && wideFigure(blocks, wideLimit), user.is("analyst") && shareFigure(blocks, share)),
+      card("Each day's budget", blocksChart(blocks, zoomTo), daysTable(blocks, wideLimit),
         el("p.muted.small", "Under the default policy, a job within its analyst's fair share can draw ahead on locked budget. Drag to look at fewer days.")),
       oversees && slicesCard(path, days, current),
       oversees && el("div.halves", usageCard(usage, cap, days), forecastCard(forecast)));
@@ -116,6 +116,13 @@ function shareFigure(blocks, leastShare) {
   return figure("Your share used", percent(mine / share), `of an equal share, ρ = ${rough(share)}, on ${day}, where you used most of it`);
 }
 
+// wideFigure shows how much of the patient share is gone. Its charges reach a year past the days that their jobs read.
+function wideFigure(blocks, limit) {
+  const { day, wide } = dayWithMost(blocks.map((block) => ({ wide: 0, ...block })), "wide");
+  const later = blocks.at(-1).wide ? "; days up to a year later are charged too, loaded or not" : "";
+  return figure("Patient share used", percent(wide / limit), `of the ρ = ${rough(limit)} that questions about whole patients may spend, on ${day}${later}`);
+}
+
 // figures sums up the days.
 function figures(blocks, { cap: declared, unit }, ...more) {
   const cap = blocks[0].cap;
@@ -131,10 +138,10 @@ function figures(blocks, { cap: declared, unit }, ...more) {
 }
 
 // daysTable has the chart's numbers, for the keyboard and for narrow windows.
-function daysTable(blocks) {
+function daysTable(blocks, hasShare) {
   const details = el("details", { id: "days" }, el("summary", "Each day's numbers"));
-  const headers = ["Day", ...["Spent", "Held", "Free", "Locked", "Open to you"].map((title) => [`${title} (ρ)`, "number"])];
-  const row = (block) => [block.day, ...[block.spent, block.held, free(block), locked(block), block.available].map(rho)];
+  const headers = ["Day", ...["Spent", "Held", "Free", "Locked", "Open to you", ...(hasShare ? ["Wide"] : [])].map((title) => [`${title} (ρ)`, "number"])];
+  const row = (block) => [block.day, ...[block.spent, block.held, free(block), locked(block), block.available, ...(hasShare ? [block.wide ?? 0] : [])].map(rho)];
   details.addEventListener("toggle", () => details.append(table(headers, blocks.map(row))), { once: true });
   return details;
 }
