@@ -58,6 +58,6 @@ The same flags always give the same rows. No patient has two visits on one day.`
 	flags.IntVar(&daysPerYear, "days-per-year", synth.DaysPerYear, "the schema's limit on a patient's days, or 0 for protect: day")
 	command.MarkFlagsRequiredTogether("from", "days", "rows", "out")
 	command.MarkFlagsOneRequired("out", "schema")
-	command.AddCommand(newSynthHealth())
+	command.AddCommand(newSynthHealth(), newSynthOMOP())
 	return command
 }
