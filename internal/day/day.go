@@ -47,7 +47,15 @@ func (d Day) IsNewYear() bool { return d.Time().YearDay() == 1 }
 func (d Day) String() string { return d.Time().Format(time.DateOnly) }
 
 // Append appends d as Parse reads it.
-func (d Day) Append(text []byte) []byte { return d.Time().AppendFormat(text, time.DateOnly) }
+func (d Day) Append(text []byte) []byte {
+	year, month, date := d.Time().Date()
+	if year < 0 || year > 9999 {
+		return d.Time().AppendFormat(text, time.DateOnly)
+	}
+	// Every date of a Parquet file comes this way, and reading a layout takes several times as long.
+	digit := func(number int) byte { return '0' + byte(number%10) }
+	return append(text, digit(year/1000), digit(year/100), digit(year/10), digit(year), '-', digit(int(month)/10), digit(int(month)), '-', digit(date/10), digit(date))
+}
 
 // MarshalText writes d as Parse reads it.
 func (d Day) MarshalText() ([]byte, error) { return d.Append(nil), nil }

@@ -26,6 +26,7 @@ type survey struct {
 	omop.Table
 	dayHeading string
 	columns    []*surveyedColumn // those that the file has
+	scanned    []*surveyedColumn // those of them whose values matter
 	idForm     string
 	rows       int
 	key        keyReach
@@ -86,13 +87,13 @@ func (s *survey) read(ctx context.Context, path string, options DraftOptions) er
 	var workers []*surveyor
 	s.highestHash.Store(math.MaxUint64)
 	err = file.Scan(ctx, func() func(*table.Batch) error {
-		workers = append(workers, &surveyor{survey: s, file: file, dates: parser, keys: keys.newWriter(), misfits: make([][]misfits, len(s.columns))})
+		workers = append(workers, &surveyor{survey: s, file: file, dates: parser, keys: keys.newWriter(), misfits: make([][]misfits, len(s.scanned))})
 		return workers[len(workers)-1].add
 	})
 	for _, worker := range workers {
 		err = cmp.Or(err, worker.keys.flush())
 		for c, found := range worker.misfits {
-			s.columns[c].merge(found)
+			s.scanned[c].merge(found)
 		}
 	}
 	if err != nil {
@@ -104,7 +105,7 @@ func (s *survey) read(ctx context.Context, path string, options DraftOptions) er
 	return s.findKey(ctx, keys)
 }
 
-// findColumns returns the headings to read: the person's, that of each of s.columns, and last that of the day or of a span's start.
+// findColumns returns the headings to read: the person's, that of each of s.scanned, and last that of the day or of a span's start.
 func (s *survey) findColumns(path string, reading table.Options) (wanted []string, _ error) {
 	reading.Wanted = []string{omop.Person}
 	file, err := table.Open(path, reading)
@@ -124,7 +125,12 @@ func (s *survey) findColumns(path string, reading table.Options) (wanted []strin
 	wanted = reading.Wanted
 	for _, model := range s.Columns {
 		if heading, found := find(model.Name); found || model.Name == s.Start || model.Name == s.End {
-			s.columns, wanted = append(s.columns, newSurveyedColumn(model, heading, model.Name == s.End)), append(wanted, heading)
+			s.columns = append(s.columns, newSurveyedColumn(model, heading, model.Name == s.End))
+		}
+	}
+	for _, c := range s.columns {
+		if len(c.formats) > 0 || c.Name == s.Key {
+			s.scanned, wanted = append(s.scanned, c), append(wanted, c.heading)
 		}
 	}
 	if name := cmp.Or(s.Day, s.Start); name != "" {
@@ -135,7 +141,7 @@ func (s *survey) findColumns(path string, reading table.Options) (wanted []strin
 }
 
 func (s *survey) position(name string) int {
-	return slices.IndexFunc(s.columns, func(c *surveyedColumn) bool { return c.Name == name })
+	return slices.IndexFunc(s.scanned, func(c *surveyedColumn) bool { return c.Name == name })
 }
 
 // A surveyor takes one goroutine's batches.
@@ -154,7 +160,7 @@ func (w *surveyor) add(batch *table.Batch) error {
 	for _, id := range batch.Columns[0] {
 		w.patients = append(w.patients, hashSpelling(id))
 	}
-	for c, column := range w.columns {
+	for c, column := range w.scanned {
 		w.misfits[c] = column.measure(w.misfits[c], batch.Columns[1+c], w.patients, w.dates)
 	}
 	return cmp.Or(w.sample(batch), w.addKeys(batch))
@@ -206,7 +212,7 @@ func (w *surveyor) addKeys(batch *table.Batch) error {
 		return nil
 	}
 	const lineBits = 8 * lineBytes
-	rows, isID := len(w.patients), w.columns[at].Kind == omop.ID
+	rows, isID := len(w.patients), w.scanned[at].Kind == omop.ID
 	parts, patients, hashes := make([]uint32, 0, rows), make([]int64, 0, rows), make([]uint64, 0, rows)
 	for row, text := range batch.Columns[1+at] {
 		if isID && isBlank(text) { // such a row has no key

@@ -34,7 +34,7 @@ func spellerFor(column *parquet.Column, clock Clock, zone *time.Location) spelle
 	switch logical := logical.(type) {
 	case *format.DateType:
 		return func(text []byte, value parquet.Value) []byte {
-			return day.Day(value.Int32()).Time().AppendFormat(text, time.DateOnly)
+			return day.Day(value.Int32()).Append(text)
 		}
 	case *format.TimestampType:
 		return timestampSpeller(logical, zone)
