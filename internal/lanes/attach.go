@@ -118,11 +118,13 @@ func (m match) aggregate(f cohort.Function, x integer.Int) (integer.Int, bool) {
 	m.right.mask, x = m.b.AndNot(m.right.mask, x.Null), withoutNull(x)
 	tests := len(m.limits) + len(m.unequal)
 	if f == cohort.CountDistinct {
-		if len(m.unequal) > 0 || slices.ContainsFunc(m.limits, func(l comparison) bool { return !sameWires(l.key, x) }) {
+		if len(m.unequal) > 0 {
 			return x, false
+		} else if slices.ContainsFunc(m.limits, func(l comparison) bool { return !sameWires(l.key, x) }) {
+			return m.distinctWithin(x)
 		}
 		// A left row matches all right rows that agree on the keys and the number, or none of them.
-		f, m.right.mask = cohort.Count, m.representatives(m.right, append(each(m.equalities, func(l comparison) integer.Int { return l.key }), x))
+		f, m.right.mask = cohort.Count, m.representatives(m.right, m.classOf(x))
 	}
 	switch {
 	case tests == 0:
@@ -131,10 +133,12 @@ func (m match) aggregate(f cohort.Function, x integer.Int) (integer.Int, bool) {
 		return m.existsByExtremes(nil)
 	case f == cohort.Exists && tests == 2 && len(m.limits) > 0:
 		first := &m.limits[0]
-		if last := &m.limits[len(m.limits)-1]; m.route(last) < m.route(first) {
+		if last := &m.limits[len(m.limits)-1]; m.exchangesOf(last) < m.exchangesOf(first) {
 			first = last
 		}
 		return m.existsByExtremes(first)
+	case f == cohort.Exists && tests == 3 && len(m.limits) == 3:
+		return m.existsByExtremeInBand()
 	case tests == 1 && len(m.limits) == 1:
 		return m.upTo(&m.limits[0], f, x)
 	case tests == 2 && len(m.limits) == 2 && m.limits[0].onKeyOf(m.limits[1]):
@@ -145,6 +149,48 @@ func (m match) aggregate(f cohort.Function, x integer.Int) (integer.Int, bool) {
 	default:
 		return x, false
 	}
+}
+
+// classOf lists what two right rows must agree on to be one value of a number to every left row that matches both.
+func (m *match) classOf(x integer.Int) []integer.Int {
+	return append(each(m.equalities, func(l comparison) integer.Int { return l.key }), x)
+}
+
+// distinctWithin counts the different values of a number within one limit, or within a band, as for "two different drugs in 90 days".
+//
+// Within one limit, only the row of each value that is likeliest to pass it counts. Within a band, a row counts if no earlier row with its value
+// is in the band. That holds for one stretch of lower limits, so the count is the stretches that have begun less those that have ended.
+func (m match) distinctWithin(x integer.Int) (integer.Int, bool) {
+	count := func(limit comparison) (integer.Int, bool) {
+		alone := m
+		alone.limits = []comparison{limit}
+		return alone.upTo(&limit, cohort.Count, integer.Constant(1))
+	}
+	lower, upper := m.limits[0], m.limits[len(m.limits)-1]
+	if upper.lower {
+		lower, upper = upper, lower
+	}
+	keys, isBand := width(lower, upper)
+	if len(m.limits) > 2 || len(m.limits) == 2 && (!isBand || keys > cohort.MaxValue/2) {
+		return x, false
+	}
+	d := m.divide(m.right, m.classOf(x), []key{{Int: upper.key, descending: upper.lower}})
+	if len(m.limits) == 1 {
+		m.right.mask = d.out(d.firsts())
+		return count(upper)
+	}
+	before := d.stepBack(term{circuit.Yes, moved(upper.key, d.in)})
+	earlier := moved(m.OnlyIf(before.mask, before.x), d.out)
+	begun, ok := count(comparison{key: m.Apply(cohort.Greatest, earlier, upper.key.Plus(-keys)), value: lower.value.Plus(-1)})
+	if !ok {
+		return x, false
+	}
+	ended, ok := count(comparison{key: upper.key, value: lower.value.Plus(-1)})
+	if !ok {
+		return x, false
+	}
+	most, _ := m.fan()
+	return m.Fit(m.Apply(cohort.Subtract, begun, ended), 0, min(int64(most), distinct(x))), true
 }
 
 // upTo aggregates the right rows that pass the equalities, and one limit unless that is nil.
@@ -162,7 +208,13 @@ func (m *match) upTo(limit *comparison, f cohort.Function, x integer.Int) (integ
 		nearest := p.result(s.aggregate(cohort.Last, p.key)).Plus(x.Least - limit.key.Least)
 		return m.Fit(nearest, x.Least, x.Most), true
 	}
-	return p.result(s.aggregate(f, moved(x, p.lift))), true
+	result := p.result(s.aggregate(f, moved(x, p.lift)))
+	// A later left row has more right rows before it and fewer after it. So the dates of the span that holds a day ascend with that day.
+	if inOrder, _ := m.areInOrder(limit); inOrder && limit != nil && len(m.equalities) == 0 && !m.isInPlace(limit) &&
+		(f == cohort.Max && !limit.lower || f == cohort.Min && limit.lower) {
+		m.noteAscent(result)
+	}
+	return result, true
 }
 
 // existsByExtremes settles the one comparison beside a limit, which may be nil. Some key is at most a value just when
@@ -182,7 +234,7 @@ func (m *match) existsByExtremes(limit *comparison) (integer.Int, bool) {
 	if limit == &m.limits[0] {
 		test = m.limits[1]
 	}
-	if limit != nil && m.route(limit) != inPlace {
+	if limit != nil && !m.isInPlace(limit) {
 		lower, upper := test, *limit
 		if limit.lower {
 			lower, upper = upper, lower
@@ -191,15 +243,33 @@ func (m *match) existsByExtremes(limit *comparison) (integer.Int, bool) {
 			return m.existsInBand(limit, keys)
 		}
 	}
-	f := cohort.Min
-	if test.lower {
-		f = cohort.Max
-	}
-	extreme, ok := m.upTo(limit, f, test.key)
+	extreme, ok := m.upTo(limit, test.likeliest(), test.key)
 	if !ok {
 		return extreme, false
 	}
 	return integer.FromBit(m.isWithin(test, extreme)), true
+}
+
+// likeliest finds the key that is within a limit if any is.
+func (l comparison) likeliest() cohort.Function {
+	if l.lower {
+		return cohort.Max
+	}
+	return cohort.Min
+}
+
+// existsByExtremeInBand settles one limit beside a band of another key, as for a stay that began in the last 30 days and has not ended.
+func (m *match) existsByExtremeInBand() (integer.Int, bool) {
+	for i, test := range m.limits {
+		lower, upper := m.limits[(i+1)%3], m.limits[(i+2)%3]
+		if upper.lower {
+			lower, upper = upper, lower
+		}
+		if extreme, ok := m.extremeInBand(lower, upper, test.likeliest(), test.key); ok {
+			return integer.FromBit(m.isWithin(test, extreme)), true
+		}
+	}
+	return integer.Int{}, false
 }
 
 // isWithin is whether a key is within a limit, and not NULL.

@@ -23,6 +23,7 @@ type compiler struct {
 	mostVectors int
 	relations   map[*cohort.Node]relation
 	ascents     []ascent
+	runs        []runs
 	err         error
 }
 
@@ -94,7 +95,7 @@ func (c *compiler) relation(n *cohort.Node) relation {
 		inputs[0].columns = c.values(n.Values, inputs[0].columns)
 		return inputs[0]
 	case cohort.Union:
-		return c.union(inputs...)
+		return c.unionOfRuns(inputs)
 	case cohort.Semi:
 		m := c.match(n, inputs[0], inputs[1])
 		return c.where(m.left, m.exists())

@@ -9,6 +9,7 @@ import (
 )
 
 func (c *compiler) group(n *cohort.Node, in relation) relation {
+	in = c.mergedFor(n.Values, in)
 	keys := c.values(n.Values, in.columns)
 	arguments := each(n.Aggregates, func(a cohort.Aggregate) integer.Int { return c.value(a.Value, in.columns) })
 	switch {
@@ -39,6 +40,9 @@ func (c *compiler) group(n *cohort.Node, in relation) relation {
 			f, x = cohort.Count, c.OnlyIf(c.representatives(in, append(slices.Clip(keys), x)), x)
 		}
 		out.columns = append(slices.Clip(out.columns), moved(s.aggregate(f, moved(x, d.in)), d.out))
+	}
+	if day := c.ascentOf(keys[0]); len(keys) == 1 && day != nil && day.values > 0 {
+		out.most = min(out.most, day.values)
 	}
 	return out.bounded(keys, 1)
 }

@@ -3,6 +3,7 @@ package lanes
 import (
 	"slices"
 
+	"ration/internal/cohort"
 	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/integer"
 )
@@ -138,6 +139,9 @@ func (m *match) joinInPlace(right circuit.Value, outer bool) relation {
 func (m *match) joinToOneSlot(outer bool) relation {
 	out := m.right
 	out.columns = slices.Concat(m.left.columns, m.right.columns)
+	equalities := cohort.Split(m.test, len(m.left.columns), func(...*cohort.Expr) bool { return true }).Equalities
+	equalities = slices.DeleteFunc(equalities, func(e cohort.Comparison) bool { return e.Key.Kind != cohort.Field })
+	out.most = m.right.alike(each(equalities, func(e cohort.Comparison) integer.Int { return m.right.columns[e.Key.Value] })...)
 	if out = m.where(out, m.Test(m.test, out.columns)); outer {
 		matched := m.b.And(m.b.Any(out.mask), out.whole)
 		first := m.b.Stack(matched.Not(), circuit.No.Broadcast(out.height()-1))

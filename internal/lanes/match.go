@@ -47,6 +47,12 @@ func (c *compiler) match(n *cohort.Node, left, right relation) *match {
 		m.separable = false
 		return m
 	}
+	if !c.shareAnAscent(m.left, m.right) {
+		m.left, m.right = c.closedUp(m.left), c.closedUp(m.right)
+	}
+	if n.Where != nil {
+		m.left, m.right = c.merged(m.left), c.merged(m.right)
+	}
 	d := c.conditions[n]
 	if d == nil {
 		d = cohort.Split(n.Where, len(left.columns), func(list ...*cohort.Expr) bool {
@@ -82,7 +88,7 @@ func (m *match) add(test cohort.Comparison) {
 	case at < 0:
 		m.limits = append(m.limits, l)
 	default:
-		m.limits[at].value = m.tighter(l.lower, m.limits[at].value, l.value)
+		m.limits[at].value = m.tighter(l, m.limits[at].value)
 	}
 }
 
@@ -98,18 +104,24 @@ func (r relation) boundsWithout(null integer.Int) []bound {
 	})
 }
 
-// tighter returns the greater of two lower limits, or the lesser of two upper ones.
-func (m *match) tighter(lower bool, x, y integer.Int) integer.Int {
-	switch same := sameWires(x, y); {
-	case same && (x.Least > y.Least) == lower:
+// tighter returns the greater of two lower limits on a key, or the lesser of two upper ones. It ascends if both do.
+func (m *match) tighter(l comparison, other integer.Int) integer.Int {
+	x, kind := l.value, cohort.Least
+	switch same := sameWires(x, other); {
+	case same && (x.Least > other.Least) == l.lower:
 		return x
 	case same:
-		return y
-	case lower:
-		return m.Apply(cohort.Greatest, x, y)
-	default:
-		return m.Apply(cohort.Least, x, y)
+		return other
+	case l.lower:
+		kind = cohort.Greatest
 	}
+	// Values beyond the keys all compare alike, and each bit that they would take is dear in a network.
+	key := m.inEverySlot(l.key)
+	both := m.Clamp(m.Apply(kind, m.inEverySlot(x), m.inEverySlot(other)), key.Least-1, key.Most+1)
+	if m.ascentOf(x) != nil && m.ascentOf(other) != nil {
+		m.ascents = append(m.ascents, ascent{bits: both.Bits, span: both.Most - both.Least})
+	}
+	return both
 }
 
 // width returns how many keys lie between two limits, if that is the same for every left row.

@@ -15,6 +15,8 @@ type ascent struct {
 	span int64 // no slot's bits pass it
 	// ties bounds the stored rows of a lane that share a value, or is 0 if that is not known. Empty slots come before them.
 	ties int
+	// values bounds the different values among a lane's rows, or is 0 if that is not known.
+	values int
 }
 
 // ascentOf returns nil unless a number is known to ascend. One that has a single slot stands for any
@@ -25,6 +27,19 @@ func (c *compiler) ascentOf(x integer.Int) *ascent {
 		return nil
 	}
 	return &c.ascents[at]
+}
+
+// noteAscent records that a number's bits never fall, though in masked slots they may pass its range.
+func (c *compiler) noteAscent(x integer.Int) {
+	c.ascents = append(c.ascents, ascent{bits: x.Bits, span: 1<<x.Bits.Width() - 1})
+}
+
+// inEverySlot widens the range of an ascent to hold its masked slots too, so that what is computed from it ascends in those as well.
+func (c *compiler) inEverySlot(x integer.Int) integer.Int {
+	if a := c.ascentOf(x); a != nil {
+		x.Most = x.Least + a.span
+	}
+	return x
 }
 
 // A key is one part of an order.

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math/bits"
 	"slices"
 
 	"ration/internal/lanes/circuit"
@@ -21,30 +22,43 @@ type probe struct {
 	key integer.Int
 }
 
-// A route is a way to make a probe. The cheapest comes first.
-type route uint8
-
-const (
-	// inPlace is for two sides in the same slots, and a limit that is the left row's own day, or excludes just that day.
-	inPlace route = iota
-	byMerge
-	bySort
-	noRoute // every pair costs less
-)
-
-// route takes nil for no limit.
-func (m *match) route(limit *comparison) route {
-	parts := m.partsOf(limit)
-	if l := parts[0]; len(parts) == 1 && m.ascentOf(l.key) != nil && m.ascentOf(l.value) != nil {
-		if gap := l.key.Least - l.value.Least; limit != nil && !m.needsOwnPlaces && sameWires(l.key, l.value) && (gap == 0 || gap == 1 && !l.lower || gap == -1 && l.lower) {
-			return inPlace
-		}
-		return byMerge
+// isInPlace reports whether both sides are in the same slots, with a limit that is the left row's own day, or excludes just that day.
+func (m *match) isInPlace(limit *comparison) bool {
+	if limit == nil || len(m.equalities) > 0 || m.needsOwnPlaces || m.ascentOf(limit.key) == nil || !sameWires(limit.key, limit.value) {
+		return false
 	}
-	if m.methods == cheapestMethods && m.left.height()*m.right.height() <= exchanges(m.left.height()+m.right.height()) {
-		return noRoute
+	gap := limit.key.Least - limit.value.Least
+	return gap == 0 || gap == 1 && !limit.lower || gap == -1 && limit.lower
+}
+
+// areInOrder reports whether the left slots, and the right ones, already lie as a probe wants them. It takes nil for no limit.
+func (m *match) areInOrder(limit *comparison) (left, right bool) {
+	left, right = true, true
+	for _, part := range m.partsOf(limit) {
+		left, right = left && m.ascentOf(part.value) != nil, right && m.ascentOf(part.key) != nil
 	}
-	return bySort
+	return left, right
+}
+
+// sorting estimates the exchanges that put both sides in order before a probe merges them.
+func (m *match) sorting(limit *comparison) (count int) {
+	left, right := m.areInOrder(limit)
+	if !left {
+		count += exchanges(m.left.height())
+	}
+	if !right {
+		count += exchanges(m.right.height())
+	}
+	return count
+}
+
+// exchangesOf estimates the size of a probe's networks.
+func (m *match) exchangesOf(limit *comparison) int {
+	if m.isInPlace(limit) {
+		return 0
+	}
+	lefts, rights := m.left.height(), m.right.height()
+	return m.sorting(limit) + (lefts+rights)*bits.Len(uint(min(lefts, rights)))/2
 }
 
 // partsOf lists what a probe sorts by, the least significant first.
@@ -58,59 +72,61 @@ func (m *match) partsOf(limit *comparison) []comparison {
 // probe reports false if every pair costs less, or if the program is refused.
 func (m *match) probe(limit *comparison) (probe, bool) {
 	var p probe
-	route, lower := m.route(limit), limit != nil && limit.lower
-	switch {
-	case route == inPlace:
+	lefts, rights, lower := m.left.height(), m.right.height(), limit != nil && limit.lower
+	switch size := m.exchangesOf(limit); {
+	case m.isInPlace(limit):
 		return m.probeInPlace(*limit), true
-	case route == noRoute || route == bySort && !m.fits(exchanges(m.left.height()+m.right.height())):
+	case m.sorting(limit) > 0 && (m.methods == cheapestMethods && lefts*rights <= size || !m.fits(size)):
 		return p, false
 	}
-	lefts, rights := m.left.height(), m.right.height()
-	stack := func(left, right circuit.Value) circuit.Value {
-		return m.b.Stack(left.Broadcast(lefts), right.Broadcast(rights))
-	}
-	// The lowest bit puts a left row after the right rows that tie with it, in the direction of the sweep.
-	bits := []circuit.Value{stack(circuit.Yes, circuit.No)}
-	if lower {
-		bits[0] = bits[0].Not()
-	}
+	var values, keys circuit.Value
 	for i, part := range m.partsOf(limit) {
 		value, key := m.aligned(part)
-		if both := stack(value.Bits, key.Bits); part.key.Nullable() || part.value.Nullable() {
-			null := stack(value.Null, key.Null)
-			bits = append(bits, circuit.Join(m.b.Mask(null.Not(), both), null))
-		} else {
-			bits = append(bits, both)
-		}
 		if i == 0 && limit != nil {
 			p.key = key
 		}
+		if part.key.Nullable() || part.value.Nullable() {
+			value.Bits, key.Bits = circuit.Join(m.b.Mask(value.Null.Not(), value.Bits), value.Null), circuit.Join(m.b.Mask(key.Null.Not(), key.Bits), key.Null)
+		}
+		if i > 0 {
+			value.Bits, key.Bits = circuit.Join(values, value.Bits), circuit.Join(keys, key.Bits)
+		}
+		values, keys = value.Bits, key.Bits
 	}
-	var order circuit.Order
-	if route == byMerge {
-		order = m.b.Merge(circuit.Join(bits...), lefts)
-	} else {
-		order = m.b.Sort(circuit.Join(bits...))
+	leftInOrder, rightInOrder := m.areInOrder(limit)
+	left, right := m.sortedUnless(leftInOrder, values.Broadcast(lefts)), m.sortedUnless(rightInOrder, keys.Broadcast(rights))
+	stack := func(ofLeft, ofRight circuit.Value) circuit.Value {
+		return m.b.Stack(left.in(ofLeft).Broadcast(lefts), right.in(ofRight).Broadcast(rights))
 	}
+	// The lowest bit puts a left row after the right rows that tie with it, in the direction of the sweep.
+	side := stack(circuit.Yes, circuit.No)
+	if lower {
+		side = side.Not()
+	}
+	order := m.b.Merge(circuit.Join(side, stack(values, keys)), lefts)
 	a := arrangement{b: m.b, order: &order, reversed: lower}
-	sorted, limitEnd := a.in(circuit.Join(bits...)), 1+p.key.Bits.Width()
+	sorted, limitEnd := a.in(circuit.Join(side, stack(values, keys))), 1+p.key.Bits.Width()
 	p.key.Bits, p.restart = sorted.Bits(1, limitEnd), circuit.No
 	if len(m.equalities) > 0 {
 		p.restart = m.edges(sorted.Bits(limitEnd, sorted.Width()))
 	}
 	p.lift = func(v circuit.Value) circuit.Value { return a.in(stack(circuit.Zero, v)) }
 	p.liftLeft = func(v circuit.Value) circuit.Value { return a.in(stack(v, circuit.Zero)) }
-	p.back = func(v circuit.Value) circuit.Value { return a.out(v.Broadcast(lefts+rights)).Slice(0, lefts) }
+	p.back = func(v circuit.Value) circuit.Value { return left.out(a.out(v.Broadcast(lefts+rights)).Slice(0, lefts)) }
 	return p, true
+}
+
+func (c *compiler) sortedUnless(isInOrder bool, key circuit.Value) arrangement {
+	if isInOrder {
+		return arrangement{b: c.b}
+	}
+	order := c.b.Sort(key)
+	return arrangement{b: c.b, order: &order}
 }
 
 // aligned gives both sides of a comparison one range. A side that ascends still does, in its masked slots too.
 func (m *match) aligned(l comparison) (value, key integer.Int) {
-	for _, side := range []*integer.Int{&l.value, &l.key} {
-		if a := m.ascentOf(*side); a != nil {
-			side.Most = side.Least + a.span
-		}
-	}
+	l.value, l.key = m.inEverySlot(l.value), m.inEverySlot(l.key)
 	least, most := integer.Hull(l.value, l.key)
 	return m.Fit(l.value, least, most), m.Fit(l.key, least, most)
 }

@@ -102,3 +102,7 @@ func TestCriteriaAndCountsOfPatientsAgreeWithTheNaiveTwin(t *testing.T) {
 func TestProgramsOnDaysAgreeWithTheNaiveTwin(t *testing.T) {
 	agreeWithTheTwin(t, (*cohorttest.Maker).ProgramOnDays)
 }
+
+func TestStudiesAgreeWithTheNaiveTwin(t *testing.T) {
+	agreeWithTheTwin(t, (*cohorttest.Maker).Study)
+}

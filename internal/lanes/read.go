@@ -18,14 +18,14 @@ func (c *compiler) read(n *cohort.Node) relation {
 	}
 	table, stored, height := c.tables[n.Table], c.layout.Tables[n.Table], c.heights[n.Table]
 	perDay := max(1, table.Unit.RowsPerDay, stored.Unit.RowsPerDay)
-	mostRows := func(days day.Range) int {
-		return min(height, max(1, table.MostDays(days), stored.MostDays(days))*perDay)
-	}
+	mostDays := func(days day.Range) int { return max(1, table.MostDays(days), stored.MostDays(days)) }
+	mostRows := func(days day.Range) int { return min(height, mostDays(days)*perDay) }
 	// A lane's newest rows come last, so the limits on a patient say which slots are too early to be read.
 	// All Reads of a table leave out the same ones, so that their rows can be compared in place.
-	early := 0
-	if first := c.firstDays[n.Table]; !table.IsUndated() && c.methods != generalMethods {
-		early = height - mostRows(day.Range{First: first, Last: max(first, c.layout.Days.Last)})
+	early, first := 0, c.firstDays[n.Table]
+	fromFirst := day.Range{First: first, Last: max(first, c.layout.Days.Last)}
+	if !table.IsUndated() && c.methods != generalMethods {
+		early = height - mostRows(fromFirst)
 	}
 	input := func(p slab.Place) circuit.Value { return c.b.Input(p.Position, height, p.Bits).Slice(early, height) }
 	r := relation{mask: input(c.layout.Real(n.Table)), whole: circuit.Yes, most: 1}
@@ -33,7 +33,7 @@ func (c *compiler) read(n *cohort.Node) relation {
 	if !table.IsUndated() {
 		days = integer.FromBits(input(c.layout.Day(n.Table)), int64(c.layout.Days.First), int64(max(c.layout.Days.First, c.layout.Days.Last)))
 		if c.ascentOf(days) == nil {
-			c.ascents = append(c.ascents, ascent{bits: days.Bits, span: days.Most - days.Least, ties: perDay})
+			c.ascents = append(c.ascents, ascent{bits: days.Bits, span: days.Most - days.Least, ties: perDay, values: mostDays(fromFirst)})
 		}
 		r.mask = c.b.And(r.mask, c.Within(days, int64(n.Days.First), int64(n.Days.Last)))
 		r.most = min(r.height(), mostRows(n.Days))

@@ -21,6 +21,7 @@ type window struct {
 }
 
 func (c *compiler) window(n *cohort.Node, in relation) relation {
+	in = c.mergedFor(slices.Concat(n.Values, each(n.Order, func(s cohort.Sort) *cohort.Expr { return s.Value })), in)
 	partition, order := c.values(n.Values, in.columns), c.keys(n.Order, in.columns)
 	var keys []key
 	if slices.ContainsFunc(n.Aggregates, seesTies) {
