@@ -40,7 +40,7 @@ func Compile(definition []byte, dataset *schema.Dataset) (*Cohort, error) {
 		text  *string
 		write func(*compiler, *object) string
 	}{{&cohort.SQL, (*compiler).cohort}, {&cohort.Attrition, (*compiler).attrition}} {
-		c := &compiler{dataset: dataset, keepsVisits: restrictsVisits(fields)}
+		c := &compiler{dataset: dataset, keepsVisits: isSet(fields, "RestrictVisit"), testsIndexEnds: isSet(fields, "UseIndexEnd") || isSet(fields, "OccurrenceEndDate")}
 		last := query.write(c, c.reader.open("", fields))
 		if query.text == &cohort.SQL { // which has read every field
 			c.reader.refuseUnread()
@@ -74,17 +74,18 @@ func decode(text []byte) (map[string]any, error) {
 	return nil, errors.New("the definition has no PrimaryCriteria: give the JSON from ATLAS's Export tab")
 }
 
-func restrictsVisits(value any) bool {
+// isSet reports whether any object within a value has a field of some name, and that is not false.
+func isSet(value any, wanted string) bool {
 	switch value := value.(type) {
 	case map[string]any:
 		for name, field := range value {
-			if name == "RestrictVisit" && field == true || restrictsVisits(field) {
+			if name == wanted && field != nil && field != false || isSet(field, wanted) {
 				return true
 			}
 		}
 	case []any:
 		for _, item := range value {
-			if restrictsVisits(item) {
+			if isSet(item, wanted) {
 				return true
 			}
 		}
@@ -99,8 +100,10 @@ type compiler struct {
 	steps   steps
 	// keepsVisits says that every relation of events has a visit_occurrence_id.
 	keepsVisits bool
-	conceptSets map[int64]conceptSet
-	rules       []string
+	// testsIndexEnds says that two events of one day may fare differently if they end on different days.
+	testsIndexEnds bool
+	conceptSets    map[int64]conceptSet
+	rules          []string
 }
 
 // has reports whether the dataset has a table with a column.

@@ -1,7 +1,6 @@
 package atlas
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,9 +20,7 @@ func (c *compiler) entries(definition *object) (e events, rules []string, limit 
 		primary.refuse("CriteriaList", "is empty, so nobody could enter the cohort")
 		return e, nil, all
 	}
-	sortsApart := primaryLimit != all && slices.ContainsFunc(criteria, hasUserDefinedPeriod)
-	e = c.anyOf(criteria, wish{sortDate: sortsApart}, "primary_events")
-
+	sortsApart := primaryLimit != all && isSet(primary.fields, "UserDefinedPeriod")
 	// A limit that no test precedes is applied first, so that only one event needs the dates of its period.
 	if primaryLimit == all && isEmpty(additional) {
 		primaryLimit = qualifiedLimit
@@ -31,20 +28,14 @@ func (c *compiler) entries(definition *object) (e events, rules []string, limit 
 			primaryLimit = limit
 		}
 	}
-	window := primary.object("ObservationWindow")
-	prior, post := window.integer("PriorDays", 0, mostDays), window.integer("PostDays", 0, mostDays)
-	from, to := plusDays("period_start", prior)+" <= start_date", plusDays("start_date", post)+" <= period_end"
-	if primaryLimit == all || e.isSingle || e.hasPeriod {
-		e = c.passing(c.withPeriod(e, primary), "entry_events", when(prior > 0, from), when(post > 0, to))
-	} else {
-		e = c.passing(e, "entry_events", fmt.Sprintf("EXISTS (SELECT 1 FROM %s p WHERE p.person_id = e.person_id AND %s AND %s)", c.periods(primary), from, to))
-	}
-	e = c.withPeriod(c.limited(e, primaryLimit, cmp.Or(when(sortsApart, "sort_date"), "start_date")), primary)
+	// An event whose DateOffset would end it before its start lasts until it is censored, which can be longer than a longer event.
+	longestLastsLongest := !definition.has("CensoringCriteria") || !isSet(definition.fields, "DateOffset")
+	e = c.primaryEvents(primary, c.criteria(criteria, wish{sortDate: sortsApart}), primaryLimit, longestLastsLongest)
 
 	if !isEmpty(additional) {
 		e = c.passing(e, "qualified_events", c.group(additional, e))
 	}
-	e = c.limited(e, qualifiedLimit, "start_date")
+	e = c.limited(e, qualifiedLimit)
 	for i, rule := range listed {
 		rule.skip("description")
 		c.rules = append(c.rules, strings.TrimSpace(fmt.Sprintf("%d. %s", i+1, oneLine(rule.text("name")))))
@@ -53,11 +44,30 @@ func (c *compiler) entries(definition *object) (e events, rules []string, limit 
 	return e, rules, limit
 }
 
-func hasUserDefinedPeriod(wrapper *object) bool {
-	return slices.ContainsFunc(wrapper.names(), func(name string) bool {
-		fields, _ := wrapper.fields[name].(map[string]any)
-		return fields["UserDefinedPeriod"] != nil
-	})
+// primaryEvents returns the events that have enough observed days on each side, with their periods and within a limit.
+func (c *compiler) primaryEvents(primary *object, criteria []criterion, limit string, longestLastsLongest bool) events {
+	window := primary.object("ObservationWindow")
+	prior, post := window.integer("PriorDays", 0, mostDays), window.integer("PostDays", 0, mostDays)
+	from, to := plusDays("period_start", prior)+" <= start_date", plusDays("start_date", post)+" <= period_end"
+	var arms []events
+	for _, k := range criteria {
+		e := c.eventsOf(k, longestLastsLongest && limit == all || k.day != "" || limit != all && k.correlated != nil)
+		switch {
+		case limit == all:
+		case e.hasPeriod || e.isSingle:
+			e = c.passing(c.withPeriod(e, primary), "entry_events", when(prior > 0, from), when(post > 0, to))
+		default:
+			e = c.passing(e, "entry_events", fmt.Sprintf("EXISTS (SELECT 1 FROM %s p WHERE p.person_id = e.person_id AND %s AND %s)", c.periods(primary), from, to))
+		}
+		arms = append(arms, c.limited(e, limit))
+	}
+	e := c.union(arms, "primary_events")
+	if limit == all {
+		return c.passing(c.withPeriod(e, primary), "entry_events", when(prior > 0, from), when(post > 0, to))
+	}
+	e = c.limited(e, limit)
+	e.more = slices.DeleteFunc(slices.Clone(e.more), func(column string) bool { return column == "sort_date" })
+	return c.withPeriod(e, primary)
 }
 
 func (c *compiler) attrition(definition *object) string {
@@ -79,11 +89,11 @@ func (c *compiler) attrition(definition *object) string {
 func (c *compiler) cohort(definition *object) string {
 	e, rules, limit := c.entries(definition)
 	for i, rule := range rules {
-		rules[i] = "\n" + remark(c.rules[i]) + rule
+		rules[i] = remark(c.rules[i]) + rule
 	}
-	e = c.limited(c.passing(e, "included_events", rules...), limit, "start_date")
+	e = c.limited(c.passing(e, "included_events", rules...), limit)
 
-	exits := c.steps.add("exits", "", selecting("person_id", "start_date", indented(c.exit(definition), 2)+" AS end_date"), "FROM "+e.name+" e")
+	exits := c.steps.add("exits", "", selecting("person_id", "start_date", indented(c.exit(definition, e), 2)+" AS end_date"), "FROM "+e.name+" e")
 	e = c.passing(events{name: exits, isSingle: e.isSingle}, "stays", "end_date IS NOT NULL")
 	collapse := definition.object("CollapseSettings")
 	collapse.choice("CollapseType", "ERA")
@@ -100,7 +110,7 @@ func (c *compiler) cohort(definition *object) string {
 }
 
 // exit returns the day on which the stay of an event ends. That is the earliest of several that are not before its start, or NULL.
-func (c *compiler) exit(definition *object) string {
+func (c *compiler) exit(definition *object, index events) string {
 	strategy, ends := definition.object("EndStrategy"), []string{"period_end"}
 	offset, era := strategy.object("DateOffset"), strategy.object("CustomEra")
 	switch {
@@ -113,14 +123,21 @@ func (c *compiler) exit(definition *object) string {
 		}
 	case era != nil:
 		// Eras do not overlap, so only the last that starts by a day can hold it.
-		ends = append(ends, fmt.Sprintf("\n(SELECT CASE WHEN MAX(a.end_date) >= e.start_date THEN MAX(a.end_date) END FROM %s a\n"+
+		ends = append(ends, fmt.Sprintf("(SELECT CASE WHEN MAX(a.end_date) >= e.start_date THEN MAX(a.end_date) END FROM %s a\n"+
 			"  WHERE a.person_id = e.person_id AND a.start_date <= e.start_date)", c.drugEras(era)))
 	}
 	if criteria := definition.list("CensoringCriteria"); criteria != nil {
-		ends = append(ends, fmt.Sprintf("\n(SELECT MIN(a.start_date) FROM %s a WHERE a.person_id = e.person_id AND a.start_date BETWEEN e.start_date AND e.period_end)",
-			c.anyOf(criteria, wish{}, "censoring_events").name))
+		var arms []events
+		for _, k := range c.criteria(criteria, wish{}) {
+			arms = append(arms, c.eventsOf(k, !index.isSingle))
+		}
+		ends = append(ends, fmt.Sprintf("(SELECT MIN(a.start_date) FROM %s a WHERE a.person_id = e.person_id AND a.start_date BETWEEN e.start_date AND e.period_end)",
+			c.union(arms, "censoring_events").name))
 	}
-	return function("LEAST", ends...)
+	if len(ends) == 1 {
+		return ends[0]
+	}
+	return "LEAST(" + strings.Join(ends, ",\n") + ")"
 }
 
 // drugEras returns the step of a CustomEra. Its offset lengthens each exposure before they are joined, and so bridges gaps too.

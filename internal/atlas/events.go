@@ -27,9 +27,13 @@ func (e events) columns() string {
 
 // A criterion is a SELECT of events that has no step yet.
 type criterion struct {
-	values []string // of the columns, after person_id
-	from   string
-	tests  []string
+	start, end string
+	more       []string // the further columns
+	// day is the column that both dates follow from, or "" if they need two.
+	day      string
+	isPeriod bool
+	from     string
+	tests    []string
 	// rest has what follows from the criterion for its events, and correlated is a group that they must pass, or nil.
 	rest       events
 	stem       string
@@ -53,7 +57,7 @@ func (c *compiler) criterion(wrapper *object, w wish) criterion {
 	}
 	d, o := domains[names[0]], wrapper.required(names[0])
 	c.column(o, "", d.table, "person_id")
-	k := criterion{from: d.table, stem: d.table + "_events"}
+	k := criterion{from: d.table, stem: d.table + "_events", isPeriod: d.isPeriod}
 	if !d.isPeriod && o.has("CodesetId") {
 		k.tests = []string{c.inConceptSet(c.column(o, "CodesetId", d.table, d.concept), o, "CodesetId")}
 	}
@@ -74,9 +78,9 @@ func (c *compiler) criterion(wrapper *object, w wish) criterion {
 		}
 		shown.start, shown.end = cmp.Or(from, s.start), cmp.Or(to, s.end)
 	}
-	k.values = []string{shown.start + " AS start_date", shown.end + " AS end_date"}
+	k.start, k.end, k.day = shown.start, shown.end, when(d.ends[0] == nextDay, d.start)
 	add := func(value, name string) {
-		k.values, k.rest.more = append(k.values, value+when(value != name, " AS "+name)), append(k.rest.more, name)
+		k.more, k.rest.more = append(k.more, value+when(value != name, " AS "+name)), append(k.rest.more, name)
 	}
 	if c.keepsVisits {
 		add(cmp.Or(when(c.has(d.table, "visit_occurrence_id"), "visit_occurrence_id"), "NULL"), "visit_occurrence_id")
@@ -148,10 +152,18 @@ func (c *compiler) countedValue(o *object, d *domain, s subject) string {
 	}
 }
 
-// eventsOf writes the steps of a criterion.
-func (c *compiler) eventsOf(k criterion) events {
-	e := k.rest
-	e.name = c.steps.add(k.stem, "", selecting(append([]string{"person_id"}, k.values...)...), "FROM "+k.from+" e", where(k.tests...))
+// eventsOf writes the steps of a criterion. daily says that of the events that start on one day, only the longest matters to whatever
+// reads them. The others are then dropped first, since a table can have dozens of rows for each day.
+func (c *compiler) eventsOf(k criterion, daily bool) events {
+	e, end, grouping := k.rest, k.end, ""
+	if daily && !e.isSingle && !k.isPeriod && k.more == nil && (k.day != "" || !c.testsIndexEnds) {
+		end, grouping = "MAX("+end+")", "GROUP BY person_id, "+k.start
+		if k.day != "" {
+			end, grouping = k.end, "GROUP BY person_id, "+k.day
+		}
+	}
+	columns := slices.Concat([]string{"person_id", k.start + " AS start_date", end + " AS end_date"}, k.more)
+	e.name = c.steps.add(k.stem, "", selecting(columns...), "FROM "+k.from+" e", where(k.tests...), grouping)
 	if k.correlated == nil {
 		return e
 	}
@@ -159,29 +171,33 @@ func (c *compiler) eventsOf(k criterion) events {
 	return c.passing(e, "supported_events", c.group(k.correlated, e))
 }
 
-// anyOf returns the events of a list of criteria. An event may be there once where two criteria have it.
-func (c *compiler) anyOf(list []*object, w wish, stem string) events {
-	var criteria []criterion
+// criteria reads a list of criteria, of which an event must meet any. It joins those that one pass over a table can find,
+// so an event may be there once where two criteria have it.
+func (c *compiler) criteria(list []*object, w wish) (criteria []criterion) {
 	for _, wrapper := range list {
 		k := c.criterion(wrapper, w)
 		at := slices.IndexFunc(criteria, func(other criterion) bool {
-			return other.from == k.from && slices.Equal(other.values, k.values) && other.correlated == nil && other.tests != nil
+			return other.from == k.from && other.start == k.start && other.end == k.end && other.correlated == nil && other.tests != nil
 		})
 		if at < 0 || k.correlated != nil || k.tests == nil {
 			criteria = append(criteria, k)
-		} else { // one pass over the table then finds both
+		} else {
 			criteria[at].tests = []string{joined("OR", joined("AND", criteria[at].tests...), joined("AND", k.tests...))}
 		}
 	}
-	if len(criteria) == 1 {
-		return c.eventsOf(criteria[0])
+	return criteria
+}
+
+// union has the events of several steps with the same columns.
+func (c *compiler) union(arms []events, stem string) events {
+	if len(arms) == 1 {
+		return arms[0]
 	}
-	var arms []string
-	for _, k := range criteria {
-		e := c.eventsOf(k)
-		arms = append(arms, selecting(e.columns())+" FROM "+e.name)
+	var selects []string
+	for _, e := range arms {
+		selects = append(selects, selecting(e.columns())+" FROM "+e.name)
 	}
-	return events{name: c.steps.add(stem, "", strings.Join(arms, "\nUNION ALL ")), more: criteria[0].rest.more}
+	return events{name: c.steps.add(stem, "", strings.Join(selects, "\nUNION ALL ")), more: arms[0].more}
 }
 
 // periods returns the step that has the observation periods, for the sake of an object.
@@ -223,11 +239,12 @@ const all, first, last = "All", "First", "Last"
 func limitOf(o *object, field string) string { return o.object(field).choice("Type", first, last, all) }
 
 // limited keeps each person's first or last event. Of those that start on one day it keeps the longest, where ATLAS may keep any.
-func (c *compiler) limited(e events, limit, date string) events {
+func (c *compiler) limited(e events, limit string) events {
 	if limit == all || e.isSingle {
 		return e
 	}
-	order := date + when(limit == last, " DESC") + when(date != "start_date", ", start_date") + ", end_date DESC NULLS LAST"
+	direction := when(limit == last, " DESC")
+	order := when(slices.Contains(e.more, "sort_date"), "sort_date"+direction+", ") + "start_date" + direction + ", end_date DESC NULLS LAST"
 	e.isSingle, e.name = true, c.steps.add(strings.ToLower(limit)+"_event", "", "SELECT DISTINCT ON (person_id) * FROM "+e.name, "ORDER BY person_id, "+order)
 	return e
 }

@@ -58,11 +58,18 @@ func (c *compiler) correlated(o *object, index events) string {
 	if occurrence.skip("CountColumn"); occurrence.flag("IsDistinct") {
 		w.counted = occurrence
 	}
-	found := c.eventsOf(c.criterion(o.required("Criteria"), w))
+	k := c.criterion(o.required("Criteria"), w)
 	limits := slices.Concat(limitsOf(o.required("StartWindow"), false), limitsOf(o.object("EndWindow"), true))
+	testsEnds := slices.ContainsFunc(limits, func(l limit) bool { return l.date == "end_date" })
+	asksForAny := count == 0 || kind == atLeast && count == 1
+	found := c.eventsOf(k, asksForAny && (!testsEnds || k.day != "") && (k.correlated != nil || !index.isSingle))
 	var tests []string
-	if !o.flag("IgnoreObservationPeriod") {
-		found, tests = c.withinPeriod(o, index, found, limits)
+	switch {
+	case o.flag("IgnoreObservationPeriod"):
+	case (testsEnds || w.counted != nil && !asksForAny) && !index.isSingle && !found.isSingle:
+		found, tests = c.withPeriod(found, o), inSamePeriod(limits)
+	default:
+		tests = inIndexPeriod(limits)
 	}
 	for _, l := range limits {
 		if l.isFinite {
@@ -78,10 +85,8 @@ func (c *compiler) correlated(o *object, index events) string {
 	switch exists := "EXISTS (SELECT 1 " + strings.TrimSpace(rows(when(w.counted != nil, "a.counted IS NOT NULL"))) + ")"; {
 	case kind == atLeast && count == 0:
 		return "TRUE"
-	case kind == atLeast && count == 1:
-		return exists
-	case count == 0:
-		return "NOT " + exists
+	case asksForAny:
+		return when(count == 0, "NOT ") + exists
 	}
 	return fmt.Sprintf("(SELECT COUNT(%s) %s) %s %d", cmp.Or(when(w.counted != nil, "DISTINCT a.counted"), "*"), strings.TrimSpace(rows()), []string{"=", "<=", ">="}[kind], count)
 }
@@ -116,40 +121,46 @@ func limitsOf(window *object, isOfEnds bool) (limits []limit) {
 	return limits
 }
 
-// withinPeriod returns the tests that keep found events in the index event's observation period, and the step to find them in.
-// It leaves out each test that follows from a finite limit, since every further limit can cost a pass.
-func (c *compiler) withinPeriod(o *object, index, found events, limits []limit) (events, []string) {
-	// reaches reports whether a limit keeps a date from passing the index event's start, which is within the period.
-	reaches := func(date string, isLower bool) bool {
-		return slices.ContainsFunc(limits, func(l limit) bool {
-			return l.isFinite && l.date == date && l.isLower == isLower && l.indexDate == "start_date" && (l.days == 0 || l.days > 0 == isLower)
-		})
-	}
+// periodLimits lists the limits that the index event's observation period sets. The first two hold every start within it.
+func periodLimits(limits []limit) []limit {
 	open := []limit{{date: "start_date", isLower: true, days: -1}, {date: "start_date", days: 1}}
 	for _, l := range limits {
 		if l.indexDate = ""; !l.isFinite && !slices.Contains(open, l) {
 			open = append(open, l)
 		}
 	}
-	edge := func(l limit) string { return cmp.Or(when(l.days == -1, "period_start"), "period_end") }
-	var tests []string
-	if index.isSingle || found.isSingle || !slices.ContainsFunc(limits, func(l limit) bool { return l.date == "end_date" }) {
-		for _, l := range open {
-			if l.isLower != (l.days == -1) || !reaches(l.date, l.isLower) {
-				tests = append(tests, l.against("e."+edge(l)))
-			}
+	return open
+}
+
+func (l limit) edge() string { return cmp.Or(when(l.days == -1, "period_start"), "period_end") }
+
+// stopsAtIndex reports whether a finite limit keeps a date from passing the index event's start, from above if it is a lower one.
+func stopsAtIndex(limits []limit, date string, isLower bool) bool {
+	return slices.ContainsFunc(limits, func(l limit) bool {
+		return l.isFinite && l.date == date && l.isLower == isLower && l.indexDate == "start_date" && (l.days == 0 || l.days > 0 == isLower)
+	})
+}
+
+// inIndexPeriod leaves out each test that follows from the index event's being in its period, since a further limit can cost a pass.
+func inIndexPeriod(limits []limit) (tests []string) {
+	for _, l := range periodLimits(limits) {
+		if l.isLower != (l.days == -1) || !stopsAtIndex(limits, l.date, l.isLower) {
+			tests = append(tests, l.against("e."+l.edge()))
 		}
-		return found, tests
 	}
-	// Limits on both dates and on both sides would need every pair of events. So each found event is tested against its own
-	// period, which must then be the index event's. It is if the event also covers the index event's start.
-	found = c.withPeriod(found, o)
+	return tests
+}
+
+// inSamePeriod is inIndexPeriod for found events that have periods too. Limits on both of their dates, and on both sides, would need
+// every pair of events, and so would a distinct count in a window of no fixed length. So each is tested against its own period,
+// which must be the index event's. It is if the event covers the index's start.
+func inSamePeriod(limits []limit) (tests []string) {
+	open := periodLimits(limits)
 	for _, l := range open[2:] {
-		tests = append(tests, l.against("a."+edge(l)))
+		tests = append(tests, l.against("a."+l.edge()))
 	}
-	endsWithin := slices.Contains(open, limit{date: "end_date", days: 1})
-	if !endsWithin || !reaches("start_date", false) || !reaches("end_date", true) {
+	if !slices.Contains(open, limit{date: "end_date", days: 1}) || !stopsAtIndex(limits, "start_date", false) || !stopsAtIndex(limits, "end_date", true) {
 		tests = append(tests, "a.period_end = e.period_end")
 	}
-	return found, tests
+	return tests
 }
