@@ -122,7 +122,11 @@ func (s *survey) settingsText(dateFormat string) string {
 		lines = append(lines, fmt.Sprintf("day: {column: %s%s%s}", s.Day, source(s.Day, s.dayHeading), (&draft{dateFormat: dateFormat}).format()),
 			fmt.Sprint("rows_per_day: ", s.rowsPerDay))
 	case s.Start != "":
-		lines = append(lines, fmt.Sprintf("span: {start: %s, end: %s}", s.Start, s.End))
+		overlap := ""
+		if s.Name == "observation_period" { // as the CDM demands
+			overlap = ", overlap: false"
+		}
+		lines = append(lines, fmt.Sprintf("span: {start: %s, end: %s%s}", s.Start, s.End, overlap))
 	default:
 		lines = append(lines, "one_row_per: patient")
 	}

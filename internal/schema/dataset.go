@@ -202,6 +202,6 @@ func (d *Dataset) NeedsRelease060() bool {
 		return true
 	}
 	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {
-		return table.RowLimits != RowLimits{} || len(table.KeyColumns) > 0 || table.Moves != Unasked || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare || c.Literal })
+		return table.Day.Span.Disjoint || table.RowLimits != RowLimits{} || len(table.KeyColumns) > 0 || table.Moves != Unasked || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare || c.Literal })
 	})
 }

@@ -15,6 +15,8 @@ import (
 type Span struct {
 	Start string `json:"start"`
 	End   string `json:"end"` // which is NULL while a span is open
+	// Disjoint says that no two of a patient's spans have a day in common. No load enforces it, so no price may rest on it.
+	Disjoint bool `json:"disjoint,omitempty"`
 }
 
 // HasEvents reports whether the table has a column for the day.

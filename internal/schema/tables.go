@@ -58,9 +58,10 @@ func (p *parser) tableOfAnyKind(node *yaml.Node, what string) (table PackedTable
 		table.RowsPerDay = 1
 	case fields["span"] != nil:
 		p.fields(node, what+", which has spans,", "span rows_per_year columns", "unit patients key")
-		ends := p.fields(fields["span"], "span", "start end", "")
+		ends := p.fields(fields["span"], "span", "start end", "overlap")
 		table = p.table(fields)
-		table.RowsPerDay, table.Day.Span = p.integer(fields["rows_per_year"]), Span{p.name(ends["start"]), p.name(ends["end"])}
+		table.RowsPerDay, table.Day.Span = p.integer(fields["rows_per_year"]), Span{Start: p.name(ends["start"]), End: p.name(ends["end"])}
+		table.Day.Span.Disjoint = ends["overlap"] != nil && !p.boolean(ends["overlap"], "overlap")
 	default:
 		p.fields(node, what, "day rows_per_day", "columns unit patients key "+rowLimitSettings)
 		table = p.table(fields)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 )
@@ -14,6 +15,11 @@ func isOperator(e *tree.Expr, name string) bool { return e.Kind == syntax.Operat
 // join picks the cheapest operator that gives the same result. Pairs of rows cost time, memory and budget, so it makes them only where they are needed.
 func (l *lowering) join(relation *tree.Relation, above need) rows {
 	kind, left, right := relation.Kind, relation.Inputs[0], relation.Inputs[1]
+	if oneRow, tests := withoutFilter(right); isOneRow(oneRow) && (kind == tree.Inner || kind == tree.Semi) && len(tests)+len(relation.Conditions) > 0 && l.rules.Has(expr.Sampler060) {
+		// A test of a subquery's aggregates, as in WHERE (SELECT COUNT(*) ...) >= 2, comes after they are attached.
+		attached := &tree.Relation{Op: tree.Join, Kind: tree.Left, Lateral: relation.Lateral, Offset: relation.Offset, Inputs: []*tree.Relation{left, oneRow}}
+		return l.filter(attached, slices.Concat(tests, relation.Conditions), above)
+	}
 	// A side is only tested if its rows may be repeated at will, and all that is read of them is that they are there.
 	isOnlyTested := func(side *tree.Relation) bool {
 		return above.distinct && side.Op != tree.Public && !slices.ContainsFunc(above.among(side.Visible()), func(column *tree.Column) bool {
@@ -21,6 +27,9 @@ func (l *lowering) join(relation *tree.Relation, above need) rows {
 		})
 	}
 	if kind == tree.Inner && !relation.Lateral && right.Op != tree.Public && isOnlyTested(left) {
+		left, right = right, left
+	}
+	if kind == tree.Inner && !relation.Lateral && right.Op != tree.Public && left.DisjointSpans() != nil && right.DisjointSpans() == nil && !isOnlyTested(right) {
 		left, right = right, left
 	}
 	conditions := relation.Conditions
@@ -60,6 +69,13 @@ func (l *lowering) join(relation *tree.Relation, above need) rows {
 	return l.pairs(kind, r, left, right, conditions, above)
 }
 
+func withoutFilter(relation *tree.Relation) (*tree.Relation, []*tree.Expr) {
+	if relation.Op == tree.Filter {
+		return relation.Inputs[0], relation.Conditions
+	}
+	return relation, nil
+}
+
 // isValueRead reports whether anything outside a join does more with a column than test it for NULL.
 func (l *lowering) isValueRead(column *tree.Column, join *tree.Relation) (isRead bool) {
 	outside := &tree.Expr{Args: append(exprsOf(l.aggregate.Input, join), l.aggregate.Expressions()...)}
@@ -89,6 +105,9 @@ func (l *lowering) pairs(kind tree.JoinKind, r rows, left, right *tree.Relation,
 		}
 		return l.reshaped(cohort.Project, matches, columns, above.among(right.Visible()))
 	})
+	if kind != tree.Full {
+		r, m = l.withOneSpan(r, m, right.DisjointSpans())
+	}
 	joined := r.under(m.node(joinOperators[kind]))
 	joined.values = l.beside(r, m.right)
 	return joined

@@ -49,6 +49,9 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	}
 	result.vanished.isOnlyRound = result.vanished.exists() && result.round == onlyZero && forNull.IsNull()
 	result.number = mapped(variable.number, t.steps)
+	if days, moves := shiftOf(t.steps); moves && n.Type == expr.Date && variable.texts == nil && c.rules.Has(expr.Sampler060) {
+		result.number = plus(variable.number, cohort.Number(days)) // as for date + INTERVAL '30 days', which then bounds a join as date + 30 does
+	}
 	if n.Type == expr.Boolean && !slices.Contains(t.results, expr.Null) {
 		result.number = among(variable.number, slices.DeleteFunc(t.steps, func(step cohort.Span) bool { return step.Value == 0 }))
 	}
@@ -64,6 +67,15 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	return refiner{c}.keep(result, func() *precise {
 		return refiner{c}.ofResults(&results{variable.number, t.steps, append(t.results, forNull)})
 	}), true
+}
+
+// shiftOf reports whether some steps only add a constant, and returns that.
+func shiftOf(steps []cohort.Span) (added int64, only bool) {
+	if len(steps) < 2 || steps[0].Value == cohort.Null {
+		return 0, false
+	}
+	added = steps[0].Value - steps[0].First
+	return added, !slices.ContainsFunc(steps, func(step cohort.Span) bool { return step.First != step.Last || step.Value != step.First+added })
 }
 
 // listed returns the texts that pass a list or a prefix, or its negation. That is far quicker than evaluating each text.

@@ -105,6 +105,8 @@ func (p *pruner) simplerJoin(join *Relation, asSet bool) *Relation {
 		return left
 	case join.Kind > Left:
 		return nil
+	case join.Kind == Inner && !asSet && (left.DisjointSpans() != nil && !right.isOfPatients() || right.DisjointSpans() != nil && !left.isOfPatients()):
+		return nil // as a Semi it would count the spans, and only as a join can it be made to pick one
 	case !p.isRead(ofRight) && (asSet || p.matchesOnce(right, join.Conditions)):
 		if join.Kind == Left {
 			return left

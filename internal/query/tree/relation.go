@@ -88,6 +88,24 @@ func (r *Relation) isOneRow() bool {
 	return (r.Op == Group || r.Op == Noisy) && r.Keys == 0 || r.Op == Public && len(r.Rows) == 1
 }
 
+func (r *Relation) isOfPatients() bool {
+	r, _ = unfiltered(r)
+	return r.Op == Table && r.Table.IsUndated()
+}
+
+// DisjointSpans returns a table whose spans are declared not to overlap, if r has each of them at most once and no other rows. Otherwise it returns nil.
+func (r *Relation) DisjointSpans() *Relation {
+	switch {
+	case r.Op == Table && r.Table.Day.Span.Disjoint:
+		return r
+	case r.Op == Filter || r.Op == Compute || r.Op == Join && (r.Kind >= Semi || r.Kind != Full && r.Inputs[1].isOfPatients()):
+		return r.Inputs[0].DisjointSpans()
+	case r.Op == Join && r.Kind == Inner && r.Inputs[0].isOfPatients():
+		return r.Inputs[1].DisjointSpans()
+	}
+	return nil
+}
+
 // expressionFields yields where each expression of r and the relations under it is kept.
 func (r *Relation) expressionFields() iter.Seq[**Expr] {
 	var places []**Expr

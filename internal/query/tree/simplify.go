@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
 
@@ -71,6 +72,9 @@ func (r *Relation) definitions() (values []*Expr) {
 // padded says that an outer join above r can put NULLs in place of its rows.
 func (sim *simplifier) push(r *Relation, conditions []*Expr, padded bool) *Relation {
 	conditions = sim.currentConditions(conditions)
+	if correlated, own := sim.heldAbove(r, conditions, padded); correlated != nil {
+		return sim.filter(sim.push(r, own, padded), sim.currentConditions(correlated)...)
+	}
 	switch r.Op {
 	case Table:
 		conditions = slices.DeleteFunc(conditions, func(e *Expr) bool {
@@ -109,6 +113,29 @@ func (sim *simplifier) push(r *Relation, conditions []*Expr, padded bool) *Relat
 	}
 	r.rewriteOwn(sim.current)
 	return sim.computed(sim.filter(sim.computed(r), sim.currentConditions(conditions)...))
+}
+
+// heldAbove picks the conditions that compare r's rows with a row of an outer query, if they should go no lower. Under r they would make
+// it run once for each outer row, and above it they are those of one match. They do go under a join that pairs rows, which they narrow.
+func (sim *simplifier) heldAbove(r *Relation, conditions []*Expr, padded bool) (correlated, own []*Expr) {
+	if r.Op == Table || r.Op == Filter || r.Op == Compute && !padded || len(conditions) == 0 || !sim.rules.Has(expr.Sampler060) || !r.has(Table) {
+		return nil, conditions
+	}
+	makesRows := func(under *Relation) bool { return under.Op != Filter && under.Op != Compute }
+	if r.Op == Join && r.Kind < Semi && !r.Inputs[1].Find(makesRows).isOneRow() {
+		return nil, conditions
+	}
+	for _, e := range conditions {
+		isOuter := func(part *Expr) bool {
+			return ColumnOf(part) != nil && ColumnOf(part).Role != Patient && !sim.reads(part, r)
+		}
+		if e.Find(isOuter) != nil {
+			correlated = append(correlated, e)
+		} else {
+			own = append(own, e)
+		}
+	}
+	return correlated, own
 }
 
 // rewriteOwn changes only r's own expressions.
