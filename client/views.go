@@ -33,3 +33,24 @@ func (c *Client) Views(ctx context.Context) ([]View, error) {
 func (c *Client) View(ctx context.Context, dataset, name string) (View, error) {
 	return call[View](ctx, c, request{method: http.MethodGet, path: "/v1/views/" + url.PathEscape(name), query: url.Values{"dataset": {dataset}}})
 }
+
+// AtlasCohort has the queries of a cohort definition.
+type AtlasCohort = apitypes.AtlasCohort
+
+// AttritionSuffix ends the name of the view that has a cohort's attrition.
+const AttritionSuffix = "_attrition"
+
+// CompileAtlas returns the SQL of a cohort definition in the JSON that OHDSI's ATLAS exports. It saves nothing.
+func (c *Client) CompileAtlas(ctx context.Context, dataset string, definition []byte) (AtlasCohort, error) {
+	body := apitypes.AtlasRequest{Definition: string(definition)}
+	return call[AtlasCohort](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + url.PathEscape(dataset) + "/atlas", body: body})
+}
+
+// SaveCohort saves a compiled definition as a view, and its attrition as a second one whose name ends in AttritionSuffix.
+// If it fails, it may have saved the first. It is safe to repeat.
+func (c *Client) SaveCohort(ctx context.Context, dataset, name string, cohort AtlasCohort, replace bool) error {
+	if err := c.SaveView(ctx, dataset, name, cohort.SQL, replace); err != nil {
+		return err
+	}
+	return c.SaveView(ctx, dataset, name+AttritionSuffix, cohort.AttritionSQL, replace)
+}

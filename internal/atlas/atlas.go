@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"ration/internal/schema"
 )
@@ -27,6 +28,8 @@ type Cohort struct {
 	Attrition string
 	// Rules are the names of the inclusion rules.
 	Rules []string
+	// Notes name what the definition would use and can do without: columns that the dataset lacks, and concept sets that are empty.
+	Notes []string
 }
 
 // Compile returns the queries of a definition for a dataset. An error says which part of the definition is at fault.
@@ -44,6 +47,7 @@ func Compile(definition []byte, dataset *schema.Dataset) (*Cohort, error) {
 		last := query.write(c, c.reader.open("", fields))
 		if query.text == &cohort.SQL { // which has read every field
 			c.reader.refuseUnread()
+			cohort.Notes = c.notes
 		}
 		if c.reader.err != nil {
 			return nil, c.reader.err
@@ -102,8 +106,9 @@ type compiler struct {
 	keepsVisits bool
 	// testsIndexEnds says that two events of one day may fare differently if they end on different days.
 	testsIndexEnds bool
-	conceptSets    map[int64]conceptSet
-	rules          []string
+	conceptSets    map[int64]*conceptSet
+	rules, notes   []string
+	criteriaRead   int
 }
 
 // has reports whether the dataset has a table with a column.
@@ -120,4 +125,14 @@ func (c *compiler) column(o *object, field, table, column string) string {
 		o.refuse(field, "needs the column %s.%s, which %s does not have", table, column, c.dataset.Name)
 	}
 	return column
+}
+
+func (c *compiler) note(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !slices.Contains(c.notes, text) {
+		c.notes = append(c.notes, text)
+	}
+}
+
+func (c *compiler) noteLack(table, column string) {
+	c.note("%s has no column %s.%s, so the cohort takes it as NULL.", c.dataset.Name, table, column)
 }

@@ -153,6 +153,8 @@ func (c *compiler) drugEras(o *object) string {
 	tests := []string{c.inConceptSet(c.column(o, "DrugCodesetId", d.table, d.concept), o, "DrugCodesetId")}
 	if source := "drug_source_concept_id"; c.has(d.table, source) {
 		tests = append(tests, c.inConceptSet(source, o, "DrugCodesetId"))
+	} else {
+		c.noteLack(d.table, source)
 	}
 	exposures := c.steps.add("exposures", "",
 		selecting("person_id", s.start+" AS start_date", plusDays(s.end, o.days("Offset"))+" AS end_date"), "FROM "+d.table, where(joined("OR", tests...)))

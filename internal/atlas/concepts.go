@@ -11,6 +11,7 @@ import (
 type conceptSet struct {
 	name               string
 	included, excluded selection
+	step               string // once it is written
 }
 
 // A selection has some concepts, and also the source codes that map to some of those.
@@ -26,9 +27,9 @@ func (f *family) add(concept int64, withDescendants bool) {
 }
 
 func (c *compiler) readConceptSets(definition *object) {
-	c.conceptSets = map[int64]conceptSet{}
+	c.conceptSets = map[int64]*conceptSet{}
 	for _, o := range definition.list("ConceptSets") {
-		set := conceptSet{name: o.text("name")}
+		set := &conceptSet{name: o.text("name")}
 		for _, item := range o.object("expression").list("items") {
 			concept, descends, side := conceptOf(item.required("concept")), item.flag("includeDescendants"), &set.included
 			if item.flag("isExcluded") {
@@ -87,14 +88,18 @@ func (s selection) query() string {
 func (c *compiler) inConceptSet(column string, o *object, field string) string {
 	id := o.id(field)
 	set := c.conceptSets[id]
-	if set.included.own.concepts == nil {
+	if set == nil || set.included.own.concepts == nil {
+		c.note("The concept set with the ID %d is missing or includes nothing, so no row is in it.", id)
 		return "FALSE"
 	}
-	query := set.included.query()
-	if set.excluded.own.concepts != nil {
-		query += "\nEXCEPT (\n  " + indented(set.excluded.query(), 2) + ")"
+	if set.step == "" {
+		query := set.included.query()
+		if set.excluded.own.concepts != nil {
+			query += "\nEXCEPT (\n  " + indented(set.excluded.query(), 2) + ")"
+		}
+		set.step = c.steps.add(strings.ReplaceAll(fmt.Sprint("concept_set_", id), "-", "minus_"), set.name, query)
 	}
-	return fmt.Sprintf("%s IN (SELECT concept_id FROM %s)", column, c.steps.add(fmt.Sprintf("concept_set_%d", max(id, -id)), set.name, query))
+	return fmt.Sprintf("%s IN (SELECT concept_id FROM %s)", column, set.step)
 }
 
 // amongConcepts tests a column against the list of concepts in a field, and against the concept set in the field's twin, whose name ends in CS.

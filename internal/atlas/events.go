@@ -50,6 +50,11 @@ type wish struct {
 
 // criterion reads an object whose only field names a domain.
 func (c *compiler) criterion(wrapper *object, w wish) criterion {
+	const mostCriteria = 500
+	if c.criteriaRead++; c.criteriaRead > mostCriteria {
+		wrapper.refuse("", "is a criterion too many: a definition may have %d", mostCriteria)
+		return criterion{}
+	}
 	names := wrapper.names()
 	if len(names) != 1 || domains[names[0]] == nil {
 		wrapper.refuse(strings.Join(names, "+"), "is not a kind of criterion that Ration knows")
@@ -83,6 +88,9 @@ func (c *compiler) criterion(wrapper *object, w wish) criterion {
 		k.more, k.rest.more = append(k.more, value+when(value != name, " AS "+name)), append(k.rest.more, name)
 	}
 	if c.keepsVisits {
+		if !c.has(d.table, "visit_occurrence_id") && slices.Contains(d.attributes, attribute{"VisitType", conceptList, visitType}) {
+			c.noteLack(d.table, "visit_occurrence_id")
+		}
 		add(cmp.Or(when(c.has(d.table, "visit_occurrence_id"), "visit_occurrence_id"), "NULL"), "visit_occurrence_id")
 	}
 	if w.counted != nil {
@@ -108,6 +116,8 @@ func (c *compiler) datesOf(o *object, d *domain) subject {
 			ends = append(ends, c.finite(d.table, c.column(o, "", d.table, e.column)))
 		case c.has(d.table, e.column):
 			ends = append(ends, when(e.isAdded, start+" + ")+e.column)
+		default:
+			c.noteLack(d.table, e.column)
 		}
 	}
 	dates, adjustment := map[string]string{"START_DATE": start, "END_DATE": function("COALESCE", ends...)}, o.object("DateAdjustment")
@@ -174,6 +184,7 @@ func (c *compiler) eventsOf(k criterion, daily bool) events {
 // criteria reads a list of criteria, of which an event must meet any. It joins those that one pass over a table can find,
 // so an event may be there once where two criteria have it.
 func (c *compiler) criteria(list []*object, w wish) (criteria []criterion) {
+	alternatives := map[int][]string{}
 	for _, wrapper := range list {
 		k := c.criterion(wrapper, w)
 		at := slices.IndexFunc(criteria, func(other criterion) bool {
@@ -182,8 +193,11 @@ func (c *compiler) criteria(list []*object, w wish) (criteria []criterion) {
 		if at < 0 || k.correlated != nil || k.tests == nil {
 			criteria = append(criteria, k)
 		} else {
-			criteria[at].tests = []string{joined("OR", joined("AND", criteria[at].tests...), joined("AND", k.tests...))}
+			alternatives[at] = append(alternatives[at], joined("AND", k.tests...))
 		}
+	}
+	for at, others := range alternatives {
+		criteria[at].tests = []string{joined("OR", append([]string{joined("AND", criteria[at].tests...)}, others...)...)}
 	}
 	return criteria
 }

@@ -27,7 +27,12 @@ type object struct {
 }
 
 func (r *reader) open(path string, fields map[string]any) *object {
+	const longestPath = 1000 // which is some 15 criteria within each other
 	o := &object{r, path, fields, map[string]bool{}}
+	if len(path) > longestPath {
+		o.refuse("", "lies within too many other criteria and groups")
+		o.fields = nil
+	}
 	r.objects = append(r.objects, o)
 	return o
 }
@@ -45,7 +50,9 @@ func (r *reader) refuseUnread() {
 func (o *object) pathOf(name string) string { return strings.Trim(o.path+"."+name, ".") }
 
 func (o *object) refuse(name, format string, args ...any) {
-	o.reader.err = cmp.Or(o.reader.err, fmt.Errorf("%.300s %s", o.pathOf(name), fmt.Sprintf(format, args...)))
+	if o.reader.err == nil {
+		o.reader.err = fmt.Errorf("%.300s %s", o.pathOf(name), fmt.Sprintf(format, args...))
+	}
 }
 
 // names lists the fields that are present.

@@ -30,6 +30,7 @@ var access = map[string]string{
 	"GET /v1/stranded-jobs":    "steward",
 	"DELETE /v1/stranded-jobs": "steward",
 
+	"POST /v1/datasets/{name}/atlas":   "analyst",
 	"POST /v1/datasets":                "steward",
 	"GET /v1/datasets":                 everyone,
 	"GET /v1/datasets/{name}":          everyone,

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/atlas"
 	"ration/internal/catalog"
 	"ration/internal/query/syntax"
 )
@@ -18,6 +19,26 @@ func (s *Server) addViewRoutes() {
 		summary: "Get one of your views, with its definition and its columns",
 		query:   []parameter{{"dataset", "Needed only if you have views of this name in several datasets.", ""}},
 	}, s.getView)
+	handleJSON(s, route{
+		name: "compileAtlas", method: http.MethodPost, path: "/v1/datasets/{name}/atlas", roles: catalog.Analyst,
+		summary: "Get the SQL of an ATLAS cohort definition, free. Nothing is saved.",
+	}, s.compileAtlas)
+}
+
+func (s *Server) compileAtlas(c *call, request apitypes.AtlasRequest) (apitypes.AtlasCohort, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.AtlasCohort{}, err
+	}
+	visible := dataset.VisibleTo(c.user)
+	if visible == nil {
+		return apitypes.AtlasCohort{}, apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
+	}
+	cohort, err := atlas.Compile([]byte(request.Definition), visible)
+	if err != nil {
+		return apitypes.AtlasCohort{}, badRequest(apitypes.CodeBadDefinition, "%v", err)
+	}
+	return apitypes.AtlasCohort{SQL: cohort.SQL, AttritionSQL: cohort.Attrition, Rules: cohort.Rules, Notes: cohort.Notes}, nil
 }
 
 func (s *Server) listViews(c *call, _ none) (apitypes.ViewList, error) {

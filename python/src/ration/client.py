@@ -13,6 +13,7 @@ import secrets
 from collections.abc import Iterator, Sequence
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal, InvalidOperation
+from pathlib import Path
 from typing import Any, TypedDict, Unpack
 from urllib.parse import quote, urlencode
 
@@ -233,6 +234,22 @@ class Client:
         return pd.DataFrame(
             json.loads(self._nodes.send("GET", "/v1/views"))["views"], columns=["name", "dataset"]
         )
+
+    def create_cohort(
+        self, dataset: str, name: str, *, atlas: str | os.PathLike[str], replace: bool = False
+    ) -> str:
+        """Saves the ATLAS definition in a JSON file as the views name and name_attrition. It is free.
+
+        Returns the cohort's SQL.
+        """
+        body = json.dumps({"definition": Path(atlas).read_text(encoding="utf-8")}).encode()
+        cohort = json.loads(self._nodes.send("POST", f"/v1/datasets/{quote(dataset, safe='')}/atlas", body))
+        for note in cohort.get("notes", []):
+            _log.warning("%s", note)
+        for view, sql in ((name, cohort["sql"]), (f"{name}_attrition", cohort["attrition_sql"])):
+            names = ".".join('"' + part.replace('"', '""') + '"' for part in (dataset, view))
+            self.run(f"CREATE {'OR REPLACE ' if replace else ''}VIEW {names} AS\n{sql}")
+        return str(cohort["sql"])
 
     def _datasets(self) -> list[Dataset]:
         return list(json.loads(self._nodes.send("GET", "/v1/datasets"))["datasets"] or [])

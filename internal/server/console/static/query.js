@@ -2,6 +2,7 @@
 
 import { answerCard, describeCharge, follow, recheckAnswer } from "./answer.js";
 import { call, listDatasets, retryPauseMillis, sleep } from "./api.js";
+import { atlasImport } from "./atlas.js";
 import { watchReadability } from "./dates.js";
 import { badge, button, card, el, facts, fill, notice, showFailure } from "./dom.js";
 import { dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
@@ -241,7 +242,8 @@ export async function queryPage({ argument, signal }) {
           el("label", "From", inputs.from), el("label", "To", inputs.to),
           el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience)),
         problems.from, problems.to, problems.amount, problems.size,
-        datasets.map(describeDataset)),
+        datasets.map(describeDataset),
+        atlasImport(datasets, signal)),
       card("Before you pay", price)),
     replaced,
     dummy,
