@@ -124,7 +124,9 @@ func (c *compiler) closedUp(r relation) relation {
 		by, size := 1<<step, mask.Rows()
 		leaves := c.b.And(mask, distance.Bit(step))
 		arrives := leaves.Slice(by, size)
-		move := func(v circuit.Value) circuit.Value { return c.b.Choose(arrives, v.Slice(by, size), v.Slice(0, size-by)) }
+		move := func(v circuit.Value) circuit.Value {
+			return c.b.Choose(arrives, v.Slice(by, size), v.Slice(0, size-by))
+		}
 		mask, rows, distance = c.b.Or(arrives, c.b.AndNot(mask, leaves).Slice(0, size-by)), move(rows), move(distance)
 	}
 	rows = circuit.Join(mask, rows)

@@ -32,16 +32,16 @@ const (
 
 // joinsToOneSpan has the price of each, as r·c. A patient has up to 52 of the days, and 6 spans.
 var joinsToOneSpan = map[string]float64{
-	indexedJoin + "onset BETWEEN start_day AND end_day":                                                                                                                           1,
-	indexedJoin + "onset BETWEEN start_day AND COALESCE(end_day, '2027-03-09')":                                                                                                   1,
-	indexedJoin + "onset >= start_day + 30 AND onset + 5 < end_day":                                                                                                               1,
-	indexedJoin + "onset - start_day >= 30 AND end_day - onset >= 0":                                                                                                              1,
-	indexedJoin + "start_day <= onset - INTERVAL '30 days' AND end_day >= onset":                                                                                                  1,
-	indexedJoin + "start_day <= onset AND (end_day IS NULL OR end_day >= onset)":                                                                                                  1,
-	indexedJoin + "onset BETWEEN start_day AND LEAST(end_day, '2027-01-01') AND e.amount > 3":                                                                                     1,
-	"SELECT e.code, COUNT(*) FROM enrolment e, " + indexed + " WHERE e.patient_id = i.patient_id AND onset BETWEEN start_day AND end_day GROUP BY 1":                              1,
-	"SELECT p.code, COUNT(*) FROM patients p JOIN enrolment USING (patient_id) JOIN " + indexed + " USING (patient_id) WHERE onset BETWEEN start_day AND end_day GROUP BY 1":      1,
-	"SELECT e.code, COUNT(*) FROM " + indexed + " LEFT JOIN enrolment e ON e.patient_id = i.patient_id AND onset BETWEEN start_day AND end_day GROUP BY 1":                        1,
+	indexedJoin + "onset BETWEEN start_day AND end_day":                                                                                                                             1,
+	indexedJoin + "onset BETWEEN start_day AND COALESCE(end_day, '2027-03-09')":                                                                                                     1,
+	indexedJoin + "onset >= start_day + 30 AND onset + 5 < end_day":                                                                                                                 1,
+	indexedJoin + "onset - start_day >= 30 AND end_day - onset >= 0":                                                                                                                1,
+	indexedJoin + "start_day <= onset - INTERVAL '30 days' AND end_day >= onset":                                                                                                    1,
+	indexedJoin + "start_day <= onset AND (end_day IS NULL OR end_day >= onset)":                                                                                                    1,
+	indexedJoin + "onset BETWEEN start_day AND LEAST(end_day, '2027-01-01') AND e.amount > 3":                                                                                       1,
+	"SELECT e.code, COUNT(*) FROM enrolment e, " + indexed + " WHERE e.patient_id = i.patient_id AND onset BETWEEN start_day AND end_day GROUP BY 1":                                1,
+	"SELECT p.code, COUNT(*) FROM patients p JOIN enrolment USING (patient_id) JOIN " + indexed + " USING (patient_id) WHERE onset BETWEEN start_day AND end_day GROUP BY 1":        1,
+	"SELECT e.code, COUNT(*) FROM " + indexed + " LEFT JOIN enrolment e ON e.patient_id = i.patient_id AND onset BETWEEN start_day AND end_day GROUP BY 1":                          1,
 	"SELECT COUNT(*) FROM " + numbered + " JOIN enrolment e USING (patient_id) WHERE n = 1 AND day BETWEEN start_day AND e.end_day":                                                 1,
 	"SELECT COUNT(*) FROM (SELECT DISTINCT ON (patient_id) * FROM visits ORDER BY patient_id, day) i JOIN enrolment e USING (patient_id) WHERE day BETWEEN start_day AND e.end_day": 1,
 	indexedJoin + `onset BETWEEN start_day AND end_day LEFT JOIN (SELECT patient_id, COUNT(*) AS n FROM drugs GROUP BY 1) d ON d.patient_id = i.patient_id
