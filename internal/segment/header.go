@@ -20,12 +20,14 @@ import (
 // size and whether it is a category, each day's first row, the number of rows, and each section's
 // checksum. Zeros fill its last page, which ends in the header's own checksum.
 //
-// Format 7 differs from formatWithOneDraw only in its spare room.
-const Format, formatWithOneDraw = 7, 6
+// Format 7 differs from formatWithOneDraw only in its spare room. Format 8 has no index, and is packed if it has few rows.
+const Format, formatWithIndex, formatWithOneDraw = 8, 7, 6
 
 func (h *Header) format() uint32 {
-	if h.DrawsRoomAfresh {
+	if h.IsCompact {
 		return Format
+	} else if h.DrawsRoomAfresh {
+		return formatWithIndex
 	}
 	return formatWithOneDraw
 }
@@ -61,14 +63,20 @@ func (h *Header) check() error {
 	if h.Days.Len() == 0 || h.Days.Len() > MaxDays || h.Days.Last == math.MaxInt32 {
 		return fmt.Errorf("a segment must have 1 to %d days", MaxDays)
 	}
+	if h.IsCompact && !h.DrawsRoomAfresh {
+		return errors.New("no format is compact without drawing its room afresh")
+	}
 	if h.Table < 0 || h.Table > math.MaxUint16 {
 		return errors.New("no table has that position")
 	}
 	return nil
 }
 
-// seal writes the checksums and the header, once the sections are complete.
+// seal makes the file, with its checksums and its header, once the sections are complete.
 func (s *Segment) seal() error {
+	if s.file = s.data; s.isPacked {
+		s.file = make([]byte, s.fileSize)
+	}
 	fixed := fixedHeader{
 		Format: s.format(), HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Stamp: s.Stamp, Seed: s.Seed, Days: s.Days,
 		Table: uint16(s.Table), SpareRange: s.spareRange, Patients: s.Patients, Columns: uint32(len(s.period.Shape)),
@@ -85,13 +93,17 @@ func (s *Segment) seal() error {
 	}
 	numbers = append(numbers, s.period.DayStarts...)
 	for _, section := range s.sections {
-		section.checksum = checksum(s.data[section.offset:][:section.length])
+		stored := s.file[section.fileOffset:][:section.fileLength]
+		if s.isPacked {
+			s.pack(section, stored, s.data[section.offset:])
+		}
+		section.checksum = checksum(stored)
 		numbers = append(numbers, section.checksum)
 	}
-	body := s.data[:fixed.HeaderBytes-4]
+	body := s.file[:fixed.HeaderBytes-4]
 	_, fixedErr := binary.Encode(body, binary.LittleEndian, fixed)
 	_, numbersErr := binary.Encode(body[fixedBytes:], binary.LittleEndian, numbers)
-	binary.LittleEndian.PutUint32(s.data[len(body):], checksum(body))
+	binary.LittleEndian.PutUint32(s.file[len(body):], checksum(body))
 	return errors.Join(fixedErr, numbersErr)
 }
 
@@ -125,7 +137,7 @@ func readHeader(size int, read ReadFunc) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.size != size {
+	if s.fileSize != size {
 		return nil, fmt.Errorf("%w: its size disagrees with its header", column.ErrDamaged)
 	}
 	return s.From(read), nil
@@ -139,7 +151,7 @@ func parseHeader(data []byte) (*Segment, error) {
 	if fixed.Format > Format {
 		return nil, format.Newer("a segment", uint64(fixed.Format), Format)
 	}
-	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Stamp, fixed.Patients, fixed.Seed, fixed.Format == Format}
+	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Stamp, fixed.Patients, fixed.Seed, fixed.Format >= formatWithIndex, fixed.Format == Format}
 	if errors.Join(fixedErr, numbersErr, h.check()) != nil || fixed.Format != h.format() || slices.Max(fixed.Widths[:]) > 32 ||
 		fixed.Columns > schema.MaxColumns || 2*int(fixed.Columns)+h.Days.Len()+1 > len(numbers) {
 		return nil, errHeader

@@ -24,7 +24,10 @@ type contents struct {
 	patients  *section
 	index     *section // or nil
 	labels    [labels]*section
-	size      int // of the file
+	size      int // in memory
+	// isPacked says that the file has less of each section than memory does. Otherwise the two are the same.
+	isPacked bool
+	fileSize int
 
 	spread   sync.Map              // see ByPatient
 	warmth   sync.Map              // see Array
@@ -40,12 +43,13 @@ const (
 	labels
 )
 
-// section is whole pages of a file. It holds planes, the starts of an order's runs, or the index.
+// section is whole pages of memory. It holds planes, the starts of an order's runs, or the index.
 type section struct {
-	offset, length int
-	checksum       uint32
-	planes, stride int
-	runs           int // of each day, if it holds their starts
+	offset, length         int
+	fileOffset, fileLength int
+	checksum               uint32 // of what the file has
+	planes, stride         int
+	runs                   int // of each day, if it holds their starts
 }
 
 // described has some periods that were laid out lately, by the hashes of what decides their orders and index.
@@ -64,7 +68,9 @@ func describe(p *planes.Period) {
 }
 
 func layOut(h *Header, period planes.Period, widths [labels]int, spareRange uint16) *contents {
-	describe(&period)
+	if describe(&period); h.IsCompact {
+		period.Index = nil
+	}
 	c := &contents{period: period, widths: widths, spareRange: spareRange}
 	add := func(s section) *section {
 		s.length = wholePages(s.length + s.planes*s.stride)
@@ -93,9 +99,13 @@ func layOut(h *Header, period planes.Period, widths [labels]int, spareRange uint
 	if period.Index != nil {
 		c.index = add(section{length: period.Index.Bytes(stride)})
 	}
-	c.size = c.headerBytes()
+	c.size, c.fileSize, c.isPacked = c.headerBytes(), c.headerBytes(), h.packs(stride, spareRange)
 	for _, s := range c.sections {
+		if s.fileLength = s.length; c.isPacked {
+			s.fileLength = c.packedLength(s)
+		}
 		s.offset, c.size = c.size, c.size+s.length
+		s.fileOffset, c.fileSize = c.fileSize, c.fileSize+s.fileLength
 	}
 	return c
 }
@@ -116,10 +126,13 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 var errChecksum = fmt.Errorf("%w: wrong checksum", column.ErrDamaged)
 
-// checkSection refuses a damaged section. Scans use run starts and the index's directory as positions in memory, so those must also make sense.
+// checkSection refuses a damaged section, and unpacks a packed one. Scans use run starts and the index's directory as positions in memory, so those must also make sense.
 func (c *contents) checkSection(s *section, data []byte) error {
-	if checksum(data) != s.checksum {
+	if checksum(data[:s.fileLength]) != s.checksum {
 		return errChecksum
+	}
+	if c.isPacked {
+		c.unpack(s, data)
 	}
 	if s == c.index && !c.period.Index.IsSound(aligned(data)) {
 		return fmt.Errorf("%w: its index lists rows that it lacks", column.ErrDamaged)

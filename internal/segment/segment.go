@@ -31,13 +31,16 @@ type Header struct {
 	Seed [16]byte
 	// DrawsRoomAfresh has the Stamp decide half of that room. Release 0.4.0 cannot read such a segment.
 	DrawsRoomAfresh bool
+	// IsCompact leaves out the index, and packs a segment of few rows. Release 0.5.0 cannot read such a segment.
+	IsCompact bool
 }
 
 // Segment is an open file. It is immutable and safe for concurrent use.
 type Segment struct {
 	Header
 	*contents
-	data []byte   // the whole file, if it is in memory and has been checked
+	data []byte   // all sections, if they are in memory and have been checked
+	file []byte   // is set with data
 	read ReadFunc // otherwise
 	// BeforeLongStep, if set, is called by scans: see [planes.Sections].
 	BeforeLongStep func()
@@ -45,8 +48,8 @@ type Segment struct {
 	NeedArray func(Array)
 }
 
-// ReadFunc returns length bytes of a segment's file, from an offset on. It must call check on bytes
-// that come fresh from a disk, and return check's error. It may cache bytes that have passed.
+// ReadFunc returns length bytes, which start with those of a segment's file from an offset on, as far as it goes. It must call check
+// on bytes that come fresh from a disk, and return check's error. Check rewrites them if the segment IsPacked. It may cache bytes that have passed.
 //
 // The bytes must not change while the call that asked for them runs. They scan fastest if they
 // start at a multiple of 64.
@@ -56,18 +59,24 @@ type ReadFunc func(offset, length int, check func([]byte) error) ([]byte, error)
 func Open(data []byte) (*Segment, error) {
 	data = aligned(data)
 	s, err := OpenFrom(len(data), func(offset, length int, check func([]byte) error) ([]byte, error) {
-		part := data[offset : offset+length]
-		return part, check(part)
+		header := data[offset : offset+length]
+		return header, check(header)
 	})
 	if err != nil {
 		return nil, err
 	}
+	if s.data, s.file, s.read = data, data, nil; s.isPacked {
+		s.data = make([]byte, s.size)
+	}
 	for _, section := range s.sections {
-		if _, err := s.fetch(section); err != nil {
-			return nil, err
+		whole := s.data[section.offset:][:section.length]
+		if s.isPacked {
+			copy(whole, data[section.fileOffset:][:section.fileLength])
+		}
+		if err := s.checkSection(section, whole); err != nil {
+			return nil, fmt.Errorf("read segment: %w", err)
 		}
 	}
-	s.data = data
 	return s, nil
 }
 
@@ -87,7 +96,7 @@ func (s *Segment) From(read ReadFunc) *Segment {
 }
 
 // Bytes returns the file of a segment from Build or Open, and otherwise nil.
-func (s *Segment) Bytes() []byte { return s.data }
+func (s *Segment) Bytes() []byte { return s.file }
 
 // MemoryBytes returns roughly the memory that the segment holds.
 func (s *Segment) MemoryBytes() int {
@@ -117,7 +126,7 @@ func (s *Segment) fetch(section *section) ([]byte, error) {
 	if s.data != nil {
 		return s.data[section.offset:][:section.length], nil
 	}
-	data, err := readExactly(s.read, section.offset, section.length, func(data []byte) error { return s.checkSection(section, data) })
+	data, err := readExactly(s.read, section.fileOffset, section.length, func(data []byte) error { return s.checkSection(section, data) })
 	if err != nil {
 		return nil, fmt.Errorf("read segment: %w", err)
 	}

@@ -24,9 +24,13 @@ func spareRange(unit schema.Unit, days day.Range) uint16 {
 	return uint16(min(forEachRow*rows, math.MaxUint16))
 }
 
+const leastMean = 3072
+
+// meanSpareRows is for a header that DrawsRoomAfresh.
+func meanSpareRows(spareRange uint16) int { return max(leastMean, 2*int(spareRange)) }
+
 // spareRows returns how many more rows the planes have room for.
 func (h *Header) spareRows(spareRange uint16) int {
-	const leastMean = 3072
 	drawn := sha256.Sum256(fmt.Append(h.Seed[:], h.Table, h.Bucket.First, int32(h.Days.First)))
 	if !h.DrawsRoomAfresh {
 		mean := uint32(max(leastMean, spareRange))
@@ -34,7 +38,7 @@ func (h *Header) spareRows(spareRange uint16) int {
 	}
 	// Without the fixed part, the mean of many sizes would show the rows. Without the fresh one, a change of size would prove a change of rows.
 	fresh := sha256.Sum256(fmt.Append(drawn[:], h.Stamp, h.Bucket.Last)) // a cut has no stamp
-	meanOfEach := uint32(max(leastMean/2, spareRange))
+	meanOfEach := uint32(meanSpareRows(spareRange) / 2)
 	return gamma(drawn, meanOfEach) + gamma(fresh, meanOfEach)
 }
 

@@ -78,6 +78,9 @@ func NewHistory(seed uint64) *History {
 			days[day.Day(len(h.Days))], h.Days = rows, append(h.Days, rows)
 		}
 		header := segment.Header{Days: day.Range{First: first, Last: day.Day(len(h.Days) - 1)}, Patients: h.patients}
+		if header.IsCompact = (seed+uint64(len(h.Segments)))%4 == 1; header.IsCompact {
+			header.DrawsRoomAfresh = true
+		}
 		built, err := segment.Build(revision.Table, header, days)
 		if err == nil {
 			built, err = segment.Open(built.Bytes())

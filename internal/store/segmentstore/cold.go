@@ -42,8 +42,12 @@ func (r *reading) needSection(wanted lateSection) {
 	if !slices.ContainsFunc(r.cold.sections, wanted.isSame) {
 		fullBytes := wanted.file.header.Load().LengthWith(wanted.stop.fullRows, wanted.offset)
 		r.cold.sections = append(r.cold.sections, wanted)
-		r.cold.allowance += allowedPerSection + time.Duration(fullBytes)*allowedPerByte
+		r.cold.allowance += allowanceFor(fullBytes)
 	}
+}
+
+func allowanceFor(sectionBytes int) time.Duration {
+	return allowedPerSection + time.Duration(sectionBytes)*allowedPerByte
 }
 
 func (r *reading) needArray(array segment.Array, patients uint32) {
@@ -91,13 +95,7 @@ func (s *Store) warm(ctx context.Context, pieces []piece) error {
 	if errors.Is(err, scanning.ErrDiskHangs) {
 		return err
 	}
-	allowance = max(min(allowance, longAllowance), allowance/time.Duration(min(int(places), len(cold))))
-	for allowance < time.Since(began) {
-		allowance *= 2
-	}
-	for end := began.Add(allowance); time.Until(end) > 0 && sleep(ctx, min(time.Until(end), longAllowance)) == nil; {
-		s.progress.Note() // or else a long wait would pass for a stall
-	}
+	waitOut(ctx, s, began, max(min(allowance, longAllowance), allowance/time.Duration(min(int(places), len(cold)))))
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
@@ -105,6 +103,16 @@ func (s *Store) warm(ctx context.Context, pieces []piece) error {
 		p.reading.declareWarm()
 	}
 	return nil
+}
+
+// waitOut returns when the first of 1, 2, 4 and so on allowances ends that has not ended yet.
+func waitOut(ctx context.Context, s *Store, began time.Time, allowance time.Duration) {
+	for allowance > 0 && allowance < time.Since(began) {
+		allowance *= 2
+	}
+	for end := began.Add(allowance); time.Until(end) > 0 && sleep(ctx, min(time.Until(end), longAllowance)) == nil; {
+		s.progress.Note() // or else a long wait would pass for a stall
+	}
 }
 
 // takeColdPlaces waits for one place, and takes one for each further core if those are free.

@@ -53,9 +53,14 @@ func (l *leg) section(r *reading, wanted lateSection) (*section, error) {
 	}
 	l.sections = map[span]*section{}
 	s.legs.Add(1)
+	began, allowance := time.Now(), time.Duration(0)
+	defer func() { waitOut(wanted.stop.files.ctx, wanted.stop.files.store, began, allowance) }()
 	for _, next := range reads {
 		if next.file != wanted.file && !l.borrow(s, int64(next.length)) {
 			break
+		}
+		if next.file.header.Load().IsPacked() { // whose read follows its exact rows, and not its noisy length
+			allowance += allowanceFor(next.length)
 		}
 		read, err := r.fetch(next)
 		if err != nil {

@@ -421,6 +421,7 @@ func (s *shelf) readAt(c *fileCopy, data []byte, offset int, step func()) (modif
 	if info.Size() != c.sizeBytes {
 		return modified, errDamaged
 	}
+	data = data[:min(len(data), int(c.sizeBytes)-offset)] // a packed section is longer in memory
 	return info.ModTime(), scanning.ReadInSteps(io.NewSectionReader(file, int64(offset), int64(len(data))), data, step)
 }
 
