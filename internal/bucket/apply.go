@@ -92,6 +92,7 @@ func (s *State) noteLoad(load Load) {
 		s.firstNulls[load.Table.Position] = nullCodes(load.Table)
 	}
 	s.seed, s.drawsRoom = cmp.Or(s.seed, load.Seed), s.drawsRoom || load.follows(DrawsRoom)
+	s.isCompact = s.isCompact || load.follows(Compacts)
 }
 
 func (a *applier) apply(before *State) error {

@@ -80,7 +80,7 @@ func TestAdoptDropsNothingAndKeepsTheRecord(t *testing.T) {
 	blocks := []DayRows{visitsOf(1, stored), visitsOf(2, stored), visitsOf(3, stored), visitsOf(4)}
 	blocks[0].Former, blocks[1].Doubted, blocks[3].Doubted = []uint64{former}, []uint64{column.Nobody, doubted}, []uint64{column.Everybody}
 	whole := must(Empty(allHashes).Apply(loadOf(table, Adopt, files, blocks...), files))
-	s, _, err := whole.Split(newDataset(2, 2), 100, files)
+	s, _, err := splitAt(whole, newDataset(2, 2), 100, files)
 	if err != nil || s.Rows() != 3 || s.Patients() != 3 {
 		t.Fatalf("%d rows of %d patients were adopted: %v", s.Rows(), s.Patients(), err)
 	}

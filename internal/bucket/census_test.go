@@ -156,7 +156,7 @@ func TestAnErasureLeavesOnlyCounts(t *testing.T) {
 		t.Error("the erasure changed the shape")
 	}
 	halves := func(s *State) shape.Shape {
-		low, high, err := s.Split(c.dataset, 1<<63, c.files)
+		low, high, err := splitAt(s, c.dataset, 1<<63, c.files)
 		return append(c.shapeOf(must(low, err)), c.shapeOf(high)...)
 	}
 	if reflect.DeepEqual(halves(before), halves(after)) {
@@ -169,7 +169,7 @@ func TestLoadsFromBeforeACutJoinItsCount(t *testing.T) {
 	t.Parallel()
 	c := newClinic()
 	halfOf := func(s *State) *State {
-		_, high, err := s.Split(c.dataset, 1, c.files)
+		_, high, err := splitAt(s, c.dataset, 1, c.files)
 		return must(high, err)
 	}
 	first, second := c.load(1, 0, 2, 50), c.load(2, 3, 5, 20)

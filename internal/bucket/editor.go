@@ -34,7 +34,8 @@ func (s *State) editAs(table *schema.Schema, numbers uint32, run day.Run, files 
 	changed := map[day.Day]openDay{}
 	maps.Copy(changed, e.part.changed)
 	e.part.shape, e.part.changed, e.part.schema = shapeOf(table, numbers), changed, table
-	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: numbers, Seed: s.seed, DrawsRoomAfresh: s.drawsRoom}
+	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: numbers, Seed: s.seed}
+	e.part.header.DrawsRoomAfresh, e.part.header.IsCompact = s.drawsRoom, s.isCompact
 	return e
 }
 

@@ -103,3 +103,12 @@ func try(t testing.TB, s *State, load Load, files Files) (*State, []Tally) {
 func manifestOf(s *State, files Files) []byte { return must(must(s.Merge(files)).Encode()) }
 
 func restarted(s *State, files Files) *State { return must(Decode(manifestOf(s, files))) }
+
+// splitAt cuts a bucket in two, of which the second starts at a hash.
+func splitAt(s *State, dataset *schema.Dataset, at uint64, files Files) (low, high *State, err error) {
+	halves, err := s.Split(dataset, []Range{{s.hashes.First, at - 1}, {at, s.hashes.Last}}, files)
+	if err != nil {
+		return nil, nil, err
+	}
+	return halves[0], halves[1], nil
+}

@@ -159,7 +159,7 @@ func (h *history) split() {
 	middle, takesLow := h.calm.hashes.First/2+h.calm.hashes.Last/2, h.random.IntN(2) == 0
 	h.census.noteCut()
 	h.change(func(s *State) *State {
-		low, high, err := s.Split(h.dataset, middle, h.files)
+		low, high, err := splitAt(s, h.dataset, middle, h.files)
 		if takesLow {
 			return must(low, err)
 		}

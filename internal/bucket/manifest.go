@@ -15,14 +15,15 @@ import (
 // each table's first codes of NULL, and the segments. A file is its name and its size.
 // Only while some tables are prepared for a restore, a list of those comes last.
 // Format 2 is that of a bucket that follows the rule DrawsRoom, and is otherwise firstManifestFormat.
-// Format 3 is that of a bucket with a census. Before the lists, it says whether the bucket follows that rule, and has the census.
+// Format 3 is that of a bucket with a census, or that follows the rule Compacts. Before the lists, it says whether the bucket
+// follows each of the two rules and whether it has a census, and then has that.
 const ManifestFormat, manifestFormatWithRoom, firstManifestFormat = 3, 2, 1
 
 // Encode returns the manifest of a State that Merge, Split or Decode returned. It is secret.
 func (s *State) Encode() ([]byte, error) {
 	merged := len(s.erased.patients) == 0 || s.erased.file.exists()
 	format := uint32(firstManifestFormat)
-	if s.census != nil {
+	if s.census != nil || s.isCompact {
 		format = ManifestFormat
 	} else if s.drawsRoom {
 		format = manifestFormatWithRoom
@@ -30,9 +31,12 @@ func (s *State) Encode() ([]byte, error) {
 	data := appendUint64s(appendUint32s(nil, format), s.hashes.First, s.hashes.Last)
 	data = s.erased.file.appendTo(append(appendUint32s(data, uint32(s.begins)), s.seed[:]...))
 	data = appendBool(data, s.erased.isPartial)
+	if format == ManifestFormat {
+		data = appendBool(appendBool(appendBool(data, s.drawsRoom), s.isCompact), s.census != nil)
+	}
 	if s.census != nil {
 		var err error
-		if data, err = s.census.appendTo(appendBool(data, s.drawsRoom)); err != nil {
+		if data, err = s.census.appendTo(data); err != nil {
 			return nil, err
 		}
 		merged = merged && s.census.file.exists()
@@ -89,7 +93,9 @@ func Decode(manifest []byte) (*State, error) {
 	copy(s.seed[:], d.bytes(len(s.seed)))
 	s.erased = erasedPatients{file: d.stored(), isPartial: d.uint32() != 0}
 	if format == ManifestFormat {
-		s.drawsRoom = d.uint32() != 0
+		s.drawsRoom, s.isCompact = d.uint32() != 0, d.uint32() != 0
+	}
+	if format == ManifestFormat && d.uint32() != 0 {
 		if s.census, err = d.census(); err != nil {
 			return nil, err
 		}

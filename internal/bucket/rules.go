@@ -28,6 +28,8 @@ const (
 	PairsLargeDays
 	// DatesFirstRows records that a source had no rows on a day before its first load of that day. Only the catalog reads it.
 	DatesFirstRows
+	// Compacts has the bucket write segments of format 8, from this load on. It goes with DrawsRoom.
+	Compacts
 
 	knownRules = 1<<iota - 1
 )
@@ -36,6 +38,6 @@ const (
 const UsualRules = DrawsRoom | KeepsPlaces | KeepsSpansWhole | KeepsReserves
 
 // RulesOf060 are added to them once every node has release 0.6.0.
-const RulesOf060 = PairsLargeDays | DatesFirstRows
+const RulesOf060 = PairsLargeDays | DatesFirstRows | Compacts
 
 func (l *Load) follows(rule Rules) bool { return l.Rules&rule != 0 }

@@ -10,20 +10,23 @@ import (
 	"ration/internal/segment"
 )
 
-// Split cuts a bucket in two merged States, of which the second starts at a hash. Each numbers its
-// patients afresh, so that its arrays are half as long. dataset is the revision at the State's version.
-func (s *State) Split(dataset *schema.Dataset, at uint64, files Files) (low, high *State, err error) {
-	if at <= s.hashes.First || at > s.hashes.Last {
-		return nil, nil, fmt.Errorf("the hash %x doesn't cut the bucket in two", at)
+// Split cuts a bucket into merged States, one for each of some ranges that divide its own. Each numbers its
+// patients afresh, so that its arrays are shorter. dataset is the revision at the State's version.
+func (s *State) Split(dataset *schema.Dataset, ranges []Range, files Files) (_ []*State, err error) {
+	if !s.hashes.isDividedBy(ranges) {
+		return nil, fmt.Errorf("the ranges %x don't divide the bucket", ranges)
 	}
 	if s, err = s.readPatients(files); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	halves := []*half{s.newHalf(dataset, Range{s.hashes.First, at - 1}), s.newHalf(dataset, Range{at, s.hashes.Last})}
+	var halves []*half
+	for _, hashes := range ranges {
+		halves = append(halves, s.newHalf(dataset, hashes))
+	}
 	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
 		days, err := s.kept[run].read(files)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, h := range halves {
 			h.kept[run] = newKeptRun(&keptDays{h.masks(days.kept), h.masks(days.doubted), days.everybody}, stored{})
@@ -33,24 +36,35 @@ func (s *State) Split(dataset *schema.Dataset, at uint64, files Files) (low, hig
 		whole := s.edit(dataset.Tables[key.table], key.run, files)
 		for _, h := range halves {
 			if err := h.takeRows(whole); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 		}
 	}
 	for i := 0; i < len(halves) && s.census != nil; i++ {
 		if halves[i].census, err = s.census.cut(halves[i], files); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		halves[i].counting = nil
 	}
-	if low, err = halves[0].Merge(files); err != nil {
-		return nil, nil, err
+	merged := make([]*State, len(halves))
+	for i, h := range halves {
+		if merged[i], err = h.Merge(files); err != nil {
+			return nil, err
+		}
 	}
-	high, err = halves[1].Merge(files)
-	return low, high, err
+	return merged, nil
 }
 
-// A half is one of the States that Split is making.
+func (r Range) isDividedBy(ranges []Range) bool {
+	for i, one := range ranges {
+		if one.Last < one.First || i > 0 && (one.First == 0 || one.First-1 != ranges[i-1].Last) {
+			return false
+		}
+	}
+	return len(ranges) > 1 && ranges[0].First == r.First && ranges[len(ranges)-1].Last == r.Last
+}
+
+// A half is one of the States that Split is making, of which there are usually two.
 type half struct {
 	*State
 	renumbered []uint32 // by a patient's number in the whole bucket
@@ -62,7 +76,7 @@ const inOtherHalf = math.MaxUint32
 func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
 	h := &half{State: Empty(hashes), renumbered: slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
 	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
-	h.prepared, h.drawsRoom = s.prepared, s.drawsRoom
+	h.prepared, h.drawsRoom, h.isCompact = s.prepared, s.drawsRoom, s.isCompact
 	if s.census != nil {
 		h.counting = new(rankEditor)
 	}

@@ -28,11 +28,11 @@ type State struct {
 	begins day.Day
 	// seed is the first load's. Split draws from it, and so does each segment's spare room.
 	seed Seed
-	// drawsRoom says that some load has had the rule DrawsRoom.
-	drawsRoom bool
-	numbers   numbering
-	kept      map[day.Run]*keptRun
-	parts     map[partKey]*Part
+	// These say that some load has had the rule DrawsRoom, and the rule Compacts.
+	drawsRoom, isCompact bool
+	numbers              numbering
+	kept                 map[day.Run]*keptRun
+	parts                map[partKey]*Part
 	// unrecorded has the days of which kept may lack some patients, since files were lost. It has no empty mask.
 	unrecorded map[day.Run]dayMask
 	// prepared has, in order, the tables whose patients on all unrecorded days have been counted.

@@ -6,9 +6,10 @@ import (
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
 )
 
-// FirstBuckets is the number of buckets in a new dataset. It grows only by doubling.
+// FirstBuckets is the least number of buckets in a dataset that has more than one. It grows only by doubling.
 const FirstBuckets = 5
 
 // Storage says which files hold the rows of a dataset that is on segments. The rows as of any
@@ -24,7 +25,7 @@ type Storage struct {
 	cuts   []cut
 }
 
-// A cut is a checkpoint that doubled the buckets.
+// A cut is a checkpoint with more buckets than the last.
 type cut struct {
 	version uint64 // of its commit
 	buckets int    // after it
@@ -59,8 +60,19 @@ type Checkpoint struct {
 	digest [sha256.Size]byte // of Manifests
 }
 
-func newStorage() *Storage {
-	empty := &Checkpoint{Manifests: make([][sha256.Size]byte, FirstBuckets)}
+func newStorage() *Storage { return storageWith(FirstBuckets) }
+
+// firstBuckets returns a new dataset's number of buckets. Each bucket pads its slabs by itself, so a dataset of
+// several tables starts with one. That would only slow the loads and the plain scans of a single table: see journal/one-bucket.md.
+func firstBuckets(declared *schema.Dataset, hasShapes bool) int {
+	if hasShapes && len(declared.Tables) > 1 {
+		return 1
+	}
+	return FirstBuckets
+}
+
+func storageWith(buckets int) *Storage {
+	empty := &Checkpoint{Manifests: make([][sha256.Size]byte, buckets)}
 	return &Storage{Oldest: empty, Newest: empty}
 }
 

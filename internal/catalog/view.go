@@ -309,7 +309,7 @@ func (v *draft) createDataset(change *catalogpb.CreateDataset) error {
 		return err
 	}
 	if change.OnSegments {
-		dataset.Storage = newStorage()
+		dataset.Storage = storageWith(firstBuckets(dataset.Schema, change.HasShapes))
 	} else {
 		markOnBlocks(dataset.Schema, true)
 	}

@@ -10,6 +10,7 @@ FACILITIES = ["F1", "F2", "F3", "F4", "F5", "F6"]
 KINDS, TESTS, PLANS = ["emergency", "routine", "stay"], ["T1", "T2", "T3"], ["gold", "public"]
 UNLISTED = "unlisted"  # what a test with an undeclared code is stored as
 ROWS_PER_DAY, BURST = 2, 8
+MOST_ROWS = 12  # of a patient: labs in a year, and visits in all. That is all that the feeds can send.
 FIRST_DAY, FIRST_FED_DAY, NEW_YEAR = "2025-12-10", "2025-12-20", "2026-01-01"
 FIRST_NIGHT, LAST_NIGHT = "2026-02-10", "2026-03-31"
 # Each row of a table with days is [patient, day, number, ...]. Labs are numbered for each patient.
@@ -54,10 +55,12 @@ def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
         "tables": {
             "visits": events(
                 "visit", visit=row_id, facility=category(facilities), kind=category(KINDS), cost=number
-            ),
+            )
+            | {"rows_per_patient": MOST_ROWS, "slots_per_day": 3},
             "labs": events(
                 ["patient_id", "lab"], lab=row_id, test=category(TESTS, undeclared=UNLISTED), value=number
-            ),
+            )
+            | {"rows_per_year": MOST_ROWS},
             "patients": {"one_row_per": "patient", "columns": {"sex": category(["F", "M"]), "born": date}},
             "enrolment": {
                 "span": {"start": "start_date", "end": "end_date"},
@@ -73,7 +76,7 @@ def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
 
 
 class Rows:
-    """One dataset's rows. Only the misdated patients ever meet a limit, and their loads say when."""
+    """One dataset's rows. Only misdated and frequent patients ever pass a limit, and their loads say when."""
 
     def __init__(self) -> None:
         self.parts: dict[tuple[str, str], dict[Any, tuple]] = defaultdict(dict)  # by table and source

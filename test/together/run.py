@@ -24,7 +24,7 @@ from analysts import Analyst
 from cluster import Cluster
 from faults import MAJOR, MINOR, Faults
 from session import Session
-from stewards import Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry, TokenFeed
+from stewards import Backfiller, Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry, TokenFeed
 
 VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 
@@ -54,6 +54,7 @@ def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset
         (registries, 6),
         ([Keeper(session, dataset, "keeper") for dataset in datasets], 3),
         (misdaters, 2),
+        ([Backfiller(session, dataset, "backfiller") for dataset in datasets], 4),
         ([Gatekeeper(session, datasets[0], analysts)], 1),
     ]
     for clients, pause in paced:

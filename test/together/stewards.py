@@ -83,7 +83,8 @@ class Steward:
     def load(
         self, kind: str, table: str, rows: list[Any], first: str = "", last: str = "", **more: Any
     ) -> None:
-        lines = [model.COLUMNS[table], *((abs(patient), *rest) for patient, *rest in rows)]  # see Outsider
+        sent = rows + more.get("beyond_limit", [])
+        lines = [model.COLUMNS[table], *((abs(patient), *rest) for patient, *rest in sent)]  # see Outsider
         text = "".join(",".join(map(spell, line)) + "\n" for line in lines)
         flags = {"replace": ["--allow-fewer"], "append": ["--append", "--repeats", "skip"]}
         self.change(
@@ -336,6 +337,22 @@ class Misdater(Steward):
         if has_reader:
             reader.join()
         count(first, true_day)
+
+
+class Backfiller(Steward):
+    """Sends a week of new patients, whose rows are one day too many. Either half of it may come first."""
+
+    def step(self) -> None:
+        table, values = random.choice([("labs", ["T2", 3]), ("visits", ["F1", "stay", 3])])
+        patients = [PATIENTS * 10 + next(_keys) for _ in range(40)]
+        week = model.days("2026-01-10", after("2026-01-10", model.MOST_ROWS // model.ROWS_PER_DAY))
+
+        def rows(days: list[str]) -> list[Any]:
+            return [(p, day, next(_keys), *values) for p in patients for day in days * model.ROWS_PER_DAY]
+
+        first, second = random.sample([week[:3], week[3:]], 2)
+        self.load("replace", table, rows(first), first[0], first[-1])
+        self.load("replace", table, rows(second[:-1]), second[0], second[-1], beyond_limit=rows(second[-1:]))
 
 
 class Gatekeeper:

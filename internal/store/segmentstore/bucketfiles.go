@@ -18,7 +18,7 @@ type bucketFiles struct {
 	bucket  bucketID
 	base    *manifest
 	parcels []liveFile
-	isCut   bool // whether the task cuts the bucket in two
+	isCut   bool // whether the task cuts the bucket
 }
 
 func (s *Store) filesOf(ctx context.Context, dataset *catalog.Dataset, b bucketID, base *manifest, loads ...catalog.Load) *bucketFiles {

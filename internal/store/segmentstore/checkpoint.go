@@ -124,7 +124,7 @@ func (s *Store) mergeLoads(ctx context.Context, id uint32, mergeTime *time.Durat
 // A sealing says how the next checkpoint follows from the newest.
 type sealing struct {
 	version uint64             // of its last load
-	cut     bool               // each bucket is cut in two
+	cut     bool               // each bucket is cut into its parts
 	lost    map[bucketID][]key // files to give up: see GiveUpLostFiles
 }
 
@@ -224,11 +224,10 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 			return nil, err
 		}
 	}
-	sealed := append(make([]*bucket.State, 0, 2), state)
+	sealed := []*bucket.State{state}
 	err = s.work(ctx, true, func() (err error) {
 		if request.Cut {
-			sealed = sealed[:2]
-			sealed[0], sealed[1], err = sealed[0].Split(dataset.SchemaAsOf(at.version), (2*b + 1).hashes().First, files)
+			sealed, err = state.Split(dataset.SchemaAsOf(at.version), hashesOf(b.parts()), files)
 		} else {
 			sealed[0], err = sealed[0].Merge(files)
 		}

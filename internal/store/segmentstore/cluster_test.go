@@ -32,9 +32,11 @@ import (
 // A cluster runs real stores in virtual time, on a simulated network and simulated disks.
 // Its catalog is a list of real views, which each node hears of after a delay.
 type cluster struct {
-	statedSize  schema.Size
-	dayLimit    string // ends the schema's unit
-	hasLanes    bool   // and so its programs run in them
+	statedSize schema.Size
+	dayLimit   string // ends the schema's unit
+	hasLanes   bool   // and so its programs run in them
+	// isCompact gives the dataset a second table, and so one bucket, and has its loads pack their segments.
+	isCompact   bool
 	t           *testing.T
 	limits      limits
 	memoryBytes int64
@@ -119,7 +121,9 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 		declared := must(schema.Parse([]byte(`{name: visits, ` + limits + `,
   day: {column: date, zone: UTC}, columns: {value: {type: integer, min: 0, max: 6}}}`)))
 		packed := schema.Of(declared).Pack()
-		packed.Size = c.statedSize
+		if packed.Size = c.statedSize; c.isCompact {
+			packed.Tables = []schema.PackedTable{{Name: "calls", RowsPerDay: 1, Day: declared.Day}}
+		}
 		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: &catalogpb.CreateDataset{
 			SchemaJson: must(json.Marshal(packed)), OnSegments: true, HasShapes: true,
 		}}}))

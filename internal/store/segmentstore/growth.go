@@ -36,7 +36,7 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 	for class = newest.SizeClass; float64(stated.Rows) > s.limits.firstClassRows*math.Pow(classRatio, float64(class)); {
 		class++
 	}
-	if buckets := len(newest.Manifests); buckets < catalog.FirstBuckets<<class || stated.Patients > buckets*mostStatedPatients(dataset.Schema) {
+	if buckets := len(newest.Manifests); buckets < leastBuckets(class) || stated.Patients > buckets*mostStatedPatients(dataset.Schema) {
 		return class, true
 	}
 	var rows float64
@@ -55,7 +55,15 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 			break
 		}
 	}
-	return class, cut || len(newest.Manifests) < catalog.FirstBuckets<<class
+	return class, cut || len(newest.Manifests) < leastBuckets(class)
+}
+
+// leastBuckets gives each group of a size class a bucket. The lowest class needs only one.
+func leastBuckets(class int) int {
+	if class == 0 {
+		return 1
+	}
+	return catalog.FirstBuckets << class
 }
 
 // mostStatedPatients returns how many of the stated patients one bucket is for. Their numbers then have room to spare.
@@ -87,7 +95,7 @@ func (s *Store) grow(ctx context.Context, id uint32) (err error) {
 	return err
 }
 
-// growOnce replaces a dataset's checkpoint with one that has the same rows, and a higher size class or twice the buckets.
+// growOnce replaces a dataset's checkpoint with one that has the same rows, and a higher size class or more buckets.
 func (s *Store) growOnce(ctx context.Context, view *catalog.View, dataset *catalog.Dataset) error {
 	class, cut := s.growthOf(dataset)
 	next, err := s.seal(ctx, view, dataset, sealing{version: dataset.Storage.Newest.Version, cut: cut})

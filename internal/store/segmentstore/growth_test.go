@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"fmt"
 	"testing"
 
 	"ration/internal/bucket"
@@ -44,5 +45,34 @@ func TestALoadersKeyDoesNotGiveTheNoiseOnASizeClass(t *testing.T) {
 	dataset := &catalog.Dataset{HashKey: []byte("known to every source")}
 	if secretNoise(dataset, bucket.Seed{1}, 0, 0) == secretNoise(dataset, bucket.Seed{2}, 0, 0) {
 		t.Error("the noise follows from the key alone")
+	}
+}
+
+func compact(c *cluster) { c.isCompact = true }
+
+func TestAnOnlyBucketIsCutInFiveAndThenInHalves(t *testing.T) {
+	simulate(t, 7, 3, func(c *cluster) {
+		if len(Buckets(c.dataset())) != 1 {
+			c.t.Fatal("the dataset started with several buckets")
+		}
+		slow := must(c.put(1, oldDays, bucket.AppendRepeats))
+		if c.fill(); len(Buckets(c.dataset())) != 10 {
+			c.t.Fatalf("there are %d buckets", len(Buckets(c.dataset())))
+		}
+		c.must(c.finish(2, slow))
+		c.scanEverywhere(c.view(), allDays)
+		c.settle()
+	}, compact, func(c *cluster) { c.limits.firstClassRows = 100 })
+}
+
+func TestAStatedSizeDividesAnOnlyBucket(t *testing.T) {
+	for size, want := range map[schema.Size]int{{Patients: 240e3, Rows: 60e6}: 1, {Patients: 1e6, Rows: 60e6}: 5, {Patients: 20e6, Rows: 5e9}: 40} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			simulate(t, 4, 3, func(c *cluster) {
+				c.eventually("the buckets were cut", func() bool { return len(Buckets(c.dataset())) == want && !c.node(1).store.isGrowing(c.dataset()) })
+				c.must(c.load(1, oldDays, bucket.Replace))
+				c.scanEverywhere(c.view(), oldDays)
+			}, compact, func(c *cluster) { c.statedSize = size })
+		})
 	}
 }

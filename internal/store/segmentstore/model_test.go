@@ -81,6 +81,9 @@ func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind
 	dataset := s.view().DatasetByID(1)
 	load = catalog.Load{ID: c.model.lastID.Add(1), Days: days}
 	load.Kind, load.Seed[0] = kind, byte(load.ID)
+	if c.isCompact {
+		load.Rules = bucket.DrawsRoom | bucket.Compacts
+	}
 	rows := make([]row, rowsPerLoad)
 	for i := range rows {
 		rows[i] = row{uint64(c.draw(patients)) * spreader, days.First + day.Day(c.draw(days.Len())), uint32(c.draw(7))}

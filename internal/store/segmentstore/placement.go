@@ -12,9 +12,19 @@ import (
 	"ration/internal/store/layout"
 )
 
-// A bucketID is a dataset's number of buckets plus one bucket's position among them. So the
-// first five buckets are 5 to 9, and cutting bucket b in two gives 2b and 2b+1.
+// A bucketID is a dataset's number of buckets plus one bucket's position among them. So an only bucket
+// is 1, the five that it is cut into are 5 to 9, and cutting any later bucket b gives 2b and 2b+1.
 type bucketID uint32
+
+const onlyBucket bucketID = 1
+
+// parts returns the buckets into which b is cut.
+func (b bucketID) parts() []bucketID {
+	if b == onlyBucket {
+		return bucketsAmong(catalog.FirstBuckets)
+	}
+	return []bucketID{2 * b, 2*b + 1}
+}
 
 // newestOf returns a dataset's newest checkpoint. One that is about to migrate from day blocks takes parcels for its first.
 func newestOf(dataset *catalog.Dataset) *catalog.Checkpoint {
@@ -26,7 +36,11 @@ func newestOf(dataset *catalog.Dataset) *catalog.Checkpoint {
 
 // bucketsOf returns a dataset's buckets, which are the same in both of its checkpoints.
 func bucketsOf(dataset *catalog.Dataset) []bucketID {
-	buckets := make([]bucketID, len(newestOf(dataset).Manifests))
+	return bucketsAmong(len(newestOf(dataset).Manifests))
+}
+
+func bucketsAmong(count int) []bucketID {
+	buckets := make([]bucketID, count)
 	for position := range buckets {
 		buckets[position] = bucketID(len(buckets) + position)
 	}
@@ -34,8 +48,10 @@ func bucketsOf(dataset *catalog.Dataset) []bucketID {
 }
 
 // Buckets returns the ranges of patients' hashes into which a load should divide its rows.
-func Buckets(dataset *catalog.Dataset) (ranges []bucket.Range) {
-	for _, b := range bucketsOf(dataset) {
+func Buckets(dataset *catalog.Dataset) []bucket.Range { return hashesOf(bucketsOf(dataset)) }
+
+func hashesOf(buckets []bucketID) (ranges []bucket.Range) {
+	for _, b := range buckets {
 		ranges = append(ranges, b.hashes())
 	}
 	return ranges
@@ -50,6 +66,9 @@ func bucketWith(dataset *catalog.Dataset, patient uint64) bucketID {
 
 // count returns the number of buckets that b is one of.
 func (b bucketID) count() int {
+	if b == onlyBucket {
+		return 1
+	}
 	return catalog.FirstBuckets << (bits.Len32(uint32(b)/catalog.FirstBuckets) - 1)
 }
 
@@ -66,7 +85,7 @@ func currentBuckets(dataset *catalog.Dataset, buckets []bucketID) []bucketID {
 	current := make([]bucketID, 0, len(buckets))
 	for _, b := range buckets {
 		if int(b) < len(newestOf(dataset).Manifests) {
-			current = append(current, currentBuckets(dataset, []bucketID{2 * b, 2*b + 1})...)
+			current = append(current, currentBuckets(dataset, b.parts())...)
 		} else {
 			current = append(current, b)
 		}
@@ -89,7 +108,7 @@ func (b bucketID) hashes() bucket.Range {
 // group returns which of some groups has the bucket. When the groups double, half of each one's buckets keep their number.
 func (b bucketID) group(groups int) int {
 	switch count := b.count(); {
-	case count == catalog.FirstBuckets:
+	case count <= catalog.FirstBuckets:
 		return b.position()
 	case count <= groups && b%2 == 1:
 		return (b / 2).group(groups) + count/2
