@@ -37,12 +37,8 @@ func (p storedRows) complete() {
 		p.Scan.Gates = privacy.NominalGates
 	}
 	p.weigh()
-	for _, s := range p.result.Statistics {
-		days := float64(p.table.Unit.MostDays(p.Days.Len()))
-		if p.countsPatients(s) { // a patient is in each group once, and a day has paid for L1 groups
-			days = min(days, float64(p.Scan.Groups())/s.Sensitivity.L1)
-		}
-		p.wholeDays = append(p.wholeDays, days)
+	if p.table.Unit.ProtectsPatient() {
+		p.wholeDays = p.wholeDaysOfScan()
 	}
 }
 

@@ -3,9 +3,11 @@ package query
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/scan"
 	"ration/internal/schema"
 )
 
@@ -30,6 +32,37 @@ const (
 // sliceWeight is wideWeight for a job that could have a slice.
 func sliceWeight(dearer, breadth float64) float64 {
 	return min(wideWeight, dearer*max(breadth, leastBreadth))
+}
+
+// wholeDaysOfScan returns the wholeDays of a plain scan.
+func (p *Plan) wholeDaysOfScan() (wholeDays []float64) {
+	groups := sync.OnceValue(func() float64 { return groupsReached(p.Scan) })
+	for _, s := range p.result.Statistics {
+		days := float64(p.table.Unit.MostDays(p.Days.Len()))
+		if p.countsPatients(s) { // a patient is in each group once, and a day has paid for L1 groups
+			days = min(days, groups()/s.Sensitivity.L1)
+		}
+		wholeDays = append(wholeDays, days)
+	}
+	return wholeDays
+}
+
+// groupsReached bounds the groups that the rows which pass a scan's filter can be in.
+func groupsReached(spec *scan.Scan) float64 {
+	steps, groups := mostSliceSteps, 1.0
+	passing := codesPassing(spec.Where, &steps)
+	for _, key := range spec.Keys {
+		reached := float64(key.Groups)
+		if spans, isRestricted := passing[key.Column]; isRestricted && key.Reads(key.Column) {
+			codes := 0.0
+			for _, span := range spans {
+				codes += float64(span.Last-span.First) + 1
+			}
+			reached = min(reached, codes)
+		}
+		groups *= reached
+	}
+	return groups
 }
 
 // wholePatientLoss returns the most that a patient with all their days can lose to the noises of one unsliced scan.

@@ -17,13 +17,13 @@ import (
 
 // A new job's engine and kind of charge follow from the catalog. Its charge pins both, so neither changes afterwards. See journal/set-bits.md.
 
-// These stay off until the store runs slabs, and until the ledger charges wide claims.
-const lanesAreOn, wideIsOn = false, false
+// This stays off until the store runs slabs.
+const lanesAreOn = false
 
 // asNewJob returns a request's statement with all that the request and its dataset's newest state decide beside its SQL.
 func asNewJob(statement *query.Statement, newest *catalog.Dataset, request apitypes.JobRequest) *query.Statement {
 	statement = statement.Within(limitsOf(request)).On(lanesOf(newest))
-	if request.Daily || !wideIsOn {
+	if request.Daily {
 		return statement.Daily()
 	}
 	return statement
