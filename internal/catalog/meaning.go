@@ -25,8 +25,8 @@ func (v *datasetList) MeaningsHaveChanged() bool {
 // SharesNames reports whether another dataset has a table or a lookup with the name of one of a dataset's.
 func (v *datasetList) SharesNames(d *Dataset) bool {
 	return slices.ContainsFunc(v.Datasets(), func(other *Dataset) bool {
-		has := func(name string) bool { return other.Schema.Table(name) != nil || other.Schema.Lookup(name) != nil }
+		has := func(name string) bool { return other.Schema.Table(name) != nil || other.Schema.IsPublicTable(name) }
 		return other.ID != d.ID && (slices.ContainsFunc(d.Schema.Tables, func(t *schema.Schema) bool { return has(t.Name) }) ||
-			slices.ContainsFunc(d.Schema.Lookups, func(l *schema.Lookup) bool { return has(l.Name) }))
+			slices.ContainsFunc(d.Schema.PublicTables(), has))
 	})
 }

@@ -19,7 +19,7 @@ func (v *datasetList) DatasetsWith(names ...string) []*Dataset {
 			if qualifier, table, qualified := strings.Cut(name, "."); qualified && qualifier == dataset.Schema.Name {
 				own = table
 			}
-			if dataset.Schema.Table(own) != nil || dataset.Schema.Lookup(own) != nil {
+			if dataset.Schema.Table(own) != nil || dataset.Schema.IsPublicTable(own) {
 				holders = append(holders, dataset)
 			}
 		}

@@ -125,7 +125,7 @@ func (v *access) checkRule(dataset *schema.Dataset, rule Rule) error {
 	switch table := dataset.Table(rule.Table); {
 	case rule.Everyone && len(rule.Users)+len(rule.Groups) > 0:
 		return refuse(CodeInvalid, "a rule is for everyone, or for some users and groups, and not for both")
-	case rule.Table != "" && table == nil && dataset.Lookup(rule.Table) == nil:
+	case rule.Table != "" && table == nil && !dataset.IsPublicTable(rule.Table):
 		return refuse(CodeInvalid, "%s has no table or lookup %.80q", dataset.Name, rule.Table)
 	case rule.Column != "" && table == nil:
 		return refuse(CodeInvalid, "name the table that has the column; a lookup can be restricted only as a whole")

@@ -13,7 +13,7 @@ import (
 
 // ReadsOnlyLookups reports whether the statement is one for Browse.
 func (s *Statement) ReadsOnlyLookups(dataset *schema.Dataset) bool {
-	return s.tree.Tables != nil && !slices.ContainsFunc(s.tree.Tables, func(source *syntax.FromItem) bool { return dataset.Lookup(source.Table) == nil })
+	return s.tree.Tables != nil && !slices.ContainsFunc(s.tree.Tables, func(source *syntax.FromItem) bool { return !dataset.IsPublicTable(source.Table) })
 }
 
 // Browse plans a query of lookups alone. It returns a function that makes the answer in the form of Plan.Release, and that function's work.

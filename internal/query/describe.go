@@ -6,6 +6,7 @@ import (
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
+	"ration/internal/vocabulary"
 )
 
 // Column describes one column of a result.
@@ -62,6 +63,12 @@ func columnsOf(program *tree.Program) (columns []Column) {
 // ColumnsOf returns the columns of one of a dataset's lookups or tables. A table's are the unit, any day, and then the declared ones.
 func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
 	table := dataset.Table(name)
+	if t, found := vocabulary.TableNamed(name); found && dataset.IsVocabularyTable(name) {
+		for _, c := range t.Columns() {
+			columns = append(columns, describe(c.Name, tree.VocabularyVariable(c, 0), false))
+		}
+		return columns
+	}
 	if table == nil {
 		lookup := dataset.Lookup(name)
 		for i, variable := range tree.VariablesOf(lookup) {

@@ -32,7 +32,7 @@ func (x *evaluator) filter(n *expr.Node, wanted expr.Truths) *scan.Filter {
 		return x.filter(n.Args[0], wanted.Negated())
 	case n.Op == expr.In && n.Args[0].Op == expr.Variable && x.IsCategory(n.Reads):
 		return x.among(n.Reads, x.listed(n), wanted)
-	case n.Op == expr.In && n.Args[0].Op == expr.Variable && n.Reads > domain.Day:
+	case n.Op == expr.In && n.Args[0].Op == expr.Variable && n.Reads > domain.Day && !x.IsConcept(n.Reads):
 		return x.among(n.Reads, x.listedNumbers(n), wanted)
 	case n.Function == expr.Like && n.Args[0].Op == expr.Variable && isPrefixPattern(n.Args[1].Value.Text()):
 		x.spend(n, x.prefixSteps(n))

@@ -33,7 +33,7 @@ func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset,
 		return false
 	}
 	withValues := *later
-	withValues.Lookups = planned.Lookups
+	withValues.Lookups, withValues.Vocabulary = planned.Lookups, planned.Vocabulary
 	knowing, err := Prepare(statement, &withValues, days, ask)
 	return err != nil || slices.ContainsFunc(grown, func(at storedColumn) bool {
 		// The plan that runs is p, which has no test for a condition that all of its own values pass.

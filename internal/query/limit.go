@@ -47,6 +47,14 @@ func stepsFor(table *schema.Schema) int {
 	return maxSteps + min(stepsPerValue*longest, maxStepsForValues)
 }
 
+// stepsForConcepts allows for the long sets that the vocabulary gives.
+func (s *boundStatement) stepsForConcepts() int {
+	if s.Vocabulary == nil {
+		return 0
+	}
+	return maxStepsForValues
+}
+
 // stepsFactor gives more steps to a statement that can have joins, since a public table becomes a function of a whole column.
 func (s *boundStatement) stepsFactor() int {
 	if s.flat {

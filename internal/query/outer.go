@@ -40,7 +40,7 @@ func (s *Statement) parts() (parts []*Statement) {
 	joint, countsGroups := s.bound.outline().Joint, s.bound.CountsGroups()
 	for _, a := range s.bound.Aggregates {
 		part := *s.bound
-		if part.Query, part.isPart = (&tree.Query{Aggregates: []*tree.Aggregate{a}, Lookups: part.Lookups}), true; joint {
+		if part.Query, part.isPart = (&tree.Query{Aggregates: []*tree.Aggregate{a}, Lookups: part.Lookups, Vocabulary: part.Vocabulary}), true; joint {
 			part.jointParts = len(s.bound.Aggregates)
 		}
 		part.countsGroups = countsGroups

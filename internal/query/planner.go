@@ -37,7 +37,7 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 	}
 	plan.form = plan.result
 	p := &planner{Plan: plan, statement: s, tree: a.Select}
-	p.evaluator = newEvaluator(plan, a.Select.SQL, allowance{steps: stepsFor(table) * s.stepsFactor(), pauser: s.pauser})
+	p.evaluator = newEvaluator(plan, a.Select.SQL, allowance{steps: (stepsFor(table) + s.stepsForConcepts()) * s.stepsFactor(), pauser: s.pauser})
 	p.binding = &selectBinder{evaluator: p.evaluator, tree: a.Select, result: plan.result, named: make([]bool, len(table.Columns)), stepsLeft: maxBindSteps}
 	p.source = storedRows{p}
 	return p

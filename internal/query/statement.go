@@ -101,7 +101,7 @@ type boundStatement struct {
 	rules   expr.Rules
 	pauser  pauser
 	flat    bool // see syntax.Select
-	// digest covers the statement's words, and the lookups that it reads.
+	// digest covers the statement's words, and the lookups and the vocabulary that it reads.
 	digest [sha256.Size]byte
 	// normalForm is a hash that all spellings of the question share.
 	normalForm [sha256.Size]byte
@@ -134,6 +134,10 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		rows := lookup.Digest()
 		bound.digest = sha256.Sum256(append(bound.digest[:], rows[:]...))
 	}
+	if bound.Vocabulary != nil {
+		hash := bound.Vocabulary.Hash()
+		bound.digest = sha256.Sum256(append(bound.digest[:], hash[:]...))
+	}
 	if s.limits != (Limits{}) {
 		bound.digest, bound.normalForm = s.limits.mixedInto(bound.digest), s.limits.mixedInto(bound.normalForm)
 	}
@@ -148,7 +152,7 @@ func (s *Statement) onlyTable(dataset *schema.Dataset) *schema.Schema {
 	table := dataset.Table(s.tree.From.Table)
 	isOther := func(counted *syntax.Expr) bool { return !isUnitOrNull(counted, table) }
 	mayBeRead := func(c schema.Column) bool {
-		return (c.Type == schema.ID || c.Type == schema.Date) && strings.Contains(strings.ToLower(s.tree.SQL), c.Name)
+		return (c.Type == schema.ID || c.Type == schema.Date || c.Type == schema.Concept) && strings.Contains(strings.ToLower(s.tree.SQL), c.Name)
 	}
 	if table == nil || !table.HasEvents() || slices.ContainsFunc(s.tree.Counted, isOther) || slices.ContainsFunc(table.Columns, mayBeRead) {
 		return nil

@@ -41,7 +41,7 @@ func (x *evaluator) tabulate(n *expr.Node, most int) []piece {
 
 func (t *tabulation) all() []piece {
 	n, size := t.node, t.Size(t.node.Reads)
-	if t.last = size - 1; !t.cover(0, t.last) {
+	if t.last = size - 1; !t.coverExceptions() && !t.cover(0, t.last) || len(t.pieces) > t.most && t.IsConcept(n.Reads) {
 		return nil
 	}
 	if n.Reads != domain.Day {
@@ -64,6 +64,22 @@ type tabulation struct {
 	pieces  []piece
 	last    uint32 // of the codes to be covered
 	guessed int    // the number of pieces at the last guess of repeat
+}
+
+// coverExceptions spares a concept the halving of its two billion codes, if n only looks it up in public tables.
+func (t *tabulation) coverExceptions() bool {
+	n := t.node
+	if !t.IsConcept(n.Reads) {
+		return false
+	}
+	exceptions, found := n.Exceptions()
+	if found {
+		for first, last := range expr.Runs(exceptions, 0, int64(t.last)) {
+			t.spend(n, n.Size)
+			t.add(piece{Span: scan.Span{First: uint32(first), Last: uint32(last)}, value: t.evalAt(n, uint32(first))})
+		}
+	}
+	return found
 }
 
 func (t *tabulation) cover(first, last uint32) bool {

@@ -190,6 +190,9 @@ func (d *Dataset) Share(earlier *Dataset) {
 			}
 		}
 	}
+	if d.Vocabulary.Hash() == earlier.Vocabulary.Hash() {
+		d.Vocabulary = earlier.Vocabulary
+	}
 	for i, lookup := range d.Lookups {
 		if same := earlier.Lookup(lookup.Name); same != nil && same.Digest() == lookup.Digest() {
 			d.Lookups[i] = same
@@ -232,7 +235,7 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			}
 		}
 	}
-	if now, before := d.Vocabulary, earlier.Vocabulary; now != nil && (before == nil || before.Hash != now.Hash) {
+	if now := d.Vocabulary; now != nil && now.Hash() != earlier.Vocabulary.Hash() {
 		changes = append(changes, fmt.Sprintf("Took a new vocabulary, of %d concepts.", now.Concepts))
 	}
 	for _, lookup := range d.Lookups {

@@ -1,32 +1,80 @@
 package schema
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"go.yaml.in/yaml/v3"
+
+	"ration/internal/vocabulary"
 )
 
-// MaxConceptID is the greatest integer that OMOP's columns can hold. A concept is stored as its ID, so this is the Max of its column.
-const MaxConceptID = 1<<31 - 1
+// MaxConceptID is the Max of a Concept's column, since a concept is stored as its ID.
+const MaxConceptID = vocabulary.MaxID
 
 // VocabularyTables are the public tables of a dataset that has a Vocabulary.
-var VocabularyTables = []string{"concept", "concept_ancestor", "concept_relationship"}
+var VocabularyTables = vocabulary.Names
 
 // Vocabulary names the immutable file that holds a dataset's concepts. The file is public, and is too large for the catalog.
 type Vocabulary struct {
 	// These are zero in a schema file that has just been read, until the file is built from Sources.
-	Hash          string `json:"hash" doc:"The SHA-256 of the vocabulary's file, in hexadecimal."`
-	Bytes         int64  `json:"bytes"`
-	Concepts      int64  `json:"concepts"`
-	Ancestors     int64  `json:"ancestors"`
-	Relationships int64  `json:"relationships"`
+	Pieces        []string `json:"pieces" doc:"The SHA-256 of each 16 MiB of the vocabulary's file, in hexadecimal."`
+	Bytes         int64    `json:"bytes"`
+	Concepts      int64    `json:"concepts"`
+	Ancestors     int64    `json:"ancestors"`
+	Relationships int64    `json:"relationships"`
 
 	// Sources has the path of the steward's file for each of the VocabularyTables, or "" for one that is left out.
 	Sources [3]string `json:"-"`
+
+	opener atomic.Pointer[func() *vocabulary.File]
+}
+
+// PieceBytes is the size of each piece of a vocabulary's file but the last. The file is sent and stored in such pieces.
+const PieceBytes = 16 << 20
+
+const mostPieces = 1024
+
+// Hash names the whole file. It is zero if there is no vocabulary.
+func (v *Vocabulary) Hash() (hash [sha256.Size]byte) {
+	if v == nil {
+		return hash
+	}
+	return sha256.Sum256([]byte(strings.Join(v.Pieces, "")))
+}
+
+// Attach tells File where to find the file. open returns nil while there is no sound copy.
+func (v *Vocabulary) Attach(open func() *vocabulary.File) { v.opener.Store(&open) }
+
+// File returns the open file, or vocabulary.ErrUnavailable.
+func (v *Vocabulary) File() (*vocabulary.File, error) {
+	if open := v.opener.Load(); open != nil {
+		if file := (*open)(); file != nil {
+			return file, nil
+		}
+	}
+	return nil, vocabulary.ErrUnavailable
+}
+
+// IsPublicTable reports whether a name is that of a lookup, or of a table of the vocabulary.
+func (d *Dataset) IsPublicTable(name string) bool {
+	return d.Lookup(name) != nil || d.IsVocabularyTable(name)
+}
+
+// PublicTables returns all such names.
+func (d *Dataset) PublicTables() (names []string) {
+	for _, lookup := range d.Lookups {
+		names = append(names, lookup.Name)
+	}
+	if d.Vocabulary != nil {
+		names = append(names, VocabularyTables...)
+	}
+	return names
 }
 
 // IsVocabularyTable reports whether a name is that of one of the dataset's VocabularyTables.
@@ -49,8 +97,14 @@ func (p *parser) vocabulary(node *yaml.Node) *Vocabulary {
 
 var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
+// IsPieceName reports whether a text can be among a vocabulary's Pieces.
+func IsPieceName(text string) bool { return hashPattern.MatchString(text) }
+
 // IsBuilt reports whether v names a file.
-func (v *Vocabulary) IsBuilt() bool { return hashPattern.MatchString(v.Hash) && v.Bytes > 0 }
+func (v *Vocabulary) IsBuilt() bool {
+	return v.Bytes > 0 && len(v.Pieces) <= mostPieces && int64(len(v.Pieces)) == (v.Bytes-1)/PieceBytes+1 &&
+		!slices.ContainsFunc(v.Pieces, func(name string) bool { return !IsPieceName(name) })
+}
 
 func (d *Dataset) validateVocabulary() error {
 	if d.Vocabulary == nil {

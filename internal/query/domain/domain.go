@@ -45,6 +45,10 @@ func (v *Variables) IsCategory(variable int) bool {
 	return variable != Day && v.Schema.Columns[variable-1].Type == schema.Category
 }
 
+func (v *Variables) IsConcept(variable int) bool {
+	return variable != Day && v.Schema.Columns[variable-1].Type == schema.Concept
+}
+
 func (v *Variables) IsNullable(variable int) bool {
 	return variable != Day && v.Schema.Columns[variable-1].Nullable
 }

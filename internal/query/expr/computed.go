@@ -2,6 +2,7 @@ package expr
 
 import (
 	"crypto/sha256"
+	"iter"
 	"slices"
 	"sync"
 
@@ -49,6 +50,70 @@ func ComputedFunction(name string, results *Node, of func(Value) Value) *Compute
 // Spanning tells a ComputedFunction how to find a range that holds all its results.
 func (c *Computed) Spanning(span func() Range) { c.node.Function.span = sync.OnceValue(span) }
 
+// OnlyOn tells a ComputedFunction that it gives NULL for any value outside a ComputedSet.
+func (c *Computed) OnlyOn(set *Computed) { c.node.Function.onlyOn = &set.node }
+
+// Results returns all that such a function gives, if they are whole numbers.
+func (c *Computed) Results() (results []Value, found bool) {
+	if c.node.Op != Apply || c.node.Function.onlyOn == nil || !c.node.Type.isWhole() {
+		return nil, false
+	}
+	for _, argument := range c.node.Function.onlyOn.Set {
+		results = append(results, c.node.Function.apply(argument, Null))
+	}
+	return results, true
+}
+
+// Exceptions returns some values of n's only variable, ascending, such that n has one result for all of its others apart from NULL.
+// It returns false unless n reads that variable only through sets and ComputedFunctions.
+func (n *Node) Exceptions() (values []Value, found bool) {
+	switch {
+	case n.Op == Constant:
+		return nil, true
+	case n.Op == Variable || n.Rounds:
+		return nil, false
+	case n.Args[0].Op != Variable:
+	case n.Op == In || n.Op == IsNull:
+		return n.Set, true
+	case n.Op == Apply && n.Function.onlyOn != nil:
+		return n.Function.onlyOn.Set, true
+	}
+	for _, arg := range n.Args {
+		own, found := arg.Exceptions()
+		if !found {
+			return nil, false
+		} else if values == nil {
+			values = own
+		} else if own != nil {
+			values = slices.Concat(values, own)
+			slices.SortFunc(values, Compare)
+			values = slices.Compact(values)
+		}
+	}
+	return values, true
+}
+
+// Runs yields the stretches into which some Exceptions cut the whole numbers from first to last. Each has one of them, or none.
+func Runs(exceptions []Value, first, last int64) iter.Seq2[int64, int64] {
+	return func(yield func(int64, int64) bool) {
+		from, _ := slices.BinarySearchFunc(exceptions, Whole(first), Compare)
+		for _, value := range exceptions[from:] {
+			number := value.Int()
+			if Compare(value, Whole(last)) > 0 {
+				break
+			} else if Compare(value, Whole(number)) != 0 {
+				continue
+			} else if number > first && !yield(first, number-1) || !yield(number, number) {
+				return
+			}
+			first = number + 1
+		}
+		if first <= last {
+			yield(first, last)
+		}
+	}
+}
+
 // Span returns that range, if n applies such a function.
 func (n *Node) Span() (_ Range, known bool) {
 	if n.Op != Apply || n.Function.span == nil {
@@ -74,20 +139,27 @@ func (b Binder) computed(e *syntax.Expr) *Node {
 	return build(n)
 }
 
+// ReadValue parses one text of a public column of any type but Numeric.
+func ReadValue(text string, t Type) Value {
+	switch {
+	case text == "":
+		return Null
+	case t == Text:
+		return String(text)
+	}
+	return spellings[t].read.apply(String(text), Null)
+}
+
 // ReadColumn parses the texts of a public column, of which the empty one is NULL. It also returns a variable that can hold them.
 func ReadColumn(texts []string, t Type) (values []Value, variable *Node) {
 	values, places := make([]Value, len(texts)), []int{}
 	for i, text := range texts {
-		switch {
-		case text == "":
-		case t == Text:
-			values[i] = String(text)
-		case t == Numeric:
+		if t == Numeric && text != "" {
 			var own int
 			values[i], own = parseNumber(text)
 			places = append(places, own)
-		default:
-			values[i] = spellings[t].read.apply(String(text), Null)
+		} else {
+			values[i] = ReadValue(text, t)
 		}
 	}
 	variable = NewVariable(0, t, 0, syntax.Nowhere)

@@ -11,7 +11,8 @@ import (
 
 // Function is an operation on one or two values, neither of them NULL.
 type Function struct {
-	apply func(a, b Value) Value
+	onlyOn *Node // see Computed.OnlyOn
+	apply  func(a, b Value) Value
 	// monotone reports whether, within the ranges, apply is monotone in each
 	// argument. Nil means never.
 	monotone func(a, b Range) bool

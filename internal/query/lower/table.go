@@ -33,7 +33,7 @@ func (d *deriver) newColumn(v value, n *expr.Node, purpose use) *tree.Expr {
 		return d.booleanColumn(v.number, n.Offset)
 	case v.texts != nil:
 		return d.textColumn(v, domain, n.Offset)
-	case purpose == asKey && len(domain.Spans) > 1 && domain.Size() <= fewValues:
+	case purpose == asKey && len(domain.Spans) > 1 && (domain.Size() <= fewValues || d.dataset.Vocabulary != nil && domain.Size() <= tree.MostConceptGroups+1):
 		return d.sparseColumn(v, domain, n)
 	}
 	// A quotient is not exact anyway, and a percentile's bins are far wider than a cent.

@@ -141,6 +141,9 @@ func (t *tabulation) coverAll(spans []cohort.Span) bool {
 	if t.variable.texts != nil || t.ownCasts != nil {
 		return t.coverEach(spans)
 	}
+	if t.coverExceptions(spans) {
+		return true
+	}
 	for _, known := range *t.tables {
 		if t.places > 0 && known.scale == t.variable.scale && known.node.Type == t.node.Type &&
 			expr.Equal(known.node, t.node) && expr.SameDigits(known.node, t.node) && slices.Equal(known.spans, spans) {
@@ -153,6 +156,21 @@ func (t *tabulation) coverAll(spans []cohort.Span) bool {
 		*t.tables = append(*t.tables, finishedTable{t.node, t.variable.scale, spans, slices.Clone(t.steps), t.results})
 	}
 	return fits
+}
+
+// coverExceptions spares a concept the halving of its two billion IDs, if the expression only looks it up in public tables.
+func (t *tabulation) coverExceptions(spans []cohort.Span) bool {
+	if t.dataset.Vocabulary == nil || t.variable.scale != 1 || t.variable.end != nil {
+		return false
+	}
+	exceptions, found := t.node.Exceptions()
+	for i := 0; found && i < len(spans); i++ {
+		for first, last := range expr.Runs(exceptions, spans[i].First, spans[i].Last) {
+			t.point[t.node.Reads] = expr.Whole(first)
+			t.add(first, last, t.node.Eval(t.point))
+		}
+	}
+	return found
 }
 
 func (t *tabulation) coverEach(spans []cohort.Span) bool {

@@ -73,7 +73,7 @@ func Describe(statement *syntax.Select, dataset *schema.Dataset, spent func(step
 func newBinder(dataset *schema.Dataset, rules *expr.Rules, spent func(steps int)) *binder {
 	b := &binder{dataset: dataset, defined: map[*syntax.Common]*scope{}}
 	b.builder = builder{compiler: compiler{rules: rules, spent: spent, steps: maxSteps}, query: &Query{sampler: rules.Sampler}, terms: maxTerms}
-	b.replaced = map[*Column]*Expr{}
+	b.replaced, b.vocabulary.declared = map[*Column]*Expr{}, dataset.Vocabulary
 	return b
 }
 

@@ -62,6 +62,7 @@ func (sim *simplifier) simplifyAggregate(a *Aggregate) {
 	if sim.simplify(rows); sim.countPatients(rows, a.keys) || sim.countDistinctRows(rows, a.keys) {
 		sim.simplify(rows)
 	}
+	sim.listConcepts(rows, a.keys)
 	if group := rows.Input.Find(func(r *Relation) bool { return r.Op == Group && sim.crossesPatients(r) }); group != nil {
 		refuseOccurring(group.Offset)
 	}

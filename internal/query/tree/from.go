@@ -69,14 +69,15 @@ func (b *binder) stored(s *syntax.FromItem) *Result {
 		if lookup := b.dataset.Lookup(s.Table); lookup != nil {
 			return b.lookup(lookup, s.Offset).all()
 		}
+		if b.dataset.IsVocabularyTable(s.Table) {
+			return b.vocabularyTable(s).all()
+		}
 	}
 	var names []string
 	for _, table := range b.dataset.Tables {
 		names = append(names, table.Name)
 	}
-	for _, lookup := range b.dataset.Lookups {
-		names = append(names, lookup.Name)
-	}
+	names = append(names, b.dataset.PublicTables()...)
 	syntax.Refuse(syntax.UnknownDataset, s.Offset, "a query reads one dataset, and %s has no such table: write FROM %s", b.dataset.Name, strings.Join(names, " or "))
 	return nil
 }

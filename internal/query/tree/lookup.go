@@ -51,10 +51,10 @@ func (cc *compiler) indexBy(r *Relation, key *Expr) *index {
 func (sim *simplifier) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
 	both := sim.unified(operand, rows.Items[0].Expr)
 	rows.Items[0].Expr = both[1]
-	x := sim.indexBy(sim.compute(rows))
+	x := sim.indexOfResult(rows)
 	sim.checkingSpelling(func(cc *spellingCheck) { cc.refuseRespelt(both[0], func() *index { return x }) })
 	switch test := x.set.Of(operand.Offset, both[0]); {
-	case len(rows.Input.Rows) == 0: // not even a NULL is among none
+	case len(x.rows) == 0 && !x.hasNull: // not even a NULL is among none
 		return call("coalesce", test, boolean(false, operand.Offset))
 	case x.hasNull && wanted != whetherTrue:
 		return operator("or", test, null(operand.Offset))
@@ -139,6 +139,7 @@ func (b *builder) functionsOf(r *Relation, x *index, key, argument *Expr) (value
 			}
 			return span
 		})
+		function.OnlyOn(x.set)
 		function.Timestamp = column.timestamp
 		values = append(values, function.Of(argument.Offset, argument))
 	}

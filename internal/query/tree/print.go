@@ -71,7 +71,7 @@ func SortKeys(order []syntax.Order) (keys []*Expr) {
 }
 
 var (
-	opNames   = strings.Fields("table public noisy filter compute join group window top union")
+	opNames   = strings.Fields("table public noisy filter compute join group window top union vocabulary")
 	kindNames = strings.Fields("inner left full semi anti mark")
 )
 
@@ -91,6 +91,8 @@ func (p *printer) relation(r *Relation) string {
 		for _, column := range r.Columns {
 			parts = append(parts, column.Variable.Type.String(), strconv.Itoa(column.Variable.Places()))
 		}
+	case Vocabulary:
+		parts = append(parts, r.source.String())
 	case Noisy:
 		parts = append(parts, strconv.Itoa(slices.Index(p.aggregates, r.Aggregate)))
 	case Join:

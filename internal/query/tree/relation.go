@@ -8,6 +8,7 @@ import (
 	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/vocabulary"
 )
 
 // NewTable returns a relation with the rows of a table.
@@ -37,9 +38,16 @@ var types = map[schema.Type]expr.Type{
 // VariableOf returns a variable that can hold a declared column's values.
 func VariableOf(c *schema.Column, number, offset int) *expr.Node {
 	if t := types[c.Type]; t != expr.Text {
-		return expr.NewVariable(number, t, c.Places, offset).Within(max(-c.Min, c.Min+int64(c.Size())))
+		return expr.NewVariable(number, t, c.Places, offset).Within(reachOf(c))
 	}
 	return expr.NewTextVariable(number, widthOf(c), offset)
+}
+
+func reachOf(c *schema.Column) int64 {
+	if c.Type == schema.Concept { // which drivers are to read as an integer of 32 bits
+		return c.Max
+	}
+	return max(-c.Min, c.Min+int64(c.Size()))
 }
 
 var widthOf = memo.Of(func(c *schema.Column) (width int) {
@@ -205,6 +213,8 @@ func (cc *compiler) seemsToMatchOnce(r *Relation, conditions []*Expr, strict boo
 		return r.Table.IsUndated() && !isLoose(r.all().expressions()[PatientPosition])
 	case Union:
 		return false
+	case Vocabulary:
+		return r.source == vocabulary.Concept && !isLoose(r.Columns[0].At(r.Offset))
 	case Public:
 		return len(r.Rows) <= 1 || slices.ContainsFunc(equal, func(e equality) bool { return cc.indexBy(r, e.own).most <= 1 })
 	case Group, Noisy:

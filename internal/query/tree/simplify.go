@@ -13,11 +13,19 @@ type simplifier struct {
 	// replaced has what took the place of the columns of each operator that was simplified away.
 	replaced      map[*Column]*Expr
 	spellingSteps int // taken, see checkingSpelling
+	vocabulary    vocabularyUse
 }
 
-// simplify brings a result to its normal form. Two passes take turns, as each can give the other more to do:
-// push moves conditions down and computes what is public, and prune drops what nothing reads.
+// simplify brings a result to its normal form, which has the rows that matter in place of each table of the vocabulary.
 func (sim *simplifier) simplify(result *Result) {
+	for sim.normalize(result); result.Input.has(Vocabulary); sim.normalize(result) {
+		newResolver(sim, result).readSome()
+	}
+}
+
+// normalize is simplify, but leaves the vocabulary unread. Two passes take turns, as each can give the other more to do:
+// push moves conditions down and computes what is public, and prune drops what nothing reads.
+func (sim *simplifier) normalize(result *Result) {
 	const mostRounds = 4
 	for round := 1; ; round++ {
 		result.Input = sim.push(result.Input, nil, false)

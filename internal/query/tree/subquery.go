@@ -111,10 +111,15 @@ func (k *selectBinder) mark(e *Expr, rows *Relation, conditions ...*Expr) *Expr 
 
 // any binds IN or ANY, which is true if a comparison is true, or else NULL if one is NULL, or else false.
 func (k *selectBinder) any(e *Expr, wanted interest) *Expr {
+	relations, terms := k.relations, k.terms
 	operands, rows := fieldsOf(e.Args[0]), k.selection(e.Query, k.scope)
 	test := compareRows(e.Text, operands, rows.expressions())
 	switch {
 	case e.Text == "=" && len(operands) == 1 && k.isPublic(rows):
+		if k.query.Vocabulary != nil { // a concept set leaves only a test behind, however long its definition is
+			k.spend(e.Offset, (terms-k.terms)/4)
+			defer func() { k.relations, k.terms = relations, terms }()
+		}
 		return k.inPublic(operands[0], rows, wanted)
 	case wanted == whetherTrue || !slices.ContainsFunc(slices.Concat(operands, rows.expressions()), k.mayBeNull):
 		return k.mark(e, rows.Input, test)

@@ -12,6 +12,7 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/vocabulary"
 )
 
 // Expr is an expression as the parser gives it, but with no subquery or window in it, and with each column resolved: see ColumnOf.
@@ -27,6 +28,8 @@ type Query struct {
 	Outer *Result
 	// Lookups are those that it read.
 	Lookups []*schema.Lookup
+	// Vocabulary is nil unless it read that, for its tables or for the groups of a concept.
+	Vocabulary *schema.Vocabulary
 	// Terms counts its columns and the parts of its expressions, as a measure of its memory.
 	Terms int
 
@@ -78,6 +81,8 @@ const (
 	Top
 	// Union gives the rows of all its inputs, duplicates too, and only its own Columns. Arms has their values in each input.
 	Union
+	// Vocabulary is a table of the dataset's vocabulary, before it is known which of its rows matter. Simplifying turns it into a Public.
+	Vocabulary
 )
 
 // JoinKind says which rows a Join gives.
@@ -118,9 +123,10 @@ type Relation struct {
 	Order       []syntax.Order
 	Limit, Skip int
 
-	lookup *parsedLookup // of a Public relation whose rows are shared with other queries
-	scalar bool          // of a Left join that has yet to be shown to match at most one row
-	spelt  bool          // of a Join whose conditions have passed checkSpelling
+	lookup *parsedLookup    // of a Public relation whose rows are shared with other queries
+	source vocabulary.Table // of a Vocabulary
+	scalar bool             // of a Left join that has yet to be shown to match at most one row
+	spelt  bool             // of a Join whose conditions have passed checkSpelling
 }
 
 // Role says whether a column identifies a patient.

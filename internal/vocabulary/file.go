@@ -1,0 +1,295 @@
+package vocabulary
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"runtime"
+	"runtime/debug"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"ration/internal/format"
+)
+
+// A file starts with magic and its format, in 4 bytes. Then come its sections, and the length of each in 8 bytes. All numbers are little-endian.
+//
+//	Concept                 its IDs, ascending; each one's traits; names, codes and traits, as three lists
+//	Ancestor, Relationship  their traits, as a list; then for each of the two IDs, an index
+//	the known IDs, ascending; a summary
+//
+// A list is two sections: its items end to end, and where each ends. An index is three: a list with an item for each ID, and those IDs.
+// Such an item has two varints for each of the ID's rows: by how much its other ID exceeds that of the row before, and its traits.
+const (
+	magic      = "RATVOCAB"
+	fileFormat = 1
+	headBytes  = len(magic) + 4
+	sections   = 2 + 3*2 + 2*(2+2*3) + 2
+)
+
+// numbers is a section of 4-byte numbers.
+type numbers []byte
+
+func (n numbers) len() int        { return len(n) / 4 }
+func (n numbers) at(i int) uint32 { return binary.LittleEndian.Uint32(n[4*i:]) }
+
+// from returns the first position that has at least a number. The numbers ascend.
+func (n numbers) from(number uint32) int {
+	return sort.Search(n.len(), func(i int) bool { return n.at(i) >= number })
+}
+
+type list struct {
+	items []byte
+	ends  numbers
+}
+
+func (l list) at(i int) []byte {
+	if i == 0 {
+		return l.items[:l.ends.at(0)]
+	}
+	return l.items[l.ends.at(i-1):l.ends.at(i)]
+}
+
+type index struct {
+	rows list
+	ids  numbers
+}
+
+// File is an open vocabulary. It is safe for concurrent use. Its rows are read, and the slices that it returns are valid, only within Use.
+type File struct {
+	ids, conceptTraits numbers
+	names, codes       list
+	traits             [3]list
+	indexes            [3][2]index // unused for Concept
+	known              numbers
+	// summary has each table's rows, and then the bytes of the longest value in each column of each table.
+	summary []int
+
+	hasFaulted atomic.Bool
+}
+
+var errDamaged = errors.New("this is not a whole vocabulary file")
+
+// Open reads only the ends of a file. The caller has checked the rest against its hash, and never changes it.
+func Open(data []byte) (*File, error) {
+	if len(data) < headBytes || string(data[:len(magic)]) != magic {
+		return nil, errDamaged
+	}
+	if number := binary.LittleEndian.Uint32(data[len(magic):]); number > fileFormat {
+		return nil, format.Newer("a vocabulary", uint64(number), fileFormat)
+	}
+	if len(data) < headBytes+8*sections {
+		return nil, errDamaged
+	}
+	body, lengths, isWhole := data[headBytes:len(data)-8*sections], data[len(data)-8*sections:], true
+	next := func() (section []byte) {
+		length := binary.LittleEndian.Uint64(lengths)
+		if lengths = lengths[8:]; length > uint64(len(body)) {
+			isWhole, length = false, 0
+		}
+		section, body = body[:length:length], body[length:]
+		return section
+	}
+	nextList := func() list {
+		l := list{next(), next()}
+		isWhole = isWhole && (l.ends.len() == 0 || int(l.ends.at(l.ends.len()-1)) == len(l.items))
+		return l
+	}
+	f := &File{ids: next(), conceptTraits: next(), names: nextList(), codes: nextList()}
+	f.traits[Concept] = nextList()
+	for _, t := range []Table{Ancestor, Relationship} {
+		f.traits[t] = nextList()
+		for side := range 2 {
+			x := index{nextList(), next()}
+			f.indexes[t][side], isWhole = x, isWhole && x.ids.len() == x.rows.ends.len()
+		}
+	}
+	f.known = next()
+	for summary := numbers(next()); summary.len() > 0; summary = summary[4:] {
+		f.summary = append(f.summary, int(summary.at(0)))
+	}
+	count := f.ids.len()
+	if !isWhole || len(body) > 0 || len(f.summary) != summaryAt(Table(len(Names)), 0) || f.conceptTraits.len() != count || f.names.ends.len() != count || f.codes.ends.len() != count {
+		return nil, errDamaged
+	}
+	return f, nil
+}
+
+// ErrUnavailable means that this node has no sound copy of a vocabulary at the moment.
+var ErrUnavailable = errors.New("this node is still fetching or checking the dataset's vocabulary: retry, or use another node")
+
+// Use runs some reading of the file, and keeps the file mapped meanwhile. It returns ErrUnavailable if the disk fails to give a page.
+func (f *File) Use(read func()) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch caught := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			f.hasFaulted.Store(true)
+			err = ErrUnavailable
+		default:
+			panic(caught)
+		}
+	}()
+	read()
+	runtime.KeepAlive(f)
+	return nil
+}
+
+// HasFaulted reports whether Use has ever failed.
+func (f *File) HasFaulted() bool { return f.hasFaulted.Load() }
+
+func summaryAt(t Table, column int) int {
+	for _, earlier := range columns[:t] {
+		column += len(earlier)
+	}
+	return len(Names) + column
+}
+
+// Len returns the number of a table's rows.
+func (f *File) Len(t Table) int { return f.summary[t] }
+
+// Width returns the most bytes that JSON needs for a value of a column of text.
+func (f *File) Width(t Table, column int) int { return f.summary[summaryAt(t, column)] }
+
+// Row is a row of some table. Text gives a concept's name and code.
+type Row struct {
+	IDs    [2]uint32 // a concept has only the first
+	Traits uint32    // see File.Traits
+	place  uint32    // of a concept
+}
+
+// TraitCount returns a number above the Traits of all of a table's rows.
+func (f *File) TraitCount(t Table) int { return f.traits[t].ends.len() }
+
+// Traits returns the values of those columns that are traits, in their order. They are spelled as SQL writes them, without quotes. The empty text is NULL.
+func (f *File) Traits(t Table, traits uint32) []string {
+	return strings.Split(string(f.traits[t].at(int(traits))), separator)
+}
+
+// separator stands between traits, since no value has it.
+const separator = "\x00"
+
+// Text returns a concept's NameColumn or CodeColumn. The empty text is NULL.
+func (f *File) Text(concept Row, column int) []byte { return f.texts(column).at(int(concept.place)) }
+
+func (f *File) texts(column int) list {
+	if column == NameColumn {
+		return f.names
+	}
+	return f.codes
+}
+
+func (f *File) concept(place int) Row {
+	return Row{[2]uint32{f.ids.at(place)}, f.conceptTraits.at(place), uint32(place)}
+}
+
+// Span is the IDs from First to Last.
+type Span struct{ First, Last uint32 }
+
+// Everything has all IDs.
+var Everything = []Span{{0, MaxID}}
+
+// within yields the positions of the IDs that lie in some spans, which ascend.
+func (n numbers) within(spans []Span) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		i := 0
+		for _, span := range spans {
+			// The next span is often near, so the search widens from here.
+			reach := 8
+			for i+reach < n.len() && n.at(i+reach) < span.First {
+				i, reach = i+reach, 4*reach
+			}
+			for i += n[4*i : 4*min(i+reach, n.len())].from(span.First); i < n.len() && n.at(i) <= span.Last; i++ {
+				if !yield(i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Rows yields the rows that have an ID of some spans in a column, in the order of that column and then of the other ID. The spans ascend.
+func (f *File) Rows(t Table, column int, spans []Span) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		if t == Concept {
+			f.ids.within(spans)(func(place int) bool { return yield(f.concept(place)) })
+			return
+		}
+		x := f.indexes[t][column]
+		for i := range x.ids.within(spans) {
+			var row Row
+			row.IDs[column] = x.ids.at(i)
+			for rest := x.rows.at(i); len(rest) > 0; {
+				step, first := binary.Uvarint(rest)
+				traits, second := binary.Uvarint(rest[max(first, 0):])
+				if first <= 0 || second <= 0 {
+					panic(errDamaged)
+				}
+				if row.IDs[1-column], row.Traits, rest = row.IDs[1-column]+uint32(step), uint32(traits), rest[first+second:]; !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Search yields, in the order of their IDs, at least the concepts whose NameColumn or CodeColumn has a text in it, whatever the case of its ASCII letters.
+// It tells searched of each stretch of bytes before it reads them.
+func (f *File) Search(column int, text string, searched func(bytes int)) iter.Seq[Row] {
+	const stretchBytes = 32 << 10
+	return func(yield func(Row) bool) {
+		texts, wanted := f.texts(column), folded(nil, []byte(text))
+		var stretch []byte
+		for start, next := 0, 0; start < len(texts.items); start = max(start+stretchBytes, next) { // next is where the last concept that was found ends
+			searched(min(stretchBytes, len(texts.items)-start))
+			stretch = folded(stretch, texts.items[start:min(start+stretchBytes+len(wanted), len(texts.items))])
+			for next = max(next, start); next-start < len(stretch); {
+				at := bytes.Index(stretch[next-start:], wanted)
+				if at < 0 {
+					break
+				}
+				place := texts.ends.from(uint32(next + at + 1))
+				if next = int(texts.ends.at(place)); !yield(f.concept(place)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// folded copies a text with the bit set that makes an ASCII letter small. That also confuses some other characters.
+func folded(buffer, text []byte) []byte {
+	buffer = append(buffer[:0], text...)
+	rest := buffer
+	for ; len(rest) >= 8; rest = rest[8:] {
+		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)|0x2020202020202020)
+	}
+	for i := range rest {
+		rest[i] |= 0x20
+	}
+	return buffer
+}
+
+// Known yields those IDs of some spans that a patient's row may hold. They are the concepts, 0, and all that were known to the vocabulary which this one replaced.
+func (f *File) Known(spans []Span) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		f.known.within(spans)(func(i int) bool { return yield(f.known.at(i)) })
+	}
+}
+
+// KnowsAllOf reports whether f can replace an earlier vocabulary.
+func (f *File) KnowsAllOf(earlier *File) bool {
+	i := 0
+	for id := range earlier.Known(Everything) {
+		for i < f.known.len() && f.known.at(i) < id {
+			i++
+		}
+		if i == f.known.len() || f.known.at(i) != id {
+			return false
+		}
+	}
+	return true
+}
