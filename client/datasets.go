@@ -35,7 +35,7 @@ func ReadSchema(path string) (*Schema, error) {
 	return schema.ReadFile(path, func(path string, _ []string, _ int) ([]byte, error) { return os.ReadFile(path) })
 }
 
-// CreateDataset creates an empty dataset.
+// CreateDataset creates an empty dataset. Send any vocabulary first, with load.SendVocabulary.
 func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, error) {
 	if err := schema.CheckSize(); err != nil {
 		return Dataset{}, err

@@ -33,6 +33,9 @@ func newDatasetCreate() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := load.SendVocabulary(command.Context(), cluster, declared); err != nil {
+			return err
+		}
 		dataset, err := cluster.CreateDataset(command.Context(), declared)
 		if err != nil {
 			return err
@@ -60,6 +63,9 @@ func newDatasetCreate() *cobra.Command {
 			return err
 		}
 		if err := declared.ValidateNew(); err != nil {
+			return err
+		}
+		if err := load.CheckVocabulary(command.Context(), nil, declared); err != nil {
 			return err
 		}
 		buys := buysOf(declared, *analysts)

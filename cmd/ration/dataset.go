@@ -85,6 +85,9 @@ func printTables(w io.Writer, dataset client.Dataset) {
 		}
 		printTable(w, []string{"COLUMN", "TYPE", "VALUES"}, rows)
 	}
+	if v := declared.Vocabulary; v != nil {
+		fmt.Fprintf(w, "\nThe vocabulary is public. It has %s in concept, %d in concept_ancestor and %d in concept_relationship.\n", count(int(v.Concepts), "row"), v.Ancestors, v.Relationships)
+	}
 	for _, lookup := range declared.Lookups {
 		fmt.Fprintf(w, "\nLookup %s is public, and has %s.\n", lookup.Name, count(lookup.Len(), "row"))
 		var rows [][]string
@@ -112,6 +115,9 @@ func describeDomain(column *schema.Column) string {
 	text := func(code uint32) string { return string(column.AppendText(nil, code)) }
 	if column.Type == schema.ID {
 		return "only for joins"
+	}
+	if column.Type == schema.Concept {
+		return "the vocabulary's IDs"
 	}
 	if column.Bounded() {
 		return text(0) + " to " + text(column.Size()-1)

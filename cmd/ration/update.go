@@ -26,9 +26,12 @@ func newDatasetUpdate() *cobra.Command {
 			return err
 		}
 		file.MovesNoRows = *movesNoRows
-		update := cluster.UpdateDataset
+		prepare, update := load.SendVocabulary, cluster.UpdateDataset
 		if *dryRun {
-			update = cluster.PreviewUpdate
+			prepare, update = load.CheckVocabulary, cluster.PreviewUpdate
+		}
+		if err := prepare(command.Context(), cluster, file); err != nil {
+			return err
 		}
 		updated, err := update(command.Context(), file)
 		if err != nil {

@@ -67,6 +67,9 @@ type LoadRequest struct {
 	Resumes         string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
 }
 
+// CodeVocabularyUnavailable is the code of a request that needs a dataset's vocabulary, at a node that has no sound copy at the moment.
+const CodeVocabularyUnavailable = "vocabulary_unavailable"
+
 // LoadTicket holds what a steward needs to code a file and upload it.
 type LoadTicket struct {
 	ID         string          `json:"id" doc:"Names the load, on any node."`
@@ -81,6 +84,8 @@ type LoadTicket struct {
 	Revision   uint64 `json:"revision"`
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
+
+	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A concept's ID must be NULL unless this has it."`
 
 	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows may have got their days."`
 }

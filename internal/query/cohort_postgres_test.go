@@ -24,7 +24,7 @@ import (
 )
 
 var postgresTypes = map[schema.Type]string{
-	schema.Integer: "int", schema.Decimal: "numeric", schema.Category: "text", schema.Text: "text", schema.Boolean: "boolean", schema.Date: "date", schema.ID: "bigint",
+	schema.Integer: "int", schema.Concept: "int", schema.Decimal: "numeric", schema.Category: "text", schema.Text: "text", schema.Boolean: "boolean", schema.Date: "date", schema.ID: "bigint",
 }
 
 // scriptToLoad returns a psql script that creates a dataset's tables and lookups. An open span ends on 9999-12-31.

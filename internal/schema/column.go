@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ration/internal/day"
+	"ration/internal/vocabulary"
 )
 
 // Type is the kind of value that a column holds.
@@ -45,6 +46,9 @@ type Column struct {
 	// ValuesOf names an earlier column that has the same values. Only a Packed schema has it.
 	// A column of another table is named as in visits.code.
 	ValuesOf string `json:"values_of,omitempty"`
+
+	// Known has the IDs that a Concept may hold. Only the client of a load sets it.
+	Known *vocabulary.IDSet `json:"-"`
 
 	// Nullable gives the column a NULL group in GROUP BY.
 	Nullable bool `json:"nullable,omitempty"`

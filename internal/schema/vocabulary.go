@@ -118,6 +118,9 @@ func (d *Dataset) validateVocabulary() error {
 	if !d.Vocabulary.IsBuilt() && d.Vocabulary.Sources[0] == "" {
 		return errors.New("the vocabulary names no file; create the dataset with `ration dataset create`")
 	}
+	if len(d.PublicTables()) > MaxTables {
+		return fmt.Errorf("a dataset may have %d lookups, and the vocabulary counts as %d", MaxTables, len(VocabularyTables))
+	}
 	for _, name := range VocabularyTables {
 		if d.Table(name) != nil || d.Lookup(name) != nil {
 			return fmt.Errorf("%s is a table of the vocabulary; give your own another name", name)

@@ -47,6 +47,7 @@ const (
 	Waiters  // whether a PostgreSQL connection waits for a job
 	VaultKey // for a node that lacks the newest
 	VaultDetour
+	Vocabulary
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

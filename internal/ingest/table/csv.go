@@ -45,7 +45,7 @@ func (p *part) openCSV(raw io.Reader) error {
 	if err != nil {
 		return err
 	}
-	p.header, p.positions = header.names, header.positions
+	p.header, p.positions, p.hasTabs = header.names, header.positions, header.dialect.delimiter == '\t'
 	size = copy(chunk[:], chunk[header.endBytes:size])
 	line := header.nextLine
 	p.hasNumberedName = slices.ContainsFunc(p.header, func(name string) bool { return strings.TrimRight(name, "0123456789") != name })

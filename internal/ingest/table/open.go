@@ -34,6 +34,7 @@ type part struct {
 	// number that no line in them exceeds.
 	split func(send func(piece) bool) (lastLine int64, err error)
 
+	hasTabs         bool // between the fields of CSV
 	isCompressed    bool // so that a cut shows
 	hasNumberedName bool // some name in the header of CSV ends in a digit
 }

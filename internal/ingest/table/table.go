@@ -147,6 +147,9 @@ func (f *File) StandsIn(position int) bool { return f.located[position] != f.opt
 // Located returns the name by which the wanted column at a position was found.
 func (f *File) Located(position int) string { return f.located[position] }
 
+// HasTabs reports, before Scan, whether tabs part the fields of the file, or of a folder's first.
+func (f *File) HasTabs() bool { return f.first != nil && f.first.hasTabs }
+
 // Close releases the file.
 func (f *File) Close() {
 	if f.first != nil {

@@ -10,6 +10,8 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
+	"ration/internal/server/pipeline"
+	"ration/internal/vocabulary"
 )
 
 // catalogStatuses holds the status of each catalog refusal that isn't a 400.
@@ -62,6 +64,9 @@ func Explain(err error, logger *slog.Logger, route string) *apitypes.Error {
 	}
 	if fault, ok := errors.AsType[*query.Error](err); ok {
 		return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
+	}
+	if errors.Is(err, vocabulary.ErrUnavailable) {
+		return pipeline.ErrNoVocabulary
 	}
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return apitypes.Errorf(http.StatusServiceUnavailable, "timed_out", "the cluster did not answer in time; try again")

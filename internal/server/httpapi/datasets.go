@@ -55,6 +55,9 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	if err := s.Catalog.View().CheckSchemaIsKnown(declared); err != nil {
 		return apitypes.Dataset{}, err
 	}
+	if err := s.confirmVocabulary(c, declared, nil); err != nil {
+		return apitypes.Dataset{}, err
+	}
 	settings := budget.DefaultSettings()
 	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent}
 	settings.Immediate = declared.Unlock == schema.Immediate
@@ -77,6 +80,9 @@ func (s *Server) updateDataset(c *call, packed schema.Packed) (apitypes.SchemaUp
 		return apitypes.SchemaUpdate{}, badRequest(catalog.CodeBadSchema, "the schema is that of %s, and not of %q", file.Name, name)
 	}
 	if err := upload.CheckChange(c.context(), s.Segments, s.Catalog.View().Dataset(file.Name)); err != nil {
+		return apitypes.SchemaUpdate{}, err
+	}
+	if err := s.confirmVocabulary(c, file, s.Catalog.View().Dataset(file.Name)); err != nil {
 		return apitypes.SchemaUpdate{}, err
 	}
 	before, dataset, err := s.Catalog.UpdateDataset(catalog.Setting(c.context(), "the schema of "+file.Name), c.user.Name, file)

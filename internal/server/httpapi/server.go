@@ -24,6 +24,7 @@ import (
 	"ration/internal/server/door/signon"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/upload"
+	"ration/internal/store/vocabularystore"
 )
 
 // Jobs is the job service. Its errors are *apitypes.Error or *catalog.Error.
@@ -64,16 +65,17 @@ type Accounts interface {
 
 // Config holds the parts of a node that the API calls.
 type Config struct {
-	Admission *admission.Controller
-	Catalog   *catalog.Catalog
-	SignOn    *signon.Service // nil gives the server one of its own
-	Segments  upload.Store
-	LoadQueue *upload.Queue
-	Migrator  Migrator
-	Jobs      Jobs
-	Accounts  Accounts
-	Cluster   Cluster
-	Forwarder Forwarder // nil keeps every job on this node
+	Admission    *admission.Controller
+	Catalog      *catalog.Catalog
+	SignOn       *signon.Service // nil gives the server one of its own
+	Segments     upload.Store
+	Vocabularies *vocabularystore.Store
+	LoadQueue    *upload.Queue
+	Migrator     Migrator
+	Jobs         Jobs
+	Accounts     Accounts
+	Cluster      Cluster
+	Forwarder    Forwarder // nil keeps every job on this node
 	// Console serves the web console's static files, at / and under /console/.
 	Console http.Handler
 	Logger  *slog.Logger
@@ -105,6 +107,7 @@ func New(config Config) *Server {
 	s.addSignOnRoutes()
 	s.addURLRoutes()
 	s.addLoadRoutes()
+	s.addVocabularyRoutes()
 	s.addSourceRoutes()
 	s.addWithdrawalRoutes()
 	s.addAuditRoutes()

@@ -39,6 +39,7 @@ import (
 	"ration/internal/store/migration"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
+	"ration/internal/store/vocabularystore"
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
@@ -49,19 +50,20 @@ var errTwin = errors.New("another machine has taken this node's place, and its a
 
 // node is the running parts. It implements httpapi.Cluster.
 type node struct {
-	configDir string
-	config    Config
-	clusterID string
-	logger    *slog.Logger
-	started   time.Time
-	stopping  atomic.Bool
-	metrics   *metrics
-	admission *admission.Controller
-	transport *transport.Transport
-	catalog   *catalog.Catalog
-	blocks    *blockstore.Store
-	segments  *segmentstore.Store
-	migrator  *migration.Migrator
+	configDir    string
+	config       Config
+	clusterID    string
+	logger       *slog.Logger
+	started      time.Time
+	stopping     atomic.Bool
+	metrics      *metrics
+	admission    *admission.Controller
+	transport    *transport.Transport
+	catalog      *catalog.Catalog
+	blocks       *blockstore.Store
+	segments     *segmentstore.Store
+	vocabularies *vocabularystore.Store
+	migrator     *migration.Migrator
 	// lostBlocks has, by dataset, the days that kept this node's last try from migrating it.
 	lostBlocks atomic.Pointer[map[string][]day.Range]
 	answers    *answerstore.Store
@@ -221,7 +223,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer n.segments.Close()
 	n.catalog.RegainLoads(n.segments.FindsAllFiles)
-	n.migrator = n.newMigrator()
+	n.migrator, n.vocabularies = n.newMigrator(), n.startVocabularies(ctx)
 	defer n.holdAnswers(disks)()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
@@ -279,7 +281,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{
-		Admission: n.admission, Segments: n.segments, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
+		Admission: n.admission, Segments: n.segments, Vocabularies: n.vocabularies, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
 		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})

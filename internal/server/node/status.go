@@ -45,6 +45,8 @@ type report struct {
 	// RowsFault is why the node can't store rows. AwaitsMerge says that the files which it lacks are yet to be made.
 	RowsFault   string
 	AwaitsMerge bool
+	// LacksVocabulary says that it has yet to fetch or to check one.
+	LacksVocabulary bool
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	RowsWhole     uint64 // see segmentstore.Status.Whole
@@ -95,7 +97,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byt
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
 	r.Disk, r.Ended, r.CatalogEpoch = n.host.Disk(), n.host.Ended(), view.EpochOf(catalog.Group)
-	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
+	r.Exposed, r.HiddenFolder, r.LacksVocabulary = n.host.Exposed(), n.hiddenFolder.Load(), n.vocabularies.Missing() > 0
 	r.Answers, r.LostDays, r.RowsWhole = n.reportAnswers(), blocks.Lost, blocks.Whole
 	if r.AwaitsMerge, r.RowsFault = blocks.AwaitsMerge, blocksFault(view, question); blocks.Fault != nil {
 		r.RowsFault = diskFault(blocks.Fault)
@@ -307,6 +309,9 @@ func checkWork(view *catalog.View, id transport.NodeID, r report) (found problem
 		found.add(blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", id)
 	case r.Node.BlocksMissing > 0:
 		found.add(blocks, "node %d is fetching %d files of rows", id, r.Node.BlocksMissing)
+	}
+	if r.LacksVocabulary {
+		found.add(blocks, `node %d is fetching or checking a vocabulary; if no copy is left, "ration dataset update" with the same files brings it back`, id)
 	}
 	if r.BlocksVersion < max(view.Arranged, newestLoad(view)) {
 		found.add(blocks, "node %d has yet to check its rows since the last load or change of nodes", id)

@@ -12,6 +12,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/store/answerstore"
+	"ration/internal/store/vocabularystore"
 	"ration/internal/vault"
 )
 
@@ -33,6 +34,7 @@ func (n *node) tendVault(ctx context.Context) {
 		"replace the old default allowance":        n.ifCatalogLeader(func(view *catalog.View) error { return n.catalog.DropOldDefault(ctx, view) }),
 		"fetch answers from the vault":             n.refiller(ctx),
 		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
+		"tidy the vault's vocabularies":            n.ifCatalogLeader(n.vocabularyTidier(ctx)),
 		"store the vault's keys":                   n.keySyncer(ctx),
 		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
 		"list the vault's segments":                n.ifCatalogLeader(n.rowLister(ctx)),
@@ -80,6 +82,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 	var answers *answerstore.Backfill
 	var rows vault.Stretch // of those that the vault still had
 	var logs logCheck
+	var vocabularies *vocabularystore.VaultKeeper
 	var started uint64
 	return func(view *catalog.View) error {
 		if !view.Vault.Backfilling {
@@ -87,6 +90,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 		}
 		if started != view.Vault.BackfillStarted {
 			answers, rows, logs, started = n.answers.NewBackfill(), vault.Stretch{}, newLogCheck(), view.Vault.BackfillStarted
+			vocabularies = n.vocabularies.NewVaultKeeper()
 		}
 		if !rows.IsLast && started != view.Vault.Attached {
 			var err error
@@ -94,7 +98,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 				return err
 			}
 		}
-		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view, logs)); err != nil {
+		if err := errors.Join(n.segments.FillVault(ctx), vocabularies.Fill(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view, logs)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(view.Datasets(), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() }) {

@@ -28,7 +28,7 @@ const (
 
 // holds reports whether a dataset, which may be nil, has a table or a lookup.
 func holds(dataset *schema.Dataset, name string) bool {
-	return dataset != nil && (dataset.Table(name) != nil || dataset.Lookup(name) != nil)
+	return dataset != nil && (dataset.Table(name) != nil || dataset.IsPublicTable(name))
 }
 
 // relationsOf lists the tables and lookups that a user may query, by namespace and name.
@@ -50,6 +50,11 @@ func relationsOf(view *catalog.View, user *catalog.User) (all []relation) {
 		}
 		for i, lookup := range dataset.Schema.Lookups {
 			add(lookup.Name, schema.MaxTables+i)
+		}
+		for i, name := range schema.VocabularyTables {
+			if dataset.Schema.Vocabulary != nil {
+				add(name, 2*schema.MaxTables-1-i)
+			}
 		}
 	}
 	slices.SortFunc(all, func(a, b relation) int {

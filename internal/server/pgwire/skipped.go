@@ -75,6 +75,8 @@ func datesOf(dataset *schema.Dataset, name string, column query.Column) (dates t
 	table := dataset.Table(name)
 	switch {
 	case column.Type != expr.Date:
+	case dataset.IsVocabularyTable(name):
+		dates = typing.Between(day.Date(1, 1, 1), day.Date(9999, 12, 31))
 	case table == nil:
 		columns := dataset.Lookup(name).Columns
 		for _, text := range columns[slices.IndexFunc(columns, func(c schema.LookupColumn) bool { return c.Name == column.Name })].Values {

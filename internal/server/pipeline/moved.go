@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -58,7 +59,7 @@ func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, da
 	for revision, plans := dataset.Revision, 0; revision != 0 && len(homes) < len(among); {
 		later := lookupsNamedIn(sent, dataset.SchemaAt(revision))
 		revision = dataset.RevisionAsOf(revision - 1)
-		if slices.EqualFunc(later, lookupsNamedIn(sent, dataset.SchemaAt(revision)), func(a, b *schema.Lookup) bool { return a.Digest() == b.Digest() }) {
+		if slices.Equal(later, lookupsNamedIn(sent, dataset.SchemaAt(revision))) {
 			continue
 		}
 		if plans++; plans > mostEarlierPlans {
@@ -90,8 +91,16 @@ func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, da
 	return homes, nil
 }
 
-// lookupsNamedIn returns at least those that a query reads. It spares a kept plan's query from being parsed again.
-func lookupsNamedIn(request apitypes.JobRequest, dataset *schema.Dataset) []*schema.Lookup {
+// lookupsNamedIn returns the hashes of at least those that a query reads, and of any vocabulary. It spares a kept plan's query from being parsed again.
+func lookupsNamedIn(request apitypes.JobRequest, dataset *schema.Dataset) (hashes [][sha256.Size]byte) {
 	sql := strings.ToLower(string(appendViews([]byte(request.SQL), request.Views)))
-	return slices.DeleteFunc(slices.Clone(dataset.Lookups), func(lookup *schema.Lookup) bool { return !strings.Contains(sql, lookup.Name) })
+	for _, lookup := range dataset.Lookups {
+		if strings.Contains(sql, lookup.Name) {
+			hashes = append(hashes, lookup.Digest())
+		}
+	}
+	if dataset.Vocabulary != nil && strings.Contains(sql, "concept") { // as the name of each of its tables has
+		hashes = append(hashes, dataset.Vocabulary.Hash())
+	}
+	return hashes
 }

@@ -16,10 +16,14 @@ import (
 	"ration/internal/query/free"
 	"ration/internal/schema"
 	"ration/internal/store/scanning"
+	"ration/internal/vocabulary"
 )
 
 var errUpgrading = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
 	"An earlier release could not answer this query rightly, so it runs only once every node is upgraded. Retry with the same ID.")
+
+// ErrNoVocabulary is what a client is told of vocabulary.ErrUnavailable.
+var ErrNoVocabulary = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVocabularyUnavailable, "%v", vocabulary.ErrUnavailable)
 
 // newestSampler returns the last that a view's nodes know.
 func newestSampler(view *catalog.View) uint32 {
@@ -58,6 +62,8 @@ func (w worker) planAgain(job *client.Request, dataVersion uint64) error {
 		err = client.TooLargeError(job.Cells)
 	}
 	switch {
+	case errors.Is(err, vocabulary.ErrUnavailable):
+		return err
 	case err != nil:
 		return errors.Join(errOutdated, err)
 	case job.Fingerprint == nil:

@@ -25,6 +25,7 @@ import (
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 	"ration/internal/store/scanning"
+	"ration/internal/vocabulary"
 )
 
 // prepared is a resolved request whose days are loaded.
@@ -151,6 +152,9 @@ func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error
 
 // refusal turns the planner's error into the API's.
 func refusal(err error) error {
+	if errors.Is(err, vocabulary.ErrUnavailable) {
+		return ErrNoVocabulary
+	}
 	if fault, ok := errors.AsType[*query.Error](err); ok {
 		return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
 	}
@@ -202,7 +206,7 @@ func (s *Service) replan(ctx context.Context, draw *client.Draw) (plan *query.Pl
 		return err
 	})
 	// This is the schema that the job paid under, so only a later release could do better.
-	if _, crowded := errors.AsType[*admission.Error](err); err != nil && !crowded && ctx.Err() == nil && draw.Request.Sampler <= query.Sampler {
+	if _, crowded := errors.AsType[*admission.Error](err); err != nil && !crowded && !errors.Is(err, vocabulary.ErrUnavailable) && ctx.Err() == nil && draw.Request.Sampler <= query.Sampler {
 		return nil, fmt.Errorf("%w: %w", client.ErrHopeless, err)
 	}
 	return plan, err

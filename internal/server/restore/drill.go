@@ -11,6 +11,7 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/segmentstore"
+	"ration/internal/store/vocabularystore"
 	"ration/internal/tally"
 	"ration/internal/vault"
 )
@@ -57,6 +58,10 @@ func (r Restorer) Drill(ctx context.Context) (drill Drill, err error) {
 	rows, err := r.checkRows(ctx, view)
 	for _, days := range rows.Lost {
 		faults = append(faults, fmt.Errorf("the vault lacks the rows of %s for %s", days.Dataset, days.Days))
+	}
+	pieces, unread := vocabularystore.CheckVault(ctx, vault.Patient(r.Store), view)
+	if err = errors.Join(err, unread); pieces > 0 {
+		faults = append(faults, fmt.Errorf("the vault lacks %d pieces of a vocabulary", pieces))
 	}
 	if drill.Blocks = rows.Files; view.Vault.Backfilling || isUnfilled {
 		faults = append(faults, ErrBackfilling)

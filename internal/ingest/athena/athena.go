@@ -1,0 +1,70 @@
+// Package athena reads the three tables of OMOP's vocabulary, as OHDSI's Athena gives them or as a database exports them.
+package athena
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"ration/internal/ingest/table"
+	"ration/internal/vocabulary"
+)
+
+// Build writes a vocabulary's file from a file or a folder for each table. A table whose path is empty has no rows.
+// It returns the number of each table's rows. See vocabulary.Write for known.
+func Build(ctx context.Context, to io.Writer, paths [3]string, known *vocabulary.IDSet) (counts [3]int, _ error) {
+	counts, err := vocabulary.Write(to, known, func(t vocabulary.Table) ([]*vocabulary.Rows, error) {
+		if paths[t] == "" {
+			return nil, nil
+		}
+		parts, err := read(ctx, t, paths[t])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", paths[t], err)
+		}
+		return parts, nil
+	})
+	if err == nil && counts[vocabulary.Concept] == 0 {
+		err = errors.New(paths[vocabulary.Concept] + " has no concept, so every row would lose its own")
+	}
+	return counts, err
+}
+
+// open takes tabs for Athena's format, in which a quotation mark is an ordinary character.
+func open(t vocabulary.Table, path string) (*table.File, error) {
+	options := table.Options{Quoting: table.NoQuotes}
+	for _, column := range t.Columns() {
+		options.Wanted, options.Optional = append(options.Wanted, column.Name), append(options.Optional, column.Optional)
+	}
+	if file, err := table.Open(path, options); err == nil && file.HasTabs() {
+		return file, nil
+	} else if err == nil {
+		file.Close()
+	}
+	options.Quoting, options.Multiline = "", true
+	return table.Open(path, options)
+}
+
+func read(ctx context.Context, t vocabulary.Table, path string) (parts []*vocabulary.Rows, _ error) {
+	file, err := open(t, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	err = file.Scan(ctx, func() func(*table.Batch) error {
+		rows, values := vocabulary.NewRows(t), make([][]byte, len(t.Columns()))
+		parts = append(parts, rows)
+		return func(batch *table.Batch) error {
+			for i, line := range batch.Lines {
+				for position, column := range batch.Columns {
+					values[position] = column[i]
+				}
+				if err := rows.Add(values); err != nil {
+					return fmt.Errorf("%s: %w", file.Where(line), err)
+				}
+			}
+			return nil
+		}
+	})
+	return parts, err
+}
