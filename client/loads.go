@@ -36,7 +36,7 @@ func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest
 	ticket, err := call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})
 	if apitypes.HasCode(err, "unknown_field") {
 		err = fmt.Errorf("a node is of an earlier release, so load with that release's command or finish the upgrade: %w", err)
-	} else if err == nil {
+	} else if err == nil && !load.HasNoRows {
 		err = c.giveConcepts(ctx, dataset, ticket)
 	}
 	return ticket, err

@@ -94,7 +94,7 @@ func anyLoad(dataset client.Dataset) client.LoadRequest {
 			last = max(first, loaded[len(loaded)-1].To)
 		}
 	}
-	request := client.LoadRequest{Table: table.Name, SendsAllRows: true, IDRules: schema.OneFormIDRules}
+	request := client.LoadRequest{Table: table.Name, SendsAllRows: true, HasNoRows: true, IDRules: schema.OneFormIDRules}
 	if !table.IsUndated() {
 		request.From, request.To = &first, &last
 	}

@@ -65,6 +65,9 @@ type LoadRequest struct {
 	KeepRepeats     bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
 	IDRules         schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 	Resumes         string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
+
+	// HasNoRows tells the Go client that the ticket is only for hashing patients' IDs, so that it needs no vocabulary.
+	HasNoRows bool `json:"-"`
 }
 
 // CodeVocabularyUnavailable is the code of a request that needs a dataset's vocabulary, at a node that has no sound copy at the moment.

@@ -14,6 +14,7 @@ import (
 // evaluator works out what expressions of a row come to over all the codes of their table, as filters (filter.go),
 // linear forms (linear.go), branches (branches.go) and groups (partition.go). It knows no clause of the query, and nothing of its scan.
 type evaluator struct {
+	passing *scan.Filter // is WHERE, once that is planned, so no other row's value matters
 	filterAlgebra
 	notebook
 	roundingCheck

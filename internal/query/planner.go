@@ -54,6 +54,7 @@ func (p *planner) plan() {
 	p.binding.checkCasts()
 
 	p.where = p.condition(where)
+	p.passing = p.where
 	p.Scan = &scan.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.keyPlanner().planKeys(keys, where)
 	p.bindKeyTests(keys)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -41,7 +42,7 @@ func (x *evaluator) tabulate(n *expr.Node, most int) []piece {
 
 func (t *tabulation) all() []piece {
 	n, size := t.node, t.Size(t.node.Reads)
-	if t.last = size - 1; !t.coverExceptions() && !t.cover(0, t.last) || len(t.pieces) > t.most && t.IsConcept(n.Reads) {
+	if t.last = size - 1; !t.coverConcept() && !t.cover(0, t.last) || len(t.pieces) > t.most && t.IsConcept(n.Reads) {
 		return nil
 	}
 	if n.Reads != domain.Day {
@@ -66,20 +67,44 @@ type tabulation struct {
 	guessed int    // the number of pieces at the last guess of repeat
 }
 
-// coverExceptions spares a concept the halving of its two billion codes, if n only looks it up in public tables.
-func (t *tabulation) coverExceptions() bool {
+// coverConcept spares a concept the halving of its two billion codes, if n only looks it up in public tables, or WHERE lists its IDs.
+// A code that WHERE rules out then shares the piece of one that it allows.
+func (t *tabulation) coverConcept() bool {
 	n := t.node
 	if !t.IsConcept(n.Reads) {
 		return false
 	}
-	exceptions, found := n.Exceptions()
-	if found {
+	add := func(first, last, at uint32) {
+		t.spend(n, n.Size)
+		next := t.pieceAt(n, at)
+		next.Span = scan.Span{First: first, Last: last}
+		t.add(next)
+	}
+	if exceptions, found := n.Exceptions(); found {
 		for first, last := range expr.Runs(exceptions, 0, int64(t.last)) {
-			t.spend(n, n.Size)
-			t.add(piece{Span: scan.Span{First: uint32(first), Last: uint32(last)}, value: t.evalAt(n, uint32(first))})
+			add(uint32(first), uint32(last), uint32(first))
+		}
+		return true
+	}
+	var codes []uint32
+	for _, span := range intersection(t.allowed(cmp.Or(t.passing, everyRow), n.Reads), complement(nil, t.last+1)) {
+		if len(codes)+int(span.Last-span.First) > MaxGroups {
+			return false
+		}
+		for code := span.First; code <= span.Last; code++ {
+			codes = append(codes, code)
 		}
 	}
-	return found
+	first := uint32(0)
+	for i, code := range codes {
+		last := code
+		if i == len(codes)-1 {
+			last = t.last
+		}
+		add(first, last, code)
+		first = code + 1
+	}
+	return codes != nil
 }
 
 func (t *tabulation) cover(first, last uint32) bool {

@@ -43,8 +43,8 @@ tables:
 func rowsOfConcepts(dataset *schema.Dataset) cohort.Memory {
 	random, rows := rand.New(rand.NewPCG(1, 2)), make(cohort.Memory, len(dataset.Tables))
 	concept := func() uint32 {
-		if random.IntN(12) == 0 {
-			return dataset.Tables[0].Columns[0].Null()
+		if kind := random.IntN(12); kind < 2 {
+			return uint32(kind) * dataset.Tables[0].Columns[0].Null()
 		}
 		return uint32(madeConcepts.ID(random.IntN(1 + random.IntN(int(madeConcepts)))))
 	}
@@ -125,8 +125,9 @@ func TestConceptSetsAgreeWithPostgreSQL(t *testing.T) {
 		"SELECT code, COUNT(*) FROM conditions GROUP BY code",
 		"SELECT code, COUNT(*) FROM conditions WHERE code < 9000000 GROUP BY code",
 		"SELECT COUNT(*) FROM conditions WHERE code < source",
+		"SELECT code % 7 + 1, SUM(code % 5) FROM conditions WHERE code IN (#1, #2, #3, #9, #20) GROUP BY 1",
 		"SELECT COALESCE(code, 0), COUNT(*) FROM conditions GROUP BY 1",
-		"SELECT code, cost, COUNT(*) FROM conditions WHERE code IN (#1, #2, 5) GROUP BY ROLLUP (code, cost)",
+		"SELECT code, cost, COUNT(*) FROM conditions WHERE code IN (#1, #2, 5) AND cost > 0 GROUP BY ROLLUP (code, cost)",
 		"SELECT CASE WHEN code IN (#1, #2) THEN code ELSE -1 END, COUNT(*) FROM conditions GROUP BY 1",
 		"SELECT c.domain_id, COUNT(*) FROM conditions LEFT JOIN concept c ON c.concept_id = code GROUP BY 1",
 		"SELECT ancestor_concept_id, COUNT(DISTINCT patient_id) FROM conditions JOIN concept_ancestor ON descendant_concept_id = code WHERE ancestor_concept_id IN (#0, #1, #2, #17) GROUP BY 1",
@@ -229,7 +230,7 @@ func TestGroupsComeFromTheVocabularyAndNeverFromTheRows(t *testing.T) {
 func TestANewVocabularyEndsReuseOnlyWhereTheQuestionChanges(t *testing.T) {
 	t.Parallel()
 	before, after := withConcepts(madeConcepts), withConcepts(madeConcepts+1)
-	for ancestor, isSame := range map[string]bool{"#1": true, "#0": false} {
+	for ancestor, isSame := range map[string]bool{"#5": true, "#0": false} {
 		sql := withIDs("SELECT COUNT(*) FROM conditions WHERE code IN (SELECT descendant_concept_id FROM concept_ancestor WHERE ancestor_concept_id = " + ancestor + ")")
 		old, newer := must(Prepare(must(Parse(sql)), before, conceptDays, hugeRho)), must(Prepare(must(Parse(sql)), after, conceptDays, hugeRho))
 		if slices.Equal(old.Searches[0].Fingerprints[0], newer.Searches[0].Fingerprints[0]) != isSame || old.Hash() == newer.Hash() {

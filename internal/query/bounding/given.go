@@ -65,7 +65,7 @@ func (a *Analysis) assume(test *cohort.Expr, known outcome, row []Domain) bool {
 	case cohort.IsNull:
 		if known != isTrue {
 			a.require(test.Args[0], anyNumber, row)
-		} else if a.SplitsNulls && test.Args[0].Kind == cohort.Field {
+		} else if (a.SplitsNulls || a.dataset.Vocabulary != nil) && test.Args[0].Kind == cohort.Field { // a concept's groups are some IDs OR NULL
 			row[test.Args[0].Value].Spans = nil
 		}
 		return known != isTrue || a.Of(test.Args[0], row).Null != NeverNull

@@ -49,7 +49,9 @@ func (sim *simplifier) pushJoin(join *Relation, above []*Expr, padded bool) *Rel
 	if !isPublic(left) { // whose own conditions are applied first
 		checkSpelling()
 	}
-	if right.Op == Public && join.Kind != Full && !left.has(Noisy) {
+	// Two tables of the vocabulary are joined outright, so that the result has plain columns on which patients' rows can be joined.
+	isOutright := sim.query.Vocabulary != nil && join.Kind < Semi && isPublic(left) && !sim.isCorrelated(join)
+	if right.Op == Public && join.Kind != Full && !left.has(Noisy) && !isOutright {
 		if conditions, ok := sim.dissolve(join, padded); ok {
 			return sim.push(left, slices.Concat(ofLeft, conditions, above), padded)
 		}

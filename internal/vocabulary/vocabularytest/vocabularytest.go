@@ -4,6 +4,7 @@ package vocabularytest
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,7 +67,8 @@ func (m Made) Rows(t vocabulary.Table) iter.Seq[[]string] {
 					slices.Sort(next)
 					above = slices.Compact(next)
 				}
-				for ancestor, apart := range levels {
+				for _, ancestor := range slices.Sorted(maps.Keys(levels)) {
+					apart := levels[ancestor]
 					rows = append(rows, []string{id(ancestor), id(n), strconv.Itoa(apart[0]), strconv.Itoa(apart[1])})
 				}
 			default:
