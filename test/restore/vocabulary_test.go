@@ -147,7 +147,9 @@ func TestALostVocabularyIsUnavailableUntilItsFilesAreSentAgain(t *testing.T) {
 	each(nodes, c.Restart)
 	awaitProblem(t, c.Admin, "fetching or checking a vocabulary")
 	c.expect("", "SELECT COUNT(*) FROM cdm", 40)
-	if reply, err := c.Admin.SubmitRaw(t.Context(), "waits", c.request(underTheRoot), 0); err != nil || !apitypes.HasCode(reply.Err(), apitypes.CodeVocabularyUnavailable) {
+	impatient, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: c.AdminToken, RetryFor: -1})
+	must(t, err)
+	if reply, err := impatient.SubmitRaw(t.Context(), "waits", c.request(underTheRoot), 0); err != nil || !apitypes.HasCode(reply.Err(), apitypes.CodeVocabularyUnavailable) {
 		t.Errorf("got %s and %v", reply.Body, err)
 	}
 	c.Run("dataset", "update", filepath.Join(c.folder, "cdm.yaml"))

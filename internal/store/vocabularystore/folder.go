@@ -102,7 +102,6 @@ func (f *folder) check(name string, to io.Writer) (*piece, error) {
 	return p, nil
 }
 
-
 func (f *folder) read(name string) ([]byte, error) {
 	var data bytes.Buffer
 	_, err := f.check(name, &data)
