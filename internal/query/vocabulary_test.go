@@ -18,8 +18,8 @@ import (
 	"ration/internal/day"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/vocabularytest"
 	"ration/internal/vocabulary"
-	"ration/internal/vocabulary/vocabularytest"
 )
 
 const madeConcepts = vocabularytest.Made(700)
@@ -191,6 +191,9 @@ func TestTheVocabularyIsBrowsedAsPostgreSQLWould(t *testing.T) {
 		"SELECT * FROM concept_ancestor WHERE ancestor_concept_id IN (#1, #2) AND descendant_concept_id IN (#20, #40, #300) ORDER BY 1, 2",
 		"SELECT domain_id, invalid_reason, COUNT(*) FROM concept GROUP BY 1, 2 ORDER BY 1, 2",
 		"SELECT COUNT(*) FROM concept_ancestor",
+		"SELECT COUNT(*), MIN(valid_start_date), COUNT(DISTINCT domain_id) FROM concept WHERE concept_name LIKE 'none%'",
+		"SELECT COUNT(*), MIN(valid_start_date), COUNT(DISTINCT domain_id) FROM concept WHERE concept_name LIKE 'acute%'",
+		"SELECT COUNT(*) FILTER (WHERE domain_id = 'Drug'), COUNT(invalid_reason) FROM concept",
 		"SELECT COUNT(*) FROM concept_relationship WHERE relationship_id = 'Is a'",
 		"SELECT DISTINCT relationship_id FROM concept_relationship ORDER BY 1",
 		"SELECT COUNT(*) FROM (SELECT * FROM concept LIMIT 7) t",

@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"ration/client"
 	"ration/internal/apitypes"
 	"ration/internal/testing/clustertest"
+	"ration/internal/testing/vocabularytest"
 	"ration/internal/vocabulary"
-	"ration/internal/vocabulary/vocabularytest"
 )
 
 // cdm is a cluster with one dataset of concepts, and the steward's files.
@@ -64,7 +63,7 @@ func (c *cdm) write(name, text string) string {
 
 func (c *cdm) declare(made vocabularytest.Made) (path string) {
 	for table := range vocabulary.Table(len(vocabulary.Names)) {
-		c.write(table.String()+".csv", strings.Join(slices.Collect(made.Lines(table)), ""))
+		c.write(table.String()+".csv", vocabularytest.Header(table)+string(made.Text(table, 0, int(made))))
 	}
 	return c.write("cdm.yaml", conceptsSchema)
 }
@@ -152,7 +151,7 @@ func TestALostVocabularyIsUnavailableUntilItsFilesAreSentAgain(t *testing.T) {
 	if reply, err := impatient.SubmitRaw(t.Context(), "waits", c.request(underTheRoot), 0); err != nil || !apitypes.HasCode(reply.Err(), apitypes.CodeVocabularyUnavailable) {
 		t.Errorf("got %s and %v", reply.Body, err)
 	}
-	c.Run("dataset", "update", filepath.Join(c.folder, "cdm.yaml"))
+	c.Run("dataset", "update", filepath.Join(c.folder, "cdm.yaml"), "--retry-for", "2s")
 	c.expect("waits", underTheRoot, 30)
 
 	// A vault that comes later gets it too, and a drill misses it if it goes.

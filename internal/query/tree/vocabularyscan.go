@@ -46,6 +46,10 @@ func (v *resolver) scanOf(r *Relation) *vocabularyScan {
 // read turns the table into a Public relation, and takes the place of its conditions. It changes nothing and returns false if that would have too many rows.
 func (s *vocabularyScan) read(mostRows int) (fits bool) {
 	r, columns := s.table, s.neededColumns()
+	if group := s.countingGroup(columns); group != nil {
+		s.readCounts(group, columns)
+		return true
+	}
 	mostRows = min(mostRows, maxCells/max(1, len(columns)))
 	var rows [][]expr.Value
 	syntax.Abandon(s.file.Use(func() {
@@ -64,6 +68,12 @@ func (s *vocabularyScan) read(mostRows int) (fits bool) {
 	if !fits {
 		return false
 	}
+	s.become(rows, columns)
+	return true
+}
+
+func (s *vocabularyScan) become(rows [][]expr.Value, columns []*Column) {
+	r := s.table
 	if s.steps += stepsPerVocabularyRow * len(rows); len(s.conditions) > 0 {
 		filter := s.parents[r]
 		filter.Conditions = slices.DeleteFunc(filter.Conditions, func(e *Expr) bool { return slices.Contains(s.conditions, e) })
@@ -72,7 +82,54 @@ func (s *vocabularyScan) read(mostRows int) (fits bool) {
 		column.Position = position
 	}
 	r.Op, r.Rows, r.Columns = Public, rows, columns
-	return true
+}
+
+// above returns the operator that takes the rows which pass the table's conditions, or nil.
+func (s *vocabularyScan) above() *Relation {
+	parent := s.parents[s.table]
+	if parent != nil && parent.Op == Filter && len(parent.Conditions) == len(s.conditions) {
+		return s.parents[parent]
+	}
+	return parent
+}
+
+// countingGroup returns the Group above the table, if that needs only the number of rows with each combination of traits.
+func (s *vocabularyScan) countingGroup(needed []*Column) *Relation {
+	group := s.above()
+	if group == nil || group.Op != Group || slices.ContainsFunc(needed, func(c *Column) bool { return !s.table.source.IsTrait(c.Position) }) ||
+		slices.ContainsFunc(group.definitions()[group.Keys:], func(e *Expr) bool { return !isCountOfRows(e) && !ignoreDuplicates([]*Expr{e}) }) {
+		return nil
+	}
+	return group
+}
+
+func isCountOfRows(e *Expr) bool { return e.Text == "count" && formOf(e) == form{star: true} }
+
+// readCounts is read under a countingGroup. It gives one row for each combination of traits, and has the Group add up their counts.
+func (s *vocabularyScan) readCounts(group *Relation, columns []*Column) {
+	var rows [][]expr.Value
+	syntax.Abandon(s.file.Use(func() {
+		counts := make([]int64, s.file.TraitCount(s.table.source))
+		for row := range s.matching() {
+			counts[row.Traits]++
+		}
+		for traits, count := range counts {
+			if count > 0 {
+				rows = append(rows, append(s.valuesOf([]vocabulary.Row{{Traits: uint32(traits)}}, columns)[0], expr.Whole(count)))
+			}
+		}
+	}))
+	s.vocabulary.spend(s.table.Offset, stepsPerVocabularyRow*len(rows))
+	s.become(rows, columns)
+	count := s.addColumn(s.table, "count", VocabularyVariable(vocabulary.Column{}, 0)).At(s.table.Offset)
+	if len(rows) == 0 { // then a count of them is right, and a sum would be NULL
+		return
+	}
+	for _, column := range group.Columns[group.Keys:] {
+		if isCountOfRows(column.Value) {
+			column.Value = call("sum", count)
+		}
+	}
 }
 
 // neededColumns returns those that something other than the table's own conditions reads.
@@ -93,10 +150,7 @@ func (s *vocabularyScan) neededColumns() []*Column {
 
 // enoughRows returns the number of rows after which a LIMIT makes the rest needless.
 func (s *vocabularyScan) enoughRows() int {
-	top := s.parents[s.table]
-	if top != nil && top.Op == Filter && len(top.Conditions) == len(s.conditions) {
-		top = s.parents[top]
-	}
+	top := s.above()
 	if top == nil || top.Op != Top || top.Partition != nil || top.Limit == syntax.NoLimit ||
 		len(top.Order) > 1 || len(top.Order) == 1 && (ColumnOf(top.Order[0].Expr) != s.table.Columns[s.key] || top.Order[0].Descending) {
 		return syntax.NoLimit

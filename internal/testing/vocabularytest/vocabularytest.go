@@ -36,10 +36,12 @@ func parents(number int) []int {
 var words = strings.Fields("acute chronic metformin insulin fracture asthma oral tablet disorder kidney left Crohn's 5\" needle é injection,")
 
 // Rows yields a table's rows, with dates as Athena writes them. Each is valid until the next.
-func (m Made) Rows(t vocabulary.Table) iter.Seq[[]string] {
+func (m Made) Rows(t vocabulary.Table) iter.Seq[[]string] { return m.rowsOf(t, 0, int(m)) }
+
+func (m Made) rowsOf(t vocabulary.Table, from, to int) iter.Seq[[]string] {
 	return func(yield func([]string) bool) {
 		id := func(number int) string { return strconv.Itoa(m.ID(number)) }
-		for n := range int(m) {
+		for n := from; n < to; n++ {
 			start, end, invalid, standard := strconv.Itoa(19700101+n%50*10000), "20991231", "", "S"
 			if n%11 == 10 {
 				end, invalid, standard = "20200131", "D", ""
@@ -87,17 +89,21 @@ func (m Made) Rows(t vocabulary.Table) iter.Seq[[]string] {
 	}
 }
 
-// Lines yields a table as Athena writes it, header first.
-func (m Made) Lines(t vocabulary.Table) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		var header []string
-		for _, column := range t.Columns() {
-			header = append(header, column.Name)
-		}
-		if yield(strings.Join(header, "\t") + "\n") {
-			m.Rows(t)(func(row []string) bool { return yield(strings.Join(row, "\t") + "\n") })
-		}
+// Header returns the first line of a table, as Athena writes it.
+func Header(t vocabulary.Table) string {
+	var names []string
+	for _, column := range t.Columns() {
+		names = append(names, column.Name)
 	}
+	return strings.Join(names, "\t") + "\n"
+}
+
+// Text returns the further lines, for the concepts from one number up to before another.
+func (m Made) Text(t vocabulary.Table, from, to int) (text []byte) {
+	for row := range m.rowsOf(t, from, to) {
+		text = append(append(text, strings.Join(row, "\t")...), '\n')
+	}
+	return text
 }
 
 // Bytes returns the vocabulary's file.
