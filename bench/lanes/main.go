@@ -99,7 +99,6 @@ func (s source) Batches(table int, use func(slab.Batch) error) error {
 
 func load() *bucket {
 	rows := must(bench.NewHealthRows(synth.HealthSpec{Days: tenYears, Patients: *patients, Seed: 1, WithinLimits: true}))
-	health.Tables[0].SlotsPerDay, health.Tables[1].SlotsPerDay = 6, 6
 	ladder, layout := shape.NewLadder(health), slab.NewLayout(health.Tables, tenYears)
 	counts, stored := must(slab.Count(layout, source{rows})), 0
 	var census shape.Census

@@ -167,6 +167,7 @@ type draft struct {
 	rows        sample // nil if they could not be read
 	highestHash uint64 // rows has every patient up to this one
 	rowsPerDay  int
+	limits      schema.RowLimits
 
 	keyColumns []draftColumn // those that the header suggests
 	key        []string      // once it is settled

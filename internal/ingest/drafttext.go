@@ -22,9 +22,10 @@ func draftText(tables []*draft) []byte {
 	if limits.Burst != schema.DefaultBurst(limits.DaysPerYear) {
 		days += fmt.Sprint(", burst: ", limits.Burst)
 	}
+	fitRowLimits(ofEvents, limits)
 	first, name := append(ofEvents, tables...)[0], "records"
 	if isPlain {
-		name, days = first.name, fmt.Sprintf("rows_per_day: %d, %s", first.rowsPerDay, days)
+		name, days = first.name, fmt.Sprintf("rows_per_day: %d, %s", first.rowsPerDay, strings.Join(append([]string{days}, limitLines(first.limits)...), ", "))
 	}
 	text := fmt.Appendf(nil, `# A draft: check every line.
 # %s
@@ -48,6 +49,9 @@ unit: {column: %s, %s}
 		d.settleKey(unit)
 		if text = fmt.Appendf(text, "  %s:\n", d.name); d.kind.hasDay() {
 			text = fmt.Appendf(text, "    rows_per_day: %d\n", d.rowsPerDay)
+			for _, line := range limitLines(d.limits) {
+				text = fmt.Appendf(text, "    %s\n", line)
+			}
 		}
 		if d.unit != first.unit {
 			text = fmt.Appendf(text, "    unit: {source: %q}\n", cmp.Or(d.unit, headerWanted))

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -64,5 +66,34 @@ func TestAMeasurementIsDraftedOnlyIfItHoldsNumbers(t *testing.T) {
 		if err != nil || !strings.Contains(string(text), want) {
 			t.Errorf("got %v, want %s in:\n%s", err, want, text)
 		}
+	}
+}
+
+func TestADraftProposesTheLimitsThatKeepSlabsShort(t *testing.T) {
+	folder, start := t.TempDir(), day.Date(2025, 1, 1)
+	files := map[string][]byte{"visits": []byte("patient_id,date\n"), "labs": []byte("patient_id,date\n")}
+	for patient := 1; patient <= leastFittedPatients; patient++ {
+		for visit := range 40 {
+			row := fmt.Appendf(nil, "%d,%v\n", patient, start+day.Day(9*visit))
+			files["visits"] = append(files["visits"], row...)
+			if visit%20 == 0 || visit == 39 {
+				files["labs"] = append(files["labs"], strings.Repeat(string(row), 16)...)
+			}
+		}
+	}
+	var paths []string
+	for _, name := range []string{"visits", "labs"} {
+		paths = append(paths, filepath.Join(folder, name+".csv"))
+		if err := os.WriteFile(paths[len(paths)-1], files[name], 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	text, err := Draft(t.Context(), paths, DraftOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	drafted, err := schema.ParseDataset(text)
+	if err != nil || drafted.Tables[0].RowLimits != (schema.RowLimits{SlotsPerDay: 8}) || drafted.Tables[1].RowLimits != (schema.RowLimits{RowsPerYear: 200}) {
+		t.Errorf("got %v for:\n%s", err, text)
 	}
 }

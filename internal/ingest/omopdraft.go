@@ -130,12 +130,7 @@ func (s *survey) settingsText(dateFormat string) string {
 	default:
 		lines = append(lines, "one_row_per: patient")
 	}
-	if s.limits.RowsPerYear > 0 {
-		lines = append(lines, fmt.Sprint("rows_per_year: ", s.limits.RowsPerYear))
-	}
-	if s.limits.RowsPerPatient > 0 {
-		lines = append(lines, fmt.Sprint("rows_per_patient: ", s.limits.RowsPerPatient))
-	}
+	lines = append(lines, limitLines(s.limits)...)
 	switch {
 	case s.key == keyAmongAll && s.Key == s.Name+"_id":
 		lines = append(lines, "key: "+s.Key)

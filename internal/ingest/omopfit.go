@@ -97,13 +97,16 @@ func fitOMOP(tables []*survey, note func(string)) schema.Unit {
 		}
 	}
 	unit, strains := fitOMOPDays(events)
+	var loads []tableLoad
 	for i, s := range events {
 		const stoppingShares = 4
 		if byRows := s.fitRows(); !byRows.passes(stoppingShares) || !strains[i].passes(stoppingShares) {
 			note(fmt.Sprintf("the limits drop much of some year of %s, since they are never widened for under %d patients. "+
 				"If the load stops there, widen them yourself, or give it --max-loss", s.Name, fewPatients))
 		}
+		loads = append(loads, tableLoad{s.rowsPerDay, float64(s.rows), &s.limits})
 	}
+	fitSlots(loads)
 	return unit
 }
 
@@ -189,22 +192,10 @@ func (s *survey) strainAfter(firstRows, rowsPerDay int, limits schema.RowLimits)
 	total := newYearlyStrain(s.highestHash.Load())
 	var kept []int
 	for _, history := range s.histories() {
-		kept = kept[:0]
-		var oldest, inYear, inAll int
-		for i, of := range history.Days {
-			for ; history.Days[oldest] <= of-schema.YearDays; oldest++ {
-				inYear -= kept[oldest]
-			}
-			history.Rows[i] = min(history.Rows[i], firstRows)
-			rows := min(history.Rows[i], rowsPerDay)
-			if limits.RowsPerYear > 0 {
-				rows = min(rows, limits.RowsPerYear-inYear)
-			}
-			if limits.RowsPerPatient > 0 {
-				rows = min(rows, limits.RowsPerPatient-inAll)
-			}
-			kept, inYear, inAll = append(kept, rows), inYear+rows, inAll+rows
+		for i, rows := range history.Rows {
+			history.Rows[i] = min(rows, firstRows)
 		}
+		kept = history.keptRows(kept, rowsPerDay, limits)
 		total.addPatient(history, func(i int) int { return kept[i] })
 	}
 	return total

@@ -74,12 +74,18 @@ func addPatient(rows cohort.Memory, dataset *schema.Dataset, days day.Range, pat
 				if codes[position] == nil || random.Float64() < changeChance {
 					codes[position] = randomRow(table, patient, random)
 				}
-				if random.Float64() < rowChance {
+				if random.Float64() < rowChance && hasRoomInYear(rows[position], table, patient, today) {
 					rows[position] = append(rows[position], cohort.Row{Patient: patient, Day: today, Codes: codes[position]})
 				}
 			}
 		}
 	}
+}
+
+// hasRoomInYear takes rows that end in the patient's own, in order.
+func hasRoomInYear(rows []cohort.Row, table *schema.Schema, patient uint32, today day.Day) bool {
+	earlier := len(rows) - table.RowsPerYear
+	return table.RowsPerYear == 0 || earlier < 0 || rows[earlier].Patient != patient || today-rows[earlier].Day >= schema.YearDays
 }
 
 func randomRow(table *schema.Schema, patient uint32, random *rand.Rand) (codes []uint32) {

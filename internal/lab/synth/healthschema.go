@@ -38,6 +38,7 @@ tables:
   visits:
     day: {column: visit_date}
     rows_per_day: 2
+    slots_per_day: 6
     columns:
       facility: {type: category, values_file: facilities.txt}
       region: {type: category, values_file: regions.txt}
@@ -49,12 +50,14 @@ tables:
   prescriptions:
     day: {column: fill_date}
     rows_per_day: 2
+    slots_per_day: 6
     columns:
       drug: {type: category, values_file: drugs.txt}
       days_supply: {type: integer, min: 0, max: 120}
   labs:
     day: {column: lab_date}
     rows_per_day: 16
+    rows_per_year: 500
     columns:
       test: {type: category, values_file: tests.txt}
       value: {type: decimal, min: 0, max: 999, places: 2}

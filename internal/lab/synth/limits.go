@@ -18,9 +18,10 @@ func dropBeyondLimits(tables *[healthTables]Rows, firsts [healthTables]int) {
 	days = surelyKept(declared.Unit, slices.Compact(days))
 	for t := range tables {
 		rows, end, taken := &tables[t], firsts[t], make([]int, len(days))
+		places := placesOf(declared.Tables[t], days, rows.Days[end:])
 		for row := end; row < len(rows.Days); row++ {
 			at, isKept := slices.BinarySearch(days, rows.Days[row])
-			if !isKept || taken[at] == declared.Tables[t].Unit.RowsPerDay {
+			if !isKept || taken[at] == places[at] {
 				continue
 			}
 			rows.Days[end] = rows.Days[row]
@@ -34,6 +35,24 @@ func dropBeyondLimits(tables *[healthTables]Rows, firsts [healthTables]int) {
 			rows.Codes[c] = rows.Codes[c][:end]
 		}
 	}
+}
+
+// placesOf returns how many of a patient's rows a table keeps on each of their kept days.
+func placesOf(table *schema.Schema, kept, rows []day.Day) []int {
+	places := make([]int, len(kept))
+	for _, of := range rows {
+		if at, isKept := slices.BinarySearch(kept, of); isKept {
+			places[at] = min(places[at]+1, table.Unit.RowsPerDay)
+		}
+	}
+	for at, oldest, inYear := 0, 0, 0; at < len(kept) && table.RowsPerYear > 0; at++ {
+		for ; kept[oldest] <= kept[at]-schema.YearDays; oldest++ {
+			inYear -= places[oldest]
+		}
+		places[at] = min(places[at], table.RowsPerYear-inYear)
+		inYear += places[at]
+	}
+	return places
 }
 
 // surelyKept thins a patient's days, which are in order and distinct. A patient starts to earn days after a

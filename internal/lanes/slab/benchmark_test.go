@@ -37,7 +37,6 @@ func BenchmarkHealth(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	dataset.Tables[0].SlotsPerDay, dataset.Tables[1].SlotsPerDay = 6, 6
 	l, ladder := NewLayout(dataset.Tables, days), shape.NewLadder(dataset)
 	inMemory, rows := decoded{Segments(bucket), make([][]Batch, len(bucket))}, 0
 	for table := range bucket {
