@@ -76,7 +76,7 @@ func (t *CrossTable) PrepareCharged(charge Charge) (plan *Plan, err error) {
 }
 
 func (t *CrossTable) plan(of day.Day) *planner {
-	statement := &boundStatement{digest: sha256.Sum256([]byte("shared table: " + t.Name)), rules: expr.Rules{Sampler: purchaseSampler}, flat: true}
+	statement := &boundStatement{Query: &tree.Query{}, digest: sha256.Sum256([]byte("shared table: " + t.Name)), rules: expr.Rules{Sampler: purchaseSampler}, flat: true}
 	p := statement.newPlanner(&tree.Aggregate{Input: &tree.Relation{Op: tree.Table, Table: t.Table}, Select: &syntax.Select{}}, day.Range{First: of, Last: of})
 	p.where, p.Scan = everyRow, &scan.Scan{Days: p.Days}
 	for _, a := range t.Axes {
