@@ -767,11 +767,11 @@ class Ledger:
             self.unit, self.loads, self.loaded = "", {}, range(0)
         elif ours and kind == "load_patients":  # which any job on the loaded days may read
             self.loads[change["version"]] = self.loaded
-        elif ours and kind in ("load", "append", "erase", "retire", "reclaim", "prepare_restore"):
+        elif ours and kind in ("load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes"):
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
                 self.folds.add(change["version"], days, change.get("spares", ()))
-            if kind not in ("erase", "reclaim", "prepare_restore"):  # which create no day
+            if kind in ("load", "append", "retire"):  # the others create no day
                 before = self.loaded or days
                 self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
 

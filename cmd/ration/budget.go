@@ -98,7 +98,7 @@ func printBudget(w io.Writer, balances client.Budget) {
 		printNeighbours(w, balances)
 	}
 	if writtenOff > 0 {
-		fmt.Fprintf(w, "Up to %s of a day's spend was written off by a restore. That counts against every analyst's limit.\n", writtenOff)
+		fmt.Fprintf(w, "Up to %s of a day's spend was written off, to pay for lanes or by a restore. A restore's part counts against every analyst's limit.\n", writtenOff)
 	}
 	fmt.Fprintln(w, `A job on these days runs now if it costs no more than is open to you on each. That includes what you may draw ahead on locked budget.
 A job about some values of a column can have more room, which "ration quote" shows.`)

@@ -13,7 +13,7 @@ import (
 )
 
 // datasetCommands holds the subcommands of `ration dataset`. Other files add theirs from init.
-var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetUpdate, newDatasetList, newDatasetShow, newDatasetPolicy, newSharedTables, newDatasetUnlock, newDatasetReclaim, newDatasetRetire, newDatasetDelete}
+var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetUpdate, newDatasetList, newDatasetShow, newDatasetPolicy, newSharedTables, newDatasetUnlock, newDatasetLanes, newDatasetReclaim, newDatasetRetire, newDatasetDelete}
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
@@ -56,6 +56,7 @@ func newDatasetShow() *cobra.Command {
 				{"Cap", describeCap(declared)},
 				{"Protects", declared.Unit.String()},
 				{"At most", describeWorstLoss(declared, dataset.Loaded)},
+				{"Cohorts run", describeEngine(dataset)},
 			})
 			printTables(w, dataset)
 			if len(dataset.Loaded) > 0 {

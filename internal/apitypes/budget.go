@@ -30,7 +30,7 @@ type Block struct {
 	Unlocked   privacy.Rho `json:"unlocked" doc:"What is open to anyone, plus advances. Under contention it equals held plus spent, and jobs still run on advances: see available. It falls when an advance that was held is given back."`
 	Held       privacy.Rho `json:"held"`
 	Spent      privacy.Rho `json:"spent" doc:"It is above the cap only if a machine was rolled back, and charges that this lost have been put back."`
-	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that restores added, since it may have been spent unrecorded. It counts against every analyst's limit."`
+	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that no job was charged: the price of lanes, and what restores added since it may have been spent unrecorded. The latter counts against every analyst's limit."`
 	Shared     privacy.Rho `json:"shared,omitempty" doc:"The part of spent that bought shared tables."`
 	Wide       privacy.Rho `json:"wide,omitempty" doc:"The part of spent that went on wide charges, which counts against the patient share."`
 	Mine       privacy.Rho `json:"mine" doc:"The caller's own spend."`
@@ -41,7 +41,7 @@ type Block struct {
 // Usage says who spent the budget of a range, heaviest first.
 type Usage struct {
 	Analysts []AnalystUsage `json:"analysts"`
-	Others   []AnalystUsage `json:"others,omitempty" doc:"The spend that is no analyst's: on shared tables, and written off by restores."`
+	Others   []AnalystUsage `json:"others,omitempty" doc:"The spend that is no analyst's: on shared tables, and written off by restores or for lanes."`
 }
 
 // AnalystUsage is one analyst's spend over a range.

@@ -14,6 +14,8 @@ type Dataset struct {
 	Schema       *schema.Dataset   `json:"schema"`
 	Loaded       []Span            `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run."`
 	LoadedTables map[string][]Span `json:"loaded_tables,omitempty" doc:"With several tables, the days of each. A day is in loaded if any table has it."`
+	Engine       Engine            `json:"engine,omitempty" enum:"lanes,rows" doc:"How its cohort queries run. Row by row, they need a delay."`
+	HasShapes    bool              `json:"has_shapes,omitempty" doc:"It was created by release 0.6.0 or later, or has paid for lanes. Its jobs leave 2% of their charge unused."`
 
 	MaxLoss trim.Bound `json:"max_loss,omitempty" doc:"The percentage of a year's rows that loading may have dropped or clamped. Absent if some loaded day was not measured."`
 }

@@ -100,7 +100,7 @@ func (v *verifier) change(text []byte) error {
 		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
 	case ours && change.Kind == "load_patients": // which any job on the loaded days may read
 		v.loads[change.Version] = v.loaded
-	case ours && slices.Contains([]string{"load", "append", "erase", "retire", "reclaim", "prepare_restore"}, change.Kind):
+	case ours && slices.Contains([]string{"load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes"}, change.Kind):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
 		}
@@ -108,7 +108,7 @@ func (v *verifier) change(text []byte) error {
 		if v.loads[change.Version] = days; change.Kind == "load" {
 			v.folds.add(change.Version, days, change.Spares...)
 		}
-		if change.Kind == "erase" || change.Kind == "reclaim" || change.Kind == "prepare_restore" { // which create no day
+		if change.Kind != "load" && change.Kind != "append" && change.Kind != "retire" { // which create no day
 			return nil
 		}
 		if v.loaded.Len() == 0 {

@@ -179,7 +179,7 @@ type Block struct {
 	Held, Spent        privacy.Rho
 	// Excess was spent beyond the cap, in a history that a rollback lost.
 	Excess privacy.Rho
-	// WrittenOff is the part of Spent that restores added, and no charge.
+	// WrittenOff is the part of Spent that restores and PayFees added, and no charge.
 	WrittenOff privacy.Rho
 	// Shared is the part of Spent that bought shared tables.
 	Shared privacy.Rho

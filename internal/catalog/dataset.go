@@ -41,6 +41,8 @@ type Dataset struct {
 	ShapesFrom uint64
 	// Closed is the version that stopped all charges so that the dataset could be deleted, or 0. Any load opens it again.
 	Closed uint64
+	// IsPaying says that the last closing was not for a deletion, but to pay for shapes.
+	IsPaying bool
 	// Forfeits are those of every restart of a shard.
 	Forfeits []Forfeit
 

@@ -28,6 +28,7 @@ func (v *View) CheckDeletable(d *Dataset) error {
 // deletionNames has the kinds under which auditors see the steps of a deletion.
 var deletionNames = map[catalogpb.DeleteDataset_Step]string{
 	catalogpb.DeleteDataset_CLOSE: "close_dataset", catalogpb.DeleteDataset_REOPEN: "reopen_dataset", catalogpb.DeleteDataset_DELETE: "delete_dataset",
+	catalogpb.DeleteDataset_CLOSE_TO_PAY: "close_dataset",
 }
 
 // CheckUnchangedSince refuses a deletion that was asked for at a version, if somebody has since loaded the dataset or set it up further.
@@ -42,9 +43,7 @@ func (d *Dataset) CheckUnchangedSince(seen uint64) error {
 // check must wait until the ledger knows of the closing, and then find that nothing was charged. journal/erasure.md has the argument.
 func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset, check func(closed *Dataset) error) error {
 	take := func(ctx context.Context, step catalogpb.DeleteDataset_Step) error {
-		change := &catalogpb.DeleteDataset{Dataset: d.Schema.Name, Id: d.ID, Step: step, Closed: d.Closed}
-		_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_DeleteDataset{DeleteDataset: change}})
-		return err
+		return c.takeStep(ctx, actor, d, step)
 	}
 	lasting := context.WithoutCancel(ctx) // a caller who leaves should not leave the dataset closed
 	if err := take(lasting, catalogpb.DeleteDataset_CLOSE); err != nil {
@@ -61,14 +60,24 @@ func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset, c
 	return cmp.Or(take(lasting, catalogpb.DeleteDataset_REOPEN), err)
 }
 
+func (c *Catalog) takeStep(ctx context.Context, actor string, d *Dataset, step catalogpb.DeleteDataset_Step) error {
+	change := &catalogpb.DeleteDataset{Dataset: d.Schema.Name, Id: d.ID, Step: step, Closed: d.Closed}
+	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_DeleteDataset{DeleteDataset: change}})
+	return err
+}
+
 func (v *draft) deleteDataset(change *catalogpb.DeleteDataset) error {
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
-		closes := change.Step == catalogpb.DeleteDataset_CLOSE
+		pays := change.Step == catalogpb.DeleteDataset_CLOSE_TO_PAY
+		closes := pays || change.Step == catalogpb.DeleteDataset_CLOSE
 		switch {
 		case d.ID != change.Id || !closes && (d.Closed == 0 || d.Closed != change.Closed):
 			return refuse(CodeConflict, "%s was loaded or changed just now, so it was not deleted: stop its loads, and run this again", change.Dataset)
+		case pays: // anew, since a restore voids an earlier closing
+			d.Closed, d.IsPaying = v.Version, true
+			return nil
 		case closes:
-			d.Closed = cmp.Or(d.Closed, v.Version)
+			d.Closed, d.IsPaying = cmp.Or(d.Closed, v.Version), false
 			return v.CheckDeletable(d)
 		case change.Step == catalogpb.DeleteDataset_REOPEN:
 			d.Closed = 0

@@ -170,6 +170,8 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 		return d.CheckNotRetired(days)
 	case isReclaim(change):
 		return cmp.Or(v.CheckReclaim(), v.checkTrial(d, change))
+	case bucket.Kind(change.Delivery.GetKind()) == bucket.TakeCensus:
+		return cmp.Or(v.checkTrial(d, change), v.checkCensus(d, change))
 	case change.Delivery != nil:
 		return v.checkTrial(d, change)
 	case d.OnSegments() || v.Vault != nil && len(change.Digests) > 0: // a vault takes no day blocks

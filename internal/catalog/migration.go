@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
@@ -74,14 +73,7 @@ func (d *Dataset) setStorage(next *Storage, version uint64) {
 	if d.Storage = next; !keptBlocks || d.KeepsBlocks() {
 		return
 	}
-	marked := *d.Schema
-	marked.Tables = nil
-	for _, table := range d.Schema.Tables {
-		marked.Tables = append(marked.Tables, new(*table))
-	}
-	markOnBlocks(&marked, false)
-	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
-	d.Schema, d.Revision = &marked, version
+	markOnBlocks(d.copyRevision(version), false)
 }
 
 // markOnBlocks marks a revision that no view has yet.

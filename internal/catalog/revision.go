@@ -59,6 +59,18 @@ func (d *schemaHistory) SchemaAsOf(version uint64) *schema.Dataset {
 	return d.SchemaAt(d.RevisionAsOf(version))
 }
 
+// copyRevision makes a revision that equals the last, and returns it so that its tables can be marked.
+func (d *schemaHistory) copyRevision(version uint64) *schema.Dataset {
+	copied := *d.Schema
+	copied.Tables = nil
+	for _, table := range d.Schema.Tables {
+		copied.Tables = append(copied.Tables, new(*table))
+	}
+	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
+	d.Schema, d.Revision = &copied, version
+	return &copied
+}
+
 // FirstDeclared returns the table at a position, as the first revision that has it declares it.
 func (d *schemaHistory) FirstDeclared(table int) *schema.Schema {
 	for _, r := range d.earlier {

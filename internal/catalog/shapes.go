@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"context"
+
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/lanes/shape"
 	"ration/internal/schema"
@@ -39,4 +42,54 @@ func markReserve(revision *schema.Dataset, reserves bool) {
 	for _, table := range revision.Tables {
 		table.ReservesShapes = reserves
 	}
+}
+
+// A stored dataset pays for shapes while it is closed, so that its spend can be read. One entry, a load of the kind bucket.TakeCensus,
+// then opens it, has the shards take their fees, and makes the revision whose jobs leave the reserve. So all of that happens, or none.
+
+// HasPaidForShapes reports whether the dataset got its shapes after it was created.
+func (d *Dataset) HasPaidForShapes() bool { return d.ShapesFrom > d.Created }
+
+// ShapesFee returns the millionths of its spend that each day of a stored dataset must pay.
+func (d *Dataset) ShapesFee() uint32 { return d.Schema.Tables[0].Sizing().FeeFor(shape.ReservedShare) }
+
+// CheckShapesCanBeBought returns the reason why a dataset that has no shapes can't pay for them, whatever its spend, or nil.
+func (v *View) CheckShapesCanBeBought(d *Dataset) error {
+	switch {
+	case !v.Allows(Release060) || d.KeepsBlocks():
+		return refuse(CodeUpgrading, `%s can move to lanes only once every node has release 0.6.0: finish the upgrade, which "ration status" shows`, d.Schema.Name)
+	case v.MayHideSpend(d):
+		return refuse(CodeInvalid, "the cluster has lost some of its records, so %s may have spend that the ledger doesn't show, and can't pay for lanes", d.Schema.Name)
+	case d.ShapesFee() == 0 || !shape.NewLadder(d.Schema).IsAffordable(d.OpenDays()):
+		return refuse(CodeInvalid, "%s would not run in lanes, since its cap and its limits on a patient would make its slabs too large", d.Schema.Name)
+	}
+	return nil
+}
+
+// CloseToPay closes a dataset, and calls pay, which must commit the census. If that fails, it opens the dataset again.
+func (c *Catalog) CloseToPay(ctx context.Context, actor string, d *Dataset, pay func() error) error {
+	lasting := context.WithoutCancel(ctx) // a caller who leaves should not leave the dataset closed
+	if err := c.takeStep(lasting, actor, d, catalogpb.DeleteDataset_CLOSE_TO_PAY); err != nil {
+		return err
+	}
+	d = c.View().DatasetByID(d.ID)
+	err := pay()
+	if err != nil {
+		_ = c.takeStep(lasting, actor, d, catalogpb.DeleteDataset_REOPEN) // it is refused if a load or the census has done so
+	}
+	return err
+}
+
+// checkCensus refuses a census unless the dataset has been closed ever since its spend was read.
+func (v *View) checkCensus(d *Dataset, change *catalogpb.CommitLoad) error {
+	isRegained := change.Alone // its history had paid: see repetition
+	if d.ShapesFrom != 0 || !isRegained && (d.Closed == 0 || d.Closed > change.Begun || d.Closed < v.Restored || v.MayHideSpend(d)) {
+		return refuse(CodeConflict, "%s was loaded, restored or changed just now, so it has paid nothing: stop its loads, and run this again", d.Schema.Name)
+	}
+	return nil
+}
+
+func (d *Dataset) startShapes(version uint64) {
+	d.ShapesFrom = version
+	markReserve(d.copyRevision(version), true)
 }

@@ -9,11 +9,11 @@ import (
 	"ration/internal/schema"
 )
 
-// A withdrawal is a load that only takes rows away: an erasure of patients, or a retirement of days. Reclaims, and preparations for a restore, are committed like one.
+// A withdrawal is a load that only takes rows away: an erasure of patients, or a retirement of days. Reclaims, censuses and preparations for a restore are committed like one.
 // It gives its loaded days a new version, and changes nothing else about them. journal/erasure.md has the argument.
 
 // withdrawalNames has the kinds under which auditors see withdrawals.
-var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire", bucket.Reclaim: "reclaim", bucket.Prepare: "prepare_restore"}
+var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire", bucket.Reclaim: "reclaim", bucket.Prepare: "prepare_restore", bucket.TakeCensus: "pay_for_lanes"}
 
 func (d *Dataset) noteWithdrawal(load Load) {
 	switch load.Kind {
@@ -21,6 +21,8 @@ func (d *Dataset) noteWithdrawal(load Load) {
 		d.Withdrawn, d.erased = load.Version, load.Version
 	case bucket.Retire:
 		d.Withdrawn, d.Retired = load.Version, &load.Days.Last
+	case bucket.TakeCensus:
+		d.startShapes(load.Version)
 	}
 }
 

@@ -39,3 +39,13 @@ func (s Sizing) reservedShare() float64 {
 	scale := float64(s.PatientScale())
 	return reserveUnits / (scale * scale) / s.DayCap.Float64()
 }
+
+// FeeFor returns the millionths of its spend that a day must write off to free a further share of its cap, if its jobs
+// have left room only for the sizes. It returns 0 if no spend could be paid for so.
+func (s Sizing) FeeFor(share float64) uint32 {
+	usable := 1 - s.reservedShare() - share
+	if usable < share {
+		return 0
+	}
+	return uint32(math.Ceil(1e6 * share / usable))
+}

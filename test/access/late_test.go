@@ -25,6 +25,7 @@ var notReplayed = map[string]string{
 	"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing",
 	"raiseReplicas":        "it takes more nodes: see TestALateRequestRaisesNoReplicasOnceTheNodesHaveChanged",
 	"reclaimDays":          "it removes no row, and checks on arrival that no job has read the days",
+	"payForLanes":          "a dataset pays once, and one that is created later has nothing to pay",
 	"restartShard":         "it takes lost disks: see TestALateRequestGivesUpNoSecondLoss",
 	"abandonStrandedJobs":  "it takes lost rows: see TestALateRequestGivesUpNoSecondLoss",
 	"acknowledgeRollbacks": "it takes a loss: see TestALateAcknowledgementHidesNoSecondLoss",

@@ -28,6 +28,8 @@ const (
 	// CLOSE stops all charges, so that the spend can be read.
 	DeleteDataset_CLOSE  DeleteDataset_Step = 1
 	DeleteDataset_REOPEN DeleteDataset_Step = 2
+	// CLOSE_TO_PAY is CLOSE for a payment for shapes. It is used once every node has release 6.
+	DeleteDataset_CLOSE_TO_PAY DeleteDataset_Step = 3
 )
 
 // Enum value maps for DeleteDataset_Step.
@@ -36,11 +38,13 @@ var (
 		0: "DELETE",
 		1: "CLOSE",
 		2: "REOPEN",
+		3: "CLOSE_TO_PAY",
 	}
 	DeleteDataset_Step_value = map[string]int32{
-		"DELETE": 0,
-		"CLOSE":  1,
-		"REOPEN": 2,
+		"DELETE":       0,
+		"CLOSE":        1,
+		"REOPEN":       2,
+		"CLOSE_TO_PAY": 3,
 	}
 )
 
@@ -4660,18 +4664,19 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\rUpdateDataset\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fschema_patch\x18\x04 \x01(\fR\vschemaPatch\x12#\n" +
-	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevisionJ\x04\b\x02\x10\x03\"\xba\x01\n" +
+	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevisionJ\x04\b\x02\x10\x03\"\xcc\x01\n" +
 	"\rDeleteDataset\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x126\n" +
 	"\x04step\x18\x04 \x01(\x0e2\".ration.catalog.DeleteDataset.StepR\x04step\x12\x16\n" +
-	"\x06closed\x18\x05 \x01(\x04R\x06closed\")\n" +
+	"\x06closed\x18\x05 \x01(\x04R\x06closed\";\n" +
 	"\x04Step\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x00\x12\t\n" +
 	"\x05CLOSE\x10\x01\x12\n" +
 	"\n" +
-	"\x06REOPEN\x10\x02J\x04\b\x03\x10\x04\"~\n" +
+	"\x06REOPEN\x10\x02\x12\x10\n" +
+	"\fCLOSE_TO_PAY\x10\x03J\x04\b\x03\x10\x04\"~\n" +
 	"\vChangeViews\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12,\n" +
 	"\x04save\x18\x02 \x01(\v2\x18.ration.catalog.SaveViewR\x04save\x12-\n" +

@@ -107,6 +107,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 		if !slices.Contains(view.Forks.ClosedDatasets, dataset.ID) { // without a load, nothing is charged
 			change.Changes = dayChanges(dataset, after)
 		}
+		if dataset.HasPaidForShapes() {
+			change.ShapesPayment = &pb.ShapesPayment{Version: dataset.ShapesFrom, PartsPerMillion: dataset.ShapesFee()}
+		}
 		for _, forfeit := range dataset.Forfeits {
 			if view.Allows(catalog.Release050) {
 				change.Forfeits = append(change.Forfeits, &pb.Forfeit{Shard: uint32(forfeit.Shard), First: int32(forfeit.Days.First), Last: int32(forfeit.Days.Last)})

@@ -76,6 +76,8 @@ func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
 		return &pb.Refusal{Behind: true}
 	case l.Hold(id) != nil || l.proposedHolds[id]:
 		return nil
+	case reserve.Attempt != nil && l.Dataset(claim.Dataset).IsClosed(): // so that the balances that were read stay final
+		return &pb.Refusal{Behind: true}
 	case reserve.Attempt != nil && l.Outcome(id) != pb.Outcome_OUTCOME_UNKNOWN:
 		return &pb.Refusal{} // a late copy, of an attempt that has ended
 	}

@@ -51,6 +51,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		if d.book.Settings().GetPatientPercent() > 0 && (!hadShare || len(change.Changes) > 0) {
 			d.prepareNeighbours()
 		}
+		d.payForShapes(change.ShapesPayment)
 	}
 	for _, revocation := range configure.Revocations {
 		s.revocations[revocation.User] = revocation

@@ -78,6 +78,7 @@ type Dataset struct {
 	settingsVersion uint64
 	isClosed        bool          // as in a DatasetChange
 	forfeits        []*pb.Forfeit // likewise
+	shapesPaid      uint64        // as in the DatasetHeader
 	restores        []uint64      // as in the DatasetHeader
 	exactRestores   []uint32
 	loads           loadVersions
@@ -122,7 +123,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
-		d.isClosed, d.forfeits = stored.Closed, stored.Forfeits
+		d.isClosed, d.forfeits, d.shapesPaid = stored.Closed, stored.Forfeits, stored.ShapesPaid
 		d.restores, d.exactRestores = stored.Restores, stored.ExactRestores
 		for _, use := range stored.SharedUses {
 			d.sharedUses[use.Key] = use.Jobs
@@ -188,7 +189,7 @@ func (s *Shard) Savepoint() {
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
 			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, ExactRestores: d.exactRestores, SharedUses: d.SharedUses(), Closed: d.isClosed,
-			Forfeits: d.forfeits,
+			Forfeits: d.forfeits, ShapesPaid: d.shapesPaid,
 		})
 	}
 	s.outcomes.savepoint()

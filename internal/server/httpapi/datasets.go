@@ -129,6 +129,9 @@ func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Dataset {
 	bound, _ := dataset.LossBound(allDays)
 	described := apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema.Without(hidden), Loaded: dataset.Loaded(), MaxLoss: bound}
+	if described.Engine, described.HasShapes = apitypes.EngineRows, dataset.ShapesFrom != 0; dataset.Lanes() != nil {
+		described.Engine = apitypes.EngineLanes
+	}
 	if tables := dataset.Schema.Tables; len(tables) > 1 {
 		described.LoadedTables = map[string][]apitypes.Span{}
 		for _, table := range tables {

@@ -93,6 +93,7 @@ var access = map[string]string{
 	"POST /v1/datasets/{name}/loads/{id}/trial":      "steward",
 	"DELETE /v1/datasets/{name}/loads/{id}":          "steward",
 	"POST /v1/datasets/{name}/retirement":            "steward",
+	"POST /v1/datasets/{name}/lanes":                 "steward",
 	"POST /v1/datasets/{name}/reclaim":               "steward",
 	"DELETE /v1/datasets/{name}":                     "steward",
 	"GET /v1/datasets/{name}/erasure":                "steward",

@@ -115,6 +115,10 @@ func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, _ bool, w 
 func (j *recordingJobs) ConfirmDays(context.Context, *catalog.User, day.Range) error { return nil }
 func (j *recordingJobs) ConfirmToken(context.Context, *catalog.User) error           { return nil }
 
+func (*recordingJobs) PriceOfLanes(context.Context, *catalog.User, *catalog.View, *catalog.Dataset) (apitypes.LanesPrice, error) {
+	return apitypes.LanesPrice{}, nil
+}
+
 func (*recordingJobs) ShippedPin(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
 	return 0, nil
 }

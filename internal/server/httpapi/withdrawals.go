@@ -15,6 +15,7 @@ import (
 func (s *Server) addWithdrawalRoutes() {
 	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
 	s.addReclaimRoute(loads)
+	s.addLanesRoute(loads)
 
 	handleWithdrawal(s, route{
 		name: "getErasure", method: http.MethodGet, path: "/v1/datasets/{name}/erasure",

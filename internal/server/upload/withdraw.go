@@ -77,6 +77,11 @@ func (s *Service) Reclaim(ctx context.Context, steward *catalog.User, dataset *c
 	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Reclaim, days: func(*catalog.Dataset) day.Range { return days }, check: check})
 }
 
+// TakeCensus gives a closed dataset its shapes, and opens it. checkPayable must show, for a view, that each of its days can pay.
+func (s *Service) TakeCensus(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, checkPayable func(*catalog.View) error) error {
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.TakeCensus, days: (*catalog.Dataset).OpenDays, check: checkPayable})
+}
+
 func checkUnretired(dataset *catalog.Dataset, days day.Range) error {
 	if days.Len() == 0 || dataset.UnretiredDays().Intersect(days) != days {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is empty, or outside the loaded days; check the dates", days)
@@ -139,6 +144,9 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	var id [8]byte
 	rand.Read(id[:])
 	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind, Restore: w.restore}}
+	if w.kind == bucket.TakeCensus {
+		rand.Read(load.Seed[:])
+	}
 	if w.kind == bucket.Erase {
 		load.Rules = bucket.DrawsRoom
 		if load.Parcels, err = s.putErasure(ctx, dataset, load, w.patients); err == nil {

@@ -2384,6 +2384,8 @@ type DatasetHeader struct {
 	SharedUses    []*SharedUse `protobuf:"bytes,45,rep,name=shared_uses,json=sharedUses,proto3" json:"shared_uses,omitempty"`
 	Closed        bool         `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	Forfeits      []*Forfeit   `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
+	// The version of the ShapesPayment that was made, or 0.
+	ShapesPaid    uint64 `protobuf:"varint,90,opt,name=shapes_paid,json=shapesPaid,proto3" json:"shapes_paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2486,6 +2488,13 @@ func (x *DatasetHeader) GetForfeits() []*Forfeit {
 		return x.Forfeits
 	}
 	return nil
+}
+
+func (x *DatasetHeader) GetShapesPaid() uint64 {
+	if x != nil {
+		return x.ShapesPaid
+	}
+	return 0
 }
 
 // Batch is one log entry.
@@ -3772,7 +3781,9 @@ type DatasetChange struct {
 	// No job may be charged, since the dataset is deleted or is about to be.
 	Closed bool `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	// All of them. They are left out until every node runs 0.5.0.
-	Forfeits      []*Forfeit `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
+	Forfeits []*Forfeit `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
+	// Set if the dataset got its shapes after it was created, which takes release 0.6.0 on every node.
+	ShapesPayment *ShapesPayment `protobuf:"bytes,90,opt,name=shapes_payment,json=shapesPayment,proto3" json:"shapes_payment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3863,6 +3874,67 @@ func (x *DatasetChange) GetForfeits() []*Forfeit {
 	return nil
 }
 
+func (x *DatasetChange) GetShapesPayment() *ShapesPayment {
+	if x != nil {
+		return x.ShapesPayment
+	}
+	return nil
+}
+
+// ShapesPayment has each day that is not retired write off a part of its spend, once.
+type ShapesPayment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the catalog.
+	Version         uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	PartsPerMillion uint32 `protobuf:"varint,2,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ShapesPayment) Reset() {
+	*x = ShapesPayment{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShapesPayment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShapesPayment) ProtoMessage() {}
+
+func (x *ShapesPayment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShapesPayment.ProtoReflect.Descriptor instead.
+func (*ShapesPayment) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ShapesPayment) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ShapesPayment) GetPartsPerMillion() uint32 {
+	if x != nil {
+		return x.PartsPerMillion
+	}
+	return 0
+}
+
 // Forfeit has days that were loaded when a shard was restarted without its log.
 type Forfeit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3875,7 +3947,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3959,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3972,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Forfeit) GetShard() uint32 {
@@ -3945,7 +4017,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4029,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4042,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -4040,7 +4112,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4124,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4137,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -4104,7 +4176,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4188,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4201,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -4172,7 +4244,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4256,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4269,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -4225,7 +4297,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4309,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4322,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -4280,7 +4352,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4364,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4377,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -4333,7 +4405,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4417,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4430,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -4386,7 +4458,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4470,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4483,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -4638,7 +4710,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\xf6\x02\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\x97\x03\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
@@ -4650,7 +4722,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vshared_uses\x18- \x03(\v2\x18.ration.ledger.SharedUseR\n" +
 	"sharedUses\x12\x16\n" +
 	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
-	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\"\x95\x01\n" +
+	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\x12\x1f\n" +
+	"\vshapes_paid\x18Z \x01(\x04R\n" +
+	"shapesPaid\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -4746,7 +4820,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breissued\x18\x03 \x01(\bR\breissued\x12*\n" +
 	"\x11access_changed_at\x18Z \x01(\x04R\x0faccessChangedAt\x12!\n" +
-	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\x90\x02\n" +
+	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xd5\x02\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x1a\n" +
@@ -4755,7 +4829,11 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
 	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x16\n" +
 	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
-	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\"I\n" +
+	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\x12C\n" +
+	"\x0eshapes_payment\x18Z \x01(\v2\x1c.ration.ledger.ShapesPaymentR\rshapesPayment\"U\n" +
+	"\rShapesPayment\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
+	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"I\n" +
 	"\aForfeit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -4819,7 +4897,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -4861,31 +4939,32 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Fork)(nil),            // 37: ration.ledger.Fork
 	(*Revocation)(nil),      // 38: ration.ledger.Revocation
 	(*DatasetChange)(nil),   // 39: ration.ledger.DatasetChange
-	(*Forfeit)(nil),         // 40: ration.ledger.Forfeit
-	(*DayChange)(nil),       // 41: ration.ledger.DayChange
-	(*Unlock)(nil),          // 42: ration.ledger.Unlock
-	(*Allowance)(nil),       // 43: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 44: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 45: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 46: ration.ledger.Shipped
-	(*Scales)(nil),          // 47: ration.ledger.Scales
-	(*Search)(nil),          // 48: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 49: ration.budget.Verdict
-	(budget.Crowding)(0),    // 50: ration.budget.Crowding
-	(*budget.Step)(nil),     // 51: ration.budget.Step
+	(*ShapesPayment)(nil),   // 40: ration.ledger.ShapesPayment
+	(*Forfeit)(nil),         // 41: ration.ledger.Forfeit
+	(*DayChange)(nil),       // 42: ration.ledger.DayChange
+	(*Unlock)(nil),          // 43: ration.ledger.Unlock
+	(*Allowance)(nil),       // 44: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 45: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 46: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 47: ration.ledger.Shipped
+	(*Scales)(nil),          // 48: ration.ledger.Scales
+	(*Search)(nil),          // 49: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 50: ration.budget.Verdict
+	(budget.Crowding)(0),    // 51: ration.budget.Crowding
+	(*budget.Step)(nil),     // 52: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	47, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	48, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	48, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	49, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	48, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
-	48, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	49, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	49, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
 	4,  // 8: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
 	10, // 9: ration.ledger.Derived.stored:type_name -> ration.ledger.Draw
-	49, // 10: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	50, // 10: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 11: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 12: ration.ledger.Record.state:type_name -> ration.ledger.State
 	10, // 13: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
@@ -4902,16 +4981,16 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 24: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
 	21, // 25: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
 	22, // 26: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	47, // 27: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	48, // 27: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
 	25, // 28: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	16, // 29: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
 	37, // 30: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	43, // 31: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	44, // 31: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
 	21, // 32: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	50, // 33: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	51, // 33: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
 	14, // 34: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
 	7,  // 35: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	40, // 36: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
+	41, // 36: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
 	28, // 37: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
 	31, // 38: ration.ledger.Command.end:type_name -> ration.ledger.End
 	16, // 39: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
@@ -4920,14 +4999,14 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	17, // 42: ration.ledger.Command.list:type_name -> ration.ledger.Listing
 	17, // 43: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
 	36, // 44: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	42, // 45: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	43, // 45: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
 	29, // 46: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
 	32, // 47: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
 	33, // 48: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
 	20, // 49: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	46, // 50: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	47, // 50: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
 	4,  // 51: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
-	50, // 52: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	51, // 52: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
 	5,  // 53: ration.ledger.Decide.job:type_name -> ration.ledger.Job
 	10, // 54: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
 	3,  // 55: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
@@ -4945,17 +5024,18 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	39, // 67: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
 	38, // 68: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
 	37, // 69: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	43, // 70: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	41, // 71: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	40, // 72: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
-	51, // 73: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	45, // 74: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	47, // 75: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	44, // 70: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	42, // 71: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	41, // 72: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
+	40, // 73: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
+	52, // 74: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	46, // 75: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	48, // 76: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4991,7 +5071,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,47 @@
+package budget
+
+import (
+	"iter"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// The jobs of a stored dataset left no room for shapes. So before it gets any, each day writes off a fee, which is
+// a part of what it has spent. journal/shapes.md shows that the fee frees the whole reserve.
+
+// A Fee is what one day must pay for shapes.
+type Fee struct {
+	Day    day.Day
+	Amount privacy.Rho
+	// Fits says that the day has room for it. IsHeld says that a job may yet raise it.
+	Fits, IsHeld bool
+}
+
+// Fees yields the fee of each day that has anything in use, from one on. A wide claim can spend on a day that is not loaded.
+func (b *Book) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
+	return func(yield func(Fee) bool) {
+		for _, r := range b.runs {
+			for i, used := range r.used {
+				if used == 0 || r.day(i) < first {
+					continue
+				}
+				amount := scale(used, int64(partsPerMillion), million) + 1 // rounded up
+				if !yield(Fee{r.day(i), amount, amount <= b.cap-used && r.excess[i] == 0, r.held[i] > 0}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// PayFees writes off the Fees, which count against no analyst's limit. All of them fitted when the dataset was last charged.
+// One that doesn't now fills its day, since the spend that a restore has added meanwhile was no job's.
+func (b *Book) PayFees(first day.Day, partsPerMillion uint32) {
+	for fee := range b.Fees(first, partsPerMillion) {
+		r := b.runs[b.position(fee.Day.Run())]
+		i := fee.Day - r.day(0)
+		paid := min(fee.Amount, b.cap-r.used[i])
+		r.used[i], r.writtenOff[i], r.changed = r.used[i]+paid, r.writtenOff[i]+paid, true
+	}
+}

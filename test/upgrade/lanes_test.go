@@ -1,0 +1,125 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/apitypes"
+	"ration/internal/testing/clustertest"
+)
+
+func (c clinic) wantEngine(want apitypes.Engine) {
+	c.t.Helper()
+	if dataset, err := c.Admin.Dataset(c.t.Context(), "clinic"); err != nil || dataset.Engine != want {
+		c.t.Errorf("the engine is %q, and should be %q: %v", dataset.Engine, want, err)
+	}
+}
+
+// startUpgradedClinic returns once the cluster can take a payment.
+func startUpgradedClinic(t *testing.T, path string) clinic {
+	c, _ := startClinic(t, path)
+	c.AwaitHealthy()
+	clustertest.Await(t, func() error {
+		_, err := c.Admin.PayForLanes(t.Context(), "clinic", true)
+		return err
+	})
+	return c
+}
+
+func TestEveryReleasesClinicPaysOnceForLanes(t *testing.T) {
+	forEachRelease(t, clinicArchives, func(t *testing.T, path string) {
+		c := startUpgradedClinic(t, path)
+		old := readRecord(t, c.Cluster)
+		analyst := c.Admin.WithToken(old.AnalystToken)
+		before := c.blocks(analyst)
+		if said := c.Run("dataset", "lanes", "clinic", "--dry-run"); !strings.Contains(said, "2.04% of the spend on each of 2 days") || !reflect.DeepEqual(c.blocks(analyst), before) {
+			t.Errorf("the dry run said %q, and left %+v", said, c.blocks(analyst))
+		}
+		c.wantEngine(apitypes.EngineRows)
+		c.Run("dataset", "lanes", "clinic")
+		if said := c.Run("dataset", "lanes", "clinic"); !strings.Contains(said, "nothing to pay") {
+			t.Errorf("a second payment said %q", said)
+		}
+		paid := c.blocks(analyst)
+		for i, block := range paid {
+			fee := before[i].Spent.Float64() * 0.02 / 0.98
+			if got := block.WrittenOff.Float64(); got < fee || got > fee*1.001 || block.Spent != before[i].Spent+block.WrittenOff || block.Mine != before[i].Mine {
+				t.Errorf("a day had %+v, and has %+v", before[i], block)
+			}
+		}
+
+		for id := 1; id <= nodes; id++ {
+			c.Kill(id)
+		}
+		for id := 1; id <= nodes; id++ {
+			c.Restart(id)
+		}
+		c.AwaitHealthy()
+		for i, block := range c.blocks(analyst) {
+			if block.WrittenOff != paid[i].WrittenOff {
+				t.Errorf("after a crash, %s has written off %s in place of %s", block.Day, block.WrittenOff, paid[i].WrittenOff)
+			}
+		}
+		c.wantEngine(apitypes.EngineLanes)
+		checkJobs(t, analyst, old)
+		c.checkContents(analyst)
+		verify := exec.CommandContext(t.Context(), "python3", "../../verifier/verify.py", filepath.Join(c.Dir, "clinic"),
+			"--answers", filepath.Join(c.Dir, answersFile), "--earlier", filepath.Join(c.Dir, exportFile))
+		if output, err := verify.CombinedOutput(); err != nil {
+			t.Errorf("verify.py: %v: %s", err, output)
+		}
+	})
+}
+
+func TestNoDayPaysForLanesIfOneIsFull(t *testing.T) {
+	t.Parallel()
+	c := startUpgradedClinic(t, archiveOf(clinicArchives, "0.5.0"))
+	first := c.blocks(c.Admin)[0]
+	filling := client.JobRequest{
+		SQL: "SELECT COUNT(*) FROM labs", From: first.Day, To: first.Day, Reuse: new(false),
+		Rho: json.Number(fmt.Sprint(math.Floor(0.99*first.Cap.Float64() - first.Spent.Float64()))),
+	}
+	_, err := c.Admin.Query(t.Context(), filling)
+	clustertest.Must(t, err)
+	if _, err := c.Admin.PayForLanes(t.Context(), "clinic", false); err == nil || !strings.Contains(err.Error(), "too little is left on "+first.Day.String()) {
+		t.Errorf("the payment gave %v", err)
+	}
+	if blocks := c.blocks(c.Admin); blocks[0].WrittenOff+blocks[1].WrittenOff != 0 {
+		t.Errorf("some day has paid: %+v", blocks)
+	}
+	c.wantEngine(apitypes.EngineRows)
+
+	c.Run("dataset", "retire", "clinic", "--through", first.Day.String(), "--yes")
+	c.Run("dataset", "lanes", "clinic")
+	paid := c.blocks(c.Admin)
+	if paid[0].WrittenOff != 0 || paid[1].WrittenOff == 0 {
+		t.Errorf("only the day that is not retired should pay: %+v", paid)
+	}
+
+	c.Run("vault", "allowance", "none")
+	c.Run("status", "--wait", clustertest.Patience.String())
+	for id := 1; id <= nodes; id++ {
+		c.Kill(id)
+		c.Reinstall(id)
+	}
+	for id := 1; id <= nodes; id++ {
+		c.Restart(id)
+	}
+	c.Run("restore", "--config", c.ConfigDir(1), "--all", "--yes")
+	c.AwaitHealthy()
+	if restored := c.blocks(c.Admin); restored[1].WrittenOff != paid[1].WrittenOff {
+		t.Errorf("a day had %+v, and after a restore has %+v", paid[1], restored[1])
+	}
+	c.wantEngine(apitypes.EngineLanes)
+	job, err := c.Admin.Query(t.Context(), client.JobRequest{SQL: cohortCount, From: paid[1].Day, To: paid[1].Day, Rho: exactRho})
+	if clustertest.Must(t, err); fmt.Sprint(job.Rows) != "[[0]]" {
+		t.Errorf("the cohort has %v", job.Rows)
+	}
+}
