@@ -573,6 +573,7 @@ class Ledger:
         self.receipted_purchases: set[tuple[str, int, int]] = set()
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
+        self.lanes_fee = 0  # the millionths of its spend that each day may have written off to pay for lanes
         self.shards: list[Shard] = []
         # Each shard's charge or hold for a job that spans shards, by attempt.
         self.parts = Table(width=11)
@@ -771,6 +772,8 @@ class Ledger:
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
                 self.folds.add(change["version"], days, change.get("spares", ()))
+            if kind == "pay_for_lanes":
+                self.lanes_fee = change.get("parts_per_million", 0)
             if kind in ("load", "append", "retire"):  # the others create no day
                 before = self.loaded or days
                 self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
@@ -991,11 +994,14 @@ class Ledger:
         self.stated_wide[day] = to_units(line.get("wide", "0"))
         if self.stated_wide[day] > self.cap.wide_units:
             self.fail("over_share", f"{line['day']} has spent more than the patient share on wide charges")
+        written_off, fee = to_units(line.get("written_off", "0")), 0
         if shard.kept:
-            self.written_off[day] = to_units(line.get("written_off", "0"))
+            self.written_off[day] = written_off
+        elif self.lanes_fee and written_off <= max(0, spent - written_off) * self.lanes_fee // 10**6 + 1:
+            fee = written_off
         if spent >= self.cap.day_units:
             self.exhausted.add(day)
-        shard.blocks[day] = spent - self.written_off[day], held
+        shard.blocks[day] = spent - self.written_off[day] - fee, held
 
     def end(self, line: Json, digest: bytes) -> None:
         statement = b"ration audit export " + digest.hex().encode()

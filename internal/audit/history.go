@@ -24,6 +24,8 @@ type history struct {
 	datasets map[string]bool      // all that were created
 	folds    folds
 	loaded   day.Range // from the oldest loaded day to the newest
+	// lanesFee is the millionths of its spend that each day may have written off to pay for lanes, or 0.
+	lanesFee uint32
 }
 
 var errShare = errors.New("its patient share is out of range")
@@ -103,6 +105,9 @@ func (v *verifier) change(text []byte) error {
 	case ours && slices.Contains([]string{"load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes"}, change.Kind):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
+		}
+		if change.Kind == "pay_for_lanes" {
+			v.lanesFee = change.PartsPerMillion
 		}
 		days := day.Range{First: *change.From, Last: *change.To}
 		if v.loads[change.Version] = days; change.Kind == "load" {

@@ -115,3 +115,17 @@ func TestAWriteOffThatReachesTheCapIsCheckedAgainstTheCap(t *testing.T) {
 		verifyBoth(t, evidence{export: b.export(), answers: b.answers}, codes...)
 	}
 }
+
+// In usualBooks, each of shard 0's days has spent 0.1.
+func TestWithNoRestoreOnlyThePriceOfLanesMayBeWrittenOff(t *testing.T) {
+	const fee = tenthRho/50 + 1
+	b := usualBooks(t)
+	b.writtenOff[0] = fee
+	verifyBoth(t, evidence{export: b.export()}, CodeWrongTotal)
+	b.changes = append(b.changes, apitypes.Change{
+		Version: uint64(len(b.changes) + 1), Kind: "pay_for_lanes", Dataset: "visits", From: new(loaded.First), To: new(loaded.Last), PartsPerMillion: 20_000,
+	})
+	verifyBoth(t, evidence{export: b.export(), answers: b.answers})
+	b.writtenOff[0]++
+	verifyBoth(t, evidence{export: b.export()}, CodeWrongTotal)
+}

@@ -18,6 +18,11 @@ type Fee struct {
 	Fits, IsHeld bool
 }
 
+// FeeOn returns the fee on a day's spend, rounded up.
+func FeeOn(spent privacy.Rho, partsPerMillion uint32) privacy.Rho {
+	return scale(max(0, spent), int64(partsPerMillion), million) + 1
+}
+
 // Fees yields the fee of each day that has anything in use, from one on. A wide claim can spend on a day that is not loaded.
 func (b *Book) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
 	return func(yield func(Fee) bool) {
@@ -26,7 +31,7 @@ func (b *Book) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
 				if used == 0 || r.day(i) < first {
 					continue
 				}
-				amount := scale(used, int64(partsPerMillion), million) + 1 // rounded up
+				amount := FeeOn(used, partsPerMillion)
 				if !yield(Fee{r.day(i), amount, amount <= b.cap-used && r.excess[i] == 0, r.held[i] > 0}) {
 					return
 				}

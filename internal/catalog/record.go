@@ -87,6 +87,9 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		r.Kind, r.Dataset, r.From, r.To = "load", load.Dataset, new(day.Day(load.FirstDay)), new(day.Day(load.LastDay))
 		if kind, found := withdrawalNames[bucket.Kind(load.Delivery.GetKind())]; found {
 			r.Kind = kind
+			if dataset := c.View().datasetAt(load.Dataset, entry.Version); dataset != nil && dataset.ShapesFrom == entry.Version {
+				r.PartsPerMillion = dataset.ShapesFee()
+			}
 		} else if *r.From == day.Undated {
 			r.Kind, r.From, r.To = "load_patients", nil, nil
 		} else if appends(load) {

@@ -38,6 +38,7 @@ type shardLog struct {
 	// ledIndex is the last entry that a leader has applied. Its followers may be ahead of it.
 	ledIndex uint64
 	leaders  map[uint64]core.NodeID // by term
+	hasPaid  bool                   // for shapes
 }
 
 type block struct {
@@ -138,6 +139,7 @@ func (m *model) observe(shard int, batch *pb.Batch) {
 	}
 	var records []*pb.Record
 	for _, command := range batch.Decoded() {
+		m.notePayment(shard, command.GetConfigure())
 		if key := keyIn(command); key != nil {
 			record, decide := observer.machine.Record(key.Analyst, key.Id), command.GetDecide()
 			if decide.GetAttempt() != nil && record.GetDraw() != nil && bytes.Equal(record.Draw.Nonce, decide.Nonce) {

@@ -159,7 +159,7 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 			})
 		})
 	case pb.State_STATE_CANCELLED:
-		justified = justified && (j.id.cancelled || m.failsCheck(j) || sent.token.revokedAt != 0)
+		justified = justified && (j.id.cancelled || m.failsCheck(j) || sent.token.revokedAt != 0 || m.wasClosedAt(record.CatalogVersion))
 	case pb.State_STATE_EXPIRED:
 		allowance := time.Duration(m.report.Counts[clockJump]-sent.clockJumps) * jumpAllowance
 		if waited := m.now - sent.at; waited+allowance+time.Millisecond < j.patience {

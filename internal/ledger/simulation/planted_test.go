@@ -205,6 +205,15 @@ var plantedAimedBugs = map[string][]patch{
 	}},
 }
 
+// plantedPaymentBugs show only in RunWithPayment.
+var plantedPaymentBugs = map[string][]patch{
+	"a shard pays for shapes twice": {{"ledger/state/shapes.go", "d.shapesPaid = payment.Version", ""}},
+	"a payment outlasts a load": {
+		{"catalog/shapes.go", "d.Closed == 0 || d.Closed > change.Begun", "false"},
+		{"catalog/load.go", "cmp.Or(v.checkTrial(d, change), v.checkCensus(d, change))", "v.checkCensus(d, change)"},
+	},
+}
+
 // plantedSiteBugs show only in runs that lose a site.
 var plantedSiteBugs = map[string][]patch{
 	"a restored lineage gives way to the old one": {{"cluster/replica/core/restored.go", "return uint64(shipping.MaxRestores+1", "return 1<<63 | uint64(shipping.MaxRestores+1"}},
@@ -263,6 +272,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	maps.Copy(bugs, plantedSiteBugs)
 	maps.Copy(bugs, plantedAimedBugs)
 	maps.Copy(bugs, plantedCheckBugs)
+	maps.Copy(bugs, plantedPaymentBugs)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -280,13 +290,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestAimedSeeds$"
 			case plantedCheckBugs[name] != nil:
 				run = "-run=^TestCheckedSeeds$"
+			case plantedPaymentBugs[name] != nil:
+				run = "-run=^TestPaymentSeeds$"
 			case plantedSiteBugs[name] != nil:
 				run = "-run=^TestLostSiteSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

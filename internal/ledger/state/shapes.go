@@ -6,14 +6,15 @@ import (
 )
 
 // payForShapes takes a stored dataset's fees once, in the very entry that opens it again. The change also gives all of its days
-// a new version, so no job that was priced before is charged afterwards. If a rollback loses the payment, the next one is made in full.
+// a new version, so no job that was priced before is charged afterwards.
 func (d *Dataset) payForShapes(payment *pb.ShapesPayment) {
-	if payment != nil && payment.Version != d.shapesPaid {
-		first := slicing.AllDays.First
-		if d.loads.retired != nil {
-			first = *d.loads.retired + 1
-		}
-		d.book.PayFees(first, payment.PartsPerMillion)
+	if payment == nil || d.shapesPaid != 0 {
+		return
 	}
-	d.shapesPaid = payment.GetVersion()
+	first := slicing.AllDays.First
+	if d.loads.retired != nil {
+		first = *d.loads.retired + 1
+	}
+	d.book.PayFees(first, payment.PartsPerMillion)
+	d.shapesPaid = payment.Version
 }
