@@ -13,7 +13,7 @@ The price must fit [every bound of the manual](../docs/privacy.md#many-jobs), an
 | The same days with other rows | Four times that |
 | One patient-day, under `protect: day` or from a release before 0.3 | ρ |
 
-Nothing is promised for one year cut out of a longer history. The code is `internal/lanes/shape`. No node uses it yet.
+Nothing is promised for one year cut out of a longer history. The code is `internal/lanes/shape`, and `internal/bucket/census.go` keeps it in buckets.
 
 ## The first scheme, and its faults
 
@@ -33,7 +33,7 @@ That sum is right for a whole patient under a schema that never changes. The lea
 | **Nine deviations** | A bound adds up as many as 21 draws, so nine of one draw's are two of the sum's. And no fixed number bounds δ for endless loads. | The margin is in the sum's deviations, and grows slowly. |
 | **The finer bound** | Adding 2% × *y* of ρ triples the bound for one day when *K* is 102, and changes both verifiers. | Days pay, and not years. No stated bound changes. |
 
-Three more faults are not in the counter. They are [conditions on the nodes](#what-the-nodes-must-do), and still open.
+Three more faults are not in the counter. They are [conditions on the nodes](#what-the-nodes-must-do).
 
 ## The scheme
 
@@ -44,7 +44,7 @@ A patient with no dated row has no class and no lane, since no program can count
 So **a patient in class *c* has rows on at least *n*(*c*) = *D*(*c* − 1) + 1 days,** whatever the tables, the burst and the order of loads. Let the *reserve* *r* be 2% of a day's cap. Class *c* has the *budget* *r*·(*n*(*c*) − *n*(*c* − 1)),
 with *n*(0) = 0. Under a cap for one patient-day each class has *r*/52.
 
-**The counter.** A bucket stores each patient's highest class so far. Each change of the dataset's rows is a *step*, in every bucket. A *node* counts, for each class, the patients who first reached it in some steps, and gets discrete Gaussian noise
+**The counter.** A bucket stores each patient's highest class so far. Each load of a table with days is a *step*, in every bucket. A *node* counts, for each class, the patients who first reached it in some steps, and gets discrete Gaussian noise
 with σ² = 1/(2 × its part × the class's budget).
 
 | Node | Counts | Its part |
@@ -81,7 +81,7 @@ Suppose that every node of every class is published when its last step is taken.
 | An erasure | The patient stays in the census until the next cut, whose count is paid for with or without them. |
 | A reclaim | *k* is the most days that the patient has had at one time, [as for sizes](reclaiming-days.md#why-it-is-safe). |
 | A restart, a repair, another holder, a pinned job, or a restore from the vault | The same loads give the same nodes with the same noise. A test pins the draws to the format's number. |
-| An added table, or new values of *s*ₜ | Step 3 holds for any. The update is a step, in which patients may rise. |
+| An added table | Step 3 holds for any *s*ₜ. The table has no row until a load, which is a step. No update changes a stored table's *s*ₜ. |
 | More loaded days | The classes that come into use were counted all along. |
 | Merged IDs | The kept ID rises by its own rows, and the old one stays in the census. The person was under two IDs, so [that limit](../docs/privacy.md#what-is-protected) applies: at most fourfold. |
 
@@ -91,7 +91,7 @@ A load that a guard stops or holds is no step. So the claim that steps are publi
 
 ## What the nodes must do
 
-The package can't enforce these. The first three are the open faults.
+The package can't enforce these. [The next section](#in-a-cluster) says how a cluster meets the last four.
 
 1. **Hide the time of building.** Slabs are built from the whole history, so every load would show the work of *all* rows again, with no noise: 3,650 looks at a patient who can add about a millisecond.
    New slabs must come into use at a time that follows from the shape, as [cold columns](waiting-for-cold-work.md) do, and the core must stay busy until then. What overruns that time is a limit for the manual.
@@ -104,6 +104,53 @@ The package can't enforce these. The first three are the open faults.
 5. **Take the number of losses from the catalog,** since the bucket has lost its own record. If either the counter or the patients' classes are lost, start both again.
 6. **Let stored datasets pay first.** A day that has spent *S* must write off *S* × 2%/(98% − the share for sizes), once no node can make a charge that leaves no such room. That is nothing on an unspent day, and a full day can't pay.
    Retired days needn't, as classes follow from stored rows. No shape may be drawn until all other days have paid.
+
+## In a cluster
+
+**A class needs exact counts of rows.** An upper bound won't do: a source that replaces its week every night would raise its patients without new days. So the editor of a segment reports each row that comes or goes,
+and a bucket keeps each patient's rows in each table, in pages that states share.
+
+| Where to keep the counts | Why not |
+|---|---|
+| Nowhere: count from the segments | Every night's load would read the history. |
+| In each run of 28 days, as kept days are | A patient's total would take a look-up in every run. |
+| In the manifest | Every node that reads a bucket's manifest would hold megabytes for it. |
+| **In one file, which each checkpoint writes again** | Chosen. It is made with the manifest, so a lost disk takes both or neither. |
+
+A retirement reads no segment, and must work when its segments are lost. So retired rows stay in the counts until a cut or a loss counts again. That is safe, since retired days stay kept and can't be reclaimed.
+It costs padding: a dataset that keeps a window of ten years has classes as if for twenty after ten more. No height passes what the limits allow on the window.
+
+Withdrawals and loads of patients are not steps, since it is public that they raise nobody. That saves noise, and a withdrawal has no seed.
+
+**Two faults that the scheme had not seen.**
+
+1. *A cut is made from a checkpoint, while loads go on.* The whole bucket applies those loads and shows their steps. Its halves then apply them again, and a patient who rose in one would be counted at 3/4 twice.
+   Refusing a cut after any load could starve it, and treating each such load as one more cut makes the noise grow with their number, for good. So the catalog keeps the version of each cut, and the loads before it join the cut's fresh count.
+   Only the state after the last of them gives a shape, which also serves the earlier points, since no class falls. If the bucket had no counter yet, it starts at the price of those cuts.
+2. *A rollback could give a cut the same noise with and without an erasure,* since that is no step. So a cut's seed also takes its exact counts. The hash is keyed, so the noise is as good as independent of them.
+
+**Conditions 3 to 5.** A quote takes the heights of the classes, and a shape is felt only by a charged job, after which the dataset can't be deleted. What stays visible of an uncharged dataset is how long its slabs keep a core busy,
+as is how long its loads do. A node sees an entry of the catalog only once the vault has it, and a trial's state serves no job, so no restore undoes a shape. The number of losses is that of the dataset's checkpoints that gave up files.
+A bucket starts again only if it lost the counter, the classes, the numbers or the erased patients, or a load that it may have shown. If it lost its seed too, it has no rows, and step 0 counts nobody.
+
+**Which datasets get slabs.** The test of a bucket with no patient is public, and needs no noise. It passes the cohort mix, ten years of OMOP at 8 rows a day, and a century of it at 250 rows a year. Bytes alone would let
+a trial dataset with 1,000 rows a day take hundreds of megabytes in each bucket, so the worst patient's rows a year are bounded too. A dataset that fails still pays its 2% and counts, since a retirement can make it pass.
+
+**A stored dataset's payment.** Let *s* be the share for sizes, and *u* = 98% − *s*. A day has spent *S*, and writes off *W*. A patient has lost at most (*u* + 2%)·*S*′ there, where *S*′ ≤ *S* is what their slices paid,
+and later jobs lose them at most *u*·(cap − *S*′ − *W*). With both reserves that is cap + 2%·*S*′ − *u*·*W*, so *W* = 2%·*S*/*u* is enough. Days that only a wide charge has touched pay too.
+
+The shards must all pay or none, with no commit across them. Deletion had solved that:
+
+1. The catalog closes the dataset. Once every shard has logged that, and shipped it if there is a vault, nothing is charged and no hold is taken.
+2. The node reads the spend. It gives up if a day has no room, or still has a hold.
+3. It commits a load of the kind `TakeCensus`, which the catalog refuses if the dataset was opened or a group restored since it closed. That one entry makes the revision that leaves the reserve, starts the counters, and opens the dataset.
+4. Each shard writes off its fees in the entry in which it learns of that, and remembers it. The load gives every day a new version, so a job that was priced before is stale, or must be planned again and then ends.
+
+A restore with an allowance can come between 3 and 4, and raise a day to its ceiling. The fee then stops at the cap, which is safe, since what jobs really spent had room.
+The new version ends the reuse of earlier answers. Covering only the newest day would spare them, but a job could then pin a point from before the counters.
+
+The simulation ran 1,500 seeds with a payment in the storm: 1,332 paid, 64 had a full day, and 769 tries were overtaken by a load. I had expected waiting jobs to outlast a closing that is undone. One that is retried or expires meanwhile is cancelled, as in a deletion, at no cost.
+The verifiers first refused the export, since they allowed a write-off only after a restore. They now allow the fee, and no more.
 
 ## The model
 
@@ -155,22 +202,3 @@ No private scheme that keeps all rows can do without that slab. So the largest g
 | The sparse vector technique, as for areas | A threshold needs about 32 Laplace scales to spare in each class, and later counts must still be added up. |
 | One count for the dataset, divided by the hash | It would divide the noise among the buckets. But no bucket could serve a load before all had applied it, and a source that can hash IDs could make one bucket overflow. |
 | Counting everybody anew at each load | The variance grows with the number of loads, as it does with no tree. |
-
-## For the manual, once nodes use it
-
-This goes after "Sizes" in `docs/privacy.md`. "Many jobs" then says "less the reserves' shares". What remains of the conditions above goes under "Limits".
-
-> ## Shapes
->
-> A cohort query runs the same instructions on every *slab* of 512 patients, so it needs no delay. Its time shows only the bucket's *shape*: how many slabs it has of each height. A second reserve pays for shapes.
-> It is 2% of each day's cap, and every job leaves that share unused too. **A patient with *k* kept days loses at most *k* such reserves.**
->
-> 1. A patient's *class* is the lowest of 26 that has ever had room for their rows. It takes rows on *n*(*c*) days to reach class *c*, where *n* is 1, 2, 3, 4, 5, 7, 10, 14 and so on. The class has a budget of *n*(*c*) − *n*(*c* − 1) reserves,
->    so the budgets of all classes that a patient reaches add up to at most *k*.
-> 2. At each load, a bucket counts the patients who first reach each class. It adds those counts up in binary trees, each twice as long as the last, with discrete Gaussian noise on every node. The nodes that have any one load
->    take 3/4 of the class's budget. A cut counts everybody again, and all cuts together take under 1/4.
-> 3. A bucket that has lost every copy of this record starts again. All such later starts share a sixteenth of the budget, and the first has the rest.
-> 4. The shape has room for each noisy count and a margin. If that is ever too little, it gets room for the exact count. The chance of that is under 3 × 10⁻¹⁴ in a patient's life, and adds to δ.
->
-> Under a cap for one patient-day, one day can move a patient from some counts to others in every class. So each class has a budget of 1/52 of a reserve.
-> [A test](../internal/lanes/shape/loss_test.go) computes the exact loss of small histories, and catches planted errors in each of these rules.

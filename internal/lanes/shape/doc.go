@@ -9,7 +9,7 @@
 // those counts up in a binary tree. The caller keeps four invariants, without which the price does not hold:
 //
 //   - Each patient's highest class so far is stored, and nothing lowers it.
-//   - Every change of the dataset's rows is a Step of every bucket's counter, even where it changes nothing.
+//   - Every change that could raise a patient is a Step of every bucket's counter, even where it changes nothing.
 //   - Each such change has its own secret seed.
 //   - No shape is shown for a change that could still be rolled back.
 //
