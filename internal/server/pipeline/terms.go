@@ -17,9 +17,6 @@ import (
 
 // A new job's engine and kind of charge follow from the catalog. Its charge pins both, so neither changes afterwards. See journal/set-bits.md.
 
-// This stays off until the store runs slabs.
-const lanesAreOn = false
-
 // asNewJob returns a request's statement with all that the request and its dataset's newest state decide beside its SQL.
 func asNewJob(statement *query.Statement, newest *catalog.Dataset, request apitypes.JobRequest) *query.Statement {
 	statement = statement.Within(limitsOf(request)).On(lanesOf(newest))
@@ -31,7 +28,7 @@ func asNewJob(statement *query.Statement, newest *catalog.Dataset, request apity
 
 // lanesOf returns nil if a dataset, which may be nil, has no lanes. The store finds what they compile, and does not compile it again.
 func lanesOf(newest *catalog.Dataset) query.Lanes {
-	if !lanesAreOn || newest == nil {
+	if newest == nil {
 		return nil
 	}
 	public := newest.Lanes()
