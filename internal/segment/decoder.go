@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"iter"
+
 	"ration/internal/day"
 	"ration/internal/planes"
 )
@@ -30,10 +32,14 @@ func (s *Segment) Decoder(withColumns bool) (*Decoder, error) {
 	return d, nil
 }
 
-// All yields the rows in order of their days, some of one day at a time. They are valid until the next.
-func (d *Decoder) All(yield func(day.Day, Rows) bool) {
+// On yields the rows of some days in their order, some of one day at a time. They are valid until the next.
+func (d *Decoder) On(days day.Range) iter.Seq2[day.Day, Rows] {
+	return func(yield func(day.Day, Rows) bool) { d.decode(days.Intersect(d.segment.Days), yield) }
+}
+
+func (d *Decoder) decode(days day.Range, yield func(day.Day, Rows) bool) {
 	s, buffers, lists := d.segment, make([][decodedRows]uint32, len(d.planes)), make([][]uint32, len(d.planes))
-	for of := s.Days.First; of <= s.Days.Last; of++ {
+	for of := days.First; of <= days.Last; of++ {
 		first, count := s.rowsOf(day.Range{First: of, Last: of})
 		for end := first + count; first < end; first += count {
 			count = min(end-first, decodedRows-first%64)

@@ -67,6 +67,14 @@ func (l *Layout) PlanesOf(table int) (first, end int) {
 	return l.firstPlanes[table], l.firstPlanes[table+1]
 }
 
+// DaysOf returns the days whose rows of a table are in slabs. A table of patients keeps other sources' rows on a further day, which no job sees.
+func (l *Layout) DaysOf(table int) day.Range {
+	if l.Tables[table].IsUndated() {
+		return day.UndatedRange
+	}
+	return l.Days
+}
+
 // lastDay returns the largest number in a table's plane of days.
 func (l *Layout) lastDay(table int) int {
 	if l.Tables[table].IsUndated() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/day"
 	"ration/internal/segment"
 )
 
@@ -38,7 +39,11 @@ func (s segments) decode(table int, withColumns bool, use func(Batch) error) err
 		if err != nil {
 			return err
 		}
-		for of, rows := range decoder.All {
+		days := stored.Days
+		if days.Contains(day.Undated) {
+			days = day.UndatedRange
+		}
+		for of, rows := range decoder.On(days) {
 			if err := use(Batch{of, rows.Patients, rows.Values}); err != nil {
 				return err
 			}

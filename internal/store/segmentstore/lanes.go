@@ -13,7 +13,6 @@ import (
 	"ration/internal/day"
 	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
-	"ration/internal/schema"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 	"ration/internal/store/slabstore"
@@ -117,7 +116,7 @@ func (k slabKeeper) step() (pause time.Duration) {
 		if dataset.Lanes() == nil || dataset.IsDeleted() || !dataset.HasDays() || head.isDerived() || k.isGrowing(dataset) {
 			continue
 		}
-		p, reads := k.placementOf(view, dataset), allReads(dataset.Schema, dataset.UnretiredDays())
+		p, reads := k.placementOf(view, dataset), allReads(slab.NewLayout(dataset.Schema.Tables, dataset.UnretiredDays()))
 		for _, b := range bucketsOf(dataset) {
 			if !slices.Contains(p.holders(b), k.self) {
 				continue
@@ -145,12 +144,10 @@ func (k slabKeeper) fateOf(view *catalog.View, state slabstore.State) slabstore.
 	return slabstore.Keep
 }
 
-// allReads returns, for each table, the range that has all of its rows if those of dated tables are on some days.
-func allReads(revision *schema.Dataset, days day.Range) (reads []day.Range) {
-	for _, table := range revision.Tables {
-		if reads = append(reads, days); table.IsUndated() {
-			reads[table.Position] = day.UndatedRange
-		}
+// allReads returns the days that slabs have of each table.
+func allReads(layout *slab.Layout) (reads []day.Range) {
+	for table := range layout.Tables {
+		reads = append(reads, layout.DaysOf(table))
 	}
 	return reads
 }
@@ -173,7 +170,8 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	if slices.ContainsFunc(dataset.LoadsAfter(at.version), func(load catalog.Load) bool { return load.Retires() }) {
 		days = dataset.AsOf(at.version).LoadedDays() // since AsOf takes no retirement back
 	}
-	reads := allReads(dataset.Schema, days)
+	layout := slab.NewLayout(dataset.Schema.Tables, days)
+	reads := allReads(layout)
 	base, err := k.manifestOf(ctx, dataset, at.base, b)
 	if err != nil {
 		return nil, err
@@ -182,7 +180,7 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	if shown == nil {
 		return nil, errors.New("the bucket's loads could not be applied")
 	}
-	rows := &slabstore.Rows{Layout: slab.NewLayout(dataset.Schema.Tables, days), Patients: int(shown.state.Numbers())}
+	rows := &slabstore.Rows{Layout: layout, Patients: int(shown.state.Numbers())}
 	if rows.Shape, err = k.shapeAt(ctx, dataset, b, at, shape.NewLadder(dataset.Schema), days); err != nil {
 		return nil, err
 	}

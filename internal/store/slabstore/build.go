@@ -2,6 +2,7 @@ package slabstore
 
 import (
 	"crypto/rand"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -249,7 +250,7 @@ func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) 
 			continue
 		}
 		if err == nil {
-			err = s.crew.Do(func(proceed func() bool) error { return give(decoder, use, proceed) })
+			err = s.crew.Do(func(proceed func() bool) error { return give(decoder.On(s.Layout.DaysOf(table)), use, proceed) })
 		}
 		if err != nil {
 			return err
@@ -258,8 +259,8 @@ func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) 
 	return nil
 }
 
-func give(decoder *segment.Decoder, use func(slab.Batch) error, proceed func() bool) error {
-	for of, rows := range decoder.All {
+func give(decoded iter.Seq2[day.Day, segment.Rows], use func(slab.Batch) error, proceed func() bool) error {
+	for of, rows := range decoded {
 		if !proceed() {
 			return slab.ErrStopped
 		}
