@@ -237,10 +237,12 @@ func (f *bucketFiles) decoder(part *bucket.Part, withColumns bool) (*segment.Dec
 
 func (s *shelf) uncached(c *fileCopy) segment.ReadFunc {
 	return func(offset, length int, check func([]byte) error) ([]byte, error) {
-		data, _, err := s.readPiece(c.key, int64(offset), int64(length))
+		piece, _, err := s.readPiece(c.key, int64(offset), int64(length))
 		if err != nil {
 			return nil, err
 		}
+		data := make([]byte, length) // which check may rewrite, while others share the piece
+		copy(data, piece)
 		if err := check(data); err != nil {
 			return nil, s.noteDamage(c, err)
 		}
