@@ -273,3 +273,63 @@ func TestBadSourcesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsPastTheSchemasLimitsAreRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		days []day.Day
+		want error
+	}{
+		"all that is allowed":     {[]day.Day{0, 0, 1, 2, 300, 365, 365, 366}, nil},
+		"too many rows of a day":  {[]day.Day{5, 5, 5}, errPastLimits},
+		"too many days at once":   {[]day.Day{0, 1, 2, 3}, errPastLimits},
+		"too many rows of a year": {[]day.Day{0, 0, 100, 100, 364, 364}, errPastLimits},
+		"too many rows in all":    {[]day.Day{0, 100, 200, 300, 400, 500, 600, 700, 800}, errPastLimits},
+	} {
+		table := oneColumn().Tables[0]
+		table.Unit, table.RowLimits = schema.Unit{RowsPerDay: 2, DaysPerYear: 12, Burst: 3}, schema.RowLimits{RowsPerYear: 5, RowsPerPatient: 8}
+		var rows []cohort.Row
+		for _, d := range c.days {
+			rows = append(rows, cohort.Row{Day: someDay + d, Codes: []uint32{0}})
+		}
+		l := NewLayout([]*schema.Schema{table}, day.Range{First: someDay, Last: someDay + 999})
+		if _, err := FromMemory(l, cohort.Memory{rows}, nil, [32]byte{}); !errors.Is(err, c.want) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+func TestSeveralSourcesAndPassesGiveTheSameSlabs(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		l := NewLayout(randomTables(random), day.Range{First: someDay, Last: someDay + 29})
+		rows, tiers := randomRows(random, l, 1500, 5), shape.Shape{{Heights: slices.Repeat([]int{5}, len(l.Tables)), Slabs: 4}}
+		want, err := build(l, Memory(l, rows), tiers)
+		if err != nil {
+			t.Fatal(err)
+		}
+		least, _ := Words(l, tiers)
+		got, b := newSlabs(l, tiers), Builder{Layout: l, Shape: tiers, Cores: 2, Words: make([]uint64, least)}
+		for third := range day.Day(3) {
+			part := make(cohort.Memory, len(rows))
+			for table := range rows {
+				part[table] = slices.DeleteFunc(slices.Clone(rows[table]), func(row cohort.Row) bool { return (row.Day-someDay)/10 != third })
+			}
+			b.Sources = append(b.Sources, someOf{Memory(l, part), rows.Patients()})
+		}
+		b.Place = func(table, slab int, fill Fill) error {
+			first, end := l.PlanesOf(table)
+			return fill(got[slab].Planes[first:end], func() bool { return true })
+		}
+		counts, err := Count(l, b.Sources...)
+		if err = errors.Join(err, b.Build(counts)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("seed %d gives other slabs: %v", seed, err)
+		}
+	}
+}
+
+type someOf struct {
+	Source
+	patients int
+}
+
+func (s someOf) Patients() int { return s.patients }

@@ -1,0 +1,231 @@
+package slabstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/admission/admissiontest"
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/lab/bench"
+	"ration/internal/lab/synth"
+	"ration/internal/lab/workload"
+	"ration/internal/lanes/shape"
+	"ration/internal/lanes/slab"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/scan"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+var (
+	health   = synth.HealthSchema()
+	twoYears = day.Range{First: day.Date(2025, 1, 1), Last: day.Date(2026, 12, 31)}
+	segments = sync.OnceValue(func() cohort.Segments {
+		return must(bench.HealthBucket(synth.HealthSpec{Days: twoYears, Patients: 5000, Seed: 1, WithinLimits: true}))
+	})
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newStore(t *testing.T, memoryBytes int64) *Store {
+	s := New(Config{
+		Disk: vfs.Default, Dir: t.TempDir(), CheckRoom: func(int) error { return nil }, Patience: time.Minute, Admission: admissiontest.New(3),
+		Memory: scanning.NewMemory(memoryBytes), Progress: new(scanning.Progress), Logger: slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(s.Close)
+	return s
+}
+
+// healthOrder is for a state whose layout has some days.
+func healthOrder(state State, days day.Range) Order {
+	return Order{state, func(context.Context) (*Rows, func(), error) {
+		layout, ladder := slab.NewLayout(health.Tables, days), shape.NewLadder(health)
+		counts := must(slab.Count(layout, slab.Segments(segments())))
+		var census shape.Census
+		for patient := range counts.Patients() {
+			census[ladder.ClassOf(counts.Of(patient))]++
+		}
+		rows := &Rows{Layout: layout, Shape: shape.Start([]byte("seed"), nil, 0, census).Shape(ladder, days), Patients: counts.Patients()}
+		for _, table := range segments() {
+			var list []Segment
+			for _, one := range slices.SortedFunc(slices.Values(table), func(a, b *segment.Segment) int { return int(a.Days.First - b.Days.First) }) {
+				list = append(list, Segment{one.Days, one.Decoder})
+			}
+			rows.Segments, rows.Lost = append(rows.Segments, list), append(rows.Lost, nil)
+		}
+		return rows, func() {}, nil
+	}}
+}
+
+func acquire(t *testing.T, s *Store, order Order) (*Set, error) {
+	need := Need{Bucket: order.Bucket, Agrees: func(state State) bool { return state == order.State }}
+	return s.Acquire(t.Context(), need, func() (Order, error) { return order, nil })
+}
+
+// mix returns a program of each spelling in the cohort mix.
+var mix = sync.OnceValue(func() map[string]*cohort.Program {
+	programs := map[string]*cohort.Program{}
+	_, trace, err := workload.Generate("cohorts", workload.Options{Seed: 7, Rate: 200, Seconds: 1})
+	for asked := range must(trace, err) {
+		if spelling := workload.CohortSpelling(asked.SQL); programs[spelling] == nil {
+			days := day.Range{First: twoYears.Last - 364, Last: twoYears.Last}
+			if plan, err := query.Prepare(must(query.Parse(asked.SQL)), health, days, privacy.Ask{Rho: asked.Rho}); err == nil && plan.Program != nil {
+				plan.Program.Scan.Gates, plan.Program.Scan.Jitter = 1, 0
+				programs[spelling] = plan.Program
+			}
+		}
+	}
+	return programs
+})
+
+func runOn(t *testing.T, s *Store, program *cohort.Program, sets ...*Set) (*scan.Partial, error) {
+	result := must(program.Result()).NewPartial()
+	_, err := s.Run(t.Context(), health.Tables, program, sets, result)
+	return result, err
+}
+
+// checkMix runs all of the mix at once. Each set must have all rows.
+func checkMix(t *testing.T, s *Store, sets ...*Set) {
+	if len(mix()) < 8 {
+		t.Fatalf("the mix has only %d programs", len(mix()))
+	}
+	var jobs sync.WaitGroup
+	for spelling, program := range mix() {
+		jobs.Go(func() {
+			want := must(program.Result()).NewPartial()
+			for range sets {
+				want.Merge(must(cohort.Run(health.Tables, program, segments())))
+			}
+			got, err := runOn(t, s, program, sets...)
+			for measure := range program.Scan.Measures {
+				if err != nil || !slices.Equal(got.Cells(measure), want.Cells(measure)) {
+					t.Errorf("%s has other totals in measure %d: %v", spelling, measure, err)
+				}
+			}
+		})
+	}
+	jobs.Wait()
+}
+
+func TestBothEnginesAgreeWhereverSlabsAreKept(t *testing.T) {
+	for name, c := range map[string]struct {
+		memoryBytes        int64
+		hasFile, hasMemory bool
+	}{"in memory": {1 << 30, false, true}, "in a file": {0, true, false}, "in both": {12 << 20, true, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStore(t, c.memoryBytes)
+			set := must(acquire(t, s, healthOrder(State{}, twoYears)))
+			checkMix(t, s, set)
+			s.background.Wait()
+			checkMix(t, s, set)
+			if got := s.Status(); got.FileBytes > 0 != c.hasFile || got.MemoryBytes > 0 != c.hasMemory || got.MemoryBytes > c.memoryBytes/residentParts {
+				t.Errorf("the status is %+v", got)
+			}
+			s.Release(set)
+			s.Close()
+			if got := s.Status(); got.FileBytes != 0 || got.MemoryBytes != 0 || got.Sets != 0 {
+				t.Errorf("after closing, the status is %+v", got)
+			}
+		})
+	}
+}
+
+func TestOneJobAddsUpSetsOfDifferentLayouts(t *testing.T) {
+	t.Parallel()
+	s, longer := newStore(t, 1<<30), day.Range{First: twoYears.First - 400, Last: twoYears.Last + 1}
+	checkMix(t, s, must(acquire(t, s, healthOrder(State{}, twoYears))), must(acquire(t, s, healthOrder(State{Bucket: Bucket{0, 1}}, longer))))
+}
+
+func TestAFileHasNoNameAndNoPlainBitAndItsDamageIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 0)
+	set := must(acquire(t, s, healthOrder(State{}, twoYears)))
+	if names := must(vfs.Default.List(s.config.Dir)); len(names) > 0 {
+		t.Errorf("the folder has %v", names)
+	}
+	stored := make([]byte, set.sizeBytes())
+	must(set.file.opened.ReadAt(stored, 0))
+	if bytes.Contains(stored, make([]byte, 16)) { // as most of the tallest slab's real plane is
+		t.Error("the file is not encrypted")
+	}
+	for i := 0; i < len(stored); i += 64 {
+		stored[i] ^= 1
+	}
+	must(set.file.opened.WriteAt(stored, 0))
+	for spelling, program := range mix() {
+		if _, err := runOn(t, s, program, set); !errors.Is(err, ErrUnusable) {
+			t.Errorf("%s on a damaged file gives %v", spelling, err)
+		}
+	}
+	if s.Has(Need{Agrees: func(State) bool { return true }}) {
+		t.Error("the damaged set is still offered")
+	}
+}
+
+func TestJobsCannotHaveAFailedBuildRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 0)
+	s.config.CheckRoom = func(int) error { return syscall.ENOSPC }
+	if _, err := acquire(t, s, healthOrder(State{}, twoYears)); !errors.Is(err, ErrUnusable) || !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a full disk gives %v", err)
+	}
+	s.builds[State{}].endedAt = time.Now().Add(time.Hour) // however slow the test is
+	if _, err := acquire(t, s, healthOrder(State{}, twoYears)); err == nil || s.Status().Builds != 1 {
+		t.Errorf("a second job gives %v after %d builds", err, s.Status().Builds)
+	}
+}
+
+func TestAPurgeWaitsUntilEveryMachineIsWiped(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	set := must(acquire(t, s, healthOrder(State{Version: 1}, twoYears)))
+	checkMix(t, s, set)
+	s.Release(set)
+	busy := s.machines.take()
+	if busy.Bytes() == 0 {
+		t.Fatal("no machine was kept")
+	}
+	if s.Purge(0, 2) || s.Status().MemoryBytes > 0 {
+		t.Errorf("a purge is complete while a machine is in use, or has left %+v", s.Status())
+	}
+	for s.machines.giveBack(busy); !s.Purge(0, 2); {
+		time.Sleep(time.Millisecond)
+	}
+	if len(s.machines.idle) > 0 {
+		t.Error("a machine from before the purge is kept")
+	}
+}
+
+func TestACancelledJobGivesEverythingBack(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	set := must(acquire(t, s, healthOrder(State{}, twoYears)))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, program := range mix() {
+		if _, err := s.Run(ctx, health.Tables, program, []*Set{set}, must(program.Result()).NewPartial()); !errors.Is(err, context.Canceled) {
+			t.Errorf("a cancelled job gives %v", err)
+		}
+	}
+	shared := s.config.Admission
+	if shared.Cores.Usage().Used+shared.Patients.Usage().Used > 0 || slices.ContainsFunc(set.columns, func(c *column) bool { return c.users > 0 }) {
+		t.Error("a core, some memory or a column is still held")
+	}
+}
