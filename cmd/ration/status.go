@@ -93,6 +93,17 @@ func newestVersion(status client.Status) (version uint64) {
 	return version
 }
 
+// printSlabs prints nothing unless some node has slabs, or is building them.
+func printSlabs(w io.Writer, status client.Status) {
+	var memoryBytes, fileBytes, builds int64
+	for _, node := range status.Nodes {
+		memoryBytes, fileBytes, builds = memoryBytes+node.SlabMemoryBytes, fileBytes+node.SlabFileBytes, builds+int64(node.SlabBuilds)
+	}
+	if memoryBytes+fileBytes+builds > 0 {
+		fmt.Fprintf(w, "Slabs take %d MB of the nodes' memory and %d MB of their disks, with %s under way.\n", memoryBytes/1e6, fileBytes/1e6, counted(builds, "build"))
+	}
+}
+
 func printStatus(w io.Writer, status client.Status) {
 	var rows [][]string
 	for _, node := range status.Nodes {
@@ -105,6 +116,7 @@ func printStatus(w io.Writer, status client.Status) {
 	}
 	printTable(w, []string{"NODE", "URL", "ZONE", "STATE", "UP", "REPLICAS", "LEADS", "VERSION", "RELEASE"}, rows)
 	fmt.Fprintf(w, "\nThe cluster uses the commands and formats of release %d.\n", status.Release)
+	printSlabs(w, status)
 
 	rows = [][]string{groupRow("catalog", status.Catalog)}
 	for shard, group := range status.Shards {

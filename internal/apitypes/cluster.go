@@ -53,6 +53,10 @@ type NodeStatus struct {
 	BlocksMissing  int       `json:"blocks_missing" doc:"Blocks that it should have a copy of, and is still fetching."`
 	AnswersMissing int       `json:"answers_missing" doc:"The same for answers; an estimate while there are many."`
 
+	SlabMemoryBytes int64 `json:"slab_memory_bytes,omitempty" doc:"Memory of the slabs that cohort queries run on. It follows from noisy counts."`
+	SlabFileBytes   int64 `json:"slab_file_bytes,omitempty" doc:"Disk space of the slabs that did not fit memory."`
+	SlabBuilds      int   `json:"slab_builds,omitempty" doc:"Builds of a bucket's slabs that are under way or waiting."`
+
 	CertificateEnds   time.Time `json:"certificate_ends,omitzero" doc:"When the certificate that its clients see ends."`
 	CertificateSHA256 string    `json:"certificate_sha256,omitempty" doc:"Its fingerprint, in hexadecimal."`
 }

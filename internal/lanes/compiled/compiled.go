@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"ration/internal/budget"
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/lanes"
@@ -39,8 +40,19 @@ var recent struct {
 	sizeBytes int64
 }
 
-// Job is lanes.CompilePausing, unless it has the result of an earlier call that was for all of the classes.
-func Job(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error) {
+// A Compiler is lanes.CompilePausing.
+type Compiler func(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error)
+
+// For returns the compiler for a dataset. A remembered job is quicker, which shows that somebody asked. So only a dataset whose answers anybody may reuse gets those.
+func For(settings *budget.Settings) Compiler {
+	if settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
+		return remembered
+	}
+	return lanes.CompilePausing
+}
+
+// remembered compiles, unless it has the result of an earlier call that was for all of the classes.
+func remembered(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error) {
 	// The price of time is set once the quote is known, and changes no circuit.
 	program, unpriced := *p, *p.Scan
 	program.Scan, unpriced.Jitter, unpriced.Gates, unpriced.ProgramBytes, unpriced.Instructions = &unpriced, 0, 0, 0, 0

@@ -85,6 +85,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byt
 	r := report{ConfigDir: n.configDir, BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: view.Version, BlocksMissing: blocks.Missing,
+		SlabMemoryBytes: blocks.Slabs.MemoryBytes, SlabFileBytes: blocks.Slabs.FileBytes, SlabBuilds: blocks.Slabs.Building,
 	}}
 	r.Rollbacks, r.Node.Release = n.host.Rollbacks(), uint32(catalog.ThisRelease)
 	slow, outpaced := n.host.Slowness()

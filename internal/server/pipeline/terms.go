@@ -37,7 +37,7 @@ func lanesOf(newest *catalog.Dataset) query.Lanes {
 	}
 	return func(tables []*schema.Schema, program *cohort.Program, pause func() error) (int64, error) {
 		layout := slab.NewLayout(newest.Schema.Tables, public.Days)
-		job, err := compiled.Job(tables, program, layout, public.Classes(), lanes.MostForNewJob, pause)
+		job, err := compiled.For(newest.Settings)(tables, program, layout, public.Classes(), lanes.MostForNewJob, pause)
 		if err != nil {
 			return 0, err
 		}

@@ -11,6 +11,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/lanes/compiled"
 	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
 	"ration/internal/segment"
@@ -68,8 +69,8 @@ func (g *gather) runInLanes(ctx context.Context, dataset *catalog.Dataset, at po
 	if len(left.buckets) == len(own.buckets) {
 		return []batch{left}, nil
 	}
-	partial := g.result.NewPartial()
-	worked, err := s.slabs.Run(ctx, g.schema.Tables, g.program, those(sets, func(set *slabstore.Set) bool { return set != nil }), partial)
+	job, partial := slabstore.Job{Tables: g.schema.Tables, Program: g.program, Compile: compiled.For(dataset.Settings)}, g.result.NewPartial()
+	worked, err := s.slabs.Run(ctx, job, those(sets, func(set *slabstore.Set) bool { return set != nil }), partial)
 	if errors.Is(err, slabstore.ErrUnusable) {
 		return []batch{own}, nil
 	} else if err != nil {

@@ -28,9 +28,16 @@ const (
 	compileTime = 2 * time.Millisecond
 )
 
+// A Job is a program in lanes, with the revision that it was planned for.
+type Job struct {
+	Tables  []*schema.Schema
+	Program *cohort.Program
+	Compile compiled.Compiler
+}
+
 // Run adds a program's exact result on some sets to a partial. It returns for how long the first core worked. The work counts
 // against the context's user. It fails with the context's cause, with a refusal of memory, or with ErrUnusable.
-func (s *Store) Run(ctx context.Context, tables []*schema.Schema, program *cohort.Program, sets []*Set, result *scan.Partial) (worked time.Duration, _ error) {
+func (s *Store) Run(ctx context.Context, job Job, sets []*Set, result *scan.Partial) (worked time.Duration, _ error) {
 	for sets = slices.Clone(sets); len(sets) > 0; {
 		// Sets of different states may differ in their layout, and then need different circuits.
 		layout, r := sets[0].layout, &run{store: s, result: result}
@@ -42,10 +49,10 @@ func (s *Store) Run(ctx context.Context, tables []*schema.Schema, program *cohor
 			return slices.Contains(alike, set)
 		})
 		var err error
-		if r.job, err = s.compile(ctx, tables, program, alike); err != nil {
+		if r.job, err = s.compile(ctx, job, alike); err != nil {
 			return 0, err
 		}
-		took, err := r.run(ctx, alike, program.Scan.JitterFor(r.job.Gates))
+		took, err := r.run(ctx, alike, job.Program.Scan.JitterFor(r.job.Gates))
 		if worked += took; err != nil {
 			return 0, err
 		}
@@ -54,7 +61,7 @@ func (s *Store) Run(ctx context.Context, tables []*schema.Schema, program *cohor
 }
 
 // compile takes a core only if the job is not known yet. The sets have one layout.
-func (s *Store) compile(ctx context.Context, tables []*schema.Schema, program *cohort.Program, sets []*Set) (*lanes.Job, error) {
+func (s *Store) compile(ctx context.Context, job Job, sets []*Set) (*lanes.Job, error) {
 	var classes [][]int
 	for _, set := range sets {
 		for _, tier := range set.shape {
@@ -64,7 +71,7 @@ func (s *Store) compile(ctx context.Context, tables []*schema.Schema, program *c
 	turn := s.config.Admission.Cores.Turn(ctx)
 	defer turn.End()
 	var began, paused time.Time
-	return compiled.Job(tables, program, sets[0].layout, classes, lanes.MostForChargedJob, func() (err error) {
+	return job.Compile(job.Tables, job.Program, sets[0].layout, classes, lanes.MostForChargedJob, func() (err error) {
 		if time.Since(paused) >= admission.Quantum {
 			began = cmp.Or(began, time.Now())
 			err, paused = turn.Yield(max(compileTime, time.Since(began))), time.Now()

@@ -19,6 +19,7 @@ import (
 	"ration/internal/lab/bench"
 	"ration/internal/lab/synth"
 	"ration/internal/lab/workload"
+	"ration/internal/lanes"
 	"ration/internal/lanes/shape"
 	"ration/internal/lanes/slab"
 	"ration/internal/privacy"
@@ -94,9 +95,11 @@ var mix = sync.OnceValue(func() map[string]*cohort.Program {
 	return programs
 })
 
+func jobOf(program *cohort.Program) Job { return Job{health.Tables, program, lanes.CompilePausing} }
+
 func runOn(t *testing.T, s *Store, program *cohort.Program, sets ...*Set) (*scan.Partial, error) {
 	result := must(program.Result()).NewPartial()
-	_, err := s.Run(t.Context(), health.Tables, program, sets, result)
+	_, err := s.Run(t.Context(), jobOf(program), sets, result)
 	return result, err
 }
 
@@ -220,7 +223,7 @@ func TestACancelledJobGivesEverythingBack(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, program := range mix() {
-		if _, err := s.Run(ctx, health.Tables, program, []*Set{set}, must(program.Result()).NewPartial()); !errors.Is(err, context.Canceled) {
+		if _, err := s.Run(ctx, jobOf(program), []*Set{set}, must(program.Result()).NewPartial()); !errors.Is(err, context.Canceled) {
 			t.Errorf("a cancelled job gives %v", err)
 		}
 	}
