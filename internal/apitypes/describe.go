@@ -66,7 +66,7 @@ func (q Quote) Facts() [][]string {
 		add("", q.Price.parts())
 		if wide := q.Price.Wide; wide != nil {
 			add("Wide", wide.describe())
-			add("", fmt.Sprintf("A patient counts only so often here, however many days they have. So every day within a year of yours pays a little, "+
+			add("", fmt.Sprintf("One patient adds little to this answer, however many days they have. So every day within a year of yours pays a little, "+
 				"where the daily price would take ρ = %s from each of yours.", q.DailyCost))
 		}
 		add("Slice", q.Price.rows())

@@ -1,9 +1,11 @@
 from __future__ import annotations
 
 import math
+from datetime import date
 from decimal import Decimal
 
-from ration import Job, Quote
+from ration import Job, Quote, WideCharge
+from ration.client import _encode
 
 
 def test_nulls_unbounded_ends_and_part_periods() -> None:
@@ -49,3 +51,16 @@ def test_rows_that_may_be_empty_are_marked() -> None:
         "notes": ["Rows that may be empty, counted from 1: 1, 3-4."]}"""
     )
     assert list(job.frame()["may_be_empty"]) == [True, False, True, True]
+
+
+def test_a_quote_has_its_wide_charge_and_a_request_can_decline_it() -> None:
+    wide = {"from": "2025-12-02", "to": "2027-11-30", "cost": 2}
+    price = {"cost": 3, "cap": 9, "share": 9, "part_of_cap": 0.3, "part_of_share": 0.3, "wide": wide}
+    days = {"from": "2026-12-01", "to": "2026-12-01", "errors": [], "runs_now": False, "wait_seconds": None}
+    quote = Quote.of({"cost": 3, "daily_cost": 8, "price": price, "offer": {"daily": 7}} | days)
+    assert quote.price is not None
+    assert quote.price.wide == WideCharge(date(2025, 12, 2), date(2027, 11, 30), Decimal(2))
+    assert quote.offer is not None
+    assert (quote.daily_cost, quote.offer.daily) == (8, 7)
+    assert _encode("q", {"daily": True}) == b'{"sql":"q","daily":true}'
+    assert _encode("q", {"daily": False}) == b'{"sql":"q"}'  # which an earlier release takes too

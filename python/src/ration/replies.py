@@ -173,11 +173,14 @@ class Quote:
     """Why the dataset's shared tables do not answer it."""
     saving: float | None = None
     """How many times as much the same accuracy would cost without the job's own limits."""
+    daily_cost: Decimal | None = None
+    """For a job with a wide charge: what the same noise costs each day at the daily price."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Quote:
         return Quote(
             cost=Decimal(reply["cost"]),
+            daily_cost=Decimal(reply["daily_cost"]) if "daily_cost" in reply else None,
             start=date.fromisoformat(reply["from"]),
             end=date.fromisoformat(reply["to"]),
             errors=_errors(reply["errors"]),
