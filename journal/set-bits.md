@@ -46,3 +46,18 @@ A job stores its *terms* after its plan's hash: for each part, whether it runs i
 So it keeps its engine, whatever the dataset's days have become, and a job that paid for no executor's delay is never run by one. The 2% for shapes go by the job's revision of the schema. A waiting job of a revision without them ends uncharged once the dataset has them.
 
 A wrong guess: that a least price by the gates would do, as for the other executor. A retirement lowers the gates, the same `rho` then buys a hair less noise, and the stored answer is no longer accurate enough to be free.
+
+## Plain scans that count rows stay out of lanes
+
+With lanes in the nodes, the delays of plain scans are 38% of the cohort mix's processor time, at ρ = 10⁻⁶ under (10, 10⁻⁷). So I restated them as programs in `bench/lanes`. These are milliseconds of processor time for 60 million rows, from one run on a busy machine:
+
+| Shape | Its part of the mix | On segments, with its delay, in a node | In lanes, with compiling and no delay |
+|---|---|---|---|
+| `trend` | 9% | 22 | 5 to 8 |
+| `rate` | 6% | 29 | 11 |
+| `chapters` | 5% | 35 | 22 |
+| `top-codes` | 5% | 94 | 285 |
+| `median` | 5% | 190 | 317 |
+
+The two that cost most are slower in lanes, and the others would save about 3 ms of the mean job. The time in lanes grows with the patients and a delay does not, so a choice would need the shape, which no price may show.
+It could be made after the charge, since the price of time on segments also pays for the set bits. That is untried.
