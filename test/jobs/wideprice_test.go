@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"ration/client"
@@ -99,5 +100,40 @@ func TestAWideJobThatANeighbourBlocksIsOfferedWhatRuns(t *testing.T) {
 		if quote := quoteOf(t, cluster.Admin, coarser); !quote.RunsNow || quote.Price.Wide == nil || quote.Price.Wide.Cost < privacy.One/100_000/100*90 {
 			t.Errorf("the offer %+v has the quote %+v", refusal.Offer, quote)
 		}
+	}
+}
+
+func TestAWaitingJobKeepsItsTermsThroughLoadsAndUpdates(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Shards: 2})
+	visits := synth.Schema()
+	visits.Cap, visits.Unlock = privacy.Cap{Rho: 100 * privacy.One}, schema.Paced
+	visits.Unit.Protect, visits.Unit.DaysPerYear, visits.Unit.Burst, visits.Unit.PatientShare = "", 24, 3, 1
+	spec := synth.Spec{From: day.Date(2024, 1, 1), Days: 200, Rows: 4000, Seed: 1}
+	days := cluster.LoadVisits(visits, spec)
+	if dataset, err := cluster.Admin.Dataset(t.Context(), "visits"); err != nil || dataset.Engine != apitypes.EngineLanes {
+		t.Fatalf("the dataset's engine is %q, with %v", dataset.Engine, err)
+	}
+	request := countPatients(days, "90")
+	quote := quoteOf(t, cluster.Admin, request)
+	submit(t, cluster.Admin, "waits", request, http.StatusAccepted)
+
+	spec.From, spec.Days = days.Last+1, 400
+	cluster.LoadMore("visits", spec)
+	region := &visits.Columns[visits.Index("region")]
+	region.Values = append(slices.Clip(region.Values), "R99")
+	_, err := cluster.Admin.UpdateDataset(t.Context(), schema.Of(visits))
+	clustertest.Must(t, err)
+	cluster.Run("dataset", "unlock", "visits", "--from", days.First.String(), "--to", (days.Last + 400).String(), "--fraction", "1")
+	job, err := cluster.Admin.Run(t.Context(), "waits", request, nil)
+	if err != nil || quote.Price.Wide == nil || job.Charged != quote.Cost {
+		t.Fatalf("the job is %+v, with %v, and its quote was %+v", job, err, quote)
+	}
+	request.Rho, request.Reuse = "7", new(false)
+	fresh, err := cluster.Admin.Query(t.Context(), request)
+	clustertest.Must(t, err)
+	var waited, later int
+	_, _ = fmt.Sscan(fmt.Sprint(job.Rows[0][0], " ", fresh.Rows[0][0]), &waited, &later)
+	if waited < 100 || max(waited-later, later-waited) > 2 { // over nine deviations
+		t.Errorf("the job that waited counts %d patients, and a later one %d", waited, later)
 	}
 }

@@ -123,3 +123,22 @@ func TestNoDayPaysForLanesIfOneIsFull(t *testing.T) {
 		t.Errorf("the cohort has %v", job.Rows)
 	}
 }
+
+func TestAJobThatLeftNoRoomForShapesIsNotChargedAfterThePayment(t *testing.T) {
+	t.Parallel()
+	c, next := startUpgradedClinic(t, archiveOf(clinicArchives, "0.5.0")), clinicDays.Last+1
+	onNext := []string{"--from", next.String(), "--to", next.String()}
+	c.Run("dataset", "policy", "clinic", "--unlock", "paced")
+	c.Run(append([]string{"load", "clinic", c.file("id,day,code\nP01," + next.String() + ",A\n"), "--table", "visits", "--source", "north"}, onNext...)...)
+	large := client.JobRequest{SQL: countByCode, From: next, To: next, Rho: "40000"}
+	if job, err := c.Admin.Submit(t.Context(), "waits", large, 0); err != nil || job.State != apitypes.Waiting {
+		t.Fatalf("the job is %+v, with %v", job, err)
+	}
+	c.Run("dataset", "lanes", "clinic")
+	c.Run(append([]string{"dataset", "unlock", "clinic", "--fraction", "1"}, onNext...)...)
+	if job, err := c.Admin.Run(t.Context(), "waits", large, nil); !apitypes.HasCode(err, "cancelled") {
+		t.Errorf("the job is %+v, with %v", job, err)
+	}
+	_, err := c.Admin.Run(t.Context(), "again", large, nil) // which fits only if the first paid nothing
+	clustertest.Must(t, err)
+}

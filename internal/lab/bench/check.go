@@ -12,9 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/budget"
+	"ration/internal/cohort"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 )
 
 const (
@@ -90,6 +93,9 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 		return Checks{}, err
 	}
 	c := &checker{replay: r}
+	for _, table := range r.dataset.Schema.Tables { // JSON leaves the mark out
+		table.ReservesShapes = r.dataset.HasShapes
+	}
 	if r.Rows > 0 {
 		if c.truth, err = newTruth(ctx, r.cluster, r.dataset, r.Rows, r.Seed); err != nil {
 			return Checks{}, err
@@ -127,6 +133,14 @@ func (c *checker) distinctJobs() map[[2]string]*outcome {
 	return jobs
 }
 
+// lanesOf stands in for a dataset's lanes, if it has any. No price depends on the gates, so it compiles nothing.
+func lanesOf(dataset client.Dataset) query.Lanes {
+	if dataset.Engine != apitypes.EngineLanes {
+		return nil
+	}
+	return func([]*schema.Schema, *cohort.Program, func() error) (int64, error) { return 1, nil }
+}
+
 func (c *checker) checkJob(o *outcome) error {
 	if status := o.reply.Status; status >= http.StatusBadRequest && status < http.StatusInternalServerError && status != http.StatusTooManyRequests {
 		return nil // nothing was charged
@@ -135,7 +149,7 @@ func (c *checker) checkJob(o *outcome) error {
 	if err != nil {
 		return err
 	}
-	plan, err := query.Prepare(statement, c.dataset.Schema, o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error})
+	plan, err := query.Prepare(statement.On(lanesOf(c.dataset)), c.dataset.Schema, o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error})
 	if err != nil {
 		return err
 	}
@@ -164,7 +178,7 @@ func (c *checker) checkJob(o *outcome) error {
 		c.add(match, fmt.Sprintf("job %s (%s, %s)", o.id, o.SQL, o.request.Days()))
 	}
 	if cost > 0 {
-		*claims = append(*claims, budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced()})
+		*claims = append(*claims, budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced(), Wide: budget.Wide(plan.Wide)})
 	}
 	return nil
 }

@@ -16,11 +16,22 @@ func (s steps) add(days day.Range, amount privacy.Rho) {
 	s[days.Last+1] -= amount
 }
 
+// before returns the amount of the day before.
+func (s steps) before(of day.Day) (amount privacy.Rho) {
+	for d, step := range s {
+		if d < of {
+			amount += step
+		}
+	}
+	return amount
+}
+
 // spendOf returns by how much some claims raise each day's base, and the largest of each column's counters.
 func spendOf(claims []budget.Claim, counters map[uint32]*slicing.Counters) (base, sliced steps) {
 	base, sliced = steps{}, steps{}
 	for _, claim := range claims {
-		base.add(claim.Days, claim.Cost-claim.Sliced.Cost)
+		base.add(claim.Days, claim.Cost-claim.Sliced.Cost-claim.Wide.Cost)
+		base.add(claim.Wide.Days, claim.Wide.Cost)
 		if column := claim.Sliced.Slice.Column(); column != 0 {
 			if counters[column] == nil {
 				counters[column] = new(slicing.Counters)
@@ -43,6 +54,9 @@ func (c *checker) checkSpend(before, after client.Budget) {
 	var base, sliced, unsure privacy.Rho
 	for i, block := range after.Blocks {
 		d, earlier := block.Day, privacy.Rho(0)
+		if i == 0 { // a wide charge starts before the replay's days
+			base, unsure = chargedBase.before(d), unsureBase.before(d)
+		}
 		base, sliced, unsure = base+chargedBase[d], sliced+chargedSliced[d], unsure+unsureBase[d]+unsureSliced[d]
 		if i < len(before.Blocks) {
 			earlier = before.Blocks[i].Spent - before.Blocks[i].Shared

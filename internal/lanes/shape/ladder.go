@@ -22,7 +22,7 @@ var rungs = [Top]int{0, 1, 2, 3, 4, 6, 9, 13, 19, 28, 42, 63, 94, 141, 211, 316,
 
 // ReservedShare is the part of each day's cap that pays for shapes. Every job must leave that part of its charge
 // unused, beside the share that privacy.Sizing reserves.
-const ReservedShare = 0.02
+const ReservedShare = privacy.ShapesShare
 
 // leastDays returns the fewest days on which a patient of the class can have rows.
 func (c Class) leastDays() int {
