@@ -22,7 +22,7 @@ COLUMNS = {
 }
 DATES = {"day", "born", "start_date", "end_date"}
 # The table of each column, as a slice numbers them from 1.
-TABLE_OF_COLUMN = [None, *["visits"] * 4, *["labs"] * 3, *["patients"] * 2, *["enrolment"] * 3]
+TABLE_OF_COLUMN = [None, *["visits"] * 5, *["labs"] * 3, *["patients"] * 2, *["enrolment"] * 3]
 
 
 def after(day: str, days: int) -> str:
@@ -32,6 +32,16 @@ def after(day: str, days: int) -> str:
 def days(first: str, last: str) -> list[str]:
     count = (datetime.date.fromisoformat(last) - datetime.date.fromisoformat(first)).days + 1
     return [after(first, offset) for offset in range(count)]
+
+
+def vocabulary(edition: int) -> dict[str, str]:
+    """A visit's cost is also its concept. Each edition adds a concept, and changes no answer."""
+    names = [f"{concept},c{concept}\n" for concept in [*range(13), 100 + edition]]
+    pairs = [f"{10 + digit % 3},{digit}\n" for digit in range(10)]
+    return {
+        "concept": "concept_id,concept_name\n" + "".join(names),
+        "concept_ancestor": "ancestor_concept_id,descendant_concept_id\n" + "".join(pairs),
+    }
 
 
 def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
@@ -54,7 +64,12 @@ def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
         "unit": {"column": "patient_id", "days_per_year": 12, "burst": BURST},
         "tables": {
             "visits": events(
-                "visit", visit=row_id, facility=category(facilities), kind=category(KINDS), cost=number
+                "visit",
+                visit=row_id,
+                facility=category(facilities),
+                kind=category(KINDS),
+                cost=number,
+                code={"type": "concept", "source": "cost"},
             )
             | {"rows_per_patient": MOST_ROWS, "slots_per_day": 3},
             "labs": events(

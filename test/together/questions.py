@@ -29,6 +29,14 @@ PLAIN = [
     ["SELECT day, COUNT(*) FROM @visits WHERE facility = '{facility}' GROUP BY day"],
     ["SELECT kind, COUNT(*) FROM @visits WHERE facility = '{facility}' GROUP BY kind"],
     ["SELECT COUNT(*) FROM @visits WHERE cost BETWEEN {digit} AND {digit} + 1"],
+    [
+        "SELECT code, COUNT(*) FROM @visits WHERE code IN (SELECT descendant_concept_id"
+        " FROM @concept_ancestor WHERE ancestor_concept_id = 10 + {digit} % 3) GROUP BY 1"
+    ],
+    [
+        "SELECT concept_name, COUNT(DISTINCT patient_id) FROM @visits JOIN @concept_ancestor"
+        " ON descendant_concept_id = code JOIN @concept ON concept_id = ancestor_concept_id GROUP BY 1"
+    ],
     ["SELECT SUM(value) FROM @labs WHERE test = '{test}'"],
     ["SELECT COUNT(DISTINCT patient_id) FROM @visits"],
     [

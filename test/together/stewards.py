@@ -43,7 +43,10 @@ class Dataset:
         return min(self.reached.values())
 
     def schema_file(self, session: Session, facilities: list[str]) -> Any:
-        return session.write(json.dumps(model.schema(self.name, facilities, self.stated_patients)), ".yaml")
+        tables = model.vocabulary(len(facilities))
+        files = {table: str(session.write(text, f".{table}.csv")) for table, text in tables.items()}
+        schema = model.schema(self.name, facilities, self.stated_patients) | {"vocabulary": files}
+        return session.write(json.dumps(schema), ".yaml")
 
 
 class Steward:

@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import io
 import re
 from typing import Any
 
@@ -35,6 +36,10 @@ class Truth:
             )
             typed = ", ".join(f"{name}::DATE AS {name}" if name in model.DATES else name for name in columns)
             self.database.execute(f"CREATE TABLE all_{table} AS SELECT {typed}, came, went FROM frame")
+        self.database.execute("ALTER TABLE all_visits ADD code INT; UPDATE all_visits SET code = cost")
+        for table, text in model.vocabulary(0).items():
+            self.database.register("frame", pandas.read_csv(io.StringIO(text)))
+            self.database.execute(f"CREATE TABLE {table} AS FROM frame")
 
     def at(self, version: int, request: dict[str, Any]) -> list[tuple]:
         """The rows of a query before any are picked."""
