@@ -37,7 +37,7 @@ func (c *Client) SpreadVocabulary(ctx context.Context, dataset string, uploaded 
 	return err
 }
 
-// ConceptIDs returns the IDs that rows may hold under one of a dataset's vocabularies.
+// ConceptIDs returns the IDs of one of a dataset's vocabularies.
 func (c *Client) ConceptIDs(ctx context.Context, dataset string, of *Vocabulary) (*vocabulary.IDSet, error) {
 	hash := of.Hash()
 	reply, err := c.send(ctx, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids", timeout: longSilence})
@@ -59,7 +59,7 @@ type knownIDs struct {
 // lastKnown spares the tables of a folder a download each.
 var lastKnown atomic.Pointer[knownIDs]
 
-// giveConcepts tells each of a ticket's columns of concepts which IDs it may hold.
+// giveConcepts tells each of a ticket's columns of concepts which IDs the vocabulary has.
 func (c *Client) giveConcepts(ctx context.Context, dataset string, ticket LoadTicket) error {
 	for i := 0; ticket.Vocabulary != nil && i < len(ticket.Schema.Columns); i++ {
 		if ticket.Schema.Columns[i].Type != schema.Concept {

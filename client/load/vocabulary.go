@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"ration/client"
-	"ration/internal/apitypes"
 	"ration/internal/ingest/athena"
 	"ration/internal/schema"
 	"ration/internal/vocabulary"
@@ -19,7 +18,7 @@ func SendVocabulary(ctx context.Context, cluster *client.Client, declared *clien
 	if declared.Vocabulary == nil {
 		return nil
 	}
-	err := buildVocabulary(ctx, cluster, declared, func(name string, piece []byte) error {
+	err := buildVocabulary(ctx, declared, func(name string, piece []byte) error {
 		return cluster.UploadVocabularyPiece(ctx, declared.Name, name, piece)
 	})
 	if err != nil {
@@ -28,21 +27,17 @@ func SendVocabulary(ctx context.Context, cluster *client.Client, declared *clien
 	return cluster.SpreadVocabulary(ctx, declared.Name, declared.Vocabulary)
 }
 
-// CheckVocabulary is SendVocabulary for a dry run, and uploads nothing. cluster may be nil if the dataset does not exist yet.
-func CheckVocabulary(ctx context.Context, cluster *client.Client, declared *client.Schema) error {
+// CheckVocabulary is SendVocabulary for a dry run, and uploads nothing.
+func CheckVocabulary(ctx context.Context, declared *client.Schema) error {
 	if declared.Vocabulary == nil {
 		return nil
 	}
-	return buildVocabulary(ctx, cluster, declared, func(string, []byte) error { return nil })
+	return buildVocabulary(ctx, declared, func(string, []byte) error { return nil })
 }
 
-func buildVocabulary(ctx context.Context, cluster *client.Client, declared *client.Schema, send func(name string, piece []byte) error) error {
-	known, err := storedIDs(ctx, cluster, declared.Name)
-	if err != nil {
-		return err
-	}
+func buildVocabulary(ctx context.Context, declared *client.Schema, send func(name string, piece []byte) error) error {
 	v, pieces := declared.Vocabulary, &pieceWriter{send: send}
-	counts, err := athena.Build(ctx, pieces, v.Sources, known)
+	counts, err := athena.Build(ctx, pieces, v.Sources)
 	if err == nil {
 		err = pieces.flush()
 	}
@@ -52,24 +47,6 @@ func buildVocabulary(ctx context.Context, cluster *client.Client, declared *clie
 	v.Pieces, v.Bytes = pieces.names, pieces.sentBytes
 	v.Concepts, v.Ancestors, v.Relationships = int64(counts[vocabulary.Concept]), int64(counts[vocabulary.Ancestor]), int64(counts[vocabulary.Relationship])
 	return nil
-}
-
-// storedIDs returns those that a dataset's rows may hold already.
-func storedIDs(ctx context.Context, cluster *client.Client, dataset string) (*vocabulary.IDSet, error) {
-	if cluster == nil {
-		return new(vocabulary.IDSet), nil
-	}
-	stored, err := cluster.Dataset(ctx, dataset)
-	if apitypes.HasCode(err, "unknown_dataset") || err == nil && stored.Schema.Vocabulary == nil {
-		return new(vocabulary.IDSet), nil
-	} else if err != nil {
-		return nil, err
-	}
-	ids, err := cluster.ConceptIDs(ctx, dataset, stored.Schema.Vocabulary)
-	if apitypes.HasCode(err, apitypes.CodeVocabularyUnavailable) { // the same files may bring a lost one back, and the node refuses any that lacks an ID
-		return new(vocabulary.IDSet), nil
-	}
-	return ids, err
 }
 
 // pieceWriter sends each piece as soon as it is full, so the whole file is never in memory or on the steward's disk.

@@ -65,7 +65,7 @@ func newDatasetCreate() *cobra.Command {
 		if err := declared.ValidateNew(); err != nil {
 			return err
 		}
-		if err := load.CheckVocabulary(command.Context(), nil, declared); err != nil {
+		if err := load.CheckVocabulary(command.Context(), declared); err != nil {
 			return err
 		}
 		buys := buysOf(declared, *analysts)

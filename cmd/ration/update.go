@@ -26,11 +26,13 @@ func newDatasetUpdate() *cobra.Command {
 			return err
 		}
 		file.MovesNoRows = *movesNoRows
-		prepare, update := load.SendVocabulary, cluster.UpdateDataset
+		update := cluster.UpdateDataset
 		if *dryRun {
-			prepare, update = load.CheckVocabulary, cluster.PreviewUpdate
+			update, err = cluster.PreviewUpdate, load.CheckVocabulary(command.Context(), file)
+		} else {
+			err = load.SendVocabulary(command.Context(), cluster, file)
 		}
-		if err := prepare(command.Context(), cluster, file); err != nil {
+		if err != nil {
 			return err
 		}
 		updated, err := update(command.Context(), file)

@@ -88,7 +88,7 @@ type LoadTicket struct {
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
 
-	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A concept's ID must be NULL unless this has it."`
+	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A load reports the concepts' IDs that this lacks."`
 
 	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows may have got their days."`
 }

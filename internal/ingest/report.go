@@ -64,6 +64,7 @@ const (
 	Backward
 	UnknownPatient
 	UnknownConcept
+	NoConcept
 	NoColumn
 	OverLimit
 	OverDays
@@ -91,7 +92,8 @@ var problems = [problemCount]struct{ code, outcome string }{
 	Title:          {"title", "above the header: skipped as a title"},
 	Backward:       {"ends_before_start", "the span ends before it starts: stored so, in the year of its start"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
-	UnknownConcept: {"unknown_concept", "not in the vocabulary: stored as NULL"},
+	UnknownConcept: {"unknown_concept", "not in the vocabulary: kept, but in no concept set"},
+	NoConcept:      {"no_concept", "a number that no concept can have: stored as NULL"},
 	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
 	OverDays:       {"over_days", "beyond days_per_year: dropped"},
@@ -105,7 +107,7 @@ func (p Problem) String() string { return problems[p].outcome }
 
 // MakesNull reports whether the row was kept, with NULL in place of a value.
 func (p Problem) MakesNull() bool {
-	return p == Empty || p == Unreadable || p == Undeclared || p == UnknownPatient || p == UnknownConcept
+	return p == Empty || p == Unreadable || p == Undeclared || p == UnknownPatient || p == NoConcept
 }
 
 // MarshalText returns the problem's stable name.

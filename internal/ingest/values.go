@@ -188,9 +188,12 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 			return listed.code, 0
 		}
 	}
-	if c := f.column; c.Type == schema.Concept { // the nearest ID would be another concept
-		if value < 0 || value > c.Max || c.Known != nil && !c.Known.Has(uint32(value)) || !allDigits(text) && readFinely(text, r.mark, c) != readFinely(strconv.AppendInt(nil, value, 10), r.mark, c) {
-			return c.Null(), UnknownConcept
+	if c := f.column; c.Type == schema.Concept {
+		switch isWhole := allDigits(text) || readFinely(text, r.mark, c) == readFinely(strconv.AppendInt(nil, value, 10), r.mark, c); {
+		case value < 0 || value > c.Max || !isWhole: // the nearest ID would be another concept
+			return c.Null(), NoConcept
+		case c.Known != nil && !c.Known.Has(uint32(value)):
+			return uint32(value), UnknownConcept
 		}
 		return uint32(value), 0
 	}

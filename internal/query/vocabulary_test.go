@@ -216,9 +216,9 @@ func TestGroupsComeFromTheVocabularyAndNeverFromTheRows(t *testing.T) {
 	small, large := withConcepts(madeConcepts), withConcepts(120_000)
 	for sql, want := range map[string]int{
 		"SELECT code, COUNT(*) FROM conditions GROUP BY 1":                                                                                        int(madeConcepts) + 2, // with 0 and NULL
-		"SELECT code, COUNT(*) FROM conditions WHERE code IN (#1, #2, 5, 6, 0) GROUP BY 1":                                                        3,
-		"SELECT code, COUNT(*) FROM conditions WHERE code > 0 AND cost = 1 GROUP BY 1":                                                            int(madeConcepts),
-		"SELECT m, COUNT(*) FROM (SELECT MAX(code) m FROM conditions WHERE code IN (#1, 5) GROUP BY patient_id) p WHERE m IS NOT NULL GROUP BY 1": 1,
+		"SELECT code, COUNT(*) FROM conditions WHERE code IN (#1, #2, 5, 6, 0) GROUP BY 1":                                                        5,
+		"SELECT code, COUNT(*) FROM conditions WHERE code > 0 AND cost = 1 GROUP BY 1":                                                            int(madeConcepts) + 1,
+		"SELECT m, COUNT(*) FROM (SELECT MAX(code) m FROM conditions WHERE code IN (#1, 5) GROUP BY patient_id) p WHERE m IS NOT NULL GROUP BY 1": 2,
 	} {
 		if plan, err := Prepare(must(Parse(withIDs(sql))), small, conceptDays, hugeRho); err != nil || plan.Scan.Groups() != want {
 			t.Errorf("want %d groups, and got %v or another number: %s", want, err, sql)
@@ -227,6 +227,23 @@ func TestGroupsComeFromTheVocabularyAndNeverFromTheRows(t *testing.T) {
 	_, err := Prepare(must(Parse("SELECT code, COUNT(*) FROM conditions GROUP BY 1")), large, conceptDays, hugeRho)
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != syntax.TooLarge || !strings.Contains(refusal.Message, "concept_ancestor") {
 		t.Errorf("all concepts of a large vocabulary gave %v", err)
+	}
+}
+
+func TestAnIDThatTheVocabularyLacksIsCountedAsNullUnlessTheQueryNamesIt(t *testing.T) {
+	t.Parallel()
+	dataset := withConcepts(1)
+	rows := cohort.Memory{nil, {{Patient: 1, Day: conceptDays.First, Codes: []uint32{8507}}, {Patient: 2, Day: conceptDays.First, Codes: []uint32{uint32(madeConcepts.ID(0))}}}}
+	for sql, want := range map[string]string{
+		"SELECT drug, COUNT(*) FROM drugs GROUP BY 1":                                                "[[0 0] [#0 1] [<nil> 1]]",
+		"SELECT m, COUNT(*) FROM (SELECT MAX(drug) m FROM drugs GROUP BY patient_id) p GROUP BY 1":   "[[0 0] [#0 1] [<nil> 1]]",
+		"SELECT drug, COUNT(*) FROM drugs WHERE drug IN (8507, 8532) GROUP BY 1":                     "[[8507 1] [8532 0]]",
+		"SELECT concept_code, COUNT(*) FROM drugs LEFT JOIN concept ON concept_id = drug GROUP BY 1": "[[C0 1] [<nil> 1]]",
+	} {
+		got := runExactly(must(Prepare(must(Parse(sql)), dataset, conceptDays, hugeRho)), dataset, rows)
+		if want = strings.Replace(want, "#0", fmt.Sprint(float64(madeConcepts.ID(0))), 1); fmt.Sprint(got.Rows) != want {
+			t.Errorf("got %v, want %s: %s", got.Rows, want, sql)
+		}
 	}
 }
 
@@ -248,7 +265,7 @@ func TestANodeWithoutTheFileRefusesNothing(t *testing.T) {
 	dataset.Vocabulary.Attach(func() *vocabulary.File { return nil })
 	for sql, want := range map[string]error{
 		"SELECT COUNT(*) FROM conditions WHERE code IN (SELECT concept_id FROM concept)": vocabulary.ErrUnavailable,
-		"SELECT code, COUNT(*) FROM conditions WHERE code IN (1, 2) GROUP BY 1":          vocabulary.ErrUnavailable,
+		"SELECT code, COUNT(*) FROM conditions GROUP BY 1":                               vocabulary.ErrUnavailable,
 		"SELECT cost, COUNT(*) FROM conditions WHERE code IN (1, 2) GROUP BY 1":          nil,
 	} {
 		if _, err := Prepare(must(Parse(sql)), dataset, conceptDays, hugeRho); !errors.Is(err, want) {

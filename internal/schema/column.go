@@ -47,7 +47,7 @@ type Column struct {
 	// A column of another table is named as in visits.code.
 	ValuesOf string `json:"values_of,omitempty"`
 
-	// Known has the IDs that a Concept may hold. Only the client of a load sets it.
+	// Known has the vocabulary's IDs, so that a load can report a Concept's others. Only the client of a load sets it.
 	Known *vocabulary.IDSet `json:"-"`
 
 	// Nullable gives the column a NULL group in GROUP BY.

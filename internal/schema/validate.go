@@ -242,7 +242,7 @@ func (c *Column) validateMapping() error {
 	case c.Type == ID && (len(c.Map) > 0 || c.Other != nil):
 		return errors.New("an id has no map or other")
 	case c.Type == Concept && (len(c.Map) > 0 || c.Other != nil):
-		return errors.New("a concept has no map or other; an ID that the vocabulary lacks becomes NULL")
+		return errors.New("a concept has no map or other")
 	case c.Derived() && (len(c.Map) > 0 || c.Other != nil):
 		return errors.New("a column derived from two dates has no map or other")
 	case c.Derived() && len(c.MissingDates()) < len(c.Missing):

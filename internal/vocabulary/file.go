@@ -18,7 +18,7 @@ import (
 //
 //	Concept                 its IDs, ascending; each one's traits; names, codes and traits, as three lists
 //	Ancestor, Relationship  their traits, as a list; then for each of the two IDs, an index
-//	the known IDs, ascending; a summary
+//	a summary
 //
 // A list is two sections: its items end to end, and where each ends. An index is three: a list with an item for each ID, and those IDs.
 // Such an item has two varints for each of the ID's rows: by how much its other ID exceeds that of the row before, and its traits.
@@ -26,7 +26,7 @@ const (
 	magic      = "RATVOCAB"
 	fileFormat = 1
 	headBytes  = len(magic) + 4
-	sections   = 2 + 3*2 + 2*(2+2*3) + 2
+	sections   = 2 + 3*2 + 2*(2+2*3) + 1
 )
 
 // numbers is a section of 4-byte numbers.
@@ -63,7 +63,6 @@ type File struct {
 	names, codes       list
 	traits             [3]list
 	indexes            [3][2]index // unused for Concept
-	known              numbers
 	// summary has each table's rows, and then the bytes of the longest value in each column of each table.
 	summary []int
 
@@ -106,7 +105,6 @@ func Open(data []byte) (*File, error) {
 			f.indexes[t][side], isWhole = x, isWhole && x.ids.len() == x.rows.ends.len()
 		}
 	}
-	f.known = next()
 	for summary := numbers(next()); summary.len() > 0; summary = summary[4:] {
 		f.summary = append(f.summary, int(summary.at(0)))
 	}
@@ -273,23 +271,11 @@ func folded(buffer, text []byte) []byte {
 	return buffer
 }
 
-// Known yields those IDs of some spans that a patient's row may hold. They are the concepts, 0, and all that were known to the vocabulary which this one replaced.
+// Known yields the IDs of the concepts in some spans. 0 counts as one, since the model gives it to whatever matches no other.
 func (f *File) Known(spans []Span) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		f.known.within(spans)(func(i int) bool { return yield(f.known.at(i)) })
-	}
-}
-
-// KnowsAllOf reports whether f can replace an earlier vocabulary.
-func (f *File) KnowsAllOf(earlier *File) bool {
-	i := 0
-	for id := range earlier.Known(Everything) {
-		for i < f.known.len() && f.known.at(i) < id {
-			i++
-		}
-		if i == f.known.len() || f.known.at(i) != id {
-			return false
+		if len(spans) == 0 || spans[0].First > 0 || yield(0) {
+			f.ids.within(spans)(func(i int) bool { return f.ids.at(i) == 0 || yield(f.ids.at(i)) })
 		}
 	}
-	return true
 }

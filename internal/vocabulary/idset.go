@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"math/bits"
 )
 
 // IDSet has a bit for each ID, so that a load can look up every row's. Athena's IDs take about 6 MB. The zero IDSet is empty.
@@ -14,8 +13,7 @@ type IDSet struct {
 
 const blockBits = 16
 
-// Add takes an ID of at most MaxID.
-func (s *IDSet) Add(id uint32) {
+func (s *IDSet) add(id uint32) {
 	block := &s.blocks[id>>blockBits]
 	if *block == nil {
 		*block = new([1 << blockBits / 64]uint64)
@@ -27,19 +25,6 @@ func (s *IDSet) Add(id uint32) {
 func (s *IDSet) Has(id uint32) bool {
 	block := s.blocks[id>>blockBits]
 	return block != nil && block[uint16(id)/64]>>(id%64)&1 != 0
-}
-
-// All yields the IDs in order.
-func (s *IDSet) All(yield func(uint32) bool) {
-	for high, block := range &s.blocks {
-		for i := 0; block != nil && i < len(block); i++ {
-			for word := block[i]; word != 0; word &= word - 1 {
-				if !yield(uint32(high<<blockBits + 64*i + bits.TrailingZeros64(word))) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // idsFormat is the first byte of a list of IDs. Then comes a varint for each: by how much it exceeds the one before, or 0.
@@ -67,7 +52,7 @@ func DecodeIDs(encoded []byte) (*IDSet, error) {
 		if id += min(step, MaxID+1); size <= 0 || id > MaxID {
 			return nil, errIDs
 		}
-		set.Add(uint32(id))
+		set.add(uint32(id))
 		rest = rest[size:]
 	}
 	return set, nil

@@ -64,7 +64,7 @@ func (r *Rows) Add(values [][]byte) error {
 		row.ids[1], r.texts = uint32(len(r.texts)), append(r.texts, string(values[NameColumn])+separator+string(values[CodeColumn]))
 	}
 	if len(r.records) == 0 || len(r.records[len(r.records)-1]) == blockRecords {
-		r.records = append(r.records, nil)
+		r.records = append(r.records, make([]record, 0, blockRecords))
 	}
 	r.records[len(r.records)-1] = append(r.records[len(r.records)-1], row)
 	return nil

@@ -9,26 +9,29 @@ import (
 	"io"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 )
 
 // Write writes a file. It calls read for each table in turn, and is done with those rows before the next, so that only one table is in memory.
-// known has the IDs that the dataset's rows may hold already, and gains those of the concepts. It returns the number of each table's rows.
-func Write(to io.Writer, known *IDSet, read func(Table) ([]*Rows, error)) (counts [3]int, _ error) {
+// It returns the number of each table's rows.
+func Write(to io.Writer, read func(Table) ([]*Rows, error)) (counts [3]int, _ error) {
 	w := &writer{out: bufio.NewWriterSize(to, 1<<20)}
 	_, _ = w.out.Write(binary.LittleEndian.AppendUint32([]byte(magic), fileFormat)) // Flush reports any error
 	var widths []int
 	for t := range Table(len(Names)) {
+		runtime.GC() // the last table's gigabytes would otherwise set the pace of collections
 		parts, err := read(t)
 		if err != nil {
 			return counts, err
 		}
+		runtime.GC()
 		all := merged(t, parts)
 		counts[t], widths = len(all.records), append(widths, all.widths...)
 		if t == Concept {
-			w.concepts(all, known)
+			w.concepts(all)
 		} else {
 			w.pairs(all)
 		}
@@ -36,9 +39,6 @@ func Write(to io.Writer, known *IDSet, read func(Table) ([]*Rows, error)) (count
 			return counts, w.err
 		}
 	}
-	known.Add(0) // which the model gives to whatever matches no concept
-	known.All(func(id uint32) bool { w.number(id); return true })
-	w.endSection()
 	for _, number := range append(counts[:], widths...) {
 		w.number(uint32(number))
 	}
@@ -169,13 +169,12 @@ func (w *writer) traits(all *wholeTable) {
 	w.endList()
 }
 
-func (w *writer) concepts(all *wholeTable, known *IDSet) {
+func (w *writer) concepts(all *wholeTable) {
 	sortRecords(all.records, idBits)
 	for i, row := range all.records {
 		if i > 0 && row.ids[0] == all.records[i-1].ids[0] {
 			w.err = fmt.Errorf("the concept %d is listed twice; remove one", row.ids[0])
 		}
-		known.Add(row.ids[0])
 		w.number(row.ids[0])
 	}
 	w.endSection()

@@ -103,14 +103,13 @@ func TestAVocabularySurvivesUpdatesDamageAndTheLossOfEveryDisk(t *testing.T) {
 	t.Parallel()
 	c := startWithConcepts(t, true)
 	c.expect("first", underTheRoot, 30)
-	c.expect("", "SELECT COUNT(*) FROM cdm WHERE code IS NULL", 10)
+	c.expect("", "SELECT COUNT(*) FROM cdm WHERE code IS NOT NULL", 40)
 
 	c.Run("dataset", "update", c.declare(laterConcepts))
-	c.load()
 	c.expect("", underTheRoot, 40)
 	c.expect("first", underTheRoot, 30)
 
-	// The rows keep the IDs that a later vocabulary drops, and those keep their groups.
+	// The rows keep the IDs that a later vocabulary drops, which are in NULL's group.
 	c.Run("dataset", "update", c.declare(20))
 	c.expect("", underTheRoot, 20)
 	c.expect("", "SELECT SUM(n) FROM (SELECT code, COUNT(*) AS n FROM cdm GROUP BY code) groups", 40)

@@ -12,9 +12,9 @@ import (
 )
 
 // Build writes a vocabulary's file from a file or a folder for each table. A table whose path is empty has no rows.
-// It returns the number of each table's rows. See vocabulary.Write for known.
-func Build(ctx context.Context, to io.Writer, paths [3]string, known *vocabulary.IDSet) (counts [3]int, _ error) {
-	counts, err := vocabulary.Write(to, known, func(t vocabulary.Table) ([]*vocabulary.Rows, error) {
+// It returns the number of each table's rows.
+func Build(ctx context.Context, to io.Writer, paths [3]string) (counts [3]int, _ error) {
+	counts, err := vocabulary.Write(to, func(t vocabulary.Table) ([]*vocabulary.Rows, error) {
 		if paths[t] == "" {
 			return nil, nil
 		}
@@ -25,7 +25,7 @@ func Build(ctx context.Context, to io.Writer, paths [3]string, known *vocabulary
 		return parts, nil
 	})
 	if err == nil && counts[vocabulary.Concept] == 0 {
-		err = errors.New(paths[vocabulary.Concept] + " has no concept, so every row would lose its own")
+		err = errors.New(paths[vocabulary.Concept] + " has no concept")
 	}
 	return counts, err
 }

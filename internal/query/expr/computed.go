@@ -50,6 +50,12 @@ func ComputedFunction(name string, results *Node, of func(Value) Value) *Compute
 // Spanning tells a ComputedFunction how to find a range that holds all its results.
 func (c *Computed) Spanning(span func() Range) { c.node.Function.span = sync.OnceValue(span) }
 
+// Has reports whether a ComputedSet has a value.
+func (c *Computed) Has(v Value) bool {
+	_, found := slices.BinarySearchFunc(c.node.Set, v, Compare)
+	return found
+}
+
 // OnlyOn tells a ComputedFunction that it gives NULL for any value outside a ComputedSet.
 func (c *Computed) OnlyOn(set *Computed) { c.node.Function.onlyOn = &set.node }
 

@@ -266,6 +266,8 @@ func (d *deriver) ofRow(e *tree.Expr, purpose use) *tree.Expr {
 	switch {
 	case d.day != nil && tree.ColumnOf(e) == d.day:
 		by = d.reference(derivedDay, e.Offset)
+	case len(columns) == 1 && c.looksUpConcept(n, only):
+		by = d.computedByProgram(e, purpose)
 	case len(columns) == 1 && e.Kind != syntax.Column && !expr.IsPartOfPeriod(e) && only.role == tree.Plain && !only.cut && fitsColumn(c.domainOf(only)):
 	case purpose != asKey && (isOperator(e, "and") || isOperator(e, "or")): // so that a rate's dividend is seen to be part of its divisor
 	case isOperator(e, "||") || e.Kind == syntax.Call && e.Text == "concat":

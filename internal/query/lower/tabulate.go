@@ -7,6 +7,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
+	"ration/internal/query/tree"
 )
 
 // mostEvaluations bounds the work on one table. It fits the longest list of codes, and each day of three centuries.
@@ -156,6 +157,16 @@ func (t *tabulation) coverAll(spans []cohort.Span) bool {
 		*t.tables = append(*t.tables, finishedTable{t.node, t.variable.scale, spans, slices.Clone(t.steps), t.results})
 	}
 	return fits
+}
+
+// looksUpConcept reports whether an expression only looks a wide column up in public tables, so that its result is far narrower than the column.
+func (c compiler) looksUpConcept(n *expr.Node, column value) bool {
+	if c.dataset.Vocabulary == nil || column.role != tree.Plain || column.texts != nil {
+		return false
+	}
+	low, high := c.domainOf(column).Ends()
+	_, found := n.Exceptions()
+	return found && high-low > tree.MostConceptGroups
 }
 
 // coverExceptions spares a concept the halving of its two billion IDs, if the expression only looks it up in public tables.

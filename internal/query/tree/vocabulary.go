@@ -144,37 +144,49 @@ func (v *resolver) readSome() {
 		"or select fewer columns, or add a LIMIT", unread[0].source)
 }
 
-// listConcepts gives each key that holds concepts a condition that lists them. It drops no row, and the planner lists what WHERE allows.
+// listConcepts gives each key that holds concepts a list of groups. If the query leaves it few IDs, a condition lists those, and drops no row.
+// Otherwise the key becomes NULL unless it is a concept of the vocabulary, so that no group's ID comes from a patient's row.
 func (sim *simplifier) listConcepts(rows *Result, keys int) {
 	if sim.vocabulary.declared == nil {
 		return
 	}
-	var listed []*Column
 	var conditions []*Expr
 	v := newResolver(sim, rows)
-	for _, key := range rows.expressions()[:keys] {
+	for i, key := range rows.expressions()[:keys] {
 		for _, part := range choicesOf(key) {
-			column := ColumnOf(part)
 			others, holdsConcepts := v.besideConcepts(part)
-			if column == nil || !holdsConcepts || slices.Contains(listed, column) {
+			if ColumnOf(part) == nil || !holdsConcepts {
 				continue
 			}
 			possible := v.possible(part, rows.Input)
-			ids, areFew := v.knownAmong(possible)
-			if !areFew && part == key {
+			if sim.query.Vocabulary = sim.vocabulary.declared; widthOfSpans(possible) <= MostConceptGroups {
+				conditions = append(conditions, operator("or", setOfSpans(possible).Of(part.Offset, part), operator("is null", part)))
+			} else if ids, areFew := v.knownAmong(possible); areFew {
+				known := onlyAmong(setOfSpans(unionOfSpans(ids, others)), part)
+				rows.Items[i].Expr = rows.Items[i].Expr.Rewrite(func(e *Expr) *Expr { return map[*Expr]*Expr{part: known}[e] })
+			} else if part == key {
 				syntax.Refuse(syntax.TooLarge, key.Offset, "each concept that the query allows gets a row, which here makes over %d: keep fewer, as with %s IN "+
 					"(SELECT descendant_concept_id FROM concept_ancestor WHERE ancestor_concept_id = ...), or IN (SELECT concept_id FROM concept WHERE domain_id = 'Gender')",
-					MostConceptGroups, column.Name)
-			}
-			if ids = unionOfSpans(ids, intersectionOfSpans(others, possible)); areFew && widthOfSpans(ids) <= 2*MostConceptGroups {
-				listed, conditions = append(listed, column), append(conditions, operator("or", setOfSpans(ids).Of(part.Offset, part), operator("is null", part)))
+					MostConceptGroups, ColumnOf(part).Name)
 			}
 		}
 	}
 	rows.Input = sim.filter(rows.Input, conditions...)
 }
 
-// knownAmong returns the IDs of some spans that a patient's row may hold, or false if those are too many for groups.
+// onlyAmong returns a column's value if that is in a set, and otherwise NULL.
+func onlyAmong(set *expr.Computed, column *Expr) *Expr {
+	function := expr.ComputedFunction("only "+set.Name, ColumnOf(column).Variable, func(id expr.Value) expr.Value {
+		if set.Has(id) {
+			return id
+		}
+		return expr.Null
+	})
+	function.OnlyOn(set)
+	return function.Of(column.Offset, column)
+}
+
+// knownAmong returns the vocabulary's IDs in some spans, or false if those are too many for groups.
 func (v *resolver) knownAmong(spans []vocabulary.Span) (ids []vocabulary.Span, areFew bool) {
 	file := v.vocabulary.open(v.query)
 	syntax.Abandon(file.Use(func() {

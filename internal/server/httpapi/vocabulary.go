@@ -47,13 +47,12 @@ func (s *Server) addVocabularyRoutes() {
 		if err := s.checkVocabularyIsKnown(); err != nil {
 			return err
 		}
-		_, err := s.Vocabularies.Confirm(c.context(), &sent, spreadPatience)
-		return c.replyWith(struct{}{}, explainVocabulary(err))
+		return c.replyWith(struct{}{}, explainVocabulary(s.Vocabularies.Confirm(c.context(), &sent, spreadPatience)))
 	})
 
 	s.handle(route{
 		name: "getConceptIDs", method: http.MethodGet, path: "/v1/datasets/{name}/vocabularies/{hash}/ids", roles: catalog.Steward | catalog.Source,
-		summary: "Get the concept IDs that rows may hold, as the ration command and the Go client do for a load.", response: mediaType("application/octet-stream"),
+		summary: "Get a vocabulary's concept IDs, as the ration command and the Go client do for a load.", response: mediaType("application/octet-stream"),
 		wait: bulkWait, timeout: uploadTimeout,
 	}, s.getConceptIDs)
 }
@@ -99,23 +98,7 @@ func (s *Server) confirmVocabulary(c *call, declared *schema.Dataset, stored *ca
 	if err := s.checkVocabularyIsKnown(); err != nil {
 		return err
 	}
-	file, err := s.Vocabularies.Confirm(c.context(), declared.Vocabulary, confirmPatience)
-	if err != nil || before == nil {
-		return explainVocabulary(err)
-	}
-	earlier, err := before.File()
-	if err != nil {
-		return err
-	}
-	var knowsAll bool
-	var fault error
-	if err := file.Use(func() { fault = earlier.Use(func() { knowsAll = file.KnowsAllOf(earlier) }) }); err != nil || fault != nil {
-		return vocabulary.ErrUnavailable
-	}
-	if !knowsAll {
-		return badRequest(catalog.CodeBadSchema, "the vocabulary was not built for this dataset, and lacks IDs that its rows may hold: run the update again")
-	}
-	return nil
+	return explainVocabulary(s.Vocabularies.Confirm(c.context(), declared.Vocabulary, confirmPatience))
 }
 
 func explainVocabulary(err error) error {

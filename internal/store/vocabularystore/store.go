@@ -285,25 +285,25 @@ func (s *Store) Put(name string, data []byte) error {
 	return err
 }
 
-// Confirm has every running node fetch a vocabulary whose pieces were put, through any nodes. It returns the open file once that is in the vault,
+// Confirm has every running node fetch a vocabulary whose pieces were put, through any nodes. It returns once that is in the vault,
 // if there is one, and is synced on enough nodes to survive what the ledger survives. It waits for the other nodes with some patience,
 // so that they can plan as soon as a schema names it. That must happen within the lease.
-func (s *Store) Confirm(ctx context.Context, v *schema.Vocabulary, patience time.Duration) (*vocabulary.File, error) {
+func (s *Store) Confirm(ctx context.Context, v *schema.Vocabulary, patience time.Duration) error {
 	if !v.IsBuilt() {
-		return nil, fmt.Errorf("%w: its pieces do not fit its size", ErrInvalid)
+		return fmt.Errorf("%w: its pieces do not fit its size", ErrInvalid)
 	}
 	s.folder.renew(v.Pieces...)
 	file, err := s.prepare(v)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if int64(file.Len(vocabulary.Concept)) != v.Concepts || int64(file.Len(vocabulary.Ancestor)) != v.Ancestors || int64(file.Len(vocabulary.Relationship)) != v.Relationships {
-		return nil, fmt.Errorf("%w: it has other numbers of rows", ErrInvalid)
+		return fmt.Errorf("%w: it has other numbers of rows", ErrInvalid)
 	}
 	steps, ctx := errgroup.WithContext(ctx)
 	steps.Go(func() error { return s.spread(ctx, v, patience) })
 	steps.Go(func() error { return s.fillVault(ctx, v) })
-	return file, steps.Wait()
+	return steps.Wait()
 }
 
 func (s *Store) spread(ctx context.Context, v *schema.Vocabulary, patience time.Duration) error {

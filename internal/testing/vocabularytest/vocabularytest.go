@@ -109,7 +109,7 @@ func (m Made) Text(t vocabulary.Table, from, to int) (text []byte) {
 // Bytes returns the vocabulary's file.
 func (m Made) Bytes() []byte {
 	var file bytes.Buffer
-	_, err := vocabulary.Write(&file, new(vocabulary.IDSet), func(t vocabulary.Table) ([]*vocabulary.Rows, error) {
+	_, err := vocabulary.Write(&file, func(t vocabulary.Table) ([]*vocabulary.Rows, error) {
 		rows, values := vocabulary.NewRows(t), make([][]byte, len(t.Columns()))
 		for row := range m.Rows(t) {
 			for i, value := range row {
