@@ -1,0 +1,153 @@
+package ingest
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// draftOMOP drafts a schema for some files, and returns it with the notes.
+func draftOMOP(t *testing.T, files map[string]string) (text, notes string, _ error) {
+	folder := t.TempDir()
+	for name, content := range files {
+		path := filepath.Join(folder, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil || os.WriteFile(path, []byte(content), 0o600) != nil {
+			t.Fatal(path, err)
+		}
+	}
+	drafted, err := DraftOMOP(t.Context(), []string{folder}, DraftOptions{Note: func(note string) { notes += note + "\n" }})
+	if err == nil {
+		_, err = schema.ParseDataset(drafted)
+	}
+	return string(drafted), notes, err
+}
+
+func TestAnOMOPDraftHasWhatTheFolderHas(t *testing.T) {
+	text, notes, err := draftOMOP(t, map[string]string{
+		"PERSON.CSV":                   "PERSON_ID\tYEAR_OF_BIRTH\tPERSON_SOURCE_VALUE\n1\t1970\tJones\n",
+		"Visit_Occurrence/part-0.csv":  "visit_occurrence_id,person_id,visit_start_datetime,discharge_to_concept_id\n1,1,2026-01-01 10:00:00,0\n",
+		"Visit_Occurrence/part-1.csv":  "visit_occurrence_id,person_id,visit_start_datetime,discharge_to_concept_id\n1,2,2026-01-01 10:00:00,0\n",
+		"drug_era.csv":                 "drug_era_id,person_id,drug_era_start_date\n7,1,20260101\n7.0,1,20260301\n",
+		"observation_period.tsv":       "observation_period_id\tperson_id\tobservation_period_start_date\tobservation_period_end_date\n",
+		"death.csv":                    "",
+		"CONCEPT.csv":                  "concept_id\n",
+		"person.csv.bak":               "x",
+		"condition_occurrence_old.csv": "x",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, wanted := range []string{
+		"\nname: omop\ncap: {epsilon: 10, delta: 1.0e-7}\nunlock: paced\n", "days_per_year: 104, burst: 14, patient_share: 0.5", "vocabulary:\n  concept: CONCEPT.csv\ntables:",
+		`day: {column: visit_start_date, source: "visit_start_datetime"}`, "discharge_to_concept_id: {type: concept",
+		"key: [person_id, visit_occurrence_id]", "key: observation_period_id", "year_of_birth: {type: integer",
+	} {
+		if !strings.Contains(text, wanted) {
+			t.Errorf("no %q in\n%s", wanted, text)
+		}
+	}
+	for _, unwanted := range []string{"death", "source_value", "condition", "gender", "drug_era_id]", "key: drug_era_id"} {
+		if strings.Contains(text, unwanted) {
+			t.Errorf("%q in\n%s", unwanted, text)
+		}
+	}
+	if !strings.Contains(notes, "death.csv has not even a header") {
+		t.Errorf("noted %q", notes)
+	}
+}
+
+func TestAnOMOPDraftDoesNotGuessWhichFileIsATable(t *testing.T) {
+	for advice, names := range map[string][]string{
+		"has both":                      {"person.csv", "PERSON.csv.gz"},
+		"put all of them in the folder": {"person.csv", "drug_exposure_1.csv", "drug_exposure_2.csv"},
+		"name the folder that has them": {"patients.csv"},
+	} {
+		files := map[string]string{}
+		for _, name := range names {
+			files[name] = "person_id\n1\n"
+		}
+		if _, _, err := draftOMOP(t, files); err == nil || !strings.Contains(err.Error(), advice) {
+			t.Errorf("want %q, got %v", advice, err)
+		}
+	}
+}
+
+func TestAnOMOPDraftWidensOnlyForFivePatients(t *testing.T) {
+	first := day.Date(2020, 1, 1)
+	draft := func(unusual int) (text, notes string) {
+		measurements, periods := "person_id,measurement_date,value_as_number\n", "person_id,observation_period_start_date,observation_period_end_date\n"
+		for patient := range 100 {
+			measurements += fmt.Sprintf("%d,%s,5.5\n", patient, first)
+		}
+		for patient := range unusual {
+			for i := range 140 {
+				measurements += strings.Repeat(fmt.Sprintf("%d,%s,15000000\n", patient, first+day.Day(i*7/3)), 9)
+			}
+			periods += fmt.Sprintf("%[1]d,2001-01-01,\n%[1]d,2010-01-01,2020-01-01\n%[1]d,2020-12-01,2020-12-31\n", patient)
+		}
+		text, notes, err := draftOMOP(t, map[string]string{"measurement.csv": measurements, "observation_period.csv": periods})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return text, notes
+	}
+	usual, _ := draft(0)
+	if text, notes := draft(4); text != usual || !strings.Contains(notes, "drop much of some year of measurement") || !strings.Contains(notes, "5040 values beyond") {
+		t.Errorf("four patients gave\n%s\n%s\nand none\n%s", text, notes, usual)
+	}
+	text, _ := draft(5)
+	for _, wanted := range []string{"days_per_year: 183,", "rows_per_day: 16\n    rows_per_year: 2000\n", "rows_per_year: 4\n", "max: 20000000, places: 2"} {
+		if !strings.Contains(text, wanted) {
+			t.Errorf("no %q in\n%s", wanted, text)
+		}
+	}
+}
+
+func TestALiteralNumberStaysOnItsSideOfEveryThreshold(t *testing.T) {
+	random, column := rand.New(rand.NewPCG(1, 1)), &schema.Column{Type: schema.Decimal, Min: -1e9, Max: 1e9, Places: 3, Literal: true}
+	digits := func(count int) (text string) {
+		for range count {
+			text += string("0009915"[random.IntN(7)])
+		}
+		return text
+	}
+	for range 20_000 {
+		text := []string{"", "-"}[random.IntN(2)] + digits(1+random.IntN(2)) + "." + digits(1+random.IntN(8)) + []string{"", "", "e-3", "e1"}[random.IntN(4)]
+		exact, _ := new(big.Rat).SetString(text)
+		code, problem := new(numberReader).code(&field{column: column}, []byte(text), 1)
+		stored := column.Min + int64(code)
+		if isChanged := exact.Cmp(big.NewRat(stored, 1000)) != 0; isChanged != (problem == Rounded) {
+			t.Fatalf("%s became %d, with the problem %q", text, stored, problem)
+		}
+		for threshold := stored&^1 - 2; threshold <= stored+2; threshold += 2 {
+			if at := big.NewRat(threshold, 1000); exact.Cmp(at) != big.NewRat(stored, 1000).Cmp(at) {
+				t.Fatalf("%s became %d, which is on another side of %d", text, stored, threshold)
+			}
+		}
+	}
+	for text, want := range map[string]int64{"5.0999999999999996": 5100, "0.30000000000000004": 300, "6.400000095367432": 6401, "9.9999999999999999e-05": 1} {
+		if code, _ := new(numberReader).code(&field{column: column}, []byte(text), 1); column.Min+int64(code) != want {
+			t.Errorf("%s became %d", text, column.Min+int64(code))
+		}
+	}
+}
+
+func TestALiteralColumnTakesADatabasesValuesAsTheyAre(t *testing.T) {
+	s := testSchema(t, `columns:
+  quantity: {type: decimal, min: 0, max: 5000, places: 3, literal: true}
+  ends: {type: date, min: 1900-01-01, max: 9999-12-31, literal: true}`)
+	rows, report, err := readDays(s, write(t, "id,date,quantity,ends\n1,2026-12-01,30.000,9999-12-31\n2,2026-12-02,1.005,1900-01-01\n"), Options{Days: december})
+	if got, want := spell(s, rows), "0:30.000,9999-12-31 1:1.005,1900-01-01"; err != nil || got != want || len(report.Findings) > 0 {
+		t.Errorf("got %v, %+v, %v", got, report.Findings, err)
+	}
+	if _, _, err := readDays(s, write(t, "id;date;quantity;ends\n1;2026-12-01;1.200;\n2;2026-12-01;0,5;\n"), Options{Days: december}); err == nil || !strings.Contains(err.Error(), "--decimal-mark") {
+		t.Errorf("1.200 beside 0,5: %v", err)
+	}
+}

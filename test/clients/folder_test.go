@@ -1,0 +1,207 @@
+package clients
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/client/load"
+	"ration/internal/testing/clustertest"
+)
+
+const (
+	personHeader = "PERSON_ID,YEAR_OF_BIRTH\n"
+	periodHeader = "observation_period_id,person_id,observation_period_start_date,observation_period_end_date\n"
+	drugHeader   = "drug_exposure_id\tperson_id\tdrug_exposure_start_date\tdrug_exposure_end_date\tquantity\trefills\tsig\n"
+	deathHeader  = "person_id,death_date,death_type_concept_id\n"
+)
+
+// export is a small OMOP database. Its first death is over 1,200 days into the range, and no fill has refills.
+func export() map[string]string {
+	files := map[string]string{"PERSON.csv": personHeader, "observation_period.csv": periodHeader, "drug_exposure.tsv": drugHeader, "death/part-0.csv": deathHeader, "notes.txt": "hello"}
+	for patient := range int64(300) {
+		id := 7_000_000_000_000_000_001 + 7919*patient
+		files["PERSON.csv"] += fmt.Sprintf("%d,1970\n", id)
+		files["observation_period.csv"] += fmt.Sprintf("%d,%d,20100101,20261130\n", patient, id)
+		files["drug_exposure.tsv"] += fmt.Sprintf("%d\t%d\t2023-03-%02d 09:30:00\t9999-12-31\t%s\t\ttwice, daily\n", patient, id, 1+patient%20, []string{"6.49999", "6.500", "6.50001"}[patient%3])
+		if patient >= 50 {
+			files["death/part-0.csv"] += fmt.Sprintf("%d,2026-11-30,32817\n", id)
+		}
+	}
+	return files
+}
+
+func writeFolder(t *testing.T, files map[string]string) string {
+	folder := t.TempDir()
+	for name, text := range files {
+		clustertest.Must(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700))
+		clustertest.Must(t, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600))
+	}
+	return folder
+}
+
+// folderCluster has the dataset that is drafted for the export, with a cap that can drown the noise.
+type folderCluster struct {
+	*clustertest.Cluster
+	t *testing.T
+}
+
+func startFolderCluster(t *testing.T) (_ folderCluster, folder string) {
+	c, folder := folderCluster{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}, writeFolder(t, export())
+	drafted, err := c.Command("dataset", "draft", "--omop", folder).Output()
+	clustertest.Must(t, err)
+	text := strings.NewReplacer("cap: {epsilon: 10, delta: 1.0e-7}", "cap: {rho: 1000000}", "unlock: paced", "unlock: immediate").Replace(string(drafted))
+	clustertest.Must(t, os.WriteFile(filepath.Join(folder, "schema.yaml"), []byte(text), 0o600))
+	c.Run("dataset", "create", filepath.Join(folder, "schema.yaml"))
+	return c, folder
+}
+
+var wholeRange = []string{"--from", "2023-03-01", "--to", "2026-11-30"}
+
+// load returns each table's state, and the rows that it has newly stored.
+func (c folderCluster) load(token, folder string, flags ...string) (states, complaint string) {
+	command := c.Command(append([]string{"load", "omop", folder, "--json"}, flags...)...)
+	var stderr strings.Builder
+	command.Env, command.Stderr = append(command.Env, "RATION_TOKEN="+token), &stderr
+	output, err := command.Output()
+	if (err == nil) != (stderr.Len() == 0) {
+		c.t.Fatalf("%v: %s", err, &stderr)
+	}
+	var report struct {
+		Tables []struct {
+			Table, State string
+			Report       struct{ Kept int }
+		}
+	}
+	_ = json.NewDecoder(strings.NewReader(string(output))).Decode(&report) // a refusal has none
+	for _, table := range report.Tables {
+		states += fmt.Sprintf("%s %s %d; ", table.Table, table.State, table.Report.Kept)
+	}
+	return states, stderr.String()
+}
+
+func (c folderCluster) mustLoad(want, token, folder string, flags ...string) {
+	c.t.Helper()
+	if states, complaint := c.load(token, folder, flags...); states != want || complaint != "" {
+		c.t.Fatalf("got %s %s\nwant %s", states, complaint, want)
+	}
+}
+
+func (c folderCluster) mustCount(want int, from, last string) {
+	c.t.Helper()
+	answer := c.Run("query", "SELECT COUNT(DISTINCT person_id) FROM "+from, "--from", "2023-03-01", "--to", last, "--rho", "100", "--json")
+	if clustertest.MustBeExact(c.t, []byte(answer)); !strings.Contains(answer, fmt.Sprintf(`"rows":[[%d]]`, want)) {
+		c.t.Errorf("%s: want %d, got %.300s", from, want, answer)
+	}
+}
+
+func (c folderCluster) mustBeEmpty() {
+	c.t.Helper()
+	if dataset, err := c.Admin.Dataset(c.t.Context(), "omop"); err != nil || len(dataset.Loaded) > 0 {
+		c.t.Fatalf("loaded %v, %v", dataset.Loaded, err)
+	}
+}
+
+const wholeExport = "person loaded 300; observation_period loaded 1200; death loaded 250; drug_exposure loaded 300; "
+
+func TestAFaultInOneFileOfAFolderLoadsNothing(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	crowded := export()["drug_exposure.tsv"]
+	for row := range 300 {
+		crowded += fmt.Sprintf("%d\t%d\t2023-04-01\t\t1\t\t\n", 1000+row, 7_000_000_000_000_000_001+7919*int64(row%6))
+	}
+	for advice, drugs := range map[string]string{
+		"has 2 fields":                    drugHeader + "1\t2\n",
+		"have the form <number>":          drugHeader + "1\tP17\t2023-04-01\t\t1\t\t\n",
+		"would have dropped 252 of the 6": crowded, // which only the cluster finds
+	} {
+		files := export()
+		files["drug_exposure.tsv"] = drugs
+		states, complaint := c.load(c.AdminToken, writeFolder(t, files), wholeRange...)
+		if states != "person not_loaded 0; observation_period not_loaded 0; death not_loaded 0; drug_exposure stopped 0; " ||
+			!strings.Contains(complaint, "nothing was loaded: drug_exposure: ") || !strings.Contains(complaint, advice) {
+			t.Errorf("want %q, got %s\n%s", advice, states, complaint)
+		}
+	}
+	if _, complaint := c.load(c.AdminToken, folder, "--from", "1923-03-01", "--to", "1999-12-31"); !strings.Contains(complaint, "--allow-empty-days") {
+		t.Errorf("a mistyped range: %s", complaint)
+	}
+	c.mustLoad(strings.ReplaceAll(wholeExport, "loaded", "tried"), c.AdminToken, folder, append(wholeRange, "--dry-run")...)
+	c.mustBeEmpty()
+}
+
+func TestAFolderLoadIsFinishedByRunningItAgainAndTakesNightlyExtracts(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	report, err := load.Folder(ctx, c.Admin, "omop", folder, load.Options{
+		From: client.Date(2023, 3, 1), To: client.Date(2026, 11, 30),
+		Progress: func(stage load.Stage, done, _ int64) {
+			if stage == load.Committing && done == 2 {
+				interrupt()
+			}
+		},
+	})
+	if err == nil || !strings.Contains(err.Error(), "2 of the folder's 4 tables") || report.Tables[1].State != load.Loaded || report.Tables[2].State != load.NotLoaded {
+		t.Fatalf("%+v: %v", report, err)
+	}
+	c.Kill(1)
+	c.Restart(1)
+	c.AwaitServing(1)
+	for range 2 {
+		c.mustLoad(wholeExport, c.AdminToken, folder, wholeRange...)
+	}
+	for test, want := range map[string]int{"quantity < 6.5": 100, "quantity = 6.5": 100, "quantity > 6.5": 100, "drug_exposure_end_date > '2100-01-01'": 300} {
+		c.mustCount(want, "drug_exposure WHERE "+test, "2026-11-30")
+	}
+
+	night := []string{"--from", "2026-12-01", "--to", "2026-12-01"}
+	newcomer := writeFolder(t, map[string]string{
+		"person.csv": personHeader + "17,1980\n", "observation_period.csv": periodHeader + "900,17,2026-12-01,2026-12-01\n",
+		"drug_exposure.csv": drugHeader + "900\t17\t2026-12-01\t\t1\t\t\n",
+	})
+	c.mustLoad("person loaded 1; observation_period loaded 1; death no_file 0; drug_exposure loaded 1; ", c.AdminToken, newcomer, append(night, "--append")...)
+	c.mustLoad("person loaded 0; observation_period loaded 0; death no_file 0; drug_exposure loaded 0; ", c.AdminToken, newcomer, append(night, "--append")...)
+	for _, flags := range [][]string{night, append(night, "--allow-fewer")} {
+		if _, complaint := c.load(c.AdminToken, newcomer, flags...); !strings.Contains(complaint, "nothing was loaded") {
+			t.Fatalf("an extract with %v: %s", flags, complaint)
+		}
+	}
+	corrected := writeFolder(t, map[string]string{
+		"person.csv": personHeader + "17,1981\n", "observation_period.csv": periodHeader + "900,17,2025-01-01,2026-12-02\n",
+		"drug_exposure.csv": drugHeader + "900\t17\t2026-12-02\t\t2\t\t\n", "death.csv": deathHeader + "17,2026-12-02,32817\n",
+	})
+	c.mustLoad("person loaded 1; observation_period loaded 2; death loaded 1; drug_exposure loaded 1; ", c.AdminToken, corrected, "--from", "2026-12-01", "--to", "2026-12-02", "--correct")
+	c.mustCount(301, "drug_exposure", "2026-12-02")
+	c.mustCount(0, "drug_exposure WHERE quantity = 1", "2026-12-02")
+	c.mustCount(1, "drug_exposure JOIN person USING (person_id) JOIN death USING (person_id) JOIN observation_period USING (person_id) "+
+		"WHERE year_of_birth = 1981 AND observation_period_start_date = '2025-01-01'", "2026-12-02")
+}
+
+func TestASourcesTokenLoadsAFolderAndLearnsNothingOfAHeldOne(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	var user struct{ Token string }
+	clustertest.Must(t, json.Unmarshal([]byte(c.Run("user", "add", "north", "--role", "source", "--dataset", "omop", "--source", "north", "--json")), &user))
+	c.mustLoad("person loaded 0; observation_period loaded 0; death loaded 0; drug_exposure loaded 0; ", user.Token, folder, wholeRange...)
+	c.mustCount(300, "drug_exposure", "2026-11-30")
+
+	// This file would remove the source's fills, so it is held, and its new day doesn't exist.
+	c.mustLoad("person no_file 0; observation_period no_file 0; death no_file 0; drug_exposure loaded 0; ", user.Token,
+		writeFolder(t, map[string]string{"drug_exposure.csv": drugHeader}), "--from", "2023-03-01", "--to", "2026-12-01")
+	sender, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: user.Token})
+	clustertest.Must(t, err)
+	defer sender.Close()
+	for asker, last := range map[*client.Client]client.Day{sender: client.Date(2026, 12, 1), c.Admin: client.Date(2026, 11, 30)} {
+		if dataset, err := asker.DatasetToLoad(t.Context(), "omop"); err != nil || dataset.LoadedTables["drug_exposure"][0].To != last {
+			t.Errorf("want days to %s, got %v, %v", last, dataset.LoadedTables, err)
+		}
+	}
+}
