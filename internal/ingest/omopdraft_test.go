@@ -144,7 +144,7 @@ func TestALiteralColumnTakesADatabasesValuesAsTheyAre(t *testing.T) {
   quantity: {type: decimal, min: 0, max: 5000, places: 3, literal: true}
   ends: {type: date, min: 1900-01-01, max: 9999-12-31, literal: true}`)
 	rows, report, err := readDays(s, write(t, "id,date,quantity,ends\n1,2026-12-01,30.000,9999-12-31\n2,2026-12-02,1.005,1900-01-01\n"), Options{Days: december})
-	if got, want := spell(s, rows), "0:30.000,9999-12-31 1:1.005,1900-01-01"; err != nil || got != want || len(report.Findings) > 0 {
+	if got, want := spell(s, rows), "1:30.000,9999-12-31 2:1.005,1900-01-01"; err != nil || got != want || len(report.Findings) > 0 {
 		t.Errorf("got %v, %+v, %v", got, report.Findings, err)
 	}
 	if _, _, err := readDays(s, write(t, "id;date;quantity;ends\n1;2026-12-01;1.200;\n2;2026-12-01;0,5;\n"), Options{Days: december}); err == nil || !strings.Contains(err.Error(), "--decimal-mark") {

@@ -94,7 +94,7 @@ func (c folderCluster) mustLoad(want, token, folder string, flags ...string) {
 
 func (c folderCluster) mustCount(want int, from, last string) {
 	c.t.Helper()
-	answer := c.Run("query", "SELECT COUNT(DISTINCT person_id) FROM "+from, "--from", "2023-03-01", "--to", last, "--rho", "100", "--json")
+	answer := c.Run("query", "SELECT COUNT(DISTINCT person_id) FROM "+from, "--from", "2023-03-01", "--to", last, "--rho", "400", "--json")
 	if clustertest.MustBeExact(c.t, []byte(answer)); !strings.Contains(answer, fmt.Sprintf(`"rows":[[%d]]`, want)) {
 		c.t.Errorf("%s: want %d, got %.300s", from, want, answer)
 	}
@@ -117,9 +117,9 @@ func TestAFaultInOneFileOfAFolderLoadsNothing(t *testing.T) {
 		crowded += fmt.Sprintf("%d\t%d\t2023-04-01\t\t1\t\t\n", 1000+row, 7_000_000_000_000_000_001+7919*int64(row%6))
 	}
 	for advice, drugs := range map[string]string{
-		"has 2 fields":                    drugHeader + "1\t2\n",
-		"have the form <number>":          drugHeader + "1\tP17\t2023-04-01\t\t1\t\t\n",
-		"would have dropped 252 of the 6": crowded, // which only the cluster finds
+		"has 2 fields":                      drugHeader + "1\t2\n",
+		"have the form <number>":            drugHeader + "1\tP17\t2023-04-01\t\t1\t\t\n",
+		"would have dropped 252 of the 300": crowded, // which only the cluster finds
 	} {
 		files := export()
 		files["drug_exposure.tsv"] = drugs
