@@ -17,6 +17,7 @@ var tableStates = map[load.TableState]string{
 func printFolderReport(w io.Writer, folder *load.FolderReport, options load.Options) {
 	var tables, findings [][]string
 	var done int64
+	var yearly string // a table of spans whose first year the other tables have only a part of
 	header := []string{"TABLE", "FILE", "STATE", "ROWS", "STORED", "REPEATED", "ERASED", "OTHER DAYS", "DROPPED", "CHANGED", "REMOVED"}
 	for _, table := range folder.Tables {
 		row, report := make([]string, len(header)), table.Report
@@ -33,6 +34,9 @@ func printFolderReport(w io.Writer, folder *load.FolderReport, options load.Opti
 		}
 		if table.Error == "" {
 			done++
+		}
+		if !options.Undated && report.From == options.From.NewYear(0) && report.From < options.From && report.LoadedDays == 0 {
+			yearly = table.Table
 		}
 		for _, finding := range report.Findings {
 			if finding.Problem != ingest.Empty { // which most of a database's columns often are
@@ -55,6 +59,9 @@ func printFolderReport(w io.Writer, folder *load.FolderReport, options load.Opti
 	if len(findings) > 0 {
 		fmt.Fprintln(w)
 		printTable(w, []string{"TABLE", "COLUMN", "ROWS", "PROBLEM", "LINES"}, findings)
+	}
+	if yearly != "" {
+		fmt.Fprintf(w, "\nA query that reads %s starts on a 1 January. To join it to the other tables' first months, load from %s.\n", yearly, options.From.NewYear(0))
 	}
 	if len(folder.Unread) > 0 {
 		fmt.Fprintf(w, "\nNot read, since no table has the name: %s\n", printable(strings.Join(folder.Unread, ", ")))

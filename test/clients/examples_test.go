@@ -56,6 +56,8 @@ const loadingPage = "docs/loading.md"
 // The steward's worked path starts from an empty cluster too.
 const firstDatasetPage = "docs/first-dataset.md"
 
+const omopPage = "docs/omop.md"
+
 var shellPages = []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md", "docs/operator.md", "docs/scheduler.md", "docs/schemas.md", "docs/steward.md"}
 
 func TestEveryPageWithExamplesIsRun(t *testing.T) {
@@ -63,7 +65,7 @@ func TestEveryPageWithExamplesIsRun(t *testing.T) {
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		clustertest.Must(t, err)
-		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && page != firstDatasetPage && !slices.Contains(shellPages, page) {
+		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && page != firstDatasetPage && page != omopPage && !slices.Contains(shellPages, page) {
 			t.Errorf("add %s to shellPages, or mark its blocks bash if a test cannot run them", page)
 		}
 	}
@@ -72,6 +74,15 @@ func TestEveryPageWithExamplesIsRun(t *testing.T) {
 func TestAStewardGetsFromFilesToAnAnswer(t *testing.T) {
 	output := runShell(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), firstDatasetPage)
 	for _, shown := range []string{`a year's patients [1-9]\d+ times within ± 100,`, `load health FILE --table NAME`, `health\.labs as south`, `patients\n\d{4} ± `} {
+		if !regexp.MustCompile(shown).MatchString(output) {
+			t.Errorf("the output has nothing like %s", shown)
+		}
+	}
+}
+
+func TestAStewardGetsFromAnOMOPFolderToACount(t *testing.T) {
+	output := runShell(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), omopPage)
+	for _, shown := range []string{`Loaded 12 of the 12 tables of omop`, `patients\n *\d{3,4} ± `} {
 		if !regexp.MustCompile(shown).MatchString(output) {
 			t.Errorf("the output has nothing like %s", shown)
 		}

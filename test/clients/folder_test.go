@@ -94,7 +94,11 @@ func (c folderCluster) mustLoad(want, token, folder string, flags ...string) {
 
 func (c folderCluster) mustCount(want int, from, last string) {
 	c.t.Helper()
-	answer := c.Run("query", "SELECT COUNT(DISTINCT person_id) FROM "+from, "--from", "2023-03-01", "--to", last, "--rho", "400", "--json")
+	first := "2023-03-01"
+	if strings.Contains(from, "observation_period") {
+		first = "2024-01-01"
+	}
+	answer := c.Run("query", "SELECT COUNT(DISTINCT person_id) FROM "+from, "--from", first, "--to", last, "--rho", "400", "--json")
 	if clustertest.MustBeExact(c.t, []byte(answer)); !strings.Contains(answer, fmt.Sprintf(`"rows":[[%d]]`, want)) {
 		c.t.Errorf("%s: want %d, got %.300s", from, want, answer)
 	}
