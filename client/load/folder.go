@@ -66,7 +66,7 @@ func IsFolderOfTables(ctx context.Context, cluster *client.Client, dataset, path
 
 // Folder loads each table of a dataset from the file or subfolder that has its name, and leaves the other tables as they are.
 //
-// Every table is read, uploaded and tried before the first is committed, so a fault in any file changes nothing. The commits
+// Every table is read, checked and uploaded before the first is committed, so a fault in any file changes nothing. The commits
 // are separate, and a failure among them leaves the earlier ones in force. Loading the folder again then adds no row twice.
 // Once the tables are found, the report comes with any error.
 func Folder(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*FolderReport, error) {
@@ -254,10 +254,14 @@ func (f *folderLoad) check(ctx context.Context) error {
 		}
 		failures = append(failures, t.note(err))
 	}
+	// The first commit sets the form for all. The cluster would take a later one that names another, or none, for a rival's.
+	for _, t := range f.tables {
+		t.commitment.IDForm = form
+	}
 	return cmp.Or(errors.Join(failures...), f.checkEmptyDays())
 }
 
-// upload sends the rows, and has the cluster try each table as if it came first.
+// upload sends the rows, and has the cluster try tables as if each came first.
 func (f *folderLoad) upload(ctx context.Context) error {
 	return f.each(Uploading, f.tables, func(t *tableLoad) (err error) {
 		var report *Report
@@ -265,7 +269,7 @@ func (f *folderLoad) upload(ctx context.Context) error {
 			report, err = t.describe(ctx, t.ticket, nil)
 		} else {
 			t.isUploaded = true
-			if err = t.send(ctx, t.ticket.ID, &t.commitment); err == nil && t.ticket.SeesCounts && (f.options.DryRun || t != f.tables[0]) {
+			if err = t.send(ctx, t.ticket.ID, &t.commitment); err == nil && t.ticket.SeesCounts && f.triesFirst(t) {
 				report, err = t.try(ctx, t.ticket, t.commitment)
 			}
 		}
@@ -276,6 +280,13 @@ func (f *folderLoad) upload(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// triesFirst reports whether a table is tried before any is committed. A commit has a trial of its own, so this doubles the
+// cluster's work. That is spared for many rows on new days, which can spoil no stored ones, and stop only for what they lose.
+func (f *folderLoad) triesFirst(t *tableLoad) bool {
+	const manyRows = 250_000
+	return f.options.DryRun || t != f.tables[0] && (t.ticket.LoadedDays > 0 || t.rows.Report().Kept < manyRows)
 }
 
 // commit publishes the tables in order, until one stops.

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"ration/internal/day"
@@ -67,7 +68,20 @@ func (c *chooser) nameSpan(sent DayRows, r row) uint64 {
 	return c.spanHash(sent.Patients[r.position], r) | 1
 }
 
+// withoutLoneKeys removes most of the rows whose keys no other has, which is far quicker than sorting them.
+func withoutLoneKeys(copies []keyCopy) []keyCopy {
+	mask := uint64(1)<<bits.Len(uint(len(copies)/4)) - 1 // of words, so that there are at least 16 bits for each row
+	once, twice := make([]uint64, mask+1), make([]uint64, mask+1)
+	for _, one := range copies {
+		word, bit := one.key/64&mask, uint64(1)<<(one.key%64)
+		twice[word] |= once[word] & bit
+		once[word] |= bit
+	}
+	return slices.DeleteFunc(copies, func(one keyCopy) bool { return twice[one.key/64&mask]>>(one.key%64)&1 == 0 })
+}
+
 func keyTwice(copies []keyCopy) uint64 {
+	copies = withoutLoneKeys(copies)
 	slices.SortFunc(copies, func(a, b keyCopy) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.day, b.day)) })
 	for i := 1; i < len(copies); i++ {
 		if a, b := copies[i-1], copies[i]; a.key == b.key && (a.span == 0 || a.span != b.span || a.day == b.day) {
