@@ -116,6 +116,7 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 		names = append(names, declared.Name)
 	}
 	files, others, err := table.FindNamed(path, names)
+	others = slices.DeleteFunc(others, func(name string) bool { return stored.Schema.IsVocabularyTable(table.NameOf(name)) }) // the schema has brought those
 	if err != nil {
 		return nil, err
 	} else if len(files) == 0 {

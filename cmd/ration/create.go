@@ -43,11 +43,11 @@ func newDatasetCreate() *cobra.Command {
 		return printResult(command, dataset, func(w io.Writer) {
 			fmt.Fprintf(w, "Created %s.\n\n", dataset.Name)
 			printMeaning(w, dataset.Schema, buysOf(dataset.Schema, *analysts))
-			table := ""
+			table, orFolder := "", ""
 			if len(dataset.Schema.Tables) > 1 {
-				table = " --table NAME"
+				table, orFolder = " --table NAME", "\nOr leave out --table, and give a folder that has a file for each table."
 			}
-			fmt.Fprintf(w, "\nNext: ration load %s FILE%s --from DATE --to DATE\n", dataset.Name, table)
+			fmt.Fprintf(w, "\nNext: ration load %s FILE%s --from DATE --to DATE%s\n", dataset.Name, table, orFolder)
 		})
 	})
 	create := command.RunE

@@ -123,11 +123,9 @@ func (s *survey) fitSpans() int {
 		}
 	}
 	return climb([]int{2, 4, 8, 16, 32, 64, 128, 366, schema.MaxRowsPerDay}, func(limit int) bool {
-		var total strain
-		for _, spans := range most {
-			total.addPatient(float64(max(0, spans-limit)), 0) // a patient who loses a span loses years, so only few may
-		}
-		return total.patients < fewPatients || float64(total.patients) <= draftLoss/10*float64(len(most))
+		// A patient who loses a span loses years, so only a high limit may take any share of them.
+		losers := len(slices.DeleteFunc(slices.Clone(most), func(spans int) bool { return spans <= limit }))
+		return losers < fewPatients || limit >= 8 && float64(losers) <= draftLoss/10*float64(len(most))
 	})
 }
 

@@ -26,11 +26,11 @@ func FindNamed(folder string, tables []string) (found map[string]string, others 
 	found, parts := map[string]string{}, map[string]string{}
 	for _, entry := range entries {
 		name := entry.Name()
-		switch stem := stemOf(name); {
+		switch stem := NameOf(name); {
 		case !slices.Contains(tables, stem):
 			if name[0] != '.' && name[0] != '_' {
 				others = append(others, name)
-				parts[stemOf(partNumber.ReplaceAllString(stem, ""))] = name
+				parts[NameOf(partNumber.ReplaceAllString(stem, ""))] = name
 			}
 		case found[stem] != "":
 			return nil, nil, fmt.Errorf("%s has both %s and %s, and either may be the table %s; move one of them away", folder, found[stem], name, stem)
@@ -47,7 +47,8 @@ func FindNamed(folder string, tables []string) (found map[string]string, others 
 	return found, others, nil
 }
 
-func stemOf(name string) string { return dataExtension.ReplaceAllString(strings.ToLower(name), "") }
+// NameOf returns the name of the table that a file or a folder may hold.
+func NameOf(name string) string { return dataExtension.ReplaceAllString(strings.ToLower(name), "") }
 
 // IsBlank reports whether a file, or a folder of parts, is whole and has not even a header.
 func IsBlank(path string) bool {
