@@ -41,6 +41,7 @@ RUN_DAYS = 28
 MARK_BYTES = 16
 BUYER, BUYER_NAME = 2**31 - 1, "(shared tables)"  # the user whose jobs buy shared tables
 YEAR_DAYS = 365
+CHANGES_OF_DAYS = ("load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes")
 LOOKUPS_UNIT = "none: lookups are public"
 MOST_RANGES = 64  # of a slice
 EPOCH = date(1970, 1, 1)
@@ -768,7 +769,7 @@ class Ledger:
             self.unit, self.loads, self.loaded = "", {}, range(0)
         elif ours and kind == "load_patients":  # which any job on the loaded days may read
             self.loads[change["version"]] = self.loaded
-        elif ours and kind in ("load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes"):
+        elif ours and kind in CHANGES_OF_DAYS:
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
                 self.folds.add(change["version"], days, change.get("spares", ()))

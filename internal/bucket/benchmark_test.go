@@ -15,6 +15,8 @@ import (
 
 var benchmarkRuns = flag.Int("runs", 13, "runs of 28 days in the benchmark's bucket; 130 are ten years")
 
+var benchmarkShapes = flag.Bool("shapes", true, "whether the benchmark's bucket counts its patients by class")
+
 // An exchange invents one bucket of a large exchange. Its patients' rates of visits are log-normal.
 type exchange struct {
 	population
@@ -31,7 +33,7 @@ type population struct {
 const exchangeSources = 200
 
 func newExchange(p population) *exchange {
-	x := &exchange{population: p, random: rand.New(rand.NewPCG(1, 1)), table: &schema.Schema{Unit: p.unit}}
+	x := &exchange{population: p, random: rand.New(rand.NewPCG(1, 1)), table: &schema.Schema{Unit: p.unit, ReservesShapes: *benchmarkShapes}}
 	for _, size := range []int64{74_000, 500, 110, 2, 8, 5_000_000} {
 		x.table.Columns = append(x.table.Columns, schema.Column{Type: schema.Integer, Max: size - 1})
 	}

@@ -236,3 +236,28 @@ func TestANightsLoadReadsNoOtherSegment(t *testing.T) {
 		t.Errorf("the counter has %v", got)
 	}
 }
+
+// The model of package shape supposes that a patient changes no step, and is counted once in each class up to their highest.
+func TestNeighboursDifferByOnePatientInEachClassOnce(t *testing.T) {
+	t.Parallel()
+	c := newClinic()
+	with, without := Empty(allHashes), Empty(allHashes)
+	for i, one := range []struct {
+		first, last day.Day
+		comes       bool
+		class       shape.Class
+	}{{0, 2, false, 0}, {0, 2, true, 2}, {0, 2, false, 2}, {0, 2, true, 2}, {3, 19, true, 7}, {0, 19, false, 7}, {40, 59, true, 7}, {0, 19, true, 9}} {
+		patients := 20
+		if without = c.after(without, c.load(byte(i), one.first, one.last, patients)); one.comes {
+			patients++
+		}
+		with = restarted(c.after(with, c.load(byte(i), one.first, one.last, patients)), c.files)
+		want := countedBy(without)
+		if one.class > shape.None {
+			want.Patients[one.class-1]++
+		}
+		if got := countedBy(with); got != want {
+			t.Errorf("after load %d the counter has %v, and should have %v", i, got, want)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package catalog_test
+
+import (
+	"errors"
+	"testing"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+)
+
+func TestOnlyADatasetThatEveryNodeCanCountIsCreatedWithShapes(t *testing.T) {
+	for release, want := range map[catalog.Release]bool{catalog.Release050: false, catalog.Release060: true} {
+		c := withAdaAndVisits(t, release).Catalog(1)
+		if d := c.View().Dataset("visits"); (d.ShapesFrom != 0) != want || d.Schema.Tables[0].ReservesShapes != want || d.HasPaidForShapes() {
+			t.Errorf("under release %d, the dataset has shapes from version %d", release, d.ShapesFrom)
+		}
+	}
+}
+
+func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
+	c, ctx := withAdaAndVisits(t, catalog.Release050).Catalog(1), t.Context()
+	must(t, c.RaiseRelease(ctx, catalog.ClusterActor, c.View(), catalog.Release060))
+	dataset := func() *catalog.Dataset { return c.View().Dataset("visits") }
+	var id uint64
+	commit := func(checked *catalog.View) error {
+		id++
+		load := catalog.Load{ID: id, Days: day.Range{First: 1, Last: 1}, Delivery: catalog.Delivery{Kind: bucket.TakeCensus}}
+		trial := catalog.Trial{Version: checked.Version, History: checked.Dataset("visits").History(checked.Version), Counted: checked.Version}
+		_, err := c.CommitDelivery(ctx, "admin", "visits", load, trial)
+		return err
+	}
+	pay := func(pay func() error) error { return c.CloseToPay(ctx, "admin", dataset(), pay) }
+
+	wantCode(t, commit(c.View()), catalog.CodeConflict)
+	var earlier *catalog.View
+	errFull := errors.New("a day is full")
+	if err := pay(func() error { earlier = c.View(); return errFull }); !errors.Is(err, errFull) || dataset().Closed != 0 {
+		t.Errorf("a payment that failed gave %v, and left the dataset closed at %d", err, dataset().Closed)
+	}
+	wantCode(t, pay(func() error { return commit(earlier) }), catalog.CodeConflict)
+	wantCode(t, pay(func() error {
+		checked := c.View()
+		_, err := c.RecordRestore(ctx, "admin", 0, 1, false)
+		must(t, err)
+		return commit(checked)
+	}), catalog.CodeConflict)
+
+	must(t, pay(func() error { return commit(c.View()) }))
+	wantCode(t, pay(func() error { return commit(c.View()) }), catalog.CodeConflict)
+	_, paid, err := c.UpdateDataset(ctx, "admin", visitsFrom("renamed"))
+	if must(t, err); paid.Closed != 0 || !paid.HasShapes() || !paid.Schema.Tables[0].ReservesShapes || paid.SchemaAt(0).Tables[0].ReservesShapes {
+		t.Errorf("after the payment and an update, the dataset is %+v", paid)
+	}
+}
