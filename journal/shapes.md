@@ -117,6 +117,8 @@ and a bucket keeps each patient's rows in each table, in pages that states share
 | In the manifest | Every node that reads a bucket's manifest would hold megabytes for it. |
 | **In one file, which each checkpoint writes again** | Chosen. It is made with the manifest, so a lost disk takes both or neither. |
 
+In one run of `BenchmarkFirstLoadAndNight/labs -runs 4`, with 500,000 patients, the counts slowed the first load from 5.1 to 4.6 million rows a second. A night's 200 loads went from 0.55 to 0.73 s, and wrote 1 MiB more.
+
 A retirement reads no segment, and must work when its segments are lost. So retired rows stay in the counts until a cut or a loss counts again. That is safe, since retired days stay kept and can't be reclaimed.
 It costs padding: a dataset that keeps a window of ten years has classes as if for twenty after ten more. No height passes what the limits allow on the window.
 

@@ -41,7 +41,9 @@ func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
 	wantCode(t, pay(func() error { return commit(earlier) }), catalog.CodeConflict)
 	wantCode(t, pay(func() error {
 		checked := c.View()
-		_, err := c.RecordRestore(ctx, "admin", 0, 1, false)
+		epoch, err := checked.Epoch(0).Next(1)
+		must(t, err)
+		_, err = c.RecordRestore(ctx, "admin", 0, epoch, false)
 		must(t, err)
 		return commit(checked)
 	}), catalog.CodeConflict)
