@@ -28,6 +28,8 @@ type ranks struct {
 	// rows has, for each table with days, each one's stored rows. It also has those that were retired
 	// since the last cut, because a retirement reads no segment. Their days stay kept, so they pay for the class.
 	rows []paged
+	// stamp is that of the last load. It gives the file a new name whether or not a patient was there, as it does a segment.
+	stamp uint64
 }
 
 func newCensus(counter shape.Counter, r *ranks) *census {
@@ -66,7 +68,7 @@ func (s *State) endCounting(load Load) {
 		return
 	}
 	rises := s.counting.promote(load.Table)
-	after, seed := s.counting.finish(), load.stepSeed()
+	after, seed := s.counting.finish(load.Stamp), load.stepSeed()
 	switch s.counting = nil; {
 	case s.census == nil:
 		s.startCensus(after, seed, 0, load.LaterCuts)
@@ -97,7 +99,7 @@ func (s *State) takeCensus(load Load, files Files) (*State, error) {
 	if err != nil || s.census != nil {
 		return next, err
 	}
-	counted, err := next.countRows(load.Revisions[0], paged{}, files)
+	counted, err := next.countRows(load.Revisions[0], paged{}, load.Stamp, files)
 	if err == nil {
 		next.startCensus(counted, load.stepSeed(), 0, load.LaterCuts)
 	}
@@ -112,7 +114,7 @@ func (s *State) Recounted(dataset *schema.Dataset, losses uint32, history uint64
 		return nil, err
 	}
 	next := s.clone()
-	counted, err := next.countRows(dataset, before.classes, files)
+	counted, err := next.countRows(dataset, before.classes, before.stamp^history, files)
 	switch {
 	case err != nil:
 		return nil, err
@@ -125,7 +127,7 @@ func (s *State) Recounted(dataset *schema.Dataset, losses uint32, history uint64
 }
 
 // countRows reads the patients of all segments, and returns their ranks, given their highest classes so far.
-func (s *State) countRows(dataset *schema.Dataset, classes paged, files Files) (*ranks, error) {
+func (s *State) countRows(dataset *schema.Dataset, classes paged, stamp uint64, files Files) (*ranks, error) {
 	counting := (&ranks{classes: classes}).edit()
 	for _, key := range s.partKeys() {
 		if key.run == Undated.Run() {
@@ -144,11 +146,11 @@ func (s *State) countRows(dataset *schema.Dataset, classes paged, files Files) (
 	for _, table := range dataset.Tables {
 		counting.promote(table)
 	}
-	return counting.finish(), nil
+	return counting.finish(stamp), nil
 }
 
 // without returns the census without the ranks of some patients. The counter keeps them, since taking one out would count them again.
-func (c *census) without(numbers []uint32, files Files) (*census, error) {
+func (c *census) without(numbers []uint32, stamp uint64, files Files) (*census, error) {
 	if c == nil {
 		return nil, nil
 	}
@@ -163,7 +165,7 @@ func (c *census) without(numbers []uint32, files Files) (*census, error) {
 			*counting.rows[table].at(number) = 0
 		}
 	}
-	return newCensus(c.counter, counting.finish()), nil
+	return newCensus(c.counter, counting.finish(stamp)), nil
 }
 
 // cut returns the census of a half whose rows have been counted.
@@ -177,7 +179,7 @@ func (c *census) cut(h *half, files Files) (*census, error) {
 			*h.counting.classes.at(own) = class
 		}
 	}
-	own := h.counting.finish()
+	own := h.counting.finish(whole.stamp)
 	// An erasure is no step. So after a rollback, only the counts tell a cut that follows one from a cut that doesn't.
 	name := h.hashes.name()
 	for _, patients := range own.census() {
@@ -253,15 +255,15 @@ func (e *rankEditor) promote(table *schema.Schema) (rises []shape.Rise) {
 	return rises
 }
 
-func (e *rankEditor) finish() *ranks {
-	r := &ranks{classes: e.classes.paged}
+func (e *rankEditor) finish(stamp uint64) *ranks {
+	r := &ranks{classes: e.classes.paged, stamp: stamp}
 	for _, rows := range e.rows {
 		r.rows = append(r.rows, rows.paged)
 	}
 	return r
 }
 
-// ranksFormat holds the bucket's range, so that no two buckets share a file, then the classes, and then the rows of each table up to the last that has any.
+// ranksFormat holds the bucket's range, so that no two buckets share a file, then the stamp, the classes, and then the rows of each table up to the last that has any.
 // Each is its length up to its last value that isn't 0, and then those values as varints.
 const ranksFormat = 1
 
@@ -270,7 +272,7 @@ func (r *ranks) encode(hashes Range) []byte {
 	for tables > 0 && r.rows[tables-1].len() == 0 {
 		tables--
 	}
-	data := append(appendUint32s(nil, ranksFormat), hashes.name()...)
+	data := appendUint64s(append(appendUint32s(nil, ranksFormat), hashes.name()...), r.stamp)
 	for _, values := range append([]paged{r.classes}, r.rows[:tables]...) {
 		data = appendUint32s(data, values.len())
 		for number := range values.len() {
@@ -297,7 +299,7 @@ func (c *census) read(files Files) (*ranks, error) {
 		return nil, err
 	}
 	d.bytes(len(Range{}.name()))
-	r := &ranks{classes: d.paged()}
+	r := &ranks{stamp: d.uint64(), classes: d.paged()}
 	for len(d.rest) > 0 {
 		r.rows = append(r.rows, d.paged())
 	}

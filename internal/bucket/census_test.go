@@ -149,11 +149,14 @@ func TestAnErasureLeavesOnlyCounts(t *testing.T) {
 	c := newClinic()
 	before := c.after(Empty(allHashes), c.load(1, 0, 2, 1))
 	after := must(before.Erase([]*schema.Dataset{c.dataset}, []uint64{hashOf(0)}, 7, c.files))
-	if stored := c.files.files[after.census.file.name]; !slices.Equal(stored, new(ranks).encode(allHashes)) {
+	if stored := c.files.files[after.census.file.name]; !slices.Equal(stored, (&ranks{stamp: 7}).encode(allHashes)) {
 		t.Errorf("the ranks of nobody are %v", stored)
 	}
 	if !reflect.DeepEqual(c.shapeOf(after), c.shapeOf(before)) || countedBy(after) != countedBy(before) {
 		t.Error("the erasure changed the shape")
+	}
+	if stranger := must(before.Erase([]*schema.Dataset{c.dataset}, []uint64{hashOf(1)}, 7, c.files)); stranger.census.file == restarted(before, c.files).census.file {
+		t.Error("the file's name shows that the bucket had no such patient")
 	}
 	halves := func(s *State) shape.Shape {
 		low, high, err := splitAt(s, c.dataset, 1<<63, c.files)

@@ -121,7 +121,7 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint
 			numbers = append(numbers, number)
 		}
 	}
-	if next.census, err = s.census.without(numbers, files); err != nil {
+	if next.census, err = s.census.without(numbers, stamp, files); err != nil {
 		return nil, err
 	}
 	next.erased = next.erased.with(patients, s.hashes)

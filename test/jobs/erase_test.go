@@ -114,8 +114,8 @@ func TestAnErasedPatientLeavesEveryCopyAndStaysOut(t *testing.T) {
 	c.Restart(3)
 	c.Run("erase", "clinic", "--status", "--wait")
 	newFiles, segments := c.RowFiles(3, "*.segment"), catalog.FirstBuckets*(int(quarter.Last.Run()-quarter.First.Run())+2)
-	if gone := slices.DeleteFunc(oldFiles, func(file string) bool { return slices.Contains(newFiles, file) }); len(gone) != segments {
-		t.Errorf("%d files are gone, and the dataset had %d segments", len(gone), segments)
+	if gone := slices.DeleteFunc(oldFiles, func(file string) bool { return slices.Contains(newFiles, file) }); len(gone) != segments+catalog.FirstBuckets {
+		t.Errorf("%d files are gone, and the dataset had %d segments and a file of classes in each bucket", len(gone), segments)
 	}
 
 	c.Run(c.load(dailyVisits(quarter)+"P77,2024-01-01,B\nP78,2024-01-01,A\n", quarter)...)
