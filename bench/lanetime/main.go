@@ -61,6 +61,7 @@ func must[T any](value T, err error) T {
 func main() {
 	flag.Parse()
 	runtime.LockOSThread()
+	health.Table("labs").RowsPerYear = 0 // which the patients of slabOf would pass
 	heights := shape.NewLadder(health).Heights(shape.Class(*class), tenYears)
 	// Each slab has other random bits in its empty slots, as after a rebuild. The first pair differs in nothing else.
 	contrasts := []struct {

@@ -308,6 +308,6 @@ func (a *applier) makeRoom(run day.Run) error {
 	if rows <= a.mostIdleRows {
 		return nil
 	}
-	a.mostIdleRows = 0 // the load is large, and its stages work best if each run costs the same
+	a.mostIdleRows = min(a.mostIdleRows, rowsAtOnce/2) // the load is large, and its stages work best if they take small steps
 	return a.state.unburdenParts(idle, a.files)
 }

@@ -107,7 +107,7 @@ func (s *State) withdraw(load Load, files Files) (*State, error) {
 
 // Erase returns the merged State without any row of some patients, and keeps them out of later loads.
 // They can never have another row, so no place of theirs is used twice, and the ledger need not fold. Their kept days stay.
-// It rewrites every segment, one at a time, and passes over patients of other buckets. See Load for revisions and stamp.
+// It rewrites every segment, a few at a time, and passes over patients of other buckets. See Load for revisions and stamp.
 func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint64, files Files) (*State, error) {
 	next, err := s.readPatients(files)
 	if err != nil {
@@ -125,6 +125,7 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint
 		return nil, err
 	}
 	next.erased = next.erased.with(patients, s.hashes)
+	var unwritten backlog
 	for _, key := range s.partKeys() {
 		e := next.editInPlace(revisions, key, files)
 		for days := e.part.withRows; days != 0; days &= days - 1 {
@@ -133,7 +134,7 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint
 			}
 		}
 		e.finishLoad(stamp)
-		if err := next.mergeParts([]partKey{key}, files); err != nil {
+		if err := unwritten.add(next, key, files); err != nil {
 			return nil, err
 		}
 	}

@@ -69,6 +69,7 @@ type half struct {
 	*State
 	renumbered []uint32 // by a patient's number in the whole bucket
 	sorter     numberSorter
+	unwritten  backlog
 }
 
 const inOtherHalf = math.MaxUint32
@@ -133,5 +134,5 @@ func (h *half) takeRows(whole *editor) error {
 	}
 	e.setLost(whole.part.lost)
 	e.finish()
-	return h.mergeParts([]partKey{key}, whole.files)
+	return h.unwritten.add(h.State, key, whole.files)
 }
