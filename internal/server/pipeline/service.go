@@ -30,6 +30,8 @@ type Rows interface {
 	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *scan.Scan) (*scan.Partial, error)
 	Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error)
 	ScanBytes(cost scan.Cost) int64
+	// AwaitSlabs holds a job in lanes back for a while, if charging it now would add to a queue of builds.
+	AwaitSlabs(ctx context.Context, dataset uint32, days day.Range)
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 	// ReachableByAny is also true if only other nodes can use the copies.

@@ -141,6 +141,8 @@ func (f *fixture) ScanBytes(scan.Cost) int64 {
 	return 1 << 10
 }
 
+func (f *fixture) AwaitSlabs(context.Context, uint32, day.Range) {}
+
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool {
 	if meanwhile := f.beforeRelease.Swap(nil); meanwhile != nil {

@@ -94,6 +94,9 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		return job{}, err
 	}
+	if p.Scan.InLanes() {
+		s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days)
+	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
 	planned := p.request(user, id(p.asked))

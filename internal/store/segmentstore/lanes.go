@@ -36,11 +36,27 @@ func (q *question) prepareForLanes() (err error) {
 
 // slabsOf returns what the question needs of a bucket.
 func (g *gather) slabsOf(b bucketID) slabstore.Need {
-	days := g.days
-	return slabstore.Need{Bucket: slabstore.Bucket{Dataset: g.dataset, Bucket: uint32(b)}, Reads: g.reads, Agrees: func(state slabstore.State) bool {
-		dataset := g.store.view().DatasetByID(g.dataset) // which is at least as new as any state here
-		return state.Version >= g.pinVersion && lastLoadUpTo(dataset, days, state.Version) == g.pinVersion && dataset.History(state.Version) == state.History
-	}}
+	need := slabKeeper{g.store}.need(g.dataset, b, g.days, g.pinVersion)
+	need.Reads = g.reads
+	return need
+}
+
+// longestHold bounds AwaitSlabs, since a build may hang on a disk.
+const longestHold = 10 * time.Second
+
+// AwaitSlabs is for a job in lanes that is about to be charged. If it would need a further build, it waits for the one that is under way.
+// All jobs that waited so then pin the same load, and share one build. Otherwise a stream of loads would queue a build for each.
+func (s *Store) AwaitSlabs(ctx context.Context, id uint32, days day.Range) {
+	dataset := s.view().DatasetByID(id)
+	if s.slabs.Status().Building == 0 || !dataset.OnSegments() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestHold)
+	defer cancel()
+	pin, _ := dataset.Version(days)
+	for _, b := range bucketsOf(dataset) {
+		s.slabs.AwaitBuild(ctx, slabKeeper{s}.need(id, b, days, pin))
+	}
 }
 
 // runInLanes is scanHere for a program in lanes.
@@ -108,6 +124,14 @@ func (g *gather) orderFor(ctx context.Context, dataset *catalog.Dataset, b bucke
 
 // slabKeeper decides which slabs a node should have, and gives their builds the rows.
 type slabKeeper struct{ *Store }
+
+// need is for any slabs whose last load of some days has a version.
+func (k slabKeeper) need(id uint32, b bucketID, days day.Range, pin uint64) slabstore.Need {
+	return slabstore.Need{Bucket: slabstore.Bucket{Dataset: id, Bucket: uint32(b)}, Agrees: func(state slabstore.State) bool {
+		dataset := k.view().DatasetByID(id) // which is at least as new as any state here
+		return state.Version >= pin && lastLoadUpTo(dataset, days, state.Version) == pin && dataset.History(state.Version) == state.History
+	}}
+}
 
 // step begins the builds that are due, and drops the slabs that are not needed. A burst of loads has one checkpoint at its end, and so one build.
 func (k slabKeeper) step() (pause time.Duration) {

@@ -207,6 +207,26 @@ func (s *Store) underWay(need Need) *build {
 	return nil
 }
 
+// AwaitBuild returns at once if the node has a set that meets a need, is building one, or is building none of that bucket.
+// Otherwise it returns when one of that bucket's builds has ended, or the context has.
+func (s *Store) AwaitBuild(ctx context.Context, need Need) {
+	s.mutex.Lock()
+	other := s.anyUnderWay(need.Bucket)
+	isMet := other == nil || s.find(need) != nil || s.underWay(need) != nil
+	s.mutex.Unlock()
+	if !isMet {
+		select {
+		case <-other.ended:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// anyUnderWay needs the mutex.
+func (s *Store) anyUnderWay(b Bucket) *build {
+	return s.underWay(Need{Bucket: b, Agrees: func(State) bool { return true }})
+}
+
 // Release ends one use of a set.
 func (s *Store) Release(set *Set) {
 	s.mutex.Lock()
@@ -220,7 +240,7 @@ func (s *Store) Prepare(order Order) (has bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	has = slices.ContainsFunc(s.sets[order.Bucket], func(set *Set) bool { return set.state == order.State })
-	if !has && s.underWay(Need{Bucket: order.Bucket, Agrees: func(State) bool { return true }}) == nil {
+	if !has && s.anyUnderWay(order.Bucket) == nil {
 		s.start(order)
 	}
 	return has
