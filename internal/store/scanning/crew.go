@@ -15,6 +15,8 @@ const (
 	mostAllowances = 8
 	// The work of such a crew ends at a multiple of overrunTick from its start.
 	overrunTick = time.Second
+	// A longer quantum has lost its processor meanwhile. If all that counted, a busy machine would bring the work nearer to its allowance.
+	longestQuantum = 3 * admission.Quantum
 )
 
 // A Crew hides the time of work that follows rows for which nobody has paid. Its seats hold turns on the cores, and spin whenever
@@ -68,7 +70,7 @@ func (c *Crew) sit(ctx context.Context) {
 	var p *pace
 	counted, spins := time.Duration(0), c.Allowance > 0
 	pause := func(time.Duration) error {
-		spins, counted = c.count(p.worked-counted), p.worked
+		spins, counted = c.count(min(p.worked-counted, longestQuantum)), p.worked
 		runtime.Gosched()
 		return turn.Yield(c.Allowance + admission.Quantum)
 	}

@@ -16,13 +16,13 @@ import (
 	"ration/internal/store/scanning"
 )
 
-// A build's allowance is the sum of these, in time of one core. It is about twice what the work took on a busy machine.
+// A build's allowance is the sum of these, in time of one core. It is about 1.4 times what the work took on a very busy machine.
 const (
 	leastAllowance = 5 * time.Millisecond
 	// For each word of each slot, as if it held a row.
-	allowedPerWord = 25 * time.Nanosecond
+	allowedPerWord = 50 * time.Nanosecond
 	// For each slot and column, in each pass over its table.
-	allowedPerValue   = 4 * time.Nanosecond
+	allowedPerValue   = 5 * time.Nanosecond
 	allowedPerSegment = 500 * time.Microsecond
 	// For each of the bucket's patient numbers, in each pass.
 	allowedPerPatient = 100 * time.Nanosecond
