@@ -13,6 +13,9 @@ type subject struct {
 	start, end string // expressions
 }
 
+// hasPerson starts a test of the person's own row.
+const hasPerson = "EXISTS (SELECT 1 FROM person p WHERE p.person_id = e.person_id"
+
 // attributeTests returns the tests of those of some attributes that a criterion has.
 func (c *compiler) attributeTests(o *object, s subject, attributes []attribute) []string {
 	byTable := map[string][]string{}
@@ -31,7 +34,7 @@ func (c *compiler) attributeTests(o *object, s subject, attributes []attribute) 
 	}
 	tests := byTable[""]
 	if own := byTable["person"]; own != nil {
-		tests = append(tests, "EXISTS (SELECT 1 FROM person p WHERE p.person_id = e.person_id AND "+strings.Join(own, " AND ")+")")
+		tests = append(tests, hasPerson+" AND "+strings.Join(own, " AND ")+")")
 	}
 	if own := byTable["visit_occurrence"]; own != nil {
 		link := c.column(o, "VisitType", s.table, "visit_occurrence_id")

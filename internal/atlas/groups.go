@@ -24,7 +24,11 @@ func (c *compiler) group(o *object, index events) string {
 		if member.has("OccurrenceEndDate") {
 			own = append(own, "e.end_date IS NOT NULL")
 		}
-		tests = append(tests, cmp.Or(when(own == nil, "TRUE"), joined("AND", own...)))
+		if !slices.ContainsFunc(own, func(test string) bool { return strings.HasPrefix(test, hasPerson) }) { // which ATLAS demands in any case
+			c.column(member, "", "person", "person_id")
+			own = append(own, hasPerson+")")
+		}
+		tests = append(tests, joined("AND", own...))
 	}
 	for _, member := range o.list("CriteriaList") {
 		tests = append(tests, c.correlated(member, index))

@@ -72,7 +72,7 @@ var cdm = func() *schema.Dataset {
 	text := `
 name: cdm
 cap: {epsilon: 10, delta: 1.0e-7}
-unit: {column: person_id, days_per_year: 104, burst: 45}
+unit: {column: person_id, days_per_year: 104, burst: 45, patient_share: 0.5}
 vocabulary: {concept: unread.csv}
 tables:
   person:
