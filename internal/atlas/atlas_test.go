@@ -147,6 +147,12 @@ func TestCommonRulesOnAllEventsMakeNoPairs(t *testing.T) {
 		"during a recent visit":          member(visit, strings.Replace(covers, `{"Coeff": -1}`, `{"Days": 30, "Coeff": -1}`, 1), atLeastOnce),
 		"in the same visit":              member(aCondition, anyDays, atLeastOnce+`, "RestrictVisit": true`),
 		"during the event, to its end":   member(aCondition, `{"Start": {"Days": 0, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}, "UseIndexEnd": true}`, atLeastOnce),
+		"a result at a kind of visit":    member(`{"Measurement": {"VisitType": [{"CONCEPT_ID": 7654322}]}}`, aMonth, atLeastOnce),
+		"a result in the same visit":     member(aResult, aMonth, atLeastOnce+`, "RestrictVisit": true`),
+		"two different results":          member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true}`),
+		"results on two days":            member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true, "CountColumn": "START_DATE"}`),
+		"three results":                  member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 3}`),
+		"a result over its range":        member(`{"Measurement": {"RangeHighRatio": {"Op": "gt", "Value": 2.5}}}`, aMonth, atLeastOnce),
 		"a condition at a kind of visit": member(`{"ConditionOccurrence": {"VisitType": [{"CONCEPT_ID": 7654322}]}}`, aMonth, atLeastOnce),
 	} {
 		compiled := must(atlas.Compile(defined(aCondition+`, {"DrugExposure": {"CodesetId": 0}}`, "All", rule), cdm))

@@ -18,6 +18,8 @@ type events struct {
 	hasPeriod bool
 	// isSingle says that no person has two.
 	isSingle bool
+	// hasVisits says that its visit_occurrence_id can be other than NULL.
+	hasVisits bool
 }
 
 // columns leaves out the period's.
@@ -88,10 +90,10 @@ func (c *compiler) criterion(wrapper *object, w wish) criterion {
 		k.more, k.rest.more = append(k.more, value+when(value != name, " AS "+name)), append(k.rest.more, name)
 	}
 	if c.keepsVisits {
-		if !c.has(d.table, "visit_occurrence_id") && slices.Contains(d.attributes, attribute{"VisitType", conceptList, visitType}) {
+		if k.rest.hasVisits = c.has(d.table, "visit_occurrence_id"); !k.rest.hasVisits && slices.Contains(d.attributes, attribute{"VisitType", conceptList, visitType}) {
 			c.noteLack(d.table, "visit_occurrence_id")
 		}
-		add(cmp.Or(when(c.has(d.table, "visit_occurrence_id"), "visit_occurrence_id"), "NULL"), "visit_occurrence_id")
+		add(cmp.Or(when(k.rest.hasVisits, "visit_occurrence_id"), "NULL"), "visit_occurrence_id")
 	}
 	if w.counted != nil {
 		add(c.countedValue(w.counted, d, shown), "counted")
@@ -207,11 +209,14 @@ func (c *compiler) union(arms []events, stem string) events {
 	if len(arms) == 1 {
 		return arms[0]
 	}
+	if at := slices.IndexFunc(arms, func(e events) bool { return e.hasVisits }); at > 0 { // the first arm gives a column its type
+		arms[0], arms[at] = arms[at], arms[0]
+	}
 	var selects []string
 	for _, e := range arms {
 		selects = append(selects, selecting(e.columns())+" FROM "+e.name)
 	}
-	return events{name: c.steps.add(stem, "", strings.Join(selects, "\nUNION ALL ")), more: arms[0].more}
+	return events{name: c.steps.add(stem, "", strings.Join(selects, "\nUNION ALL ")), more: arms[0].more, hasVisits: arms[0].hasVisits}
 }
 
 // periods returns the step that has the observation periods, for the sake of an object.

@@ -81,7 +81,7 @@ func (c *compiler) correlated(o *object, index events) string {
 		}
 	}
 	if o.flag("RestrictVisit") {
-		tests = append(tests, "a.visit_occurrence_id = e.visit_occurrence_id")
+		tests = append(tests, cmp.Or(when(found.hasVisits && index.hasVisits, "a.visit_occurrence_id = e.visit_occurrence_id"), "FALSE"))
 	}
 	rows := func(more ...string) string {
 		return fmt.Sprintf("FROM %s a WHERE a.person_id = e.person_id%s", found.name, strings.Join(present(slices.Concat([]string{"\n "}, tests, more)...), " AND "))
