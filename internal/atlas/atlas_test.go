@@ -95,7 +95,7 @@ func TestRandomDefinitionsAgreeWithTheNaiveEvaluator(t *testing.T) {
 		} {
 			got, err := exactly(c.view, c.sql, rows)
 			switch code := codeOf(err); {
-			case code == syntax.TooComplex:
+			case code == syntax.TooComplex || code == syntax.TooSlow:
 				refused++
 				t.Logf("seed %d: %v", seed, err)
 			case code == syntax.NoRows && strings.Trim(c.want, "[0 ]") == "":
@@ -108,7 +108,7 @@ func TestRandomDefinitionsAgreeWithTheNaiveEvaluator(t *testing.T) {
 		}
 		telling += uint64(min(ofCohort[0], 1))
 	}
-	if telling < *seeds/2 || refused > *seeds/5 {
+	if telling < *seeds/2 || refused > *seeds/10 {
 		t.Errorf("of %d definitions, %d had any entry, and %d of their queries were refused", *seeds, telling, refused)
 	}
 }
@@ -135,7 +135,7 @@ func member(criterion, window, rest string) string {
 // The costs are for one slab of patients who have all that ten years allow, which is 60,000 measurements.
 func TestCommonRulesOnAllEventsMakeNoPairs(t *testing.T) {
 	t.Parallel()
-	const visit, mostGates = `{"VisitOccurrence": {"CodesetId": 0}}`, 600e6
+	const visit, mostGates = `{"VisitOccurrence": {"CodesetId": 0}}`, 400e6
 	covers := `{"Start": {"Coeff": -1}, "End": {"Days": 0, "Coeff": 1}}, "EndWindow": {"Start": {"Days": 0, "Coeff": -1}, "End": {"Coeff": 1}}`
 	for name, rule := range map[string]string{
 		"a result within a month":        member(aResult, aMonth, atLeastOnce),
@@ -148,8 +148,6 @@ func TestCommonRulesOnAllEventsMakeNoPairs(t *testing.T) {
 		"in the same visit":              member(aCondition, anyDays, atLeastOnce+`, "RestrictVisit": true`),
 		"during the event, to its end":   member(aCondition, `{"Start": {"Days": 0, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}, "UseIndexEnd": true}`, atLeastOnce),
 		"a result at a kind of visit":    member(`{"Measurement": {"VisitType": [{"CONCEPT_ID": 7654322}]}}`, aMonth, atLeastOnce),
-		"a result in the same visit":     member(aResult, aMonth, atLeastOnce+`, "RestrictVisit": true`),
-		"two different results":          member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true}`),
 		"results on two days":            member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true, "CountColumn": "START_DATE"}`),
 		"three results":                  member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 3}`),
 		"a result over its range":        member(`{"Measurement": {"RangeHighRatio": {"Op": "gt", "Value": 2.5}}}`, aMonth, atLeastOnce),

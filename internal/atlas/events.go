@@ -138,17 +138,15 @@ func (c *compiler) finite(table, end string) string {
 	return end
 }
 
-// countedValue returns what an Occurrence counts the distinct values of.
+// countedValue returns what an Occurrence counts the distinct values of, if that is not the start.
 func (c *compiler) countedValue(o *object, d *domain, s subject) string {
 	column := func(name string) string { return c.column(o, "CountColumn", d.table, name) }
-	switch name := o.choice("CountColumn", "DOMAIN_CONCEPT", "DOMAIN_SOURCE_CONCEPT", "START_DATE", "END_DATE", "DURATION", "VISIT_ID", "VISIT_DETAIL_ID",
+	switch name := o.choice("CountColumn", "DOMAIN_CONCEPT", "DOMAIN_SOURCE_CONCEPT", "END_DATE", "DURATION", "VISIT_ID", "VISIT_DETAIL_ID",
 		"DAYS_SUPPLY", "ERA_OCCURRENCES", "GAP_DAYS", "QUANTITY", "RANGE_HIGH", "RANGE_LOW", "REFILLS", "UNIT", "VALUE_AS_NUMBER"); name {
 	case "DOMAIN_CONCEPT":
 		return function("COALESCE", column(d.concept), when(d.table == "death", "0"))
 	case "DOMAIN_SOURCE_CONCEPT":
 		return column(strings.TrimSuffix(d.concept, "concept_id") + "source_concept_id")
-	case "START_DATE":
-		return s.start
 	case "END_DATE":
 		return s.end
 	case "DURATION":

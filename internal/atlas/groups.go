@@ -58,15 +58,18 @@ const exactly, atMost, atLeast = 0, 1, 2
 func (c *compiler) correlated(o *object, index events) string {
 	occurrence := o.required("Occurrence")
 	kind, count := occurrence.integer("Type", exactly, atLeast), occurrence.integer("Count", 0, mostCount)
-	var w wish
-	if occurrence.skip("CountColumn"); occurrence.flag("IsDistinct") {
-		w.counted = occurrence
+	w, counted := wish{}, "*"
+	countsDays := strings.EqualFold(occurrence.text("CountColumn"), "START_DATE") && occurrence.flag("IsDistinct")
+	if countsDays {
+		counted = "DISTINCT a.start_date"
+	} else if occurrence.flag("IsDistinct") {
+		w.counted, counted = occurrence, "DISTINCT a.counted"
 	}
 	k := c.criterion(o.required("Criteria"), w)
 	limits := slices.Concat(limitsOf(o.required("StartWindow"), false), limitsOf(o.object("EndWindow"), true))
 	testsEnds := slices.ContainsFunc(limits, func(l limit) bool { return l.date == "end_date" })
 	asksForAny := count == 0 || kind == atLeast && count == 1
-	found := c.eventsOf(k, asksForAny && (!testsEnds || k.day != "") && (k.correlated != nil || !index.isSingle))
+	found := c.eventsOf(k, (asksForAny || countsDays) && (!testsEnds || k.day != "") && (k.correlated != nil || !index.isSingle))
 	var tests []string
 	switch {
 	case o.flag("IgnoreObservationPeriod"):
@@ -92,7 +95,7 @@ func (c *compiler) correlated(o *object, index events) string {
 	case asksForAny:
 		return when(count == 0, "NOT ") + exists
 	}
-	return fmt.Sprintf("(SELECT COUNT(%s) %s) %s %d", cmp.Or(when(w.counted != nil, "DISTINCT a.counted"), "*"), strings.TrimSpace(rows()), []string{"=", "<=", ">="}[kind], count)
+	return fmt.Sprintf("(SELECT COUNT(%s) %s) %s %d", counted, strings.TrimSpace(rows()), []string{"=", "<=", ">="}[kind], count)
 }
 
 // A limit is one end of a window. It compares a date of the events that are looked for, whose alias is a, with one of the index event.
