@@ -11,7 +11,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/schema"
-	"ration/internal/vocabulary/vocabularytest"
+	"ration/internal/testing/vocabularytest"
 )
 
 func must[T any](value T, err error) T {

@@ -73,3 +73,33 @@ def test_an_analyst_saves_lists_and_reads_a_view(client: ration.Client) -> None:
 
     client.query("DROP VIEW people")
     assert client.views().empty
+
+
+DEATHS = """
+name: cdm
+cap: {rho: 1}
+unit: {column: person_id, days_per_year: 24}
+tables:
+  death: {day: {column: death_date}, rows_per_day: 1}
+  observation_period:
+    span: {start: observation_period_start_date, end: observation_period_end_date}
+    rows_per_year: 2
+    columns:
+      observation_period_start_date: {type: date, min: 2000-01-01, max: 2099-12-31}
+      observation_period_end_date: {type: date, min: 2000-01-01, max: 2099-12-31}
+"""
+
+
+def test_an_analyst_imports_a_cohort_from_atlas(
+    client: ration.Client, cluster: Cluster, tmp_path: Path
+) -> None:
+    (tmp_path / "schema.yaml").write_text(DEATHS)
+    cluster.run("dataset", "create", tmp_path / "schema.yaml")
+    path = tmp_path / "cohort.json"
+    path.write_text('{"PrimaryCriteria": {"CriteriaList": [{"Death": {}}]}}')
+    assert "FROM death" in client.create_cohort("cdm", "died", atlas=path)
+    assert list(client.views()["name"]) == ["died", "died_attrition"]
+
+    path.write_text('{"PrimaryCriteria": {"CriteriaList": [{"Specimen": {}}]}}')
+    with pytest.raises(ration.RefusedError, match="needs the table specimen"):
+        client.create_cohort("cdm", "died", atlas=path, replace=True)

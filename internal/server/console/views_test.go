@@ -1,6 +1,9 @@
 package console_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"ration/client"
@@ -25,5 +28,41 @@ func TestAViewIsSavedFromTheQueryPage(t *testing.T) {
 		b.expect("#price", "Cost")
 		b.run()
 		b.expect("#result", map[string]string{"sex": "X", "payer": "medicaid"}[key])
+	}
+}
+
+const deaths = `
+name: cdm
+cap: {rho: 1}
+unit: {column: person_id, days_per_year: 24}
+tables:
+  death: {day: {column: death_date}, rows_per_day: 1}
+  observation_period:
+    span: {start: observation_period_start_date, end: observation_period_end_date}
+    rows_per_year: 2
+    columns:
+      observation_period_start_date: {type: date, min: 2000-01-01, max: 2099-12-31}
+      observation_period_end_date: {type: date, min: 2000-01-01, max: 2099-12-31}
+`
+
+func TestACohortIsImportedFromAtlas(t *testing.T) {
+	chromium := findChromium(t)
+	cluster := clustertest.Start(t, clustertest.Options{})
+	path := filepath.Join(t.TempDir(), "schema.yaml")
+	clustertest.Must(t, os.WriteFile(path, []byte(deaths), 0o600))
+	cluster.Run("dataset", "create", path)
+	b := openTab(t, chromium, cluster.Node(1).URL)
+	b.signIn(cluster.AdminToken)
+	b.click("#atlas > summary")
+	b.set("#atlas-name", "Died")
+
+	for _, c := range [][2]string{{"Specimen", "needs the table specimen"}, {"Death", "Saved the views died and died_attrition"}} {
+		definition := fmt.Sprintf(`{"PrimaryCriteria": {"CriteriaList": [{%q: {}}]}}`, c[0])
+		b.onceVisible("#atlas-file", fmt.Sprintf(`((chosen) => (chosen.items.add(new File([%q], "cohort.json")), field.files = chosen.files))(new DataTransfer())`, definition))
+		b.click("#atlas-save")
+		b.expect("#atlas-outcome", c[1])
+	}
+	if views, err := cluster.Admin.Views(t.Context()); len(views) != 2 {
+		t.Errorf("the views are %v, %v", views, err)
 	}
 }
