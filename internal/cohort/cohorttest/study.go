@@ -52,6 +52,9 @@ func (m *Maker) withSpan(in made) made {
 		if function == cohort.Max {
 			where, value = cohort.Apply(cohort.AtMost, start, cohort.At(0)), end
 		}
+		if m.IntN(5) == 0 { // which gives a value that falls
+			function = cohort.Min + cohort.Max - function
+		}
 		in = made{&cohort.Node{Op: cohort.Attach, Inputs: []*cohort.Node{in.Node, spans}, Where: where, Aggregates: []cohort.Aggregate{{Function: function, Value: value}}}, in.width + 1}
 	}
 	return in
