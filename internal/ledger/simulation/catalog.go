@@ -76,7 +76,7 @@ func (w *world) foundCatalog() {
 		Parameter: 3, Immediate: w.chance(0.4), HorizonDays: pick[uint32](w, 3, 30, 200),
 		DaySeconds: stepSeconds * budget.StepsPerDay, Sharing: w.sharing,
 	}
-	schemaJSON, err := json.Marshal(schema.Schema{Name: datasetName, Cap: privacy.Cap{Rho: blockCap}})
+	schemaJSON, err := json.Marshal(schema.Schema{Name: datasetName, Cap: privacy.Cap{Rho: blockCap}, Unit: w.unit()})
 	if err != nil {
 		failf("encoding the schema: %v", err)
 	}

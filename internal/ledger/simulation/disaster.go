@@ -74,7 +74,7 @@ func (w *world) demandCoveringSpend() {
 		w.demandExactSpend()
 		return
 	}
-	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blocks[day].answered.spend() })
+	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blockOn(day).answered.spend() })
 }
 
 func (w *world) strikeAndRestore(d *disaster) {
@@ -267,9 +267,9 @@ func (m *model) noteSeed(draw *client.Draw, at *site) {
 		m.count("job: answered by machines that were taken for lost")
 	}
 	m.addAnswer(j, draw.Data.Version, settings)
-	for i, b := range m.blocksOf(j.claim) {
-		if b.answered.spend() > blockCap {
-			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered.spend())
+	for d := j.claim.Charged().First; d <= j.claim.Charged().Last; d++ {
+		if answered := m.blockOn(int(d)).answered; answered.spend() > blockCap || answered.wide > m.wideLimit() {
+			failf("%v takes the released answers of day %d to %d, %d of it wide, past its cap or share", j, d, answered.spend(), answered.wide)
 		}
 	}
 }

@@ -183,14 +183,14 @@ func (f *fork) noteDraw(paid *client.Draw) {
 // coversFork reports whether a day's spend has every released answer, also beyond the cap,
 // and no charge twice.
 func (m *model) coversFork(d int, used int64) bool {
-	least, most := m.blocks[d].answered, m.blocks[d].answered.spend()
+	least, most := m.blockOn(d).answered, m.blockOn(d).answered.spend()
 	for nonce, claim := range m.fork.proposed {
-		if d < int(claim.First) || d > int(claim.Last) {
+		if claim = partOn(claim, d); claim == nil {
 			continue
 		}
 		most += claim.Cost
 		if m.fork.released[nonce] != nil && m.fork.provable[nonce] {
-			least = least.plus(claim, m.blocks[d].foldAsOf(m.fork.released[nonce].Data.Version), 1)
+			least = least.plus(claim, m.blockOn(d).foldAsOf(m.fork.released[nonce].Data.Version), 1)
 		}
 	}
 	return least.spend() <= used && used <= most

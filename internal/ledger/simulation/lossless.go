@@ -64,7 +64,7 @@ func (w *world) demandExactSpend() {
 	}
 	shownBefore := slices.Clone(w.model.disaster.lossless.spent)
 	w.awaitBalances("spend that is exactly the released answers' cost", func(day int, used int64) bool {
-		return used == w.model.blocks[day].answered.spend()
+		return used == w.model.blockOn(day).answered.spend()
 	})
 	for day, shown := range shownBefore {
 		if spent := w.model.blocks[day].answered.spend(); spent < shown {

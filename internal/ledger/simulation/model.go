@@ -17,7 +17,8 @@ import (
 type model struct {
 	*world
 	logs      []*shardLog
-	blocks    []block // by day
+	blocks    []block // by day, of those that can be loaded
+	allBlocks []block // those with their neighbours: see blockOn
 	holds     []*hold // open ones, oldest first
 	committed map[pb.AttemptID]bool
 	leaders   int // terms that had one, on any shard
@@ -45,7 +46,8 @@ type block struct {
 	answered   meter
 	answeredBy [lastUser + 1]meter
 
-	unlocked, held, spent int64 // the ledger's word
+	unlocked, held, spent, wide int64 // the ledger's word; wide is held or spent
+	isLoaded                    bool  // likewise
 
 	// Versions of the day's loads: all of them, the newest that has been confirmed,
 	// and the oldest whose block is not dropped.
@@ -61,7 +63,8 @@ type hold struct {
 }
 
 func newModel(w *world) *model {
-	m := &model{world: w, blocks: make([]block, w.days), seeds: map[string]*seedUse{}, answerStore: map[string]bool{}}
+	m := &model{world: w, allBlocks: make([]block, w.chargeableDays().Len()), seeds: map[string]*seedUse{}, answerStore: map[string]bool{}}
+	m.blocks = m.allBlocks[-w.chargeableDays().First:][:w.days]
 	m.committed = map[pb.AttemptID]bool{}
 	for shard := range w.shards {
 		m.logs = append(m.logs, &shardLog{
@@ -127,7 +130,7 @@ func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []
 }
 
 func (w *world) readAll(freshness pb.Freshness) *pb.Request {
-	read := &pb.Read{Dataset: datasetID, Last: w.days - 1, ListHolds: true, Freshness: freshness}
+	read := &pb.Read{Dataset: datasetID, First: int32(w.chargeableDays().First), Last: int32(w.chargeableDays().Last), ListHolds: true, Freshness: freshness}
 	return &pb.Request{Kind: &pb.Request_Read{Read: read}}
 }
 
@@ -176,11 +179,14 @@ func (m *model) noteBalance(shard int, balance *pb.Reply) {
 	}
 	for _, run := range balance.Snapshot.Runs {
 		for i := range run.Used {
-			b, spent := &m.blocks[int(run.Run)*day.RunDays+i], run.Used[i]-run.Held[i]
+			b, spent := m.blockOn(int(run.Run)*day.RunDays+i), run.Used[i]-run.Held[i]
 			if spent < b.spent {
 				failf("day %d had %d spent, and now has %d", int(run.Run)*day.RunDays+i, b.spent, spent)
 			}
-			b.unlocked, b.held, b.spent = run.Unlocked[i], run.Held[i], spent
+			b.unlocked, b.held, b.spent, b.wide, b.isLoaded = run.Unlocked[i], run.Held[i], spent, 0, run.Versions[i] != 0
+			if run.WideUsed != nil {
+				b.wide = run.WideUsed[i]
+			}
 		}
 	}
 	m.holds = slices.DeleteFunc(m.holds, func(h *hold) bool {
@@ -214,23 +220,29 @@ func (m *model) holding(shard int, attempt *pb.Hold) bool {
 func (m *model) blocksOf(claim *pb.Claim) []block { return m.blocks[claim.First : claim.Last+1] }
 
 // checkBlocks is promises 1 and 2: every answer is held or spent on all of its
-// blocks, nothing else is spent, and no block passes its cap.
+// blocks, nothing else is spent, and no block passes its cap or its patient share.
 func (m *model) checkBlocks() {
-	for d := range m.blocks {
-		b, shard := &m.blocks[d], day.Day(d).Run().Shard(m.shards)
+	for d := int(m.chargeableDays().First); d <= int(m.chargeableDays().Last); d++ {
+		b, shard := m.blockOn(d), day.Day(d).Run().Shard(m.shards)
 		used, spent := b.answered, b.answered
 		for _, h := range m.holds {
-			switch {
-			case h.shard != shard || !h.Claim.Days().Contains(day.Day(d)):
+			if h.shard != shard {
+				continue
+			}
+			switch part := partOn(h.Claim, d); {
+			case part == nil:
 			case m.committed[h.Attempt.ID()]: // it is among the answers, and its shard has yet to hear so
-				spent = spent.plus(h.Claim, b.foldAsOf(h.Claim.Version), -1)
+				spent = spent.plus(part, b.foldAsOf(h.Claim.Version), -1)
 			default:
-				used = used.plus(h.Claim, b.foldAsOf(h.Claim.Version), 1)
+				used = used.plus(part, b.foldAsOf(h.Claim.Version), 1)
 			}
 		}
 		if b.spent != spent.spend() || b.spent+b.held != used.spend() || b.answered.spend() > b.spent+b.held ||
 			b.spent+b.held > blockCap || b.unlocked > blockCap {
 			failf("day %d, with a cap of %d, should have %d in use and %d spent, and is %+v", d, blockCap, used.spend(), spent.spend(), *b)
+		}
+		if b.wide != used.wide || b.wide > m.wideLimit() {
+			failf("day %d, with a patient share of %d, should have %d of that in use, and has %d", d, m.wideLimit(), used.wide, b.wide)
 		}
 	}
 }

@@ -151,12 +151,13 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 			break
 		}
 		limit, _ := m.limitsSince(sent.boundSettings, j.claim.Analyst)
-		justified = justified && slices.ContainsFunc(m.blocksOf(j.claim), func(b block) bool {
-			// The shard that refused it may have known of any load from the job's own on.
-			return slices.ContainsFunc(b.loads, func(load uint64) bool {
+		justified = justified && m.anyPayer(j.claim, func(b *block, part *pb.Claim) bool {
+			isShort := func(load uint64) bool {
 				return load >= b.loadAsOf(record.Job.DataVersion) &&
-					(b.spendWith(b.answered, j.claim, load) > blockCap || b.spendWith(b.answeredBy[j.claim.Analyst], j.claim, load) > limit)
-			})
+					(b.spendWith(b.answered, part, load) > blockCap || b.spendWith(b.answeredBy[j.claim.Analyst], part, load) > limit)
+			}
+			// The shard that refused it may have known of any load from the job's own on.
+			return slices.ContainsFunc(b.loads, isShort) || j.claim.IsWide() && (isShort(record.Job.DataVersion) || m.passesShare(b, part))
 		})
 	case pb.State_STATE_CANCELLED:
 		justified = justified && (j.id.cancelled || m.failsCheck(j) || sent.token.revokedAt != 0 || m.wasClosedAt(record.CatalogVersion))
@@ -193,10 +194,12 @@ func (m *model) addAnswer(j *job, pinned, boundSettings uint64) {
 		limit = m.sharedLimit()
 		m.count("job: shared table bought")
 	}
-	for i := range m.blocksOf(j.claim) {
-		b := &m.blocksOf(j.claim)[i]
+	if j.claim.IsWide() {
+		m.count("job: wide charge")
+	}
+	for b, part := range m.payers(j.claim) {
 		own, fold := &b.answeredBy[slotOf(j.claim.Analyst)], b.foldAsOf(pinned)
-		b.answered, *own = b.answered.plus(j.claim, fold, 1), own.plus(j.claim, fold, 1)
+		b.answered, *own = b.answered.plus(part, fold, 1), own.plus(part, fold, 1)
 		if spent := own.spend(); spent > limit {
 			failf("%v takes its analyst to %d, past a confirmed limit of %d", j, spent, limit)
 		}

@@ -14,6 +14,7 @@ const sliceColumns, sliceValues = 2, 3
 // shares no arithmetic with the ledger.
 type meter struct {
 	base        int64
+	wide        int64 // the part of base that counts against the patient share
 	generations []generation
 }
 
@@ -26,6 +27,7 @@ type generation struct {
 // plus returns the meter with a claim on the rows of some fold added, or with times = -1, taken away.
 func (m meter) plus(claim *pb.Claim, fold uint64, times int64) meter {
 	m.base += times * (claim.Cost - claim.SlicedCost)
+	m.wide += times * claim.WideCost
 	slice := slicing.Slice(claim.Slice)
 	if slice == "" {
 		return m

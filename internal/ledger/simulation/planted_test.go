@@ -230,6 +230,25 @@ var plantedSliceBugs = map[string][]patch{
 	"an append folds":                             {{"ledger/state/configure.go", "!days.Appends && ", ""}},
 }
 
+// plantedWideBugs show only in runs with wide charges.
+var plantedWideBugs = map[string][]patch{
+	"only the shards of the days that are read hold a wide job": {{
+		"ledger/leader/attempt.go", "slices.DeleteFunc(ledger.ShardsOf(claim.Charged()", "slices.DeleteFunc(ledger.ShardsOf(claim.Days()",
+	}},
+	"a wide charge misses its last day": {{"budget/wide.go", "Last: c.Wide.Days.Last}", "Last: c.Wide.Days.Last - 1}"}},
+	"a load forgets the wide charge": {{
+		"budget/book.go", "r.levels[i], r.unlocked[i] = b.freshLevel, r.used[i]-r.held[i]", "r.levels[i], r.used[i] = b.freshLevel, r.held[i]",
+	}},
+	"a savepoint forgets the share": {{"budget/snapshot.go", "r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld)", "if b.scratch { r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld) }"}},
+	"nothing keeps to the share":    {{"budget/wide.go", "int64(s.GetPatientPercent()), 100)", "100, 100)"}},
+	"an allowance covers wide jobs": {
+		{"ledger/leader/gate.go", " && !claim.IsWide()", ""},
+		{"budget/wide.go", "case r.outage:", "case false:"},
+	},
+	"a restart leaves the days to come their share":                 {{"budget/writeoff.go", "restart.Total = max(r.used[i], restart.Wide)", "continue"}},
+	"a recovered charge is not forwarded to its neighbours' shards": {{"ledger/state/forward.go", "charge.Claim().Charged()", "charge.Days"}},
+}
+
 // overlayFor writes the patched files, and returns the path of an overlay with them.
 func overlayFor(t *testing.T, patches []patch) string {
 	folder, replacements := t.TempDir(), map[string]string{}
@@ -269,6 +288,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	bugs := maps.Clone(plantedBugs)
 	maps.Copy(bugs, plantedVaultBugs)
 	maps.Copy(bugs, plantedSliceBugs)
+	maps.Copy(bugs, plantedWideBugs)
 	maps.Copy(bugs, plantedSiteBugs)
 	maps.Copy(bugs, plantedAimedBugs)
 	maps.Copy(bugs, plantedCheckBugs)
@@ -294,11 +314,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestPaymentSeeds$"
 			case plantedSiteBugs[name] != nil:
 				run = "-run=^TestLostSiteSeeds$"
+			case plantedWideBugs[name] != nil:
+				run = "-run=^TestWideSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

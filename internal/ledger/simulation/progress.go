@@ -65,7 +65,7 @@ func (w *world) healthyShards() []bool {
 // and which every other shard of the job that has one holds too.
 func (w *world) owedHold(began time.Duration, healthy []bool) (owed string) {
 	for _, h := range w.model.holds {
-		shards := ledger.ShardsOf(ledger.Days(h.Claim.First, h.Claim.Last), w.shards)
+		shards := ledger.ShardsOf(h.Claim.Charged(), w.shards)
 		canTell := func(shard int) bool { return healthy[shard] && !w.model.holding(shard, h.Hold) }
 		inDoubt := !healthy[h.Attempt.Home] && !slices.ContainsFunc(shards, canTell)
 		if !healthy[h.shard] || inDoubt {
@@ -109,12 +109,21 @@ func (m *model) isOwedAnswer(j *job) bool {
 	return j.final.GetDraw() != nil && !j.stored && !j.abandoned && !m.mayRest(j)
 }
 
-// fits reports whether a claim is within the unlocked budget and its analyst's newest limit.
+// fits reports whether a claim is within the unlocked budget and its analyst's newest limit. A wide one must
+// also leave a quarter of the share, times the part of the cap that is locked, and the vault must be in reach.
 func (m *model) fits(claim *pb.Claim) bool {
 	limit, _ := m.limitsSince(m.dataset().SettingsVersion, claim.Analyst)
-	return !slices.ContainsFunc(m.blocksOf(claim), func(b block) bool {
-		rise := b.spendWith(b.answered, claim, m.latest().Version) - b.answered.spend()
-		return b.spent+b.held+rise > b.unlocked || b.spendWith(b.answeredBy[claim.Analyst], claim, m.latest().Version)+b.held > limit
+	if claim.IsWide() && m.vault != nil && m.vault.outages > 0 {
+		return false
+	}
+	return !m.anyPayer(claim, func(b *block, part *pb.Claim) bool {
+		rise, open := b.spendWith(b.answered, part, m.latest().Version)-b.answered.spend(), b.unlocked
+		if claim.IsWide() && !b.isLoaded {
+			open = blockCap
+		}
+		kept := float64(m.wideLimit()) / 4 * float64(blockCap-open) / blockCap
+		return b.spent+b.held+rise > open || b.spendWith(b.answeredBy[claim.Analyst], part, m.latest().Version)+b.held > limit ||
+			claim.IsWide() && b.wide+claim.WideCost+int64(kept) > m.wideLimit()
 	})
 }
 
@@ -193,7 +202,7 @@ func (w *world) audit() {
 	}
 	w.demandProgress()
 	w.awaitBalances("balances that are exactly the answers' cost", func(d int, used int64) bool {
-		return used == w.model.blocks[d].answered.spend()
+		return used == w.model.blockOn(d).answered.spend()
 	})
 }
 
@@ -204,10 +213,15 @@ func (w *world) awaitBalances(name string, right func(day int, used int64) bool)
 		if dataset == nil {
 			return client.ErrBehind
 		}
-		days := ledger.Days(0, w.days-1)
+		days := w.chargeableDays()
 		book, err := t.client.Settled(context.Background(), t.view.User(1), dataset, days)
-		for _, block := range book.Blocks(days) {
-			if block.Held != 0 || !right(int(block.Day), int64(block.AllSpent())) {
+		blocks := book.Blocks(days)
+		if w.sharePercent > 0 && err == nil {
+			blocks = everyBlock(book, days)
+		}
+		for _, block := range blocks {
+			lacksWide := int64(block.Wide+block.Excess) < w.model.blockOn(int(block.Day)).answered.wide
+			if block.Held != 0 || lacksWide || !right(int(block.Day), int64(block.AllSpent())) {
 				return fmt.Errorf("a day is %+v", block)
 			}
 		}

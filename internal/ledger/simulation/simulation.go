@@ -124,6 +124,7 @@ type shape struct {
 	// are checked for safety alone.
 	reckless      bool
 	sliced        bool            // see RunWithSlices
+	sharePercent  int64           // see RunWithWideCharges
 	losesSite     bool            // see RunWithLostSite
 	checksWaiting bool            // see RunWithChecks
 	sharing       *budget.Sharing // see RunWithSharedTables

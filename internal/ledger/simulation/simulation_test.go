@@ -21,6 +21,7 @@ var (
 	seedCount        = flag.Uint64("seeds", 300, "how many seeds to run")
 	vaultSeedCount   = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
 	slicedSeedCount  = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
+	wideSeedCount    = flag.Uint64("wide-seeds", 24, "how many seeds to run with wide charges")
 	sharedSeedCount  = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
 	siteSeedCount    = flag.Uint64("site-seeds", 12, "how many seeds to run with a lost site")
 	aimedSeedCount   = flag.Uint64("aimed-seeds", 12, "how many seeds to run that aim at rare moments")
@@ -60,6 +61,8 @@ func TestSeeds(t *testing.T) { runSeeds(t, Run, *seedCount) }
 func TestVaultSeeds(t *testing.T) { runSeeds(t, RunWithVault, *vaultSeedCount) }
 
 func TestSlicedSeeds(t *testing.T) { runSeeds(t, RunWithSlices, *slicedSeedCount) }
+
+func TestWideSeeds(t *testing.T) { runSeeds(t, RunWithWideCharges, *wideSeedCount) }
 
 func TestSharedSeeds(t *testing.T) { runSeeds(t, RunWithSharedTables, *sharedSeedCount) }
 

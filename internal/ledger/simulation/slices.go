@@ -40,6 +40,9 @@ func (w *world) drawSlice(claim *pb.Claim) {
 // makeCheap gives a job the least cost, which leaves nothing for a slice, and makes it pay.
 func (j *job) makeCheap() {
 	j.claim.Cost, j.claim.Slice, j.claim.SlicedCost, j.reuse = 1, nil, 0, false
+	if j.claim.IsWide() {
+		j.claim.Cost, j.claim.WideCost = 2, 1
+	}
 }
 
 // plotFoldBehindHold replaces a wide job's days while one shard's yes is on its way to the home. The job may be

@@ -182,6 +182,7 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 		home:     ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
 	}
 	w.drawSlice(j.claim)
+	w.drawWide(j)
 	w.drawHazards(j)
 	w.jobs, id.jobs = append(w.jobs, j), append(id.jobs, j)
 	return j
