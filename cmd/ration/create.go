@@ -12,6 +12,7 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -139,7 +140,7 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	for _, number := range numbers {
 		for _, days := range exampleDays {
 			for _, halfWidth := range exampleErrors {
-				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, "*", days, halfWidth)
+				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, "*", days, halfWidth).Cost
 				buys = append(buys, purchase{number, days, halfWidth, int64(counts)})
 			}
 		}
@@ -147,21 +148,24 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	return buys
 }
 
-// countPrice returns the price of COUNT(counted), or more than any cap if it cannot be had.
-func countPrice(declared *schema.Dataset, counted string, days, halfWidth int) privacy.Rho {
+// countPrice returns the price of COUNT(counted), which is more than any cap if it cannot be had.
+func countPrice(declared *schema.Dataset, counted string, days, halfWidth int) budget.Claim {
 	statement, err := query.Parse(`SELECT COUNT(` + counted + `) FROM "` + exampleTable(declared).Name + `"`)
 	if err != nil {
-		return privacy.MaxRho + 1
+		return budget.Claim{Cost: privacy.MaxRho + 1}
 	}
 	plan, err := query.Prepare(statement, declared, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
 	if err != nil {
-		return privacy.MaxRho + 1
+		return budget.Claim{Cost: privacy.MaxRho + 1}
 	}
-	return plan.Cost
+	return budget.Claim{Cost: plan.Cost, Wide: budget.Wide(plan.Wide)}
 }
 
 func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared, nil)}})
+	if declared.Unit.PatientShare > 0 {
+		fmt.Fprintf(w, "\nThe schema has a patient_share. %s\n", declared.DescribeShare(0))
+	}
 	counts := "counts"
 	if len(declared.Tables) > 1 {
 		counts += " of " + exampleTable(declared).Name
@@ -186,7 +190,12 @@ func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 		if i > 0 {
 			fmt.Fprint(w, ", or")
 		}
-		fmt.Fprintf(w, " %s within ± %d", count(int(declared.DayCap()/countPrice(declared, patients, schema.YearDays, halfWidth)), "time"), halfWidth)
+		price := countPrice(declared, patients, schema.YearDays, halfWidth)
+		times := declared.DayCap() / price.Cost
+		if price.IsWide() {
+			times = min(times, declared.DayCap()/100*privacy.Rho(declared.Unit.SharePercent())/price.Wide.Cost)
+		}
+		fmt.Fprintf(w, " %s within ± %d", count(int(times), "time"), halfWidth)
 	}
 	fmt.Fprintln(w, ".")
 }

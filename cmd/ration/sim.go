@@ -187,6 +187,9 @@ func scoreLines(s policysim.Score) [][2]string {
 		}
 		lines = append(lines, [2]string{label, percent(s.ByWidth[class])})
 	}
+	if s.Wide.Of > 0 {
+		lines = append(lines, [2]string{"  with a wide charge", percent(s.Wide)}, [2]string{"  with a daily one", percent(s.Daily)})
+	}
 	return append(lines, [][2]string{
 		{"Seconds that answered jobs waited: p50 p90 p99", fmt.Sprintf("%.0f %.0f %.0f", s.Waits[0], s.Waits[1], s.Waits[2])},
 		{"Queued jobs that ran before the time named", percent(s.Sooner)},

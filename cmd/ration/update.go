@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -8,6 +9,7 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/schema"
 )
 
 func newDatasetUpdate() *cobra.Command {
@@ -20,12 +22,18 @@ func newDatasetUpdate() *cobra.Command {
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "say what would change, and change nothing")
 	movesNoRows := command.Flags().StringSlice("moves-no-rows", nil, "`tables` whose stored rows would get the same days, patients and keys from this schema, as when a header was only renamed")
+	isSure := command.Flags().Bool("yes", false, "confirm a higher patient_share, which can never be lowered again")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		file, err := load.ReadSchema(args[0])
 		if err != nil {
 			return err
 		}
 		file.MovesNoRows = *movesNoRows
+		if file.Unit.PatientShare > 0 && !*isSure && !*dryRun {
+			if err := checkShareStays(command.Context(), cluster, file); err != nil {
+				return err
+			}
+		}
 		update := cluster.UpdateDataset
 		if *dryRun {
 			update, err = cluster.PreviewUpdate, load.CheckVocabulary(command.Context(), file)
@@ -53,4 +61,16 @@ func newDatasetUpdate() *cobra.Command {
 			}
 		})
 	})
+}
+
+// checkShareStays refuses a file that would raise its dataset's patient share, and says what that would mean.
+func checkShareStays(ctx context.Context, cluster *client.Client, file *schema.Dataset) error {
+	stored, err := cluster.Dataset(ctx, file.Name)
+	if err != nil || file.Unit.PatientShare <= stored.Schema.Unit.PatientShare {
+		return err
+	}
+	was, raised := stored.Schema.Unit.PatientShare, *stored.Schema
+	raised.Unit.PatientShare = file.Unit.PatientShare
+	return fmt.Errorf("nothing was changed, since the file raises patient_share from %v, and it can never be lowered again. %s To accept that, repeat this command with --yes",
+		was, raised.DescribeShare(was))
 }

@@ -22,6 +22,7 @@ func draftText(tables []*draft) []byte {
 	if limits.Burst != schema.DefaultBurst(limits.DaysPerYear) {
 		days += fmt.Sprint(", burst: ", limits.Burst)
 	}
+	days += ", patient_share: 0.5"
 	fitRowLimits(ofEvents, limits)
 	first, name := append(ofEvents, tables...)[0], "records"
 	if isPlain {

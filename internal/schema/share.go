@@ -68,6 +68,19 @@ func (u Unit) validateShare() error {
 	return nil
 }
 
+// DescribeShare says what a dataset's share means for a patient with few visits, beside an earlier share.
+func (d *Dataset) DescribeShare(earlier float64) string {
+	epsilon := func(share float64, days int) float64 {
+		unit := d.Unit
+		unit.PatientShare = share
+		bound, _ := d.Cap.Guarantee(d.DayCap(), unit.Exposure(days, 1))
+		return math.Ceil(10*bound) / 10
+	}
+	share := d.Unit.PatientShare
+	return fmt.Sprintf("Questions about whole patients may spend %d%% of each day's cap. A patient who is seen on one day can then lose ε = %v, and not %v. "+
+		"Any patient's loss over a year stays within ε = %v.", d.Unit.SharePercent(), epsilon(share, 1), epsilon(earlier, 1), epsilon(share, d.Unit.DaysPerYear))
+}
+
 // raiseShare takes a newer file's share. A lower one would promise patients a bound that earlier jobs may have passed.
 func (d *Dataset) raiseShare(newer Unit) error {
 	if newer.PatientShare < d.Unit.PatientShare {

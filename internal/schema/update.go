@@ -204,7 +204,7 @@ func (d *Dataset) Share(earlier *Dataset) {
 func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 	changes := []string{}
 	if was, now := earlier.Unit.PatientShare, d.Unit.PatientShare; now != was {
-		changes = append(changes, fmt.Sprintf("Raised patient_share from %v to %v.", was, now))
+		changes = append(changes, fmt.Sprintf("Raised patient_share from %v to %v. %s", was, now, d.DescribeShare(was)))
 	}
 	for _, table := range d.Tables {
 		before := earlier.Table(table.Name)

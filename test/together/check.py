@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import model
 import plant
+import studies
 from analysts import UNDECIDED
 from cluster import SHARDS
 from faults import MAJOR
@@ -83,7 +84,9 @@ class Checker:
         self.check_replies()
         self.check_the_rest()
         for dataset, export in exports.items():
-            if export:
+            if export and dataset == studies.NAME:
+                self.check_study(export)
+            elif export:
                 lines: dict[str, Events] = defaultdict(list)
                 for line in export:
                     lines[line["type"]].append(line)
@@ -354,6 +357,12 @@ class Checker:
             elif written_off and not allowance:
                 self.broken("wrong_charge", f"{dataset}: a restore with no allowance left {block}")
 
+    def check_study(self, export: Events) -> None:
+        answers = [reply["answer"] for reply in self.answers if reply["dataset"] == studies.NAME]
+        self.tally["wide charges"] = sum("wide" in answer["receipt"]["release"] for answer in answers)
+        for rule, what in studies.faults_in(answers, export, not self.events["founded"][0]["allowance"]):
+            self.broken(rule, what)
+
     def check_reclaims(self, dataset: str, answers: Events, log: Events) -> None:
         reclaims = [entry for entry in log if entry["kind"] == "reclaim" and entry["dataset"] == dataset]
         for entry in reclaims:
@@ -427,7 +436,7 @@ def compare(answer: dict[str, Any], sql: str, truth: list[tuple]) -> tuple[list[
 def report(folder: Path, planting: bool = False) -> bool:
     """Prints what a round did and which rules it broke, and says whether all held."""
     record = read(folder / "record.jsonl")
-    exports = {dataset: read(folder / f"{dataset}.export") for dataset in model.CAPS}
+    exports = {dataset: read(folder / f"{dataset}.export") for dataset in (*model.CAPS, studies.NAME)}
     checker = Checker(record, exports)
     for name, count in sorted(checker.tally.items()):
         print(f"{count:8} {name}")

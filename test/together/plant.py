@@ -34,6 +34,9 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
         for line in exports[dataset]:
             if line["type"] == "block":
                 line[field] = "0"
+    # Wide charges pass the share on a day that is not loaded.
+    block = max((line for line in exports["study"] if line["type"] == "block"), key=lambda line: line["day"])
+    block["wide"] = block["cap"]
     record.append({"event": "shut_out", "by": "rule", "job": "in", "status": 200})
     record.append(
         {
@@ -56,5 +59,5 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
             "wrong_charge",
             "released_uncharged",
         ),
-        *("over_cap", "withdrawn_served", "postgres_differs", "unresolved", "no_reason"),
+        *("over_cap", "over_share", "withdrawn_served", "postgres_differs", "unresolved", "no_reason"),
     }

@@ -6,6 +6,7 @@ python3 check.py FOLDER/seed17     # checks a record again
 
 import argparse
 import contextlib
+import functools
 import random
 import re
 import shutil
@@ -20,6 +21,7 @@ import check
 import disks
 import model
 import questions
+import studies
 from analysts import Analyst
 from cluster import Cluster
 from faults import MAJOR, MINOR, Faults
@@ -29,7 +31,9 @@ from stewards import Backfiller, Dataset, Feed, Gatekeeper, Keeper, Misdater, Ou
 VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 
 
-def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset], list[Analyst]]:
+def start_traffic(
+    session: Session, chance: random.Random
+) -> tuple[list[Dataset], list[Analyst], studies.Study]:
     datasets = [Dataset(session, name, chance.choice([2000, 3000000])) for name in model.CAPS]
     feeds = [
         Feed(session, dataset, *place)
@@ -60,7 +64,11 @@ def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset
     for clients, pause in paced:
         for client in clients:
             session.repeat(client.step, pause * chance.uniform(0.7, 1.3))
-    return datasets, analysts
+    study = studies.Study(session)
+    session.repeat(study.change, 2)
+    for analyst in study.analysts:
+        session.repeat(functools.partial(study.ask, analyst), 0.2)
+    return datasets, analysts, study
 
 
 def audit(session: Session, dataset: str) -> None:
@@ -97,7 +105,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
         cluster.found(options.power_cuts, has_vault, options.allowance)
         session = Session(cluster, folder)
         session.note("founded", allowance=options.allowance)
-        datasets, analysts = start_traffic(session, chance)
+        datasets, analysts, study = start_traffic(session, chance)
         faults, end = Faults(session, chance, options.longest), time.time() + options.seconds
         session.repeat(faults.watch, 0.3)
         names = options.faults.split(",") if options.faults else []
@@ -111,6 +119,9 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
             session.end()
             faults.await_health(excused=())
             settle(session, datasets, analysts)
+            for analyst in study.analysts:
+                analyst.retry_all()
+            audit(session, studies.NAME)
             if has_vault:  # it fails unless the vault has all rows and answers
                 faults.await_health(excused=())
                 cluster.must("vault", "drill", "--config", cluster.config(0))

@@ -16,7 +16,10 @@ type meter struct {
 
 // add counts a claim that is made at some time of a workload, and reports how it raises each day's total.
 func (m *meter) add(w *Workload, claim budget.Claim, at float64, report func(day.Range, privacy.Rho)) {
-	report(claim.Days, claim.Cost-claim.Sliced.Cost)
+	report(claim.Days, claim.Cost-claim.Sliced.Cost-claim.Wide.Cost)
+	if claim.IsWide() {
+		report(claim.Wide.Days.Intersect(day.Range{Last: day.Day(w.blocks() - 1)}), claim.Wide.Cost)
+	}
 	column := claim.Sliced.Slice.Column()
 	if column == 0 {
 		return

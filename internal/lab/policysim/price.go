@@ -53,8 +53,8 @@ func newPricer(header workload.Header) (*pricer, error) {
 	if err != nil {
 		return nil, err
 	}
-	table.Cap = limit
-	return &pricer{limit, schema.Of(table), map[request]price{}}, nil
+	table.Cap, table.Unit.PatientShare = limit, header.PatientShare
+	return &pricer{limit, schema.Of(table), map[request]price{}}, table.Validate()
 }
 
 func (p *pricer) dayCap() privacy.Rho {
@@ -83,6 +83,6 @@ func (p *pricer) price(job workload.Job) (price, error) {
 	if len(p.known) == mostPrices {
 		clear(p.known)
 	}
-	p.known[asked] = price{budget.Claim{Days: plan.Days, Cost: plan.Cost, Sliced: plan.Sliced()}, plan.TimeCost, asked}
+	p.known[asked] = price{budget.Claim{Days: plan.Days, Cost: plan.Cost, Sliced: plan.Sliced(), Wide: budget.Wide(plan.Wide)}, plan.TimeCost, asked}
 	return p.known[asked], nil
 }

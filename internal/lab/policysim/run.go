@@ -7,6 +7,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // release names a question on a range of blocks, and whose answer it was if
@@ -28,7 +29,7 @@ type replay struct {
 	// waiting and indexes list the same jobs.
 	waiting []scheduler.Job
 	indexes []int
-	watch   *watch // in their place under DPF-N
+	watch   *watch // in their place under DPF-N, unless jobs may be wide
 
 	newest      int
 	steps       int
@@ -46,9 +47,13 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 		Outcome: newOutcome(len(w.Jobs)), shared: newSharedTables(w, settings),
 		newest: w.Header.Blocks - 1, stepSeconds: w.Header.DaySeconds / budget.StepsPerDay,
 	}
+	if w.Header.PatientShare > 0 && w.dataset != nil {
+		settings.PatientPercent = uint32(w.dataset.Unit.SharePercent())
+		r.book.Prepare(schema.WideDays(day.Range{Last: day.Day(w.blocks())}, true))
+	}
 	r.book.Configure(settings)
 	r.book.Open(day.Range{Last: day.Day(r.newest)}, 1, day.Day(r.newest))
-	if settings.Policy == budget.PolicyDPFN {
+	if settings.Policy == budget.PolicyDPFN && settings.PatientPercent == 0 {
 		r.watch = &watch{}
 	}
 	end := 0.0
@@ -127,6 +132,7 @@ func (r *replay) arrive(index int) {
 		return
 	}
 	r.demand.Observe(job.Claim)
+	r.book.UnlockForArrival(job.Charged())
 	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)

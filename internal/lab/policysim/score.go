@@ -58,6 +58,9 @@ type Score struct {
 	// most ten jobs a year.
 	Large   Count                   `json:"rare_large_answered"`
 	ByWidth [len(WidthLimits)]Count `json:"answered_by_width"`
+	// Wide counts the jobs that ask for a wide charge, and Daily all others.
+	Wide  Count `json:"wide_answered"`
+	Daily Count `json:"daily_answered"`
 
 	// Waits are the median, 90th and 99th percentile of answered jobs, in seconds.
 	Waits [3]float64 `json:"wait_seconds"`
@@ -107,6 +110,11 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 		}
 		perAnalyst[job.Analyst].add(answered)
 		s.Answered.add(answered)
+		if job.IsWide() {
+			s.Wide.add(answered)
+		} else {
+			s.Daily.add(answered)
+		}
 		s.Reused.add(reused)
 		s.Shared.add(outcome.Shared[index])
 		class, _ := slices.BinarySearch(WidthLimits[:], width)

@@ -123,7 +123,8 @@ func (w *Workload) markModest() {
 				own[d] = min(own[d]+rise, share+1)
 			}
 		})
-		job.Modest = slices.Max(own[job.Days.First:job.Days.Last+1]) <= share
+		days := job.Charged().Intersect(day.Range{Last: day.Day(len(own) - 1)})
+		job.Modest = slices.Max(own[days.First:days.Last+1]) <= share
 	}
 }
 

@@ -29,9 +29,9 @@ const memberTablesText = `  patients:
       end_date: {type: date, min: 1990-01-01, max: 2049-12-31}
 `
 
-var wholeHealthSchemaText = strings.Replace(healthSchemaText, "lookups:", memberTablesText+"lookups:", 1)
+var wholeHealthSchemaText = strings.NewReplacer("lookups:", memberTablesText+"lookups:", "burst: 14}", "burst: 14, patient_share: 0.5}").Replace(healthSchemaText)
 
-// WholeHealthSchema is HealthSchema with those two tables, as HealthSchemaFile has it.
+// WholeHealthSchema is HealthSchema with those two tables and a patient share, as HealthSchemaFile has it.
 func WholeHealthSchema() *schema.Dataset { return parseHealth(wholeHealthSchemaText) }
 
 // writeMembers writes patients.csv and enrolment.csv.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -28,6 +29,8 @@ type reporting struct {
 	// blocks and intruder are the defaults of those Options.
 	blocks   int
 	intruder string
+	// studiesPerDay is how many studies begin on a day, beside the reporting. The dataset then has a patient share.
+	studiesPerDay float64
 }
 
 func reportingWorkloads() []Workload {
@@ -41,6 +44,8 @@ func reportingWorkloads() []Workload {
 	exploring, feasibility := oneOffs, oneOffs
 	exploring.fresh, exploring.blocks = reporting.variedQuestion, 1100
 	feasibility.fresh, feasibility.blocks = reporting.feasibilityQuestion, 1100
+	research := routine
+	research.studiesPerDay, research.blocks = 1, 1100
 	shifting := reporting{
 		subjects: newLottery(25, 25, 10, 20, 15, 5), details: []float64{35, 20, 12, 8, 6, 5, 5, 4, 3, 2}, shiftDays: 14,
 		measures: newLottery(86, 8, 6), windows: []int{7, 10, 14, 28, 60, 91}, errors: []int{60, 120, 250, 400, 500},
@@ -53,6 +58,7 @@ func reportingWorkloads() []Workload {
 		{"one-offs", "reporting in which no question is asked twice", true, oneOffs.generate},
 		{"exploring", "the conditions, keys and days of varied, at the accuracies of reporting", true, exploring.generate},
 		{"feasibility", "counts of the patients with a disease over one to three years, within 10 to 200", true, feasibility.generate},
+		{"research", "reporting, and each day a new study of 30 counts of patients over years, under a patient share of 0.5", true, research.generate},
 	}
 }
 
@@ -163,6 +169,29 @@ func (reporting) feasibilityQuestion(random *rand.Rand) question {
 	return question{sql: sql, window: 365 * (1 + random.IntN(3)), err: pick(random, []int{10, 20, 50, 100, 200})}
 }
 
+// A studyJob is one count of a study.
+type studyJob struct {
+	question
+	at      float64
+	analyst string
+}
+
+// studies returns, in time order, the jobs of researchers who each ask about one range of years for a week. A calm run has none.
+func (r reporting) studies(o Options, days, daySeconds float64) (jobs []studyJob) {
+	const counts, lastsDays = 30, 7
+	random := rand.New(rand.NewPCG(o.Seed, 5))
+	for study := 0; !o.Calm && float64(study) < r.studiesPerDay*days; study++ {
+		begins, window := random.Float64()*days, 365*(1+random.IntN(3))
+		for range counts {
+			q := r.feasibilityQuestion(random)
+			q.window, q.err = window, pick(random, []int{50, 100, 200, 500})
+			jobs = append(jobs, studyJob{q, (begins + lastsDays*random.Float64()) * daySeconds, fmt.Sprint("researcher", study)})
+		}
+	}
+	slices.SortFunc(jobs, func(a, b studyJob) int { return cmp.Compare(a.at, b.at) })
+	return jobs
+}
+
 func (r reporting) generate(o Options) (Header, iter.Seq[Job]) {
 	const fullDay, standing, warmupDays = 24 * 60 * 60, 5, 21
 	days, analysts, daySeconds := cmp.Or(o.Days, 56), cmp.Or(o.Analysts, 900), cmp.Or(o.DaySeconds, fullDay)
@@ -170,7 +199,11 @@ func (r reporting) generate(o Options) (Header, iter.Seq[Job]) {
 		Blocks: cmp.Or(o.Blocks, r.blocks, 365), DaySeconds: daySeconds, Cap: Cap{Epsilon: 10, Delta: 1e-7}, DaysPerYear: 24,
 		Warmup: float64(min(warmupDays, days/2)) * daySeconds,
 	}
+	if r.studiesPerDay > 0 {
+		header.PatientShare = 0.5
+	}
 	return header, func(yield func(Job) bool) {
+		studies := r.studies(o, float64(days), daySeconds)
 		random, floodRandom, ids := rand.New(rand.NewPCG(o.Seed, 3)), rand.New(rand.NewPCG(o.Seed, 4)), names{seed: o.Seed}
 		subjects, questions, busy := make([]string, analysts), make([][standing]question, analysts), newLottery(zipf(analysts, 0.5)...)
 		for analyst := range analysts {
@@ -189,6 +222,11 @@ func (r reporting) generate(o Options) (Header, iter.Seq[Job]) {
 		jobsPerDay, intrude := cmp.Or(o.JobsPerDay, 30_000), intruders[cmp.Or(o.Intruder, r.intruder)]
 		gap := daySeconds / jobsPerDay
 		for at := 0.0; at < float64(days)*daySeconds; at += random.ExpFloat64() * gap {
+			for ; len(studies) > 0 && studies[0].at <= at; studies = studies[1:] {
+				if !send(microseconds(studies[0].at), studies[0].analyst, studies[0].question) {
+					return
+				}
+			}
 			analyst, today := busy.draw(random), int(at/daySeconds)
 			own := &questions[analyst][random.IntN(standing)]
 			if random.Float64() < r.replaced {

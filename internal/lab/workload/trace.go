@@ -41,6 +41,8 @@ type Header struct {
 	Accounts int `json:"accounts,omitempty"`
 	// DaysPerYear, if it is set, makes Cap a patient's. Every job is then a query on the synthetic visits.
 	DaysPerYear int `json:"days_per_year,omitempty"`
+	// PatientShare is the schema's patient_share, which lets counts of patients pay wide charges.
+	PatientShare float64 `json:"patient_share,omitempty"`
 }
 
 // Newest returns the newest block at a time in seconds.
