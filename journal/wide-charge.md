@@ -27,7 +27,7 @@ A row of spans is kept on 1 January, and may be the only kept day of a history t
 
 ## What the ledger must therefore do
 
-1. **A day has a balance before it is loaded.** A wide claim creates the runs that it touches. A load sets a day's version and never its spend, so a later load or a backfill finds the charge there.
+1. **A day has a balance before it is loaded.** Once a dataset has a share, each logged load creates the runs that a claim on its days could touch. Advice then never changes which runs exist, which the ceilings' encoding and a leader's proposals rely on. A load sets a day's version and never its spend, so a later load or a backfill finds the charge there.
    A retired day keeps its balance, and goes on taking wide charges, since a window can have both retired and live days.
 2. **Every shard of the wider range votes.** The two-phase protocol is unchanged, but goes by `Claim.Charged()`. So a wide charge is on all its days or on none.
 3. **A wide claim has no slice.** It is on the base, which no fold changes.
@@ -47,7 +47,7 @@ A row of spans is kept on 1 January, and may be the only kept day of a history t
 ## What a verifier checks
 
 - A wide charge's days are exactly those of `WideDays`, and it is on every shard of them.
-- K′ times its amount is at least the price of the receipt's noise. A wide job's noise therefore states the sensitivity to a whole patient.
+- K′ times its amount is at least the price p of the receipt's noise. That is the whole check for a count of patients, where L = p.
 - A and B hold on every day. The export lists each day that has spend, loaded or not.
 
-It cannot tell whether the query read spans, just as it cannot derive a sensitivity.
+It cannot tell whether the query read spans, or by how much L exceeds p, just as it cannot derive a sensitivity.

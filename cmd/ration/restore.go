@@ -247,7 +247,12 @@ cap, for good. It keeps the jobs that a running node still has, and forgets the 
 		}
 		err = printResult(command, restart, func(w io.Writer) {
 			for _, lost := range restart.Forfeits {
-				fmt.Fprintf(w, "A restart spends the whole cap of %d days of %s, between %s and %s.\n", lost.Days, lost.Dataset, lost.From, lost.To)
+				if lost.Days > 0 {
+					fmt.Fprintf(w, "A restart spends the whole cap of %d days of %s, between %s and %s.\n", lost.Days, lost.Dataset, lost.From, lost.To)
+				}
+				if lost.ShareThrough != nil {
+					fmt.Fprintf(w, "A restart spends the patient share of %s on the shard's days that are not loaded, up to %s.\n", lost.Dataset, lost.ShareThrough)
+				}
 			}
 			if restart.Restarted {
 				fmt.Fprintf(w, "Shard %d is restarted.\n", shard)

@@ -19,4 +19,6 @@ type Forfeit struct {
 	From    day.Day `json:"from"`
 	To      day.Day `json:"to"`
 	Days    int     `json:"days"`
+	// ShareThrough is set if the dataset has a patient share. That is spent on the shard's other days, up to this one.
+	ShareThrough *day.Day `json:"share_through,omitempty"`
 }

@@ -51,7 +51,9 @@ func (c *clinic) balance(days day.Range) client.Budget {
 	return balance
 }
 
-func TestOneCapAnswersThreeThousandCountsOfPatients(t *testing.T) {
+// A count within ± 10 costs a hundred times as much as one within ± 100, of which bench/wide gets over 3,000.
+func TestCountsOfPatientsSpendTheShareAndLeaveTheRest(t *testing.T) {
+	t.Parallel()
 	c := startStudy(t, "0.5")
 	var mutex sync.Mutex
 	var jobs []*client.Job
@@ -59,9 +61,9 @@ func TestOneCapAnswersThreeThousandCountsOfPatients(t *testing.T) {
 	for range 8 {
 		analysts.Go(func() {
 			for {
-				id := client.NewID()
-				reply, err := c.Admin.SubmitRaw(t.Context(), id, patientsWithin("100", studyYears), time.Minute)
-				for ; err == nil && reply.Status == http.StatusAccepted; reply, err = c.Admin.SubmitRaw(t.Context(), id, patientsWithin("100", studyYears), time.Minute) {
+				id, reply, err := client.NewID(), client.Reply{Status: http.StatusAccepted}, error(nil)
+				for err == nil && reply.Status == http.StatusAccepted {
+					reply, err = c.Admin.SubmitRaw(t.Context(), id, patientsWithin("10", studyYears), time.Minute)
 				}
 				if err != nil || reply.Status != http.StatusOK {
 					if err != nil || !strings.Contains(string(reply.Body), "raise patient_share") {
@@ -77,8 +79,7 @@ func TestOneCapAnswersThreeThousandCountsOfPatients(t *testing.T) {
 	}
 	analysts.Wait()
 	balance := c.balance(studyYears)
-	t.Logf("%d counts have spent %+v", len(jobs), balance.Blocks[0])
-	if block := balance.Blocks[0]; len(jobs) < 3000 || block.Wide > balance.PatientShare || block.Spent > block.Cap*51/100 {
+	if block := balance.Blocks[0]; len(jobs) < 30 || block.Wide > balance.PatientShare || block.Spent > block.Cap*51/100 {
 		t.Errorf("%d counts have spent %+v, with a share of %s", len(jobs), block, balance.PatientShare)
 	}
 	daily := patientsWithin("100", studyYears)
@@ -92,7 +93,7 @@ func TestARaisedShareChargesDaysThatAreRetiredOrLoadedLater(t *testing.T) {
 	c := startStudy(t, "0")
 	lastYear := day.Range{First: day.Date(2025, 1, 1), Last: studyYears.Last}
 	submit(t, c.Admin, "before", patientsWithin("100", lastYear), http.StatusOK)
-	c.fails("one day can then lose ε = 7.3, and not 4.5", "dataset", "update", c.studySchema("0.5"))
+	c.fails("one day can then lose ε = 7.2, and not 4.3", "dataset", "update", c.studySchema("0.5"))
 	if c.balance(lastYear).PatientShare != 0 {
 		t.Fatal("the share was raised without --yes")
 	}

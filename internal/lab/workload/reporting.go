@@ -176,15 +176,16 @@ type studyJob struct {
 	analyst string
 }
 
-// studies returns, in time order, the jobs of researchers who each ask about one range of years for a week. A calm run has none.
+// studies returns, in time order, the jobs of researchers who each ask about one range of years for a week. Like most
+// cohorts, they have no slice. A calm run has none.
 func (r reporting) studies(o Options, days, daySeconds float64) (jobs []studyJob) {
 	const counts, lastsDays = 30, 7
 	random := rand.New(rand.NewPCG(o.Seed, 5))
 	for study := 0; !o.Calm && float64(study) < r.studiesPerDay*days; study++ {
 		begins, window := random.Float64()*days, 365*(1+random.IntN(3))
 		for range counts {
-			q := r.feasibilityQuestion(random)
-			q.window, q.err = window, pick(random, []int{50, 100, 200, 500})
+			q := question{window: window, err: pick(random, []int{50, 100, 200, 500}), sql: fmt.Sprintf(
+				"SELECT COUNT(DISTINCT patient_id) FROM visits WHERE diagnosis = '%s' OR cost > %d", diagnoses[commonDiseases.draw(random)], random.IntN(20_000))}
 			jobs = append(jobs, studyJob{q, (begins + lastsDays*random.Float64()) * daySeconds, fmt.Sprint("researcher", study)})
 		}
 	}

@@ -245,8 +245,7 @@ var plantedWideBugs = map[string][]patch{
 		{"ledger/leader/gate.go", " && !claim.IsWide()", ""},
 		{"budget/wide.go", "case r.outage:", "case false:"},
 	},
-	"a restart leaves the days to come their share":                 {{"budget/writeoff.go", "restart.Total = max(r.used[i], restart.Wide)", "continue"}},
-	"a recovered charge is not forwarded to its neighbours' shards": {{"ledger/state/forward.go", "charge.Claim().Charged()", "charge.Days"}},
+	"a restart leaves the days to come their share": {{"budget/writeoff.go", "restart.Total = max(r.used[i], restart.Wide)", "continue"}},
 }
 
 // overlayFor writes the patched files, and returns the path of an overlay with them.

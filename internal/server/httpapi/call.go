@@ -115,6 +115,15 @@ var rangeParameters = []parameter{
 // datasetDays reads the path's dataset and rangeParameters, and cuts the range
 // to the span of the loaded days. That may leave it empty.
 func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
+	dataset, asked, err := s.askedDays(c)
+	if err != nil {
+		return nil, day.Range{}, err
+	}
+	return dataset, asked.Intersect(dataset.LoadedDays()), nil
+}
+
+// askedDays is datasetDays with the days that are not loaded left in.
+func (s *Server) askedDays(c *call) (*catalog.Dataset, day.Range, error) {
 	dataset, err := s.dataset(c)
 	if err != nil {
 		return nil, day.Range{}, err
@@ -132,6 +141,5 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 	if err := s.confirmDays(c, asked); err != nil {
 		return nil, day.Range{}, err
 	}
-	dataset = s.Catalog.View().DatasetByID(dataset.ID)
-	return dataset, asked.Intersect(dataset.LoadedDays()), nil
+	return s.Catalog.View().DatasetByID(dataset.ID), asked, nil
 }

@@ -152,8 +152,8 @@ func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Da
 }
 
 func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {
-	dataset, days, err := s.datasetDays(c)
-	if err == nil && days.Len() > 0 {
+	dataset, days, err := s.askedDays(c)
+	if err == nil {
 		balances, err = s.Accounts.Budget(c.context(), c.user, dataset, days)
 	}
 	balances.Blocks = orEmpty(balances.Blocks)

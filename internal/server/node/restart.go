@@ -40,8 +40,15 @@ func forfeits(view *catalog.View, shard int) []apitypes.Forfeit {
 				}
 			}
 		}
+		lost := apitypes.Forfeit{Dataset: dataset.Schema.Name, Days: len(days)}
 		if len(days) > 0 {
-			forfeits = append(forfeits, apitypes.Forfeit{Dataset: dataset.Schema.Name, From: days[0], To: days[len(days)-1], Days: len(days)})
+			lost.From, lost.To = days[0], days[len(days)-1]
+		}
+		if reach := dataset.ChargeableBy(dataset.LoadedDays()); reach != dataset.LoadedDays() {
+			lost.ShareThrough = &reach.Last
+		}
+		if lost.Days > 0 || lost.ShareThrough != nil {
+			forfeits = append(forfeits, lost)
 		}
 	}
 	return forfeits

@@ -6,15 +6,18 @@ import { percent, range, rho } from "./format.js";
 
 const describeParts = (price) => `${percent(price.part_of_share)} of your share and ${percent(price.part_of_cap)} of a day's cap`;
 const describeSlice = ({ slice }) => (slice ? [el("code", slice.column), ` ${slice.values}`] : "all rows");
+const describeWide = (wide) => `ρ = ${rho(wide.cost)} on every day of ${range(wide)}`;
+const wideFacts = ({ wide }) => (wide ? [["Wide", `Of that, ${describeWide(wide)}, since it is about whole patients`]] : []);
 
 // A node of release 0.3.0, behind the same balancer, gives a quote without a price.
 export const priceFacts = ({ price, available }) =>
-  (price ? [["That is", describeParts(price)], ["Slice", describeSlice(price)], ["Open", `up to ρ = ${rho(available)} for you now`]] : []);
+  (price ? [["That is", describeParts(price)], ["Slice", describeSlice(price)], ...wideFacts(price), ["Open", `up to ρ = ${rho(available)} for you now`]] : []);
 
 // paidPrice returns a sentence that appears once the job's price has been read. An answer is of use without it, so a failure is not shown.
 export function paidPrice(id) {
   const sentence = el("span");
-  get(`/v1/prices/${encodeURIComponent(id)}`).then((price) => fill(sentence, `That is ${describeParts(price)}, charged on `, describeSlice(price), ". "), () => {});
+  get(`/v1/prices/${encodeURIComponent(id)}`).then((price) => fill(sentence, `That is ${describeParts(price)}, charged on `, describeSlice(price), ". ",
+    price.wide && `It includes a wide charge of ${describeWide(price.wide)}. `), () => {});
   return sentence;
 }
 

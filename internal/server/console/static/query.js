@@ -84,6 +84,7 @@ export async function queryPage({ argument, signal }) {
       showMistake();
       fill(price,
         describeQuote(quote, (changes) => edit({ insteadOf: draft.insteadOf ?? days, ...changes })),
+        (quote.price?.wide || draft.daily) && dailyChoice(quote, draft.daily, edit),
         again && notice("info", `Run sends your job ${again.id} again, which is charged once at most.`),
         earlier.length > 0 && notice("warn", el("label.check", replace, describeReplacing(earlier, body))),
         unsure && notice("warn", "Your earlier jobs can't all be read now. If one made this very request, Run gives its answer, for the data as it was then."),
@@ -255,7 +256,7 @@ const isDefinition = (sql) => /^(?:\s|--.*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:crea
 const isAnswered = (job) => job.state === "answered";
 const idsOf = (jobs) => jobs.map(({ id }) => id).join(" ");
 const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
-const termsOf = ({ cost, from, to, errors, price, views_digest: views }) => JSON.stringify([cost, from, to, errors, views, price?.slice]);
+const termsOf = ({ cost, from, to, errors, price, views_digest: views }) => JSON.stringify([cost, from, to, errors, views, price?.slice, price?.wide]);
 
 // warnOfAccuracy returns a sentence, unless an earlier job is known to have asked for the same accuracy as a body.
 function warnOfAccuracy({ asked }, body) {
@@ -276,9 +277,9 @@ function choice(id, titles) {
   return el("select", { id }, Object.entries(titles).map(([value, title]) => el("option", { value }, title)));
 }
 
-function request({ sql, from, to, kind, amount, size, patience }) {
+function request({ sql, from, to, kind, amount, size, patience, daily }) {
   const least = kind === "error" && size.trim() ? readNumber(size) : undefined;
-  return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience) };
+  return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience), daily: daily || undefined };
 }
 
 function firstDraft(dataset) {
@@ -316,6 +317,11 @@ function describeQuote(quote, edit) {
   ];
 }
 
+function dailyChoice(quote, isChosen, edit) {
+  const box = el("input", { id: "daily", type: "checkbox", checked: Boolean(isChosen), onchange: () => edit({ daily: box.checked }) });
+  return el("label.check", box, `Pay the daily price${quote.daily_cost ? `, up to ρ = ${rho(quote.daily_cost)},` : ""} on only the days that are read`);
+}
+
 function offerButtons(offer, edit) {
   const labels = { error: "Accept ±", epsilon: "Pay ε =", rho: "Pay ρ =" };
   const kind = Object.keys(labels).find((kind) => offer?.[kind] > 0);
@@ -323,6 +329,7 @@ function offerButtons(offer, edit) {
   return [
     free && button(`Take it free, at ${free} ${rho(offer.free[free])}`, () => edit({ kind: free, amount: rho(offer.free[free]) })),
     kind && button(`${labels[kind]} ${rho(offer[kind])} instead`, () => edit({ kind, amount: rho(offer[kind]) })),
+    offer?.daily > 0 && button(`Pay the daily price of ρ = ${rho(offer.daily)} instead`, () => edit({ daily: true })),
     offer?.from && button(`Ask ${range(offer)} instead`, () => edit({ from: offer.from, to: offer.to })),
   ];
 }
