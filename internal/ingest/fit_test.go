@@ -15,12 +15,12 @@ import (
 func TestADraftKeepsOrdinaryData(t *testing.T) {
 	start := day.Date(2025, 1, 1)
 	for want, visitsOf := range map[string]func(patient int, add func(day, cost int)){
-		"rows_per_day: 16, days_per_year: 52, burst: 14}": func(patient int, add func(day, cost int)) { // panels on each day of a stay
+		"rows_per_day: 16, days_per_year: 52, burst: 14, patient_share: 0.5}": func(patient int, add func(day, cost int)) { // panels on each day of a stay
 			for row := range 12 * (1 + patient%10) {
 				add(patient+row/12, 10)
 			}
 		},
-		"rows_per_day: 1, days_per_year: 183}": func(_ int, add func(day, cost int)) { // dialysis
+		"rows_per_day: 1, days_per_year: 183, patient_share: 0.5}": func(_ int, add func(day, cost int)) { // dialysis
 			for visit := range 156 {
 				add(visit/3*7+visit%3*2, 10)
 			}
@@ -35,7 +35,7 @@ func TestADraftKeepsOrdinaryData(t *testing.T) {
 				add(15, -345)
 			}
 		},
-		"rows_per_day: 1, days_per_year: 24}\nday: {column: date, zone: UTC}\ncolumns:\n  cost: {type: decimal, min: 0, max: 50000,": func(patient int, add func(day, cost int)) {
+		"rows_per_day: 1, days_per_year: 24, patient_share: 0.5}\nday: {column: date, zone: UTC}\ncolumns:\n  cost: {type: decimal, min: 0, max: 50000,": func(patient int, add func(day, cost int)) {
 			add(0, 999_999)                                  // a code for no value
 			for row := 0; patient == 1 && row < 900; row++ { // one patient moves nothing
 				add(row/9, 7_654_321)

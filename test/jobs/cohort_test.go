@@ -28,7 +28,7 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 	clustertest.Must(t, err)
 	var requests []client.JobRequest
 	for _, example := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllSubmatch(manual, -1) {
-		requests = append(requests, client.JobRequest{SQL: string(example[1]), From: day.Date(2025, 1, 1), To: day.Date(2026, 12, 31), Rho: "0.0005"})
+		requests = append(requests, client.JobRequest{SQL: string(example[1]), From: day.Date(2025, 1, 1), To: day.Date(2026, 12, 31), Rho: "0.0005", Daily: true})
 	}
 
 	load("visits")

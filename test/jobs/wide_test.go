@@ -15,7 +15,7 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-const countPatients = "SELECT COUNT(DISTINCT id) FROM clinic"
+const patientsSQL = "SELECT COUNT(DISTINCT id) FROM clinic"
 
 var studyYears = day.Range{First: day.Date(2023, 1, 1), Last: day.Date(2025, 12, 31)}
 
@@ -36,7 +36,7 @@ func startStudy(t *testing.T, share string) *clinic {
 }
 
 func patientsWithin(halfWidth json.Number, days day.Range) client.JobRequest {
-	return client.JobRequest{SQL: countPatients, From: days.First, To: days.Last, Error: halfWidth, Reuse: new(false)}
+	return client.JobRequest{SQL: patientsSQL, From: days.First, To: days.Last, Error: halfWidth, Reuse: new(false)}
 }
 
 func jobNamed(id string) *client.Job {
