@@ -26,7 +26,12 @@ func (p *Plan) ProgramToRun() (*cohort.Program, error) {
 	if p.Program != nil || !p.Scan.InLanes() {
 		return p.Program, nil
 	}
-	return engine.ProgramOf(p.table, p.Scan)
+	if p.restated == nil { // a charged job's plan has not been compiled
+		return engine.ProgramOf(p.table, p.Scan)
+	}
+	program, priced := *p.restated, *p.restated.Scan
+	program.Scan, priced.Jitter = &priced, p.Scan.Jitter
+	return &program, nil
 }
 
 // compileFor refuses a priced plan that is too large for lanes, if it is to run there.
@@ -36,6 +41,7 @@ func (p *Plan) compileFor(lanes Lanes, dataset *schema.Dataset, pauser *pauser) 
 	}
 	program, err := p.ProgramToRun()
 	syntax.Abandon(err)
+	p.restated = program
 	p.gates, err = lanes(dataset.Tables, program, func() error { return pauser.pause(stepsPerOperator) })
 	if errors.Is(err, cohort.ErrTooLarge) {
 		err = notInLanes{Error{Code: syntax.TooComplex, Message: err.Error()}}

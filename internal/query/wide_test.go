@@ -69,6 +69,9 @@ func TestAJobGoesWideWhereThatTakesFarLess(t *testing.T) {
 				if !slices.Equal(plan.Noises, daily.Noises) || plan.DailyCost != daily.Cost || plan.Fingerprint != daily.Fingerprint {
 					t.Errorf("%s has the noise %v, and %v at the daily price", c.sql, plan.Noises, daily.Noises)
 				}
+				if program := must(plan.Parts()[0].ProgramToRun()); program != nil && program.Scan.Jitter != plan.Parts()[0].Scan.Jitter {
+					t.Errorf("%s runs with the jitter of the daily price", c.sql)
+				}
 				charged := must(PrepareCharged(must(Parse(c.sql)), denseWard, chargeFor(plan)))
 				if !slices.EqualFunc(charged.Parts(), plan.Parts(), func(a, b *Plan) bool { return a.Scan.Jitter == b.Scan.Jitter }) || charged.DailyCost != plan.DailyCost {
 					t.Errorf("%s has other terms once it is charged", c.sql)

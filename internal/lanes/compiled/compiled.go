@@ -23,6 +23,8 @@ type key struct {
 	program      [sha256.Size]byte
 	days         day.Range
 	tables, rows *schema.Schema // the first table of the program's revision, and of the layout's
+	// owner, unless it is nil, is the root of the one plan that may find the job.
+	owner *cohort.Node
 }
 
 type entry struct {
@@ -43,16 +45,21 @@ var recent struct {
 // A Compiler is lanes.CompilePausing.
 type Compiler func(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error)
 
-// For returns the compiler for a dataset. A remembered job is quicker, which shows that somebody asked. So only a dataset whose answers anybody may reuse gets those.
+// For returns the compiler for a dataset. A remembered job is quicker, which shows that somebody asked.
+// So unless anybody may reuse the dataset's answers, only the plan that a job was compiled for finds it.
 func For(settings *budget.Settings) Compiler {
-	if settings.GetReuse() == budget.Reuse_REUSE_ANYONE {
-		return remembered
+	isShared := settings.GetReuse() == budget.Reuse_REUSE_ANYONE
+	return func(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error) {
+		e := &entry{key: key{days: layout.Days, tables: tables[0], rows: layout.Tables[0]}, tables: tables, stored: layout.Tables, classes: classes}
+		if !isShared {
+			e.owner = p.Root
+		}
+		return e.remembered(p, layout, most, pause)
 	}
-	return lanes.CompilePausing
 }
 
 // remembered compiles, unless it has the result of an earlier call that was for all of the classes.
-func remembered(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error) {
+func (e *entry) remembered(p *cohort.Program, layout *slab.Layout, most lanes.Quote, pause func() error) (*lanes.Job, error) {
 	// The price of time is set once the quote is known, and changes no circuit.
 	program, unpriced := *p, *p.Scan
 	program.Scan, unpriced.Jitter, unpriced.Gates, unpriced.ProgramBytes, unpriced.Instructions = &unpriced, 0, 0, 0, 0
@@ -60,11 +67,11 @@ func remembered(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout,
 	if err != nil {
 		return nil, err
 	}
-	e := &entry{key: key{sha256.Sum256(encoded), layout.Days, tables[0], layout.Tables[0]}, tables: tables, stored: layout.Tables, classes: classes}
+	e.program = sha256.Sum256(encoded)
 	if known := find(e.key); known != nil && known.serves(e, most) {
 		return known.job, nil
 	}
-	if e.job, err = lanes.CompilePausing(tables, p, layout, classes, most, pause); err != nil {
+	if e.job, err = lanes.CompilePausing(e.tables, p, layout, e.classes, most, pause); err != nil {
 		return nil, err
 	}
 	const bytesPerEncodedByte = 16 // for the program and its tables
