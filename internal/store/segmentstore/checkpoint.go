@@ -94,7 +94,11 @@ func (s *Store) mergeLoads(ctx context.Context, id uint32, mergeTime *time.Durat
 	quiet, longest := min(max(quietTime, quietMerges**mergeTime), longestQuietTime), max(longestWait, waitedMerges**mergeTime)
 	view := s.view()
 	dataset := view.DatasetByID(id)
-	for began, last := time.Now(), dataset.Storage.Newest.Version; dataset.LoadedSince(last) && time.Since(began) < longest; {
+	// The tables of a folder come one after another, and each can take longer than the quiet time. A checkpoint would also discard the trial's work.
+	isLoading := func(after uint64) bool {
+		return dataset.LoadedSince(after) || headOf(dataset).isDerived() && s.states.isTryingLargeLoad(id)
+	}
+	for began, last := time.Now(), dataset.Storage.Newest.Version; isLoading(last) && time.Since(began) < longest; {
 		last = headOf(dataset).version
 		if err := sleep(ctx, quiet+rand.N(quiet)); err != nil {
 			return err

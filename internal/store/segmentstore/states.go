@@ -107,6 +107,18 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 	return x.lines[k]
 }
 
+// isTryingLargeLoad reports whether such a load of a dataset is being tried on this node.
+func (x *states) isTryingLargeLoad(dataset uint32) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for k, l := range x.lines {
+		if k.dataset == dataset && len(l.trying) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // nearest returns the line's last state up to a version, or nil.
 func (x *states) nearest(l *line, version uint64) (state *bucket.State, at uint64) {
 	x.mutex.Lock()
