@@ -154,7 +154,11 @@ func countPrice(declared *schema.Dataset, counted string, days, halfWidth int) b
 	if err != nil {
 		return budget.Claim{Cost: privacy.MaxRho + 1}
 	}
-	plan, err := query.Prepare(statement, declared, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
+	created := declared.Pack().Unpack()
+	for _, table := range created.Tables {
+		table.ReservesShapes = true // as on every new dataset
+	}
+	plan, err := query.Prepare(statement, created, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
 	if err != nil {
 		return budget.Claim{Cost: privacy.MaxRho + 1}
 	}
