@@ -19,3 +19,4 @@ dependencies:
   - r-odbc
   - r-httr2
   - r-jsonlite
+  - r-survival

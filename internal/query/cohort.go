@@ -55,7 +55,7 @@ type derivedRows struct {
 }
 
 func (s *boundStatement) needsProgram(a *tree.Aggregate) bool {
-	return !a.IsPlain() || s.limits != Limits{}
+	return s.statistic != nil || !a.IsPlain() || s.limits != Limits{}
 }
 
 func (s *boundStatement) requestToLower(a *tree.Aggregate, days day.Range) lower.Request {
@@ -63,8 +63,8 @@ func (s *boundStatement) requestToLower(a *tree.Aggregate, days day.Range) lower
 	return lower.Request{Dataset: s.dataset, Aggregate: a, Days: days, CountsByDay: countsByDay, OmitsGroups: s.isPart, Rules: &s.rules, Spend: s.pauser.count}
 }
 
-// cohortPlanner lowers an aggregate, and returns the planner of its derived table. The zero range of days is for Describe, which needs only types.
-func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *planner {
+// lowered returns an aggregate's program. The zero range of days is for Describe, which needs only types.
+func (s *boundStatement) lowered(a *tree.Aggregate, days day.Range) *lower.Derived {
 	const mostLimit, mostRounds = 1_000_000, 4
 	if l := s.limits; min(l.RowsPerDay, l.Days, l.Groups) < 0 || max(l.RowsPerDay, l.Days, l.Groups) > mostLimit {
 		syntax.Refuse(syntax.BadLimit, syntax.Nowhere, "max_rows_per_day, max_days and max_groups are from 1 to %d: leave one out for no limit", mostLimit)
@@ -79,6 +79,12 @@ func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *plann
 		days = someDays(derived.Days, derived.Notes)
 		derived = lower.Lower(s.requestToLower(a, days))
 	}
+	return derived
+}
+
+// cohortPlanner lowers an aggregate, and returns the planner of its derived table.
+func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *planner {
+	derived := s.lowered(a, days)
 	p := s.newPlanner(derived.Aggregate, derived.TableDays)
 	p.rounded, p.undeclared, p.keyTests = derived.Rounded, derived.Undeclared, derived.KeyTests
 	p.source = &derivedRows{plan: p, dataset: s.dataset, derived: derived, limits: s.limits}
@@ -124,13 +130,8 @@ func (d *derivedRows) complete() {
 	syntax.Abandon(err)
 	p.Work.PlanBytes, p.Work.Scan.Distinct = p.Work.PlanBytes+bytesPerEncoded*int64(len(encoded)), false
 
-	steps, daysInGroup := 0, cmp.Or(mergedDays(dataset.Unit, p.Scan.Days, p.Scan.Keys), p.Scan.Days.Len())
-	d.perPatient = bounding.New(dataset, func(more int) {
-		if steps += more; steps > mostBoundingSteps {
-			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the joins are too intricate to price: use EXISTS where no column of a table is needed")
-		}
-		p.pauser.count(more)
-	}).Reach(program, daysInGroup)
+	daysInGroup := cmp.Or(mergedDays(dataset.Unit, p.Scan.Days, p.Scan.Keys), p.Scan.Days.Len())
+	d.perPatient = bounding.New(dataset, countingBounds(&p.pauser)).Reach(program, daysInGroup)
 	if d.perPatient.Rows.Total == 0 {
 		refuseNoRows(derived.Notes)
 	}
@@ -141,7 +142,17 @@ func (d *derivedRows) complete() {
 	d.scaleSensitivities(1)
 }
 
-const mostBoundingSteps = 5_000_000
+// countingBounds returns a function that counts the work of package bounding, and refuses a query that takes too much.
+func countingBounds(pauser *pauser) func(steps int) {
+	const mostSteps = 5_000_000
+	steps := 0
+	return func(more int) {
+		if steps += more; steps > mostSteps {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the joins are too intricate to price: use EXISTS where no column of a table is needed")
+		}
+		pauser.count(more)
+	}
+}
 
 // measuredRows returns a filter that passes the rows which any of a scan's measures takes.
 func measuredRows(spec *scan.Scan) *scan.Filter {

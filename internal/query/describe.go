@@ -3,6 +3,7 @@ package query
 import (
 	"ration/internal/day"
 	"ration/internal/query/expr"
+	"ration/internal/query/study"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -40,7 +41,12 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 		return columnsOf(s.bindPublic(dataset)), nil
 	}
 	bound := s.bind(dataset)
-	if bound.Outer != nil {
+	if bound.statistic != nil {
+		for _, c := range study.ColumnsOf(bound.statistic, bound.lowered(bound.Aggregates[0], day.Range{}).Inputs) {
+			columns = append(columns, Column{c.Name, c.Type, c.HasInterval})
+		}
+		return columns, nil
+	} else if bound.Outer != nil {
 		return columnsOf(bound.outline()), nil
 	}
 	p := bound.planner(day.Range{})

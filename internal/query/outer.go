@@ -94,14 +94,20 @@ func prepareParts(statement *Statement, asked day.Range, ask privacy.Ask) (_ *Pl
 	if plan.SliceIsDearer && plan.Cost > plan.table.DayCap() {
 		return prepareParts(statement.Unsliced(), asked, ask)
 	}
+	plan.checkParts()
 	plan.checkOuter(ask)
-	question := plan.fingerprint("", "")
-	plan.Searches, plan.Fingerprint = []Search{{Fingerprints: [][]byte{question[:]}}}, question
-	for _, part := range parts {
-		all, own := &plan.Searches[0].Limits, part.Searches[0].Limits
+	plan.nameParts()
+	return plan, nil
+}
+
+// nameParts sets the Searches and the Fingerprint of a plan of parts.
+func (p *Plan) nameParts() {
+	question := p.fingerprint("", "")
+	p.Searches, p.Fingerprint = []Search{{Fingerprints: [][]byte{question[:]}}}, question
+	for _, part := range p.parts {
+		all, own := &p.Searches[0].Limits, part.Searches[0].Limits
 		all.Gaussian, all.Laplace = append(all.Gaussian, own.Gaussian...), append(all.Laplace, own.Laplace...)
 	}
-	return plan, nil
 }
 
 // shareOf divides an offer of rho or epsilon equally among some parts. Each part is asked for the whole of an error.
@@ -118,13 +124,17 @@ func shareOf(ask privacy.Ask, part, parts int) privacy.Ask {
 // prepareChargedParts is PrepareCharged for a bound statement that has an outer query.
 func prepareChargedParts(statement *Statement, charge Charge) (_ *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
+	return prepareEachCharged(statement.parts(), charge, func(parts []*Plan) *Plan { return combine(statement, parts) })
+}
+
+// prepareEachCharged divides a charge among the statements of its parts, and returns the plan that they make together.
+func prepareEachCharged(statements []*Statement, charge Charge, together func([]*Plan) *Plan) (*Plan, error) {
 	var parts []*Plan
-	statements := statement.parts()
 	if charge.Terms.parts != nil && len(charge.Terms.parts) != len(statements) {
 		return nil, errOtherNoise
 	}
 	for _, own := range statements {
-		part, err := PrepareCharged(own, statement.bound.dataset, charge)
+		part, err := PrepareCharged(own, own.bound.dataset, charge)
 		if err != nil {
 			return nil, err
 		}
@@ -133,7 +143,7 @@ func prepareChargedParts(statement *Statement, charge Charge) (_ *Plan, err erro
 			charge.Terms.parts = charge.Terms.parts[1:]
 		}
 	}
-	if plan := combine(statement, parts); plan.Days == charge.Days && len(charge.Noises) == 0 {
+	if plan := together(parts); plan.Days == charge.Days && len(charge.Noises) == 0 {
 		plan.DailyCost = charge.Terms.dailyCost
 		return plan, nil
 	}
@@ -148,12 +158,11 @@ func (c Charge) forPart(part *Plan) Charge {
 	return c
 }
 
-// combine returns the plan that runs an outer query over its parts.
-func combine(statement *Statement, parts []*Plan) *Plan {
-	s, first := statement.bound, parts[0]
+// planOfParts returns a plan that pays for some parts, and has no answer yet.
+func planOfParts(s *boundStatement, parts []*Plan) *Plan {
+	first := parts[0]
 	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, digest: s.digest, normalForm: s.normalForm, parts: parts}
 	p.rules.Sampler = first.Sampler()
-	outer := s.Compile(func(a *tree.Aggregate) int { return parts[slices.Index(s.Aggregates, a)].Scan.Groups() }, s.pauser.count)
 	for _, part := range parts {
 		p.rules.Inherit(&part.rules)
 		hash := part.Hash()
@@ -166,6 +175,14 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 			}
 		}
 	}
+	return p
+}
+
+// combine returns the plan that runs an outer query over its parts.
+func combine(statement *Statement, parts []*Plan) *Plan {
+	s, first := statement.bound, parts[0]
+	p := planOfParts(s, parts)
+	outer := s.Compile(func(a *tree.Aggregate) int { return parts[slices.Index(s.Aggregates, a)].Scan.Groups() }, s.pauser.count)
 	if p.rules.Inherit(outer.Rules); outer.AddsNoise {
 		p.rules.ChangedIn(expr.Sampler050)
 	}
@@ -197,13 +214,19 @@ func (p *Plan) setOuter(outer *tree.Program, q *tree.Query, unitText string) {
 	p.outer.Cells = p.Cells
 }
 
-// weighParts sets the plan's Work. The scans run one after another, and their results are all kept until the release.
+// weighParts sets the Work of a plan that has an outer query.
 func (p *Plan) weighParts(terms int) {
 	const cellWithIntervalBytes = 4 * valueBytes
 	w := &p.Work
 	w.AnswerBytes, p.resultSteps = p.outer.MostBytes(p.Notes), p.outer.Program.Steps
 	w.PlanBytes = int64(p.outer.Program.PublicCells)*valueBytes + int64(terms)*nodeBytes
 	w.ReleaseBytes, w.ReleaseTime = int64(p.outer.Program.Cells)*cellWithIntervalBytes+answerCopies*w.AnswerBytes, time.Duration(p.outer.Program.Steps)*stepTime
+	p.addWorkOfParts()
+}
+
+// addWorkOfParts adds to the Work of the answer. The scans run one after another, and their results are all kept until the release.
+func (p *Plan) addWorkOfParts() {
+	w := &p.Work
 	for _, part := range p.parts {
 		own := part.Work
 		w.Scan.Cells, w.Scan.WorkerBytes, w.Scan.Distinct = max(w.Scan.Cells, own.Scan.Cells), max(w.Scan.WorkerBytes, own.Scan.WorkerBytes), w.Scan.Distinct || own.Scan.Distinct
@@ -212,8 +235,8 @@ func (p *Plan) weighParts(terms int) {
 	}
 }
 
-// checkOuter refuses a new job whose parts are each within the limits, but not all together.
-func (p *Plan) checkOuter(ask privacy.Ask) {
+// checkParts refuses a new job whose parts are each within the limits, but not all together.
+func (p *Plan) checkParts() {
 	if p.Cost > privacy.MaxRho {
 		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "this would cost more than rho = %v, the largest cap there is: accept more noise", privacy.MaxRho)
 	}
@@ -223,11 +246,14 @@ func (p *Plan) checkOuter(ask privacy.Ask) {
 	if len(p.Noises) > maxMeasures {
 		refuseMeasures(syntax.Nowhere)
 	}
-	p.checkOuterSize()
 	if days := p.Days.Len(); p.Work.ScanTime > MaxScanTime {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "together the SELECTs are too much work for %d days, and can cover about %d: ask for fewer days, or send them as several jobs",
 			days, p.Work.daysInTime(days))
 	}
+}
+
+func (p *Plan) checkOuter(ask privacy.Ask) {
+	p.checkOuterSize()
 	for _, c := range p.outer.Program.Columns {
 		if ask.Error != "" && c.Noisy && c.Shows == nil {
 			syntax.Refuse(syntax.ErrorTarget, c.Value.Offset, "an error cannot be promised for what an outer query computes: select the aggregates themselves, or give the cost as rho or epsilon")

@@ -85,6 +85,8 @@ type Plan struct {
 	// Only a plan of parts has these, and it has no Scan. See outer.go.
 	parts []*Plan
 	outer *answer.Outer
+	// pass is set for a part of a statistic's plan.
+	pass *studyPass
 }
 
 // Prepare plans and prices a statement over the days asked for.
@@ -95,6 +97,8 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 		return nil, &Error{Code: syntax.NoRows, Message: "no row can pass the last WHERE, so the answer would be empty: remove that condition"}
 	} else if statement.bound.Outer != nil {
 		plan, err = prepareParts(statement, asked, ask)
+	} else if statement.bound.isWholeStatistic() {
+		plan, err = prepareStudy(statement, asked, ask)
 	} else {
 		plan, err = prepareScan(statement, dataset, asked, ask)
 	}
@@ -142,7 +146,9 @@ func planThen(statement *Statement, dataset *schema.Dataset, asked day.Range, pr
 	p := statement.bind(dataset).planner(asked)
 	p.mayUseLanes = statement.lanes != nil
 	p.plan()
-	p.refuseImpossible()
+	if p.pass == nil {
+		p.refuseImpossible()
+	}
 	price(p)
 	p.planningSteps = p.pauser.total - p.statement.pauser.total
 	return p.Plan, nil
@@ -174,6 +180,8 @@ func PrepareCharged(statement *Statement, dataset *schema.Dataset, charge Charge
 		return nil, err
 	} else if statement.bound.Outer != nil {
 		return prepareChargedParts(statement, charge)
+	} else if statement.bound.isWholeStatistic() {
+		return prepareChargedStudy(statement, charge)
 	} else if len(charge.Terms.parts) > 1 && !statement.bound.isPart {
 		return nil, errOtherNoise
 	}

@@ -45,6 +45,10 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 
 // plan makes all of the plan but its price. The order of its stages decides that of the notes, and which refusal a query gets.
 func (p *planner) plan() {
+	if pass := p.statement.pass; pass != nil {
+		pass.plan(p)
+		return
+	}
 	where := p.binding.rowBinder("WHERE").Condition(p.tree.Where)
 	p.binding.checkCasts()
 	p.narrowDays(where)

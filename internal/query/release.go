@@ -39,11 +39,16 @@ func (p *Plan) ReleaseParts(exact []*scan.Partial, seed privacy.Seed, scanned []
 }
 
 func (p *Plan) release(exact []*scan.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
+	return p.form.Release(p.job(exact, seed, scanned, notes))
+}
+
+// job takes the results of the plan's first parts.
+func (p *Plan) job(exact []*scan.Partial, seed privacy.Seed, scanned []byte, notes []string) answer.Job {
 	job := answer.Job{Noises: p.Noises, Seed: seed, Data: scanned, Notes: notes}
-	for i, part := range p.Parts() {
+	for i, part := range p.Parts()[:len(exact)] {
 		job.Scans = append(job.Scans, answer.Scanned{Exact: exact[i], PlanHash: part.Hash()})
 	}
-	return p.form.Release(job)
+	return job
 }
 
 // ColumnError is the accuracy of a noisy column.

@@ -106,6 +106,12 @@ type boundStatement struct {
 	// normalForm is a hash that all spellings of the question share.
 	normalForm [sha256.Size]byte
 
+	// statistic is the one that its only aggregate stands for, if any, and limit is then that on the answer's rows.
+	statistic *syntax.Statistic
+	limit     int
+	// pass is set for a part of such a statement.
+	pass *studyPass
+
 	// isPart says that it has only one of the aggregates of a plan of parts. See outer.go.
 	isPart bool
 	// countsGroups says that the outer query of that plan counts empty groups. See ruledout.go.
@@ -120,7 +126,10 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		return s.bound
 	}
 	bound := &boundStatement{flat: s.tree.Flat, dataset: dataset, limits: s.limits, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
-	bound.rules.Sampler = s.sampler
+	bound.rules.Sampler, bound.statistic, bound.limit = s.sampler, s.tree.Statistic, s.tree.Limit
+	if bound.statistic != nil && !bound.rules.Mends(expr.Sampler060) {
+		syntax.Refuse(syntax.Unsupported, bound.statistic.Offset, "statistics need release 0.6.0 on every node")
+	}
 	if table := s.onlyTable(dataset); table != nil {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound
@@ -182,7 +191,9 @@ func (s *boundStatement) planner(days day.Range) *planner { return s.plannerOf(s
 
 // plannerOf returns a planner for one of the statement's aggregates.
 func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {
-	if s.needsProgram(a) {
+	if s.pass != nil {
+		return s.pass.planner(s)
+	} else if s.needsProgram(a) {
 		return s.cohortPlanner(a, days)
 	}
 	p := s.newPlanner(a, days)

@@ -14,6 +14,7 @@ func (s *Statement) NamedViews() []string { return s.tree.NamedViews }
 // DescribeRows returns the columns of a statement that another will read as a subquery. So its rows may be patients' own.
 func (s *Statement) DescribeRows(dataset *schema.Dataset) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
+	s.tree.Statistic.RefuseAsSubquery()
 	for _, c := range tree.Describe(s.tree, dataset, (&pauser{sharer: s.sharer}).count) {
 		if slices.ContainsFunc(columns, func(earlier Column) bool { return earlier.Name == c.Name }) {
 			syntax.Refuse(syntax.AmbiguousName, syntax.Nowhere, "two of the view's columns are named %.80q: rename one with AS", c.Name)

@@ -56,13 +56,21 @@ type replacement struct {
 // derivedDay is the name of the derived table's day.
 const derivedDay = "derived day"
 
-// derive builds the derived table on root. Its day is that of counted, if that is not nil.
-func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Column) *Derived {
-	d := &deriver{lowering: l, root: root, keys: original.GroupBy, program: &cohort.Program{}}
+func (l *lowering) newDeriver(root rows, keys []*tree.Expr) *deriver {
+	d := &deriver{lowering: l, root: root, keys: keys, program: &cohort.Program{}}
 	// The aggregate's sensitivities are then those of one row. The planner scales them by the program's reach.
 	unit := l.dataset.Unit
 	unit.RowsPerDay = 1
 	d.table = &schema.Schema{Name: l.dataset.Name, Cap: l.dataset.Cap, Unlock: l.dataset.Unlock, Unit: unit, Day: schema.Day{Column: derivedDay}}
+	return d
+}
+
+// derive builds the derived table on root. Its day is that of counted, if that is not nil.
+func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Column) *Derived {
+	if original.Statistic != nil {
+		return l.deriveInputs(root, original)
+	}
+	d := l.newDeriver(root, original.GroupBy)
 	derived := &Derived{Program: d.program, TableDays: d.chooseDay(counted)}
 	if c := d.on(root); d.day != nil && l.omitsGroups {
 		if spans := c.domainOf(c.column(d.day)).Spans; len(spans) > 1 && l.rules.Mends(expr.Sampler050) {

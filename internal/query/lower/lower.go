@@ -13,6 +13,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
+	"ration/internal/query/study"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -64,6 +65,8 @@ type Derived struct {
 	RoundsKey  bool
 	Notes      []string
 	Undeclared Undeclared
+	// Inputs describe the Columns of the Program, if the aggregate stands for a statistic. Those have no sizes.
+	Inputs []study.Input
 }
 
 // Undeclared is about the values that a query names and the schema lacks.

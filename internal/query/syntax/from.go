@@ -50,6 +50,9 @@ func (p *parser) source() *FromItem {
 		}
 		p.expect(")")
 		p.depth--
+	case p.atStatistic():
+		p.described = p.statisticCall()
+		return p.described
 	case p.atUnnest():
 		return p.unnest()
 	case p.peek().isName() && p.second().is("("):

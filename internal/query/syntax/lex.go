@@ -157,7 +157,7 @@ func endOfSymbol(sql string, at int) int {
 		return len(sql) - len(strings.TrimPrefix(rest, "*"))
 	}
 	switch sql[at:min(at+2, len(sql))] {
-	case "<=", ">=", "<>", "!=", "||", "::", "@>", "<@", "&&":
+	case "<=", ">=", "=>", "<>", "!=", "||", "::", "@>", "<@", "&&":
 		return at + 2
 	}
 	switch sql[at] {

@@ -18,6 +18,9 @@ func ParseWith(sql string, views Views) (statement *Select, err error) {
 	statement = p.wholeQuery()
 	statement.Digest, statement.Overlaps = digestOf(p.tokens), p.periodEnds
 	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
+	if statement.Statistic = p.statistic; p.statistic != nil {
+		p.statistic.checkAlone(statement, p.described)
+	}
 	p.expansion.addTo(statement)
 	return statement, nil
 }
@@ -58,6 +61,9 @@ type parser struct {
 	depth     int
 	spare     []Expr // allocated in batches
 	expansion expansion
+	// statistic is the one that the statement calls, and described is the relation that it takes.
+	statistic *Statistic
+	described *FromItem
 
 	// See the fields of Select.
 	tables     []*FromItem

@@ -30,6 +30,8 @@ type Select struct {
 	Flat bool
 	// Overlaps has the four ends of each OVERLAPS as they were written, by the CASE that spells it.
 	Overlaps map[*Expr][]*Expr
+	// Statistic is set if the statement is SELECT * FROM a statistic. From is then the relation that it takes.
+	Statistic *Statistic
 	// Counted has the argument of each COUNT(DISTINCT ...).
 	Counted []*Expr
 

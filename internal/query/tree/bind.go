@@ -29,6 +29,9 @@ type binder struct {
 // Bind gives a statement its meaning in a dataset. It tells spent of its work as it goes, in steps of about 40 ns.
 func Bind(statement *syntax.Select, dataset *schema.Dataset, rules *expr.Rules, spent func(steps int)) *Query {
 	b := newBinder(dataset, rules, spent)
+	if statement.Statistic != nil {
+		statement = b.asAggregate(statement)
+	}
 	result := b.selection(statement, nil)
 	switch offset := result.Items[0].Expr.Offset; {
 	case result.Input.has(Table):
@@ -40,6 +43,9 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, rules *expr.Rules, 
 	b.breakTiesAlike(result)
 	b.simplify(result)
 	b.finish(result, statement)
+	if statement.Statistic != nil {
+		b.query.checkStatistic(statement.Statistic)
+	}
 	b.query.Terms = maxTerms - b.terms
 	return b.query
 }

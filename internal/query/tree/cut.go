@@ -45,7 +45,7 @@ func (sim *simplifier) finish(outer *Result, statement *syntax.Select) {
 			refuseOccurring(offset)
 		}
 		sim.simplifyAggregate(a)
-		a.Select.SQL, a.Select.Digest = statement.SQL, statement.Digest
+		a.Select.SQL, a.Select.Digest, a.Select.Statistic = statement.SQL, statement.Digest, statement.Statistic
 	}
 	if !sim.absorb(outer) {
 		q.Outer = outer

@@ -30,7 +30,7 @@ func (q *Query) String() string {
 		p.aggregates = q.Aggregates
 		parts = append(parts, "from "+p.relation(q.Outer.Input)+p.items(q.Outer.Items, true))
 	}
-	return strings.Join(parts, "\n")
+	return strings.Join(parts, "\n") + q.statistic
 }
 
 func (p *printer) aggregate(a *Aggregate, named bool) string {

@@ -34,6 +34,8 @@ type Query struct {
 	Terms int
 
 	sampler uint32
+	// statistic has the name and the settings of the one that the only aggregate stands for, if any.
+	statistic string
 }
 
 // Aggregate is one SELECT of aggregates across patients.

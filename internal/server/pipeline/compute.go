@@ -124,12 +124,12 @@ func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer 
 	if s.Ledger.HasGivenUp(draw) {
 		return answer, client.ErrFinishing
 	}
-	exact, err := s.scanParts(draw, dataset, plan, t)
+	version, _ := dataset.Version(draw.Request.Claim.Days) // the pin's, unless its loads were regained
+	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(version))
+	exact, err := s.scanParts(draw, dataset, plan, scanned, t)
 	if err != nil {
 		return answer, err
 	}
-	version, _ := dataset.Version(draw.Request.Claim.Days) // the pin's, unless its loads were regained
-	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(version))
 	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)
 	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() {
 		answer.JSON = plan.ReleaseParts(exact, *draw.Seed, scanned, notes...)

@@ -15,7 +15,7 @@ import (
 
 // scanParts returns the exact result of each part of a plan. Each computation of a charge has a number
 // of its own, which gives it its share of the price of time: see journal/repeated-scans.md.
-func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, t *turn) (exact []*scan.Partial, err error) {
+func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, scanned []byte, t *turn) (exact []*scan.Partial, err error) {
 	var number uint64
 	if !t.madeCharge {
 		var tables []int
@@ -30,7 +30,8 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 		}
 	}
 	exact = make([]*scan.Partial, len(plan.Parts()))
-	for i, part := range plan.Parts() {
+	for i := range exact {
+		part := plan.PartAfter(exact[:i], *draw.Seed, scanned)
 		planned, err := part.ProgramToRun()
 		if err != nil {
 			return nil, err

@@ -106,7 +106,7 @@ func TestAPaidJobIsTriedThoughItsDaysLackSomeFile(t *testing.T) {
 	plan, err := f.nodes[0].replan(t.Context(), stored.Draw)
 	f.must(err)
 	f.reachable.Store(0)
-	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, &turn{ctx: t.Context()}); err != nil {
+	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()}); err != nil {
 		t.Error(err)
 	}
 }

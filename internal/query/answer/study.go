@@ -1,0 +1,105 @@
+package answer
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+
+	"ration/internal/privacy"
+	"ration/internal/query/expr"
+	"ration/internal/query/study"
+	"ration/internal/scan"
+)
+
+// Study is the answer of a statistic. It has one scan and one noise for each of its method's passes.
+type Study struct {
+	Heading
+	Method study.Method
+	Limit  int
+	// GroupSize is the number of patients in a group for which Errors speaks, or 0.
+	GroupSize int64
+}
+
+// NewStudy returns a method's answer under a heading that has no columns yet.
+func NewStudy(heading Heading, method study.Method, limit int) *Study {
+	for _, c := range method.Columns() {
+		value := expr.NewVariable(0, c.Type, -1, 0)
+		value.Width = c.Width
+		heading.Columns = append(heading.Columns, Column{Name: c.Name, Value: value, Noisy: c.HasInterval})
+	}
+	return &Study{Heading: heading, Method: method, Limit: limit}
+}
+
+// Noisy returns what the passes of a job's scans have released, which may be only the first few. It is the only reader of their exact totals.
+func (s *Study) Noisy(job Job) (passes []study.Noisy) {
+	for i, scanned := range job.Scans {
+		exact := Released(s.Method.Passes()[i], scanned.Exact)
+		own := Job{Scans: job.Scans[i : i+1], Noises: job.Noises, Seed: job.Seed, Data: binary.AppendUvarint(slices.Clip(job.Data), uint64(i))}
+		job.Noises[i].Add(exact, privacy.NewStream(noiseKey(own, [][]privacy.Int128{exact}, nil)))
+		noisy := study.Noisy{Vector: make([]float64, len(exact)), Deviation: job.Noises[i].Scale}
+		for at, total := range exact {
+			noisy.Vector[at] = total.Float64()
+		}
+		passes = append(passes, noisy)
+	}
+	return passes
+}
+
+// Released returns a pass's vector before noise, from a scan that has its count and then its sums.
+func Released(pass study.Pass, exact *scan.Partial) []privacy.Int128 {
+	vector, measures := make([]privacy.Int128, pass.Released), 1+len(pass.Sizes)
+	pass.Weigh(func(released, total int, weight int64) {
+		cell := exact.Cells(total % measures)[total/measures]
+		vector[released] = vector[released].Add(multiply(privacy.Int128Of(weight), privacy.Int128{High: int64(cell.High), Low: cell.Low}))
+	})
+	return vector
+}
+
+// Release is that of Form.
+func (s *Study) Release(job Job) []byte {
+	table := s.Method.Result(s.Noisy(job))
+	return s.encode(min(len(table.Rows), s.Limit), slices.Concat(job.Notes, table.Notes), func(values, intervals []byte, row int) (_, _ []byte, partial bool) {
+		for i, cell := range table.Rows[row] {
+			c := s.Columns[i]
+			if c.Value.Type == expr.Float && !cell.Value.IsNull() {
+				cell.Value = expr.Real(shortened(cell.Value.Float()))
+			}
+			if values = append(s.appendValue(values, cell.Value, c.Value.Type), ','); c.Noisy {
+				intervals = append(s.appendEnds(intervals, expr.Between(expr.Real(shortened(cell.Low)), expr.Real(shortened(cell.High)))), ',')
+			} else {
+				intervals = append(intervals, "null,"...)
+			}
+		}
+		return values, intervals, false
+	})
+}
+
+// shortened keeps seven digits, and at most twenty places.
+func shortened(x float64) float64 {
+	if math.Abs(x) < 1e-20 {
+		return 0
+	}
+	short, _ := strconv.ParseFloat(strconv.FormatFloat(x, 'e', 6, 64), 64) // it reads what it wrote, also an infinity
+	return short
+}
+
+// Errors is that of Form. It gives the noise alone, of the main column.
+func (s *Study) Errors(noises []privacy.Noise) []ColumnError {
+	main, perPatient := s.Method.Accuracy()
+	return s.errors(func(column int) *float64 {
+		if s.Columns[column].Name != main || s.GroupSize == 0 {
+			return nil
+		}
+		return new(shortened(study.Deviations * perPatient * noises[len(noises)-1].Scale / float64(s.GroupSize)))
+	})
+}
+
+// PicksRows is that of Form.
+func (s *Study) PicksRows() bool { return false }
+
+// MostBytes bounds the size of an answer with these notes.
+func (s *Study) MostBytes(notes []string) int64 {
+	const ownNotesBytes = 1 << 10
+	return ownNotesBytes + s.mostBytes(min(s.Method.MostRows(), s.Limit), notes, false, func(Column) bool { return false })
+}

@@ -1,0 +1,199 @@
+package study
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ration/internal/cohort"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// MaxLevels bounds the values of a category, and the groups of a result.
+const MaxLevels = 100
+
+// An Input is an expression of a patient's row, as an integer from Low to High.
+type Input struct {
+	Argument, Name string
+	Offset         int
+	Type           expr.Type
+	Low, High      int64
+	Scale          int64 // the units in 1
+	// Levels are its values in order of number, or nil if there are over MaxLevels.
+	Levels []Level
+	// ShowsNull says that the schema or the query expects NULLs, so that they get a row. Any stored column MayBeNull.
+	MayBeNull, ShowsNull bool
+
+	value *cohort.Expr
+}
+
+// A Level is one value of an Input.
+type Level struct {
+	Number int64
+	Value  expr.Value
+}
+
+var methods = map[string]func(*call) Method{"table_one": newTableOne, "incidence_rate": newRates, "kaplan_meier": newCurves}
+
+// New returns the Method of a statistic with some inputs. It reports faults through syntax.Refuse.
+func New(statistic *syntax.Statistic, inputs []Input) Method {
+	return (&call{Statistic: statistic, inputs: slices.Clone(inputs)}).method()
+}
+
+// ColumnsOf returns the Columns of New's Method. It needs only the inputs' names and types, since their ranges can follow from a job's days.
+func ColumnsOf(statistic *syntax.Statistic, inputs []Input) []Column {
+	c := &call{Statistic: statistic, isOutline: true}
+	for _, in := range inputs {
+		in.Low, in.High, in.Levels = 0, 1, []Level{{Value: expr.Null}}
+		c.inputs = append(c.inputs, in)
+	}
+	return c.method().Columns()
+}
+
+func (c *call) method() Method {
+	c.known = map[string]bool{}
+	for i := range c.inputs {
+		c.inputs[i].value = cohort.At(i)
+	}
+	method := methods[c.Name](c)
+	for _, argument := range c.Arguments {
+		if !c.known[argument.Name] {
+			syntax.Refuse(syntax.BadSyntax, argument.Offset, "%s has no such argument: use %s", c.Name, strings.Join(slices.Sorted(maps.Keys(c.known)), ", "))
+		}
+	}
+	names := map[string]bool{}
+	for _, column := range method.Columns() {
+		if names[column.Name] {
+			syntax.Refuse(syntax.AmbiguousName, c.Offset, "the result would have two columns named %.80q: rename the group's with AS", column.Name)
+		}
+		names[column.Name] = true
+	}
+	return method
+}
+
+// call hands a statistic's arguments to its Method.
+type call struct {
+	*syntax.Statistic
+	inputs []Input
+	known  map[string]bool // the arguments that the Method has asked for
+	// isOutline says that each input has been given one level and a range of 0 to 1.
+	isOutline bool
+}
+
+func (c *call) argument(name string) *syntax.Argument {
+	c.known[name] = true
+	if i := slices.IndexFunc(c.Arguments, func(a syntax.Argument) bool { return a.Name == name }); i >= 0 {
+		return &c.Arguments[i]
+	}
+	return nil
+}
+
+// list returns an argument's inputs, which may be none.
+func (c *call) list(name string) []Input {
+	if a := c.argument(name); a != nil && a.IsSetting() {
+		syntax.Refuse(syntax.WrongType, a.Offset, "%s is a column of the rows, or an expression of them, and not a number", name)
+	}
+	return slices.DeleteFunc(slices.Clone(c.inputs), func(in Input) bool { return in.Argument != name })
+}
+
+// optional returns an argument's only input, or nil.
+func (c *call) optional(name string) *Input {
+	list := c.list(name)
+	if len(list) > 1 {
+		syntax.Refuse(syntax.WrongType, list[1].Offset, "%s takes one value, and no list", name)
+	} else if len(list) == 0 {
+		return nil
+	}
+	return &list[0]
+}
+
+func (c *call) required(name, meaning string) *Input {
+	input := c.optional(name)
+	if input == nil {
+		syntax.Refuse(syntax.BadSyntax, c.Offset, "%s needs the argument %s, which is %s", c.Name, name, meaning)
+	}
+	return input
+}
+
+// numbers returns a setting, which may be empty.
+func (c *call) numbers(name string) (numbers []float64) {
+	a := c.argument(name)
+	if a == nil {
+		return nil
+	}
+	const most = 1e12
+	for _, item := range a.Items {
+		number, err := strconv.ParseFloat(item.Expr.Text, 64)
+		if !a.IsSetting() || err != nil || number > most {
+			syntax.Refuse(syntax.WrongType, item.Expr.Offset, "%s takes only numbers that are written out, of up to 12 digits", name)
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+// whole returns a setting that is a whole number from 1.
+func (c *call) whole(name string, usual int64) int64 {
+	numbers := c.numbers(name)
+	if numbers == nil {
+		return usual
+	}
+	if len(numbers) > 1 || numbers[0] < 1 || numbers[0] != math.Floor(numbers[0]) {
+		syntax.Refuse(syntax.WrongType, c.argument(name).Offset, "%s is one whole number, from 1", name)
+	}
+	return int64(numbers[0])
+}
+
+func (in *Input) mustBeTest() *Input {
+	if in != nil && in.Type != expr.Boolean {
+		syntax.Refuse(syntax.WrongType, in.Offset, "%s is true or false: write a test, such as outcome_date IS NOT NULL", in.Argument)
+	}
+	return in
+}
+
+// followUp is how long each patient was followed, and whether that ended in the event.
+type followUp struct {
+	time, event *Input
+	until       int64 // the longest that counts, in days
+}
+
+func (c *call) followUp() followUp {
+	const mostDays = 50_000
+	f := followUp{time: c.required("time", "each patient's days of follow-up"), event: c.required("event", "true if follow-up ended in the outcome").mustBeTest()}
+	if !f.time.Type.IsNumber() || f.time.Scale != 1 {
+		syntax.Refuse(syntax.WrongType, f.time.Offset, "time is a whole number of days: subtract two dates, or use ROUND")
+	}
+	if f.until = c.whole("until", max(1, f.time.High)); f.until > mostDays {
+		syntax.Refuse(syntax.NeedsBound, f.time.Offset, "follow-up could last over %d days: say when it ends, as in until => 1095", mostDays)
+	}
+	return f
+}
+
+// isKnown is a test that the patient has a time that is not negative, and an event that is not NULL.
+func (f followUp) isKnown() *cohort.Expr {
+	return apply(cohort.And, apply(cohort.AtMost, number(0), f.time.value), isGiven(f.event.value))
+}
+
+// endsInTime is a test that follow-up was not cut short at until.
+func (f followUp) endsInTime() *cohort.Expr {
+	return apply(cohort.AtMost, f.time.value, number(f.until))
+}
+
+var (
+	apply, number = cohort.Apply, cohort.Number
+	null          = cohort.Number(cohort.Null)
+)
+
+func isGiven(e *cohort.Expr) *cohort.Expr { return apply(cohort.Not, apply(cohort.IsNull, e)) }
+
+func choose(test, then, otherwise *cohort.Expr) *cohort.Expr {
+	return apply(cohort.Case, test, then, otherwise)
+}
+
+// digits returns high·size + low.
+func digits(high *cohort.Expr, size int, low *cohort.Expr) *cohort.Expr {
+	return apply(cohort.Add, apply(cohort.Multiply, high, number(int64(size))), low)
+}

@@ -1,0 +1,112 @@
+package study_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/testing/studytest"
+)
+
+// inR returns the numbers that a script prints about some columns, which it sees as the frame d.
+func inR(t *testing.T, script string, columns ...studytest.Column) (numbers []float64) {
+	if exec.CommandContext(t.Context(), "Rscript", "-e", "library(survival)").Run() != nil {
+		t.Skip("there is no Rscript with the package survival")
+	}
+	var table strings.Builder
+	for _, c := range columns {
+		fmt.Fprint(&table, c.Name, " ")
+	}
+	for row := range columns[0].Values {
+		table.WriteString("\n")
+		for _, c := range columns {
+			fmt.Fprint(&table, strings.Replace(fmt.Sprint(c.Values[row]), fmt.Sprint(cohort.Null), "NA", 1), " ")
+		}
+	}
+	command := exec.CommandContext(t.Context(), "Rscript", "-e", `library(survival); d <- read.table("stdin", header = TRUE); show <- function(...) cat(format(c(...), digits = 12), ""); `+script)
+	command.Stdin, command.Stderr = strings.NewReader(table.String()+"\n"), t.Output()
+	output, err := command.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for word := range strings.FieldsSeq(string(output)) {
+		number, err := strconv.ParseFloat(word, 64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+func exactly(name string, settings map[string][]float64, columns ...studytest.Column) studytest.Result {
+	return studytest.Call{Name: name, Columns: columns, Settings: settings}.Run(math.Inf(1), rand.New(rand.NewPCG(0, 0)), nil)
+}
+
+func agree(t *testing.T, got, want []float64, within float64) {
+	t.Helper()
+	if len(got) != len(want) {
+		t.Fatalf("got %d numbers, and R %d", len(got), len(want))
+	}
+	for i := range got {
+		if !(math.Abs(got[i]-want[i]) <= within*max(math.Abs(want[i]), 0.01)) {
+			t.Errorf("number %d is %v, and R's is %v", i, got[i], want[i])
+		}
+	}
+}
+
+func valuesOf(result studytest.Result, column string, rows ...int) (values []float64) {
+	for _, row := range rows {
+		values = append(values, result.At(row, column).Value.Float())
+	}
+	return values
+}
+
+func TestTableOneAgreesWithR(t *testing.T) {
+	t.Parallel()
+	c := studytest.NewCohort(3000, rand.New(rand.NewPCG(3, 3)))
+	age, male := c.Covariates[0], c.Covariates[1]
+	age.MayBeNull, age.ShowsNull = true, true
+	for row := 0; row < len(age.Values); row += 7 {
+		age.Values[row] = cohort.Null
+	}
+	want := inR(t, `a <- split(d, d$arm); each <- function(f) sapply(a, f)
+		m <- each(function(g) mean(g$age, na.rm = TRUE)); s <- each(function(g) sd(g$age, na.rm = TRUE)); p <- each(function(g) mean(g$male))
+		show(each(nrow), m, each(function(g) mean(is.na(g$age))), p, each(function(g) mean(g$band == 0)), s)
+		show(diff(m) / sqrt(mean(s^2)), diff(p) / sqrt(mean(p * (1 - p))), prop.test(sum(a[[1]]$male), nrow(a[[1]]), correct = FALSE)$conf.int)`, c.Arm, age, male, c.Band)
+	result := exactly("table_one", nil, c.Arm.As("by"), age.As("covariates"), male.As("covariates"), c.Band.As("covariates"))
+	got := append(valuesOf(result, "value", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9), valuesOf(result, "sd", 2, 3)...)
+	agree(t, append(append(got, valuesOf(result, "smd", 3, 7)...), result.At(6, "value").Low, result.At(6, "value").High), want, 1e-7)
+}
+
+func TestRatesAgreeWithR(t *testing.T) {
+	t.Parallel()
+	c := studytest.NewCohort(5000, rand.New(rand.NewPCG(4, 4)))
+	want := inR(t, `p <- pyears(Surv(pmin(days, 700), event & days <= 700) ~ arm + band, d, scale = 365.25)
+		crude <- 1000 * rowSums(p$event) / rowSums(p$pyears); std <- 1000 * (p$event / p$pyears) %*% c(.5, .3, .2)
+		show(crude[1], std[1], 1000 * p$event[1, ] / p$pyears[1, ], crude[2], std[2], crude[2] / crude[1], std[2] / std[1])`, c.Arm, c.Band, c.Time, c.Event)
+	result := exactly("incidence_rate", map[string][]float64{"weights": {5, 3, 2}, "until": {700}}, c.Arm.As("by"), c.Band.As("strata"), c.Time.As("time"), c.Event.As("event"))
+	agree(t, append(valuesOf(result, "rate", 0, 1, 2, 3, 4, 5, 6), valuesOf(result, "rate_ratio", 5, 6)...), want, 1e-7)
+}
+
+func TestCurvesAgreeWithR(t *testing.T) {
+	t.Parallel()
+	c := studytest.NewCohort(5000, rand.New(rand.NewPCG(5, 5)))
+	want := inR(t, `f <- summary(survfit(Surv(days, factor(event + 2 * death)) ~ arm, d), times = c(100, 300))
+		test <- survdiff(Surv(pmin(days, 300), event & days <= 300) ~ arm, d)
+		show(f$n.risk[, 1], f$pstate[, 1], f$pstate[, 2], pchisq(test$chisq, 1, lower.tail = FALSE), f$std.err[4, 2])`, c.Arm, c.Time, c.Event, c.Death)
+	result := exactly("kaplan_meier", map[string][]float64{"every": {1}, "until": {300}}, c.Arm.As("by"), c.Time.As("time"), c.Event.As("event"), c.Death.As("competing"))
+	var got []float64
+	for _, column := range []string{"at_risk", "survival", "risk"} {
+		got = append(got, valuesOf(result, column, 99, 299, 399, 599)...)
+	}
+	last := len(want) - 1
+	agree(t, append(got, valuesOf(result, "log_rank_p", 599)...), want[:last], 1e-5)
+	risk := result.At(599, "risk")
+	agree(t, []float64{(risk.High - risk.Low) / 2 / 1.96}, want[last:], 0.01)
+}

@@ -1,0 +1,96 @@
+// Package study has the statistics of a study: a Table 1, rates and survival curves. It knows no SQL and draws no noise,
+// and it has no clock, disk or network.
+//
+// A Method reads one row for each patient, in one or more passes. In each, a patient falls in at most one cell and adds a few
+// small integers to that cell's totals. A fixed linear map of the totals is then given Gaussian noise, and the Method sees only
+// that. So its privacy rests on one fact, which each Method argues: the map of one patient's totals is no longer than the pass's Bound.
+//
+// Results must be the same on every processor. So a product is converted with float64 before it is added, which forbids
+// a fused instruction, and logarithms come from package portable. journal/statistics.md has the argument.
+package study
+
+import (
+	"ration/internal/cohort"
+	"ration/internal/query/expr"
+)
+
+// A Method is a statistic with its arguments. It is immutable, and depends on no row.
+type Method interface {
+	Columns() []Column
+	// MostRows bounds those of the Result.
+	MostRows() int
+	Passes() []Pass
+	// Row returns what a patient adds in the pass after some others, as expressions of the inputs, which are at their positions in the Call.
+	Row(earlier []Noisy) Row
+	Result(passes []Noisy) Table
+	// Accuracy returns the main column. In a group of n patients, its noise is about perPatient/n times that of the last pass.
+	Accuracy() (column string, perPatient float64)
+}
+
+// A Pass is one reading of the patients. Its totals are, for each cell in turn, the number of patients and then the sum of each value.
+type Pass struct {
+	Cells int
+	// Sizes has that of each value, which is clamped from 0 to one less. A Null counts as 0.
+	Sizes []uint32
+	// Released is the length of the noisy vector. Weigh calls add for each term of the map from the totals to that vector.
+	Released int
+	Weigh    func(add func(released, total int, weight int64))
+	// Bound is the greatest length of that map of one patient's totals.
+	Bound float64
+	// Share is the pass's part of the cost. Those of a Method add up to 1.
+	Share float64
+}
+
+// Total returns the index of a cell's sum of a value, or with Patients, of its count.
+func (p *Pass) Total(cell, value int) int { return cell*(1+len(p.Sizes)) + 1 + value }
+
+// Patients stands for a value that is 1 for every patient.
+const Patients = -1
+
+// A Row is a patient's part in a pass. They are in no cell if Cell is Null.
+type Row struct {
+	Cell   *cohort.Expr
+	Values []*cohort.Expr
+}
+
+// Noisy is what a pass has released.
+type Noisy struct {
+	Vector []float64
+	// Deviation is that of each coordinate's noise.
+	Deviation float64
+}
+
+// one is the weight of a count. It is large so that other weights are whole numbers, with no loss.
+const one = 1 << 36
+
+// counts returns what was released in units of one patient, and the variance of its noise.
+func (n Noisy) counts() (vector []float64, variance float64) {
+	vector = make([]float64, len(n.Vector))
+	for i, x := range n.Vector {
+		vector[i] = x / one
+	}
+	return vector, square(n.Deviation / one)
+}
+
+// A Column is one of a Result's.
+type Column struct {
+	Name string
+	Type expr.Type
+	// Width bounds the bytes of a text.
+	Width       int
+	HasInterval bool
+}
+
+func estimated(name string) Column { return Column{Name: name, Type: expr.Float, HasInterval: true} }
+
+// A Table is a Method's result.
+type Table struct {
+	Rows  [][]Cell
+	Notes []string
+}
+
+// A Cell has a 95% interval if its column does. An end may be infinite.
+type Cell struct {
+	Value     expr.Value
+	Low, High float64
+}

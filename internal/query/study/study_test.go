@@ -1,0 +1,99 @@
+package study_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/query/study"
+	"ration/internal/testing/studytest"
+)
+
+// hostileRow returns one patient's columns, with values at the ends of their ranges, between them, or NULL.
+func hostileRow(columns []studytest.Column, random *rand.Rand) []studytest.Column {
+	columns = slices.Clone(columns)
+	style := random.IntN(5)
+	for i, c := range columns {
+		choices := []int64{c.Low, c.High, c.Low + random.Int64N(c.High-c.Low+1), cohort.Null}
+		if pick := random.IntN(len(choices)); style >= 3 || random.IntN(20) == 0 {
+			columns[i].Values = choices[pick : pick+1]
+		} else {
+			columns[i].Values = choices[style : style+1]
+		}
+	}
+	return columns
+}
+
+func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	made := studytest.NewCohort(2000, random)
+	calls := made.Calls()
+	costs := studytest.Number("cost", -7, 9_999_999, made.Time.Values)
+	calls = append(calls, studytest.Call{Name: "table_one", Columns: []studytest.Column{costs.As("covariates"), made.Band.As("covariates")}})
+	for _, call := range calls {
+		delete(call.Settings, "weights") // NULL would be another stratum
+		for _, nulls := range []int{0, 1, 2} {
+			for i := range call.Columns {
+				call.Columns[i].MayBeNull, call.Columns[i].ShowsNull = nulls > 0, nulls > 1
+			}
+			for _, rho := range []float64{1e-9, 0.01, 1e6} { // later passes follow from the noise
+				call.Run(rho, random, func(pass study.Pass, row study.Row) {
+					longest := 0.0
+					for range 300 {
+						var squares float64
+						for _, x := range studytest.Vector(pass, row, hostileRow(call.Columns, random)) {
+							squares += x * x
+						}
+						longest = max(longest, math.Sqrt(squares)/pass.Bound)
+					}
+					if longest > 1+1e-12 || longest < 0.9 && len(call.Method().Passes()) == 1 {
+						t.Errorf("%s: the longest vector is %v of the bound", call.Name, longest)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestIntervalsHoldTheTruth(t *testing.T) {
+	t.Parallel()
+	trial := studytest.Trial{Seed: 7, Cohorts: 120, Patients: 20_000, Population: 600_000, Rho: studytest.UsualRho, Workers: 2}
+	for _, c := range trial.Run() { // so few cohorts can't tell 93% from 95%: bench/coverage does
+		if c.Share() < 0.9 || c.Share() > 0.985 {
+			t.Errorf("%s: %.1f%% of the intervals of %s hold the truth", c.Statistic, 100*c.Share(), c.Column)
+		}
+	}
+}
+
+func TestNoiseAloneGivesSoundTables(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, patients := range []int{1, 30, 3000} {
+		for _, rho := range []float64{1e-8, 1e-3, 1, 1e6} {
+			for _, call := range studytest.NewCohort(patients, random).Calls() {
+				result := call.Run(rho, random, nil)
+				if len(result.Rows) > call.Method().MostRows() || rho == 1e-8 && result.Notes == nil && call.Name != "kaplan_meier" {
+					t.Errorf("%s of %d patients at %g has %d rows, and the notes %q", call.Name, patients, rho, len(result.Rows), result.Notes)
+				}
+				checkCells(t, call.Name, result)
+			}
+		}
+	}
+}
+
+func checkCells(t *testing.T, name string, result studytest.Result) {
+	for r, row := range result.Rows {
+		for c, cell := range row {
+			if value := cell.Value.Float(); result.Columns[c].HasInterval && !cell.Value.IsNull() && !(cell.Low <= value && value <= cell.High) {
+				t.Fatalf("%s: %s is %v, from %v to %v", name, result.Columns[c].Name, value, cell.Low, cell.High)
+			}
+		}
+		if name != "kaplan_meier" || r == 0 || row[0].Value != result.Rows[r-1][0].Value || result.At(r, "risk").Value.IsNull() {
+			continue
+		}
+		if result.At(r, "survival").Value.Float() > result.At(r-1, "survival").Value.Float() || result.At(r, "risk").Value.Float() < result.At(r-1, "risk").Value.Float() {
+			t.Fatalf("a curve turns back at row %d", r)
+		}
+	}
+}

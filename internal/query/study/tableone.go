@@ -1,0 +1,311 @@
+package study
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// tableOne describes each group of patients: their number, the share that passes each test or has each text, and the mean of each number.
+//
+// A patient's vector has their group's coordinates: one for the count, and then those of each characteristic. The bound on its
+// squared length is the sum of the characteristics' own.
+type tableOne struct {
+	by              groups
+	characteristics []characteristic
+	coordinates     []coordinate
+	values          []*cohort.Expr
+	pass            Pass
+}
+
+// A coordinate is weight·value + offset, for each patient of a group.
+type coordinate struct {
+	value          int
+	weight, offset int64
+	// ifNull is added, for a patient whose input is NULL, by the value at nullValue.
+	nullValue int
+	ifNull    int64
+}
+
+// A characteristic is an input with its first coordinate.
+type characteristic struct {
+	*Input
+	first  int
+	levels []expr.Value // of a text
+	// A number is kept as a count of steps above its Low, from 0 to steps.
+	step, steps int64
+}
+
+// mostSteps keeps a square within a column.
+const mostSteps = 1 << 15
+
+func newTableOne(c *call) Method {
+	t := &tableOne{by: c.groups("by"), coordinates: []coordinate{{value: Patients, weight: one}}}
+	squaredBound := 1.0
+	for _, in := range c.list(syntax.Covariates) {
+		own := characteristic{Input: &in, first: len(t.coordinates)}
+		switch {
+		case in.Name == "?column?":
+			syntax.Refuse(syntax.BadSyntax, in.Offset, "this characteristic needs a name: add one with AS")
+		case in.Type == expr.Text:
+			squaredBound += t.addText(&own)
+		case in.Type == expr.Boolean || in.Type.IsNumber():
+			squaredBound += t.addNumber(&own)
+		default:
+			syntax.Refuse(syntax.WrongType, in.Offset, "%.80q is a date: take its year, or the days from another", in.Name)
+		}
+		t.characteristics = append(t.characteristics, own)
+	}
+	if t.characteristics == nil {
+		syntax.Refuse(syntax.BadSyntax, c.Offset, "these rows have no other column to describe: select some, or name them as in covariates => (age, sex)")
+	}
+	t.pass.Cells, t.pass.Released, t.pass.Weigh = t.by.count(), t.by.count()*len(t.coordinates), t.weigh
+	t.pass.Bound, t.pass.Share = one*math.Sqrt(squaredBound), 1
+	return t
+}
+
+// addValue adds one to the pass, and returns its index.
+func (t *tableOne) addValue(e *cohort.Expr, most int64) int {
+	t.values, t.pass.Sizes = append(t.values, e), append(t.pass.Sizes, uint32(most+1))
+	return len(t.values) - 1
+}
+
+// addText gives each level a coordinate, and a last one to a NULL that is not among them. A patient has 1 in at most one.
+func (t *tableOne) addText(c *characteristic) (squaredBound float64) {
+	l := levelsOf(c.Input)
+	c.levels = l.values
+	for i := range l.values {
+		t.coordinates = append(t.coordinates, coordinate{value: t.addValue(apply(cohort.Equal, l.index, number(int64(i))), 1), weight: one})
+	}
+	if c.MayBeNull && !c.ShowsNull {
+		t.coordinates = append(t.coordinates, coordinate{value: t.addValue(apply(cohort.IsNull, l.index), 1), weight: one})
+	}
+	return 1
+}
+
+// addNumber gives a number or a test its place in its range, from −½ to ½. A number also gets four times that place's square, less ½,
+// which has the same range. A NULL has 0 in both, and ½ in a last coordinate.
+func (t *tableOne) addNumber(c *characteristic) (squaredBound float64) {
+	const mostWidth = 1 << 40
+	width := max(1, c.High-c.Low)
+	if width > mostWidth {
+		syntax.Refuse(syntax.NeedsBound, c.Offset, "%.80q has so wide a range that its mean would be only noise: bound it with LEAST and GREATEST", c.Name)
+	}
+	c.step = (width + mostSteps - 1) / mostSteps
+	c.steps = (width + c.step - 1) / c.step
+	steps := apply(cohort.FloorDivide, apply(cohort.Add, c.value, number(c.step/2-c.Low)), number(c.step))
+
+	own := []coordinate{{value: t.addValue(steps, c.steps), weight: 2 * c.placeWeight(), offset: -c.steps * c.placeWeight()}}
+	if c.Type != expr.Boolean {
+		fromMiddle := apply(cohort.Subtract, apply(cohort.Multiply, steps, number(2)), number(c.steps))
+		squared := t.addValue(apply(cohort.Multiply, fromMiddle, fromMiddle), c.steps*c.steps)
+		own = append(own, coordinate{value: squared, weight: 2 * c.squareWeight(), offset: -c.steps * c.steps * c.squareWeight()})
+	}
+	squaredBound = float64(len(own)) / 4
+	if c.MayBeNull {
+		isNull := t.addValue(apply(cohort.IsNull, c.value), 1)
+		for i := range own {
+			own[i].nullValue, own[i].ifNull = isNull, -own[i].offset
+		}
+		own = append(own, coordinate{value: isNull, weight: one / 2})
+	}
+	t.coordinates = append(t.coordinates, own...)
+	return squaredBound
+}
+
+func (c *characteristic) placeWeight() int64  { return one / 2 / c.steps }
+func (c *characteristic) squareWeight() int64 { return one / 2 / (c.steps * c.steps) }
+
+func (t *tableOne) weigh(add func(released, total int, weight int64)) {
+	for group := range t.pass.Cells {
+		for i, c := range t.coordinates {
+			released := group*len(t.coordinates) + i
+			add(released, t.pass.Total(group, c.value), c.weight)
+			add(released, t.pass.Total(group, Patients), c.offset)
+			add(released, t.pass.Total(group, c.nullValue), c.ifNull)
+		}
+	}
+}
+
+func (t *tableOne) Passes() []Pass  { return []Pass{t.pass} }
+func (t *tableOne) Row([]Noisy) Row { return Row{t.by.index(), t.values} }
+func (t *tableOne) MostRows() int   { return t.pass.Released }
+
+// Accuracy is that of a share. Its sum has the noise, and its divisor adds at most half of that, or more if it leaves out NULLs.
+func (t *tableOne) Accuracy() (string, float64) {
+	variance := 1.25
+	if slices.ContainsFunc(t.characteristics, func(c characteristic) bool { return c.MayBeNull }) {
+		variance++
+	}
+	return "value", math.Sqrt(variance) / one
+}
+
+func (t *tableOne) Columns() []Column {
+	name, level := Column{Name: "characteristic", Type: expr.Text}, Column{Name: "level", Type: expr.Text}
+	for _, c := range t.characteristics {
+		name.Width = max(name.Width, expr.TextWidth(c.Name))
+		level.Width = max(level.Width, levels{c.Input, c.levels, nil}.column().Width)
+	}
+	columns := slices.Concat([]Column{name, level}, t.by.columns(), []Column{estimated("value"), estimated("sd")})
+	if t.by != nil {
+		columns = append(columns, estimated("smd"))
+	}
+	return columns
+}
+
+// A summary is one characteristic's mean in one group.
+type summary struct {
+	mean     estimate
+	variance float64 // among the patients
+	value    Cell
+	sd       Cell
+}
+
+// missingLevel is the level of a characteristic's NULLs.
+const missingLevel = "missing"
+
+func (t *tableOne) Result(passes []Noisy) (table Table) {
+	vector, noise := passes[0].counts()
+	byGroup := slices.Collect(slices.Chunk(vector, len(t.coordinates)))
+	var tally noiseTally
+	addRows := func(name string, level Cell, of func(sums []float64) summary) {
+		first := of(byGroup[0])
+		for group, sums := range byGroup {
+			s := of(sums)
+			row := slices.Concat([]Cell{text(name), level}, t.by.cells(group), []Cell{s.value, s.sd})
+			if t.by != nil && group > 0 && s.variance > 0 {
+				row = append(row, standardised(s, first))
+			} else if t.by != nil {
+				row = append(row, unknown)
+			}
+			if table.Rows = append(table.Rows, row); s.variance > 0 {
+				tally.add(s.mean)
+			}
+		}
+	}
+
+	noLevel := Cell{Value: expr.Null}
+	addRows("patients", noLevel, func(sums []float64) summary {
+		return summary{value: estimate{value: sums[0], noise: noise}.normal().within(0, math.Inf(1)), sd: unknown}
+	})
+	for _, c := range t.characteristics {
+		for i, value := range c.levels {
+			level := Cell{Value: value}
+			if value.IsNull() {
+				level = text(missingLevel)
+			}
+			addRows(c.Name, level, func(sums []float64) summary { return c.ofLevel(i, sums, noise) })
+		}
+		if c.levels == nil {
+			addRows(c.Name, noLevel, func(sums []float64) summary { return c.ofNumber(sums, noise) })
+		}
+		if c.levels == nil && c.ShowsNull {
+			addRows(c.Name, text(missingLevel), func(sums []float64) summary {
+				return ofShare(2*sums[c.nullCoordinate()], 4*noise, estimate{value: sums[0], noise: noise})
+			})
+		}
+	}
+	table.Notes = tally.notes("value")
+	return table
+}
+
+func (c *characteristic) nullCoordinate() int {
+	switch {
+	case c.levels != nil && c.ShowsNull:
+		return c.first + len(c.levels) - 1
+	case c.levels != nil:
+		return c.first + len(c.levels)
+	case c.Type == expr.Boolean:
+		return c.first + 1
+	}
+	return c.first + 2
+}
+
+// given returns the number of a group's patients whose input is not NULL.
+func (c *characteristic) given(sums []float64, noise float64) estimate {
+	switch {
+	case !c.MayBeNull:
+		return estimate{value: sums[0], noise: noise}
+	case c.levels != nil:
+		return estimate{value: sums[0] - sums[c.nullCoordinate()], noise: 2 * noise}
+	}
+	return estimate{value: sums[0] - float64(2*sums[c.nullCoordinate()]), noise: 5 * noise}
+}
+
+// ofLevel returns a level's share of the patients who have one, or the share of all who don't.
+func (c *characteristic) ofLevel(level int, sums []float64, noise float64) summary {
+	if c.levels[level].IsNull() {
+		return ofShare(sums[c.first+level], noise, estimate{value: sums[0], noise: noise})
+	}
+	return ofShare(sums[c.first+level], noise, c.given(sums, noise))
+}
+
+// isMeasurable reports whether a number of patients stands clear of its noise, so that it can divide.
+func isMeasurable(patients estimate) bool {
+	const leastDeviations = 3
+	return patients.value > 0.5 && square(patients.value) > leastDeviations*leastDeviations*patients.noise
+}
+
+// meanOf divides a noisy sum by a number of patients.
+func meanOf(sum, noise float64, patients estimate) estimate {
+	mean := sum / patients.value
+	return estimate{value: mean, noise: (float64(noise) + float64(square(mean)*patients.noise)) / square(patients.value)}
+}
+
+var unmeasurable = summary{estimate{value: math.NaN(), noise: math.Inf(1)}, math.Inf(1), unknown, unknown}
+
+func ofShare(count, noise float64, patients estimate) summary {
+	if !isMeasurable(patients) {
+		return unmeasurable
+	}
+	return summariseShare(meanOf(count, noise, patients), patients.value)
+}
+
+func summariseShare(p estimate, patients float64) summary {
+	// A share that noise has pushed to an end is taken to be as far from it as that noise reaches.
+	least := min(0.5, max(math.Sqrt(p.noise), math.SmallestNonzeroFloat32))
+	likely := min(max(p.value, least), 1-least)
+	variance := likely * (1 - likely)
+	p.sampling = variance / patients
+	return summary{p, variance, share(p.value, patients, p.noise), unknown}
+}
+
+func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
+	patients := c.given(sums, noise)
+	if !isMeasurable(patients) {
+		return unmeasurable
+	}
+	// These are in units of the range's width, from its middle.
+	toPlace := one / float64(2*c.steps*c.placeWeight())
+	place := meanOf(toPlace*sums[c.first], square(toPlace)*noise, patients)
+	if c.Type == expr.Boolean {
+		place.value += 0.5
+		return summariseShare(place, patients.value)
+	}
+	toSquare := one / float64(8*c.steps*c.steps*c.squareWeight())
+	squares := meanOf(toSquare*sums[c.first+1], square(toSquare)*noise, patients)
+	// The count's noise moves both means, and so their difference by this much.
+	byCount := squares.value - float64(2*square(place.value))
+	spread := estimate{
+		value: (squares.value + 0.125 - square(place.value)) * patients.value / max(1, patients.value-1),
+		noise: (float64((square(toSquare)+float64(4*square(toPlace*place.value)))*noise) + float64(square(byCount)*patients.noise)) / square(patients.value),
+	}
+	spread.sampling = 2 * square(spread.value) / patients.value // as for a normal distribution
+
+	width, low := float64(c.steps*c.step)/float64(c.Scale), float64(c.Low)/float64(c.Scale)
+	variance := float64(max(spread.value, math.Sqrt(spread.noise), math.SmallestNonzeroFloat32) * square(width))
+	mean := estimate{low + float64((place.value+0.5)*width), variance / patients.value, place.noise * square(width)}
+	root := func(x float64) float64 { return math.Sqrt(max(0, x)) * width }
+	ends := spread.normal()
+	return summary{mean, variance, mean.normal().within(low, float64(c.High)/float64(c.Scale)), between(root(spread.value), root(ends.Low), root(ends.High))}
+}
+
+// standardised returns the difference between two means, in units of their pooled deviation.
+func standardised(s, first summary) Cell {
+	pooled := (s.variance + first.variance) / 2
+	difference := (s.mean.value - first.mean.value) / math.Sqrt(pooled)
+	return estimate{difference, (s.mean.sampling + first.mean.sampling) / pooled, (s.mean.noise + first.mean.noise) / pooled}.normal()
+}

@@ -1,0 +1,197 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/lanes"
+	"ration/internal/lanes/circuit"
+	"ration/internal/privacy"
+	"ration/internal/query/answer"
+	"ration/internal/query/syntax"
+	"ration/internal/scan"
+	"ration/internal/schema"
+	"ration/internal/testing/clinic"
+)
+
+const wardCohort = `WITH c AS (SELECT DISTINCT ON (patient_id) patient_id, day, code, amount, end_day - day AS days, amount > 20 AS high,
+	EXISTS (SELECT FROM drugs d WHERE d.patient_id = v.patient_id AND d.day <= v.day) AS treated FROM visits v ORDER BY patient_id, day, code, amount, end_day) `
+
+var wardStatistics = []string{
+	wardCohort + "SELECT * FROM table_one(c, by => treated)",
+	wardCohort + "SELECT * FROM incidence_rate(TABLE c, time => days, event => high, by => treated, strata => code = 'a' AS is_a, until => 100) r",
+	wardCohort + "SELECT * FROM kaplan_meier(c, time => days, event => high, competing => code = 'a', by => (treated, amount > 5 AS few), every => 30) LIMIT 7",
+}
+
+// runWith returns the result of each of a plan's parts.
+func runWith(plan *Plan, seed privacy.Seed, run func(*cohort.Program) *scan.Partial) (exact []*scan.Partial) {
+	for range plan.Parts() {
+		exact = append(exact, run(plan.PartAfter(exact, seed, nil).Program))
+	}
+	return exact
+}
+
+func (b *twofoldBucket) onSegments(dataset *schema.Dataset) func(*cohort.Program) *scan.Partial {
+	return func(p *cohort.Program) *scan.Partial { return must(cohort.Run(dataset.Tables, p, b.segments)) }
+}
+
+func TestAStatisticHasTheSameBytesInBothEnginesAndWhenItIsPlannedAgain(t *testing.T) {
+	t.Parallel()
+	b := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 600, 1), lanes.MostForNewJob)
+	for _, sql := range wardStatistics {
+		statement, seed := must(Parse(sql)).On(lanesOn(shapedWard, wardDays)), clinic.SeedOf(1)
+		plan := must(Prepare(statement, shapedWard, wardDays, privacy.Ask{Rho: "0.5"}))
+		first := plan.ReleaseParts(runWith(plan, seed, func(p *cohort.Program) *scan.Partial { return must(b.inLanes(ward.Tables, p, circuit.Available()[0])) }), seed, nil)
+		charged := must(PrepareCharged(statement, shapedWard, chargeFor(plan)))
+		if again := charged.ReleaseParts(runWith(charged, seed, b.onSegments(ward)), seed, nil); !bytes.Equal(first, again) || charged.Hash() != plan.Hash() {
+			t.Errorf("%s gave %s, and then %s", sql, first, again)
+		}
+		decoded, columns := clinic.DecodeAnswer(first), must(statement.Describe(ward))
+		if len(decoded.Rows) == 0 || int64(len(first)) > plan.Work.AnswerBytes || !slices.EqualFunc(columns, decoded.Columns, func(c Column, name string) bool { return c.Name == name }) {
+			t.Errorf("%s is described as %v and %d bytes, and gave %s", sql, columns, plan.Work.AnswerBytes, first)
+		}
+		if rehearsed := clinic.DecodeAnswer(must(plan.Rehearse())); len(rehearsed.Rows) != len(decoded.Rows) {
+			t.Errorf("%s has a dry run of %d rows, and an answer of %d", sql, len(rehearsed.Rows), len(decoded.Rows))
+		}
+	}
+}
+
+func TestTableOneAgreesWithPlainSQLOnRandomCohorts(t *testing.T) {
+	t.Parallel()
+	b, compared := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 200, 2), lanes.MostForNewJob), 0
+	exactly := func(sql string) (clinic.Answer, error) {
+		plan, err := Prepare(must(Parse(sql)), ward, wardDays, hugeRho)
+		if err != nil {
+			return clinic.Answer{}, err
+		}
+		plan = silenced(plan)
+		return clinic.DecodeAnswer(plan.ReleaseParts(runWith(plan, privacy.Seed{}, b.onSegments(ward)), privacy.Seed{}, nil)), nil
+	}
+	for seed := range uint64(150) {
+		q := questioner{random: rand.New(rand.NewPCG(seed, 9))}
+		with := "WITH c AS (SELECT DISTINCT ON (patient_id) * FROM (" + q.phrase("events", 2) + ") e ORDER BY patient_id, day, code, amount) "
+		plain, err := exactly(with + "SELECT COUNT(*), AVG(LEAST(amount, 30)) FILTER (WHERE amount IS NOT NULL), AVG((code < 'b')::int) FROM c")
+		if err != nil || plain.Rows[0][0] == 0.0 {
+			continue
+		}
+		table, err := exactly(with + "SELECT * FROM table_one(c, covariates => (CASE WHEN amount IS NOT NULL THEN LEAST(amount, 30) END AS amount, code < 'b' AS early))")
+		if err != nil && strings.Contains(with, "FULL JOIN") && strings.Contains(err.Error(), "one row for each") {
+			continue // bounding can't see that the two sides' patients are one
+		} else if err != nil {
+			t.Errorf("%s: %v", with, err)
+			continue
+		}
+		rows := slices.DeleteFunc(table.Rows, func(row []any) bool { return row[1] != nil })
+		for i, row := range rows {
+			got, isGiven := row[2].(float64)
+			if want, _ := plain.Rows[0][i].(float64); isGiven && math.Abs(got-want) > 1e-5*(1+math.Abs(want)) || !isGiven && want != 0 {
+				t.Errorf("%s: %v is %v, and not %v", with, row[0], row[2], plain.Rows[0][i])
+			}
+		}
+		compared++
+	}
+	if compared < 80 {
+		t.Errorf("only %d cohorts were compared", compared)
+	}
+}
+
+// The loss to a pass is that of Gaussian noise, at the distance by which a whole patient moves its vector.
+func TestAWholePatientLosesNoMoreToAStatisticThanItsPrice(t *testing.T) {
+	t.Parallel()
+	for _, sql := range wardStatistics {
+		plan, worst := must(Prepare(must(Parse(sql)), ward, wardDays, privacy.Ask{Rho: "0.01"})), 0.0
+		method, seed := plan.form.(*answer.Study).Method, clinic.SeedOf(2)
+		for patient := range uint64(60) {
+			b, loss := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 1, patient), lanes.MostForNewJob), 0.0
+			for i, exact := range runWith(plan, seed, b.onSegments(ward)) {
+				for _, moved := range answer.Released(method.Passes()[i], exact) {
+					loss += math.Pow(moved.Float64()/plan.Noises[i].Scale, 2) / 2
+				}
+			}
+			worst = max(worst, loss/(plan.Cost-plan.TimeCost).Float64())
+		}
+		if worst > 1 || worst < 0.4 {
+			t.Errorf("%s: the worst patient loses %v of the price", sql, worst)
+		}
+	}
+}
+
+func TestAStatisticIsChargedWideAndMeetsAnError(t *testing.T) {
+	t.Parallel()
+	shared := varied(ward, true, func(unit *schema.Unit) { unit.PatientShare = 0.5 })
+	for _, sql := range wardStatistics {
+		statement := must(Parse(sql)).On(lanesOn(shared, wardDecade))
+		plan := must(Prepare(statement, shared, wardDecade, privacy.Ask{Rho: "0.024", MinGroupSize: 10_000}))
+		if each := plan.Cost.Float64(); plan.Wide.Cost == 0 || each < 0.00095 || each > 0.0011 {
+			t.Errorf("%s pays %v a day, and %+v", sql, plan.Cost, plan.Wide)
+		}
+		expected := plan.Errors()[slices.IndexFunc(plan.Errors(), func(e ColumnError) bool { return e.Error != nil })]
+		byError := must(Prepare(statement, shared, wardDecade, privacy.Ask{Error: json.Number(fmt.Sprint(*expected.Error)), MinGroupSize: 10_000}))
+		if ratio := byError.Cost.Float64() / plan.Cost.Float64(); ratio < 0.98 || ratio > 1.02 {
+			t.Errorf("%s: an error of %v costs %v, and not %v", sql, *expected.Error, byError.Cost, plan.Cost)
+		}
+	}
+}
+
+func TestEachSettingMakesAnotherStatistic(t *testing.T) {
+	t.Parallel()
+	fingerprintOf := func(call string) [32]byte {
+		return must(Prepare(must(Parse(wardCohort+"SELECT * FROM "+call)), ward, wardDays, hugeRho)).Fingerprint
+	}
+	seen := map[[32]byte]string{}
+	for _, call := range []string{
+		"kaplan_meier(c, time => days, event => high)", "incidence_rate(c, time => days, event => high)", "incidence_rate(c, time => days, event => high) LIMIT 1",
+		"incidence_rate(c, time => days, event => high, per => 100)", "incidence_rate(c, time => days, event => high, until => 100)",
+		"incidence_rate(c, time => days, event => high, by => treated)", "incidence_rate(c, time => days, event => high, strata => treated)", "incidence_rate(c, time => days, event => treated, by => high)",
+	} {
+		if other := seen[fingerprintOf(call)]; other != "" {
+			t.Errorf("%s would reuse %s", call, other)
+		}
+		seen[fingerprintOf(call)] = call
+	}
+	if seen[fingerprintOf("INCIDENCE_RATE(c,  time => days, event => (high))")] == "" {
+		t.Error("another spelling pays again")
+	}
+}
+
+func TestRefusalsOfStatistics(t *testing.T) {
+	t.Parallel()
+	for call, want := range map[string]string{
+		"* FROM table_one(visits)":                                                          "one row for each patient",
+		"* FROM table_one((SELECT code, COUNT(*) FROM c GROUP BY 1) t)":                     "totals across patients",
+		"value FROM table_one(c)":                                                           "whole query",
+		"* FROM table_one(c) WHERE high":                                                    "whole query",
+		"* FROM (SELECT * FROM table_one(c)) t":                                             "whole query",
+		"* FROM table_one(c), c d":                                                          "whole query",
+		"* FROM table_one(c, high)":                                                         "by name",
+		"* FROM table_one(c, with => high)":                                                 "use by, covariates",
+		"* FROM table_one(c, by => amount)":                                                 "bands",
+		"* FROM table_one(c, by => high AS level)":                                          "two columns",
+		"* FROM table_one(c, covariates => amount + 1)":                                     "needs a name",
+		"* FROM table_one(c, covariates => day)":                                            "is a date",
+		"* FROM table_one(c, covariates => patient_id)":                                     syntax.ProtectedColumn,
+		"* FROM table_one(c, covariates => COUNT(*))":                                       syntax.Misplaced,
+		"* FROM kaplan_meier(c, time => days)":                                              "needs the argument event",
+		"* FROM kaplan_meier(c, time => days, event => amount)":                             "true or false",
+		"* FROM kaplan_meier(c, time => amount, event => high)":                             "whole number of days",
+		"* FROM kaplan_meier(c, time => days, event => high, every => days)":                "written out",
+		"* FROM kaplan_meier(c, time => days, event => high, until => 9999, every => 1)":    "raise every",
+		"* FROM incidence_rate(c, time => days, event => high, by => high, weights => (1))": "one weight for each",
+	} {
+		statement, err := Parse(wardCohort + "SELECT " + call)
+		if err == nil {
+			_, err = Prepare(statement, ward, wardDays, hugeRho)
+		}
+		if refusal, ok := errors.AsType[*Error](err); !ok || !strings.Contains(fmt.Sprint(refusal.Code, refusal.Message), want) {
+			t.Errorf("%s: got %v, and not %q", call, err, want)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package studytest
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+)
+
+// A Cohort is new users of two drugs, followed for up to Days. Older and sicker patients get the second more often, and have the outcome
+// more often too. That drug multiplies the outcome's hazard by HazardRatio.
+type Cohort struct {
+	// Covariates are age, sex and 38 diseases, from common to rare.
+	Covariates                    []Column
+	Arm, Band, Time, Event, Death Column
+}
+
+// What is planted in a Cohort.
+const (
+	Days        = 1095
+	HazardRatio = 0.75
+	diseases    = 38
+)
+
+// effectsOf returns the log odds ratio of a covariate for the second drug, and its log hazard ratio for the outcome. That of age is for a year.
+func effectsOf(covariate int) (onArm, onOutcome float64) {
+	switch disease := covariate - 2; {
+	case covariate == 0:
+		return 0.035, 0.04
+	case covariate == 1:
+		return 0.2, 0.25
+	case disease%4 == 3 && disease < 24:
+		return 0.45, 0.45
+	case disease%2 == 0:
+		return 0.12, 0.12
+	}
+	return 0, 0
+}
+
+// NewCohort draws some patients.
+func NewCohort(patients int, random *rand.Rand) Cohort {
+	const meanAge, yearlyHazard, yearlyDeaths, meanYearsFollowed = 60, 0.024, 0.02, 8
+	list := func() []int64 { return make([]int64, patients) }
+	c := Cohort{
+		Covariates: []Column{Number("age", 20, 100, list()), Test("male", list())},
+		Arm:        Test("arm", list()), Band: Text("band", []string{"1 young", "2 middle", "3 old"}, list()),
+		Time: Number("days", 0, Days, list()), Event: Test("event", list()), Death: Test("death", list()),
+	}
+	means := []float64{meanAge, 0.5}
+	for disease := range diseases {
+		c.Covariates = append(c.Covariates, Test(fmt.Sprint("disease_", disease), list()))
+		means = append(means, 0.5*math.Pow(0.04, float64(disease)/(diseases-1)))
+	}
+	draw := func(odds float64) int64 { return truth(random.Float64()*(1+odds) < odds) }
+	for p := range patients {
+		age := min(max(math.Round(meanAge+13*random.NormFloat64()), 20), 100)
+		c.Covariates[0].Values[p], c.Covariates[1].Values[p], c.Band.Values[p] = int64(age), draw(1), truth(age >= 55)+truth(age >= 70)
+		frailty := math.Exp(0.35 * (0.06*(age-meanAge) + random.NormFloat64()))
+		var toArm, toOutcome float64
+		for i, covariate := range c.Covariates {
+			if i >= 2 {
+				covariate.Values[p] = draw(frailty * means[i] / (1 - means[i]))
+			}
+			onArm, onOutcome := effectsOf(i)
+			toArm, toOutcome = toArm+onArm*(float64(covariate.Values[p])-means[i]), toOutcome+onOutcome*(float64(covariate.Values[p])-means[i])
+		}
+		c.Arm.Values[p] = draw(math.Exp(toArm))
+		outcome := random.ExpFloat64() / (yearlyHazard * math.Exp(toOutcome) * math.Pow(HazardRatio, float64(c.Arm.Values[p])))
+		death, leaving := random.ExpFloat64()/yearlyDeaths, min(Days/365.25, meanYearsFollowed*random.ExpFloat64())
+		end := min(outcome, death, leaving)
+		c.Time.Values[p], c.Event.Values[p], c.Death.Values[p] = min(Days, int64(math.Ceil(end*365.25))), truth(end == outcome), truth(end == death)
+	}
+	return c
+}
+
+func truth(is bool) int64 {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// Calls returns each statistic of a whole study of the cohort.
+func (c Cohort) Calls() []Call {
+	table := Call{Name: "table_one", Columns: []Column{c.Arm.As("by")}}
+	for _, covariate := range c.Covariates {
+		table.Columns = append(table.Columns, covariate.As("covariates"))
+	}
+	by, time, event := c.Arm.As("by"), c.Time.As("time"), c.Event.As("event")
+	return []Call{
+		table,
+		{Name: "incidence_rate", Columns: []Column{by, time, event, c.Band.As("strata")}, Settings: map[string][]float64{"weights": {5, 3, 2}}},
+		{Name: "kaplan_meier", Columns: []Column{by, time, event, c.Death.As("competing")}, Settings: map[string][]float64{"every": {90}}},
+	}
+}
