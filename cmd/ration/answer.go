@@ -167,7 +167,7 @@ func readEstimate(cell any, interval *client.Interval) (e estimate, ok bool) {
 // interval is lopsided. Decimals far below the noise are left out.
 func describeEstimate(cell any, interval *client.Interval) (value, margin string) {
 	value = cellText(cell, "NULL")
-	if interval == nil {
+	if interval == nil || cell == nil && *interval == (client.Interval{}) {
 		return value, ""
 	}
 	e, ok := readEstimate(cell, interval)

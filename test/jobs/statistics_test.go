@@ -55,7 +55,7 @@ func TestTheManualsStatisticsRunThroughBothDoors(t *testing.T) {
 			t.Errorf("PostgreSQL's protocol gave %v, %v for %s", read, err, first.Body)
 		}
 		printed := cluster.Run("query", request.SQL, "--from", "2026-01-01", "--to", "2026-12-31", "--rho", "0.003")
-		if t.Log(printed); !strings.Contains(printed, job.Columns[len(job.Columns)-1]) {
+		if !strings.Contains(printed, job.Columns[len(job.Columns)-1]) {
 			t.Errorf("the command printed %s", printed)
 		}
 	}

@@ -32,7 +32,7 @@ class Analyst:
 
     def send(self, job: str, dataset: str, body: Any, began: float, method: str = "PUT") -> int:
         sent, wired = time.time(), dict(body)
-        wired["sql"] = wired.pop("with_view", body["sql"])
+        wired["sql"] = wired.pop("as_sent", body["sql"])
         status, text = self.session.cluster.request(
             method, f"/v1/jobs/{job}?wait=2", self.token, wired if method == "PUT" else None
         )
@@ -96,7 +96,7 @@ class Analyst:
         sql = request["sql"]
         return request | {
             "sql": sql.replace(visits, f"({definition})"),
-            "with_view": sql.replace(visits, view),
+            "as_sent": sql.replace(visits, view),
         }
 
     def step(self) -> None:
@@ -105,6 +105,8 @@ class Analyst:
         rho = self.cost(dataset.name)
         if random.random() < 0.1 and dataset.name == "wide":
             self.ask_in_postgres(dataset.name, first | {"rho": rho})
+        elif random.random() < 0.04:
+            self.ask(dataset.name, first | questions.rate(dataset.name) | {"rho": rho})
         elif random.random() < 0.1 and ".visits" in first["sql"]:
             self.ask(dataset.name, self.through_view(dataset.name, first) | {"rho": rho})
         else:

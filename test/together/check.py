@@ -419,7 +419,7 @@ def compare(answer: dict[str, Any], sql: str, truth: list[tuple]) -> tuple[list[
         key, empty = tuple(map(str, row[:keys])), [None] * (len(row) - keys)
         cells = (answer["columns"][keys:], row[keys:], intervals[keys:], exact.pop(key, empty))
         for name, value, interval, right in zip(*cells, strict=True):
-            if value is None or None in interval or (name == "avg" and right is None):
+            if value is None or None in interval or (name in ("avg", "rate") and right is None):
                 continue
             slack = SLACK * (max(value - interval[0], interval[1] - value) + (name != "avg") * 0.5)
             if interval[0] == interval[1] and name != "avg":

@@ -96,3 +96,15 @@ def draw(dataset: str, newest: str) -> list[dict[str, str]]:
     return [
         {"sql": sql.format(**blanks).replace("@", dataset + "."), "from": first, "to": last} for sql in family
     ]
+
+
+def rate(dataset: str) -> dict[str, str]:
+    """A statistic, and a plain query that gives its events and its person-years. Its rate has no counterpart."""
+    rows = (
+        f"(SELECT LEAST(SUM(cost), 30) AS days, COUNT(*) > {random.randrange(3)} AS event"
+        f" FROM {dataset}.visits GROUP BY patient_id) each_patient"
+    )
+    return {
+        "sql": f"SELECT COUNT(*) FILTER (WHERE event), SUM(days) / 365.25, NULL FROM {rows} WHERE days >= 0",
+        "as_sent": f"SELECT * FROM incidence_rate({rows}, time => days, event => event)",
+    }

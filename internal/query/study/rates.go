@@ -27,12 +27,26 @@ const timeWeight = 0.35
 
 func newRates(c *call) Method {
 	r := &rates{followUp: c.followUp(), by: c.groups("by"), strata: c.groups("strata"), weights: c.numbers("weights"), per: float64(c.whole("per", 1000))}
-	if r.weights != nil && (r.strata == nil || len(r.weights) != r.strata.count() && !c.isOutline || slices.Max(r.weights) == 0) {
-		syntax.Refuse(syntax.WrongType, c.argument("weights").Offset, "give one weight for each of the %d strata, in the order of the result's rows, and not all 0", r.strata.count())
+	if r.weights != nil && !c.isOutline {
+		r.spreadWeights(c.argument("weights").Offset)
 	}
 	cells := r.by.count() * r.strata.count()
 	r.pass = Pass{Cells: cells, Sizes: []uint32{2, uint32(r.until + 1)}, Released: 2 * cells, Weigh: r.weigh, Bound: one * math.Sqrt(1+timeWeight*timeWeight), Share: 1}
 	return r
+}
+
+// spreadWeights gives the stated weights to the strata that have no NULL, and 0 to the others.
+func (r *rates) spreadWeights(offset int) {
+	stated, known := r.weights, 0
+	r.weights = make([]float64, r.strata.count())
+	for s := range r.weights {
+		if !slices.ContainsFunc(r.strata.cells(s), func(c Cell) bool { return c.Value.IsNull() }) {
+			r.weights[s], known = stated[min(known, len(stated)-1)], known+1
+		}
+	}
+	if r.strata == nil || known != len(stated) || slices.Max(stated) == 0 {
+		syntax.Refuse(syntax.WrongType, offset, "give one weight for each of the %d strata that are not NULL, in the order of the result's rows, and not all 0", known)
+	}
 }
 
 func (r *rates) dayWeight() int64 { return int64(timeWeight * one / float64(r.until)) }

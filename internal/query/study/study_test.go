@@ -33,7 +33,6 @@ func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
 	costs := studytest.Number("cost", -7, 9_999_999, made.Time.Values)
 	calls = append(calls, studytest.Call{Name: "table_one", Columns: []studytest.Column{costs.As("covariates"), made.Band.As("covariates")}})
 	for _, call := range calls {
-		delete(call.Settings, "weights") // NULL would be another stratum
 		for _, nulls := range []int{0, 1, 2} {
 			for i := range call.Columns {
 				call.Columns[i].MayBeNull, call.Columns[i].ShowsNull = nulls > 0, nulls > 1
