@@ -99,7 +99,7 @@ def draw(dataset: str, newest: str) -> list[dict[str, str]]:
 
 
 def rate(dataset: str) -> dict[str, str]:
-    """A statistic, and a plain query that gives its events and its person-years. Its rate has no counterpart."""
+    """A statistic, and a plain query that gives its events and its person-years, but not its rate."""
     rows = (
         f"(SELECT LEAST(SUM(cost), 30) AS days, COUNT(*) > {random.randrange(3)} AS event"
         f" FROM {dataset}.visits GROUP BY patient_id) each_patient"

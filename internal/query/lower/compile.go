@@ -284,8 +284,8 @@ func (c compiler) choice(n *expr.Node) value {
 		a, b := arms[1].Args[0], arms[1].Args[1]
 		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(arms, 2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
 			return c.extremeOf(kind, a, b)
-		} else if len(arms) == 3 && b.Op == expr.Constant && expr.Equal(arms[2], b) && c.rules.Has(expr.Sampler060) {
-			return c.extremeOf(kind, a, b) // which is seen never to be NULL
+		} else if len(arms) == 3 && b.Op == expr.Constant && expr.Equal(arms[2], b) && c.aggregate.Select.Statistic != nil {
+			return c.extremeOf(kind, a, b) // which is seen never to be NULL; a plain query must keep the groups that it has always had
 		}
 	}
 	var results []value

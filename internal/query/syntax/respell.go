@@ -88,7 +88,7 @@ func (p *parser) interval(cast *Expr) *Expr {
 func (p *parser) makeInterval() *Expr {
 	const secondsPerDay = 24 * 60 * 60
 	unit := p.take()
-	if p.accept("=") && p.accept(">") {
+	if p.accept("=>") {
 		count := p.expr(lowest)
 		if seconds, _ := strconv.ParseFloat(count.Text, 64); unit.is("secs") && count.Kind == Number && math.Mod(seconds, secondsPerDay) == 0 {
 			unit.text, count.Text = "days", strconv.FormatFloat(seconds/secondsPerDay, 'f', -1, 64)
