@@ -132,7 +132,7 @@ func TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries(t *testing.T) {
 	f.must(err)
 	f.reachable.Store(0)
 	for range 5 {
-		_, err := node.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, &turn{ctx: t.Context()})
+		_, err := node.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()})
 		f.must(err)
 	}
 }
