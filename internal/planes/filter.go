@@ -1,6 +1,7 @@
 package planes
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -52,12 +53,40 @@ func (c *compiler) inStored(column int, spans []scan.Span) wire {
 	case column == scan.DayColumn && c.dayTests < mostDayTests:
 		c.dayTests++
 		return c.input(input{kind: inputDays, column: column, spans: spans})
+	case c.LooksUp(column, len(spans)) && c.coding(column).planes > scan.WindowBits:
+		return c.inWindows(column, spans)
 	case c.LooksUp(column, len(spans)) && c.coding(column).planes >= scan.LeastLookupBits && c.lookupBytes < mostLookupBytes:
 		members := newLookup(spans, c.largest(column))
 		c.lookupBytes += 8 * len(members)
-		return c.input(input{kind: inputLookup, column: column, members: members})
+		return c.input(input{kind: inputLookup, column: column, bit: c.coding(column).planes, members: members})
 	}
 	return c.within(column, c.stored(column), 0, spans)
+}
+
+// inWindows is inStored for a column that is too wide for a bitmap. It looks up the spans of the fullest window, and gives the others gates.
+func (c *compiler) inWindows(column int, spans []scan.Span) wire {
+	const lowBits = 1<<scan.WindowBits - 1
+	var from, to int // of the spans that lie within that window
+	for first, end := 0, 0; first < len(spans); first = max(end, first+1) {
+		end = first + sort.Search(len(spans)-first, func(i int) bool { return spans[first+i].Last > spans[first].First|lowBits })
+		if end-first > to-from {
+			from, to = first, end
+		}
+	}
+	stored := c.stored(column)
+	if to-from < scan.LeastWindowSpans/2 || c.lookupBytes >= mostLookupBytes {
+		return c.within(column, stored, 0, spans)
+	}
+	width := max(scan.LeastLookupBits, bits.Len32(spans[from].First^spans[to-1].Last))
+	base, inside := spans[from].First>>width<<width, make([]scan.Span, 0, to-from)
+	for _, span := range spans[from:to] {
+		inside = append(inside, scan.Span{First: span.First - base, Last: span.Last - base})
+	}
+	members := newLookup(inside, 1<<width-1)
+	c.lookupBytes += 8 * len(members)
+	found := c.input(input{kind: inputLookup, column: column, bit: width, members: members})
+	found = c.and(found, c.within(column, stored, 0, []scan.Span{{First: base, Last: base | (1<<width - 1)}}))
+	return c.or(found, c.within(column, stored, 0, slices.Concat(spans[:from], spans[to:])))
 }
 
 // mostDayTests is how many tests of the day are filled in directly. Further ones share the day's planes.
@@ -76,6 +105,8 @@ func (c *compiler) within(column int, n number, first uint32, spans []scan.Span)
 		return high
 	case len(n) <= pageBits && c.suitsPage(column, spans, last):
 		return c.input(input{kind: inputPage, column: column, bit: len(n), page: newPage(spans, first, last)})
+	case len(n) > 1 && spans[0].First == spans[0].Last && (len(spans) == 1 || spans[1].First > last) && c.IsConcept(column):
+		return c.spells(bitRange{column, 0, len(n), spans[0].First - first})
 	}
 	top := len(n) - 1
 	lower, middle := c.within(column, n[:top], first, spans), first+1<<top
@@ -83,6 +114,34 @@ func (c *compiler) within(column int, n number, first uint32, spans []scan.Span)
 		return lower
 	}
 	return c.choose(n[top], c.within(column, n[:top], middle, spans), lower)
+}
+
+// A bitRange is some of a stored column's bits, and a value for them.
+type bitRange struct {
+	column, from, count int
+	value               uint32
+}
+
+// spells passes the rows in which some bits have a value. Scattered IDs share such tests of their bytes, so each takes one or two gates of its own.
+func (c *compiler) spells(r bitRange) wire {
+	if plane := c.stored(r.column)[r.from]; r.count == 1 && r.value == 1 {
+		return plane
+	} else if r.count == 1 {
+		return plane.not()
+	}
+	w, isShared := c.spelled[r]
+	if isShared {
+		return w
+	}
+	lower := min(8, r.count-1)
+	w = c.and(c.spells(bitRange{r.column, r.from, lower, r.value & (1<<lower - 1)}), c.spells(bitRange{r.column, r.from + lower, r.count - lower, r.value >> lower}))
+	if r.count <= 8 {
+		if c.spelled == nil {
+			c.spelled = map[bitRange]wire{}
+		}
+		c.spelled[r] = w
+	}
+	return w
 }
 
 // declared passes the rows in which a column is not NULL.

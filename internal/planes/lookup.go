@@ -22,9 +22,9 @@ func newLookup(spans []scan.Span, null uint32) []uint64 {
 	return members
 }
 
-// lookUp sets the rows of the tile whose code is a member.
-func (w *worker) lookUp(v *vector, column int, members []uint64) {
-	planes := w.planes(w.lists[0][:0], column, w.tile)
+// lookUp sets the rows of the tile whose code, cut to its last bits, is a member.
+func (w *worker) lookUp(v *vector, column, bits int, members []uint64) {
+	planes := w.planes(w.lists[0][:0], column, w.tile)[:bits]
 	w.lists[0] = planes
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {
 		w.kernels.lookUp(members, w.decodeStep(planes, w.present, first, w.lanes), v[first/64:])

@@ -56,7 +56,7 @@ func (in instruction) operand() operand { return operand(in >> opcodeBits) }
 // input is a vector that a worker provides for each tile.
 type input struct {
 	kind        inputKind
-	column, bit int         // for inputPage, the number of bits
+	column, bit int         // for inputPage and inputLookup, the number of bits
 	spans       []scan.Span // for inputRuns and inputDays
 	members     []uint64    // for inputLookup
 	page        *page       // for inputPage

@@ -93,6 +93,7 @@ type compiler struct {
 	patientNumber number
 	meetsNewer    bool   // whether any column may hold values that the plan lacks
 	unknowns      []wire // by column: the rows that do
+	spelled       map[bitRange]wire
 	dayTests      int
 }
 

@@ -199,7 +199,7 @@ func (w *worker) computeInputs() {
 			if len(in.members) <= 1<<scan.MostWarmLookupBits/64 {
 				w.warmers[i].keepWarm(in.members)
 			}
-			w.lookUp(w.operands[in.operand], in.column, in.members)
+			w.lookUp(w.operands[in.operand], in.column, in.bit, in.members)
 			w.Worked(w.kernels.costs.scatterCounts)
 		case inputPage:
 			w.lookUpPage(in)

@@ -38,11 +38,20 @@ func sliceOf(table *schema.Schema, spec *scan.Scan) (narrowest slicing.Slice) {
 		if index == scan.DayColumn || len(codes[index]) == 0 {
 			continue
 		}
-		if slice := toSlice(table, index, codes[index]); breadthOf(table, slice) < breadthOf(table, narrowest) {
+		if slice := toSlice(table, index, codes[index]); breadthOf(table, slice) < breadthOf(table, narrowest) && !onlySeemsNarrow(&table.Columns[index], slice) {
 			narrowest = slice
 		}
 	}
 	return narrowest
+}
+
+// onlySeemsNarrow reports whether a slice of concepts has many IDs. Most IDs are unused, so a small share of them can hold all of the rows.
+func onlySeemsNarrow(c *schema.Column, slice slicing.Slice) bool {
+	ids := 0
+	for _, r := range slice.Ranges() {
+		ids += int(r.Last-r.First) + 1
+	}
+	return c.Type == schema.Concept && ids > schema.MaxValues
 }
 
 // codesPassing returns, by column, codes among which every row that passes a filter has its own.

@@ -259,6 +259,17 @@ func TestANewVocabularyEndsReuseOnlyWhereTheQuestionChanges(t *testing.T) {
 	}
 }
 
+func TestOnlyAFewConceptsAreASlice(t *testing.T) {
+	t.Parallel()
+	dataset := withConcepts(madeConcepts)
+	for where, isSliced := range map[string]bool{"code IN (#1, #2)": true, "code < 46000000": false, "code IN (SELECT concept_id FROM concept)": false} {
+		plan := must(Prepare(must(Parse(withIDs("SELECT COUNT(*) FROM conditions WHERE "+where))), dataset, conceptDays, hugeRho))
+		if (plan.Slice != "") != isSliced {
+			t.Errorf("%s has the slice %v", where, plan.Slice.Ranges())
+		}
+	}
+}
+
 func TestANodeWithoutTheFileRefusesNothing(t *testing.T) {
 	t.Parallel()
 	dataset := withConcepts(1)
@@ -270,6 +281,37 @@ func TestANodeWithoutTheFileRefusesNothing(t *testing.T) {
 	} {
 		if _, err := Prepare(must(Parse(sql)), dataset, conceptDays, hugeRho); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v: %s", err, want, sql)
+		}
+	}
+}
+
+// BenchmarkPlanningConceptSets plans with no set left by an earlier query, and with all.
+func BenchmarkPlanningConceptSets(b *testing.B) {
+	const made = vocabularytest.Made(1_000_000)
+	dataset, data := withConcepts(1), made.Bytes()
+	in := func(number int) string {
+		return fmt.Sprintf("code IN (SELECT concept_id FROM concept_ancestor JOIN concept ON concept_id = descendant_concept_id WHERE ancestor_concept_id = %d AND invalid_reason IS NULL)", made.ID(number))
+	}
+	var covariates []string
+	for i := range 40 {
+		covariates = append(covariates, fmt.Sprintf("EXISTS (SELECT 1 FROM conditions c WHERE c.patient_id = d.patient_id AND %s)::int", in(3000+i)))
+	}
+	for name, sql := range map[string]string{
+		"40 sets":          "SELECT COUNT(*) FROM drugs d WHERE " + strings.Join(covariates, " + ") + " > 3",
+		"a large set":      "SELECT COUNT(*) FROM conditions WHERE " + in(10),
+		"a large cohort":   "SELECT COUNT(*) FROM drugs WHERE patient_id IN (SELECT patient_id FROM conditions WHERE " + in(10) + ")",
+		"5,000 by concept": "SELECT code, COUNT(*) FROM conditions WHERE " + in(200) + " GROUP BY 1",
+	} {
+		for _, isFirst := range []bool{true, false} {
+			b.Run(fmt.Sprintf("%s/first=%v", name, isFirst), func(b *testing.B) {
+				file := must(vocabulary.Open(data))
+				dataset.Vocabulary.Attach(func() *vocabulary.File { return file })
+				for b.Loop() {
+					if must(Prepare(must(Parse(sql)), dataset, conceptDays, hugeRho)); isFirst {
+						file = must(vocabulary.Open(data))
+					}
+				}
+			})
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package scan
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"ration/internal/schema"
+)
 
 // The price of a scan's time rests on how its rows are counted. So those choices of method are made here,
 // from the scan and the schema alone, and the engine for planes follows them.
@@ -32,6 +36,8 @@ const (
 	LeastLookupSpans = 128
 	LeastLookupBits  = 13
 	mostLookupBits   = 24
+	// A concept is too wide for a bitmap, so only the IDs that share all but their last WindowBits get one. That holds all of Athena's.
+	LeastWindowSpans, WindowBits = 2048, 26
 	// MostWarmLookupBits is the widest bitmap that is kept warm. So many of them fit the core's cache.
 	MostWarmLookupBits, mostWarmLookups = 17, 16
 )
@@ -65,8 +71,16 @@ func FitsSideBySide(slotBits, cells, measures int) bool {
 	return slotBits < bits.Len(uint(max(cheapSlots/measures, min(sparseSlots*cells, MaxCells030))))
 }
 
+// IsConcept reports whether a column holds IDs, which are wide and scattered.
+func (d Domains) IsConcept(column int) bool {
+	return column >= 0 && column < len(d.Table.Columns) && d.Table.Columns[column].Type == schema.Concept
+}
+
 // LooksUp reports whether a test for so many spans may look each row's code up in a bitmap.
 func (d Domains) LooksUp(column, spans int) bool {
+	if d.IsConcept(column) {
+		return spans >= LeastWindowSpans
+	}
 	width := bits.Len32(d.Null(column))
 	return column != DayColumn && spans >= LeastLookupSpans && LeastLookupBits <= width && width <= mostLookupBits
 }

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"ration/client"
 	"ration/internal/apitypes"
@@ -135,6 +138,46 @@ func TestAVocabularySurvivesUpdatesDamageAndTheLossOfEveryDisk(t *testing.T) {
 	if got := c.pieces(1); len(got) != 3 {
 		t.Errorf("a restored node has %d pieces, of 3 vocabularies", len(got))
 	}
+}
+
+func TestAWaitingJobKeepsItsVocabularyAndBothDoorsReadIt(t *testing.T) {
+	t.Parallel()
+	c := startWithConcepts(t, false)
+	config, err := pgx.ParseConfig(c.Node(2).Postgres)
+	must(t, err)
+	config.User, config.Password = "admin", c.AdminToken
+	connection, err := pgx.ConnectConfig(t.Context(), config)
+	must(t, err)
+	defer connection.Close(t.Context())
+	_, err = connection.Exec(t.Context(), "SET ration.rho = 1000")
+	must(t, err)
+	var id, code int32
+	var columns, count int64
+	var start time.Time
+	must(t, connection.QueryRow(t.Context(), "SELECT concept_id, valid_start_date FROM concept WHERE concept_name ILIKE $1 LIMIT 20", "%warfarin%").Scan(&id, &start))
+	must(t, connection.QueryRow(t.Context(), "SELECT code, COUNT(*) FROM cdm WHERE code = $1 AND seen = '2026-03-01' GROUP BY 1", id).Scan(&code, &count))
+	rows, err := connection.Query(t.Context(), "SELECT * FROM concept_relationship LIMIT 1")
+	must(t, err)
+	columns = int64(len(rows.FieldDescriptions()))
+	if rows.Close(); int(id) != firstConcepts.ID(7) || start.Year() != 1977 || code != id || count != 1 || columns != 6 {
+		t.Errorf("got %d from %v, %d rows of %d, and %d columns", id, start, count, code, columns)
+	}
+
+	c.write("paced.yaml", strings.NewReplacer("name: cdm", "name: paced", "immediate", "paced").Replace(conceptsSchema))
+	c.Run("dataset", "create", filepath.Join(c.folder, "paced.yaml"))
+	c.Run("load", "paced", filepath.Join(c.folder, "rows.csv"), "--from", "2026-03-01", "--to", "2026-03-01")
+	request := c.request(strings.Replace(underTheRoot, "cdm", "paced", 1))
+	request.Rho = "900000"
+	if job, err := c.Admin.Submit(t.Context(), "waits", request, 0); err != nil || job.State != apitypes.Waiting {
+		t.Fatalf("got %+v and %v", job, err)
+	}
+	c.declare(laterConcepts)
+	c.Run("dataset", "update", filepath.Join(c.folder, "paced.yaml"))
+	c.Run("dataset", "unlock", "paced", "--from", "2026-03-01", "--to", "2026-03-01", "--fraction", "1")
+	if job, err := c.Admin.Run(t.Context(), "waits", request, nil); err != nil || fmt.Sprint(job.Rows) != "[[30]]" {
+		t.Errorf("got %+v and %v", job, err)
+	}
+	c.expect("", request.SQL, 40)
 }
 
 func TestALostVocabularyIsUnavailableUntilItsFilesAreSentAgain(t *testing.T) {
