@@ -84,6 +84,10 @@ var access = map[string]string{
 	"GET /v1/holds":        "steward auditor operator",
 	"GET /v1/openapi.json": everyone,
 
+	"PUT /v1/vocabularies/pieces/{sha256}":            "steward",
+	"POST /v1/vocabularies":                           "steward",
+	"GET /v1/datasets/{name}/vocabularies/{hash}/ids": "steward",
+
 	"GET /v1/datasets/{name}/loads":                   "steward",
 	"POST /v1/datasets/{name}/loads":                  "steward",
 	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
