@@ -67,11 +67,12 @@ func (c *compiler) inStored(column int, spans []scan.Span) wire {
 func (c *compiler) inWindows(column int, spans []scan.Span) wire {
 	const lowBits = 1<<scan.WindowBits - 1
 	var from, to int // of the spans that lie within that window
-	for first, end := 0, 0; first < len(spans); first = max(end, first+1) {
-		end = first + sort.Search(len(spans)-first, func(i int) bool { return spans[first+i].Last > spans[first].First|lowBits })
+	for first := 0; first < len(spans); {
+		end := first + sort.Search(len(spans)-first, func(i int) bool { return spans[first+i].Last > spans[first].First|lowBits })
 		if end-first > to-from {
 			from, to = first, end
 		}
+		first = max(end, first+1)
 	}
 	stored := c.stored(column)
 	if to-from < scan.LeastWindowSpans/2 || c.lookupBytes >= mostLookupBytes {

@@ -110,8 +110,12 @@ func (s *vocabularyScan) readCounts(group *Relation, columns []*Column) {
 	var rows [][]expr.Value
 	syntax.Abandon(s.file.Use(func() {
 		counts := make([]int64, s.file.TraitCount(s.table.source))
-		for row := range s.matching() {
-			counts[row.Traits]++
+		if len(columns) == 0 && len(s.conditions) == 0 && len(counts) > 0 { // then the traits don't matter
+			counts[0] = int64(s.file.Len(s.table.source))
+		} else {
+			for row := range s.matching() {
+				counts[row.Traits]++
+			}
 		}
 		for traits, count := range counts {
 			if count > 0 {
