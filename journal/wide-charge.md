@@ -51,3 +51,24 @@ A row of spans is kept on 1 January, and may be the only kept day of a history t
 - A and B hold on every day. The export lists each day that has spend, loaded or not.
 
 It cannot tell whether the query read spans, or by how much L exceeds p, just as it cannot derive a sensitivity.
+
+## What it costs
+
+A wide claim adds 16 bytes to each shard's charge log, whatever its days, and an export has one more line for each neighbour that is not loaded.
+Advice, a proposal and the charge together take a book 22 µs for three years, and 0.5 ms for a hundred, on a busy machine. Shards divide that.
+A dataset with no share has no more runs than before. `BenchmarkHotLeader` logs the same bytes and makes the same 82 and 129 allocations a job.
+
+## Dividing the share
+
+Levels divide a day's cap, so they stay high while only the share runs out. The test was 55 studies beside 20 analysts who send 100 wide jobs a day, with no reporting.
+
+| Rule for the share | Modest jobs that ran at once | The average analyst's jobs answered |
+|---|---|---|
+| Jobs beyond an equal share of the cap leave a quarter of it, times what is locked | 69.8% | 45.1% |
+| The same with an equal part of the patient share, which also has a level of its own | 97.6%, and 100% of those within that part | 64.4% |
+
+The first guess was that the kept quarter would do. It could not: equal shares of the whole cap add up to twice a share of 0.5, so modest jobs alone used it up.
+The second rule needs each analyst's wide spend, which an account has only if there is any. The level reuses the forecast's classes, scaled by the wide part of each band's demand.
+
+Beside `reporting`, studies got 16.3% of their jobs at either rate of reports, which is just their equal shares. Shared tables and insurance leave the newest days no level, and every study charges those days.
+So a study needs a reserve of its own to get more.

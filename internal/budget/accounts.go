@@ -17,9 +17,30 @@ const mostNotes = 32
 type account struct {
 	used     amounts  // held + spent; without slices, a run's accounts add up to its own used and excess
 	asked    amounts  // granted or not, as far as steps have told; at most the cap
+	wide     *amounts // the part of used that counts against the patient share; nil is none
 	proposed *amounts // see Propose; nil is none
 	growth   int64    // see mostGrowth
 	changed  bool
+}
+
+// add posts what a note has in use.
+func (a *account) add(from, to int, n note) {
+	a.used.add(from, to, n.used)
+	if n.wide != 0 {
+		if a.wide == nil {
+			a.wide = new(amounts)
+		}
+		a.wide.add(from, to, n.wide)
+	}
+}
+
+// takenWide is at least the part of taken that is wide.
+func (a *account) takenWide(i int) privacy.Rho {
+	proposed := a.taken(i) - a.used[i]
+	if a.wide == nil {
+		return proposed
+	}
+	return a.wide[i] + proposed
 }
 
 // taken returns what the analyst has in use on a block, or is proposed to.
@@ -34,6 +55,7 @@ func (a *account) taken(i int) privacy.Rho {
 type note struct {
 	days           day.Range
 	used, proposed privacy.Rho
+	wide           privacy.Rho // part of used
 }
 
 type notes struct {
@@ -92,8 +114,8 @@ func (b *Book) accountsOf(analyst Analyst) postedAccounts {
 func (b *Book) post(analyst Analyst, n note) {
 	for _, r := range b.overlapping(n.days) {
 		from, to := offsets(r.number, n.days)
-		if n.used != 0 {
-			r.changeAccount(analyst).used.add(from, to, n.used)
+		if n.used != 0 || n.wide != 0 {
+			r.changeAccount(analyst).add(from, to, n)
 		}
 		if n.proposed != 0 {
 			own := r.ensureAccount(analyst)
@@ -114,7 +136,7 @@ func (b *Book) note(analyst Analyst, added note) {
 	}
 	for i := range own.list {
 		if n := &own.list[i]; n.days == added.days {
-			n.used, n.proposed = n.used+added.used, n.proposed+added.proposed
+			n.used, n.wide, n.proposed = n.used+added.used, n.wide+added.wide, n.proposed+added.proposed
 			return
 		}
 	}

@@ -127,7 +127,7 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 		room = max(room, t.modest(own.asked[i])-mine)
 		if room < t.cost {
 			lent := min(mine, used-r.unlocked[i]) // at most this much of the block's advance is the analyst's
-			room = max(room, min(t.entitlement(r, i, mine, own.asked[i]), t.ceiling(r.unlocked[i])-used, t.loan-lent))
+			room = max(room, min(t.entitlement(r, i, r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used, t.loan-lent))
 		}
 	}
 	return r.inOutage(i, min(room, t.cap-used, t.limit-r.againstLimits[i]-mine), t.saved)
@@ -148,10 +148,9 @@ func (t *terms) ceiling(unlocked privacy.Rho) privacy.Rho {
 	return unlocked + min(t.MaxAdvance(), (t.cap-unlocked)/2)
 }
 
-// entitlement returns the largest cost that a block's level allows an analyst
+// entitlement returns the largest cost that one of a block's levels allows an analyst
 // who has mine on it.
-func (t *terms) entitlement(r *run, i int, mine, asked privacy.Rho) privacy.Rho {
-	level := r.levels[i]
+func (t *terms) entitlement(r *run, i int, level, mine, asked privacy.Rho) privacy.Rho {
 	if t.weight != OrdinaryWeight {
 		level = min(scale(level, t.weight, OrdinaryWeight), OpenLevel)
 	}

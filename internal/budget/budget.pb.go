@@ -711,7 +711,9 @@ type Step struct {
 	Outlook *Outlook `protobuf:"bytes,6,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	// Claims made since the last step, granted or not. Some may be left out,
 	// and a book counts each once, whatever its weight.
-	Asks          []*Ask `protobuf:"bytes,7,rep,name=asks,proto3" json:"asks,omitempty"`
+	Asks []*Ask `protobuf:"bytes,7,rep,name=asks,proto3" json:"asks,omitempty"`
+	// The same as levels, for the patient share. It is empty until there is wide demand.
+	WideLevels    []int64 `protobuf:"varint,8,rep,packed,name=wide_levels,json=wideLevels,proto3" json:"wide_levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +793,13 @@ func (x *Step) GetOutlook() *Outlook {
 func (x *Step) GetAsks() []*Ask {
 	if x != nil {
 		return x.Asks
+	}
+	return nil
+}
+
+func (x *Step) GetWideLevels() []int64 {
+	if x != nil {
+		return x.WideLevels
 	}
 	return nil
 }
@@ -1561,6 +1570,8 @@ type Notes struct {
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	// For each, its first day, its number of days and the amount on each.
 	Notes []int64 `protobuf:"zigzag64,2,rep,packed,name=notes,proto3" json:"notes,omitempty"`
+	// For each, the part of its amount that is wide. It is empty if none has any.
+	Wide []int64 `protobuf:"zigzag64,3,rep,packed,name=wide,proto3" json:"wide,omitempty"`
 	// See mostOwnRanges.
 	Ranges        uint32 `protobuf:"varint,40,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1611,6 +1622,13 @@ func (x *Notes) GetNotes() []int64 {
 	return nil
 }
 
+func (x *Notes) GetWide() []int64 {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
 func (x *Notes) GetRanges() uint32 {
 	if x != nil {
 		return x.Ranges
@@ -1645,8 +1663,9 @@ type RunState struct {
 	// What shared tables have spent. Empty if it is zero on every day.
 	Shared []int64 `protobuf:"varint,45,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	// The parts of used and held that wide claims have. Each is empty if it is zero on every day.
-	WideUsed []int64 `protobuf:"varint,46,rep,packed,name=wide_used,json=wideUsed,proto3" json:"wide_used,omitempty"`
-	WideHeld []int64 `protobuf:"varint,47,rep,packed,name=wide_held,json=wideHeld,proto3" json:"wide_held,omitempty"`
+	WideUsed   []int64 `protobuf:"varint,46,rep,packed,name=wide_used,json=wideUsed,proto3" json:"wide_used,omitempty"`
+	WideHeld   []int64 `protobuf:"varint,47,rep,packed,name=wide_held,json=wideHeld,proto3" json:"wide_held,omitempty"`
+	WideLevels []int64 `protobuf:"varint,48,rep,packed,name=wide_levels,json=wideLevels,proto3" json:"wide_levels,omitempty"`
 	// Its shard's. Never in a savepoint.
 	Crowding      Crowding `protobuf:"varint,60,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1816,6 +1835,13 @@ func (x *RunState) GetWideHeld() []int64 {
 	return nil
 }
 
+func (x *RunState) GetWideLevels() []int64 {
+	if x != nil {
+		return x.WideLevels
+	}
+	return nil
+}
+
 func (x *RunState) GetCrowding() Crowding {
 	if x != nil {
 		return x.Crowding
@@ -1832,6 +1858,8 @@ type AnalystState struct {
 	Changes []int64 `protobuf:"zigzag64,3,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	// The same for what the analyst has asked.
 	AskedChanges []int64 `protobuf:"zigzag64,4,rep,packed,name=asked_changes,json=askedChanges,proto3" json:"asked_changes,omitempty"`
+	// The same for the part of their spend that is wide. It is empty if they have none.
+	WideChanges []int64 `protobuf:"zigzag64,5,rep,packed,name=wide_changes,json=wideChanges,proto3" json:"wide_changes,omitempty"`
 	// See mostGrowth.
 	Growth        int64 `protobuf:"varint,40,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1892,6 +1920,13 @@ func (x *AnalystState) GetChanges() []int64 {
 func (x *AnalystState) GetAskedChanges() []int64 {
 	if x != nil {
 		return x.AskedChanges
+	}
+	return nil
+}
+
+func (x *AnalystState) GetWideChanges() []int64 {
+	if x != nil {
+		return x.WideChanges
 	}
 	return nil
 }
@@ -1961,7 +1996,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\bin_doubt\x18\t \x01(\bR\ainDoubt\x12!\n" +
 	"\fawaits_vault\x182 \x01(\bR\vawaitsVault\x12\x14\n" +
 	"\x05ahead\x183 \x01(\rR\x05ahead\x12\x19\n" +
-	"\bin_share\x184 \x01(\bR\ainShare\"\xde\x01\n" +
+	"\bin_share\x184 \x01(\bR\ainShare\"\xff\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
@@ -1969,7 +2004,9 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\bforecast\x18\x04 \x01(\fR\bforecast\x12\x16\n" +
 	"\x06levels\x18\x05 \x03(\x03R\x06levels\x120\n" +
 	"\aoutlook\x18\x06 \x01(\v2\x16.ration.budget.OutlookR\aoutlook\x12&\n" +
-	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\"\x85\x02\n" +
+	"\x04asks\x18\a \x03(\v2\x12.ration.budget.AskR\x04asks\x12\x1f\n" +
+	"\vwide_levels\x18\b \x03(\x03R\n" +
+	"wideLevels\"\x85\x02\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2036,11 +2073,12 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x16\n" +
-	"\x06spared\x18\x04 \x03(\rR\x06spared\"O\n" +
+	"\x06spared\x18\x04 \x03(\rR\x06spared\"c\n" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
-	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xc9\x04\n" +
+	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x12\n" +
+	"\x04wide\x18\x03 \x03(\x12R\x04wide\x12\x16\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xea\x04\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -2061,13 +2099,16 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\x12\x16\n" +
 	"\x06shared\x18- \x03(\x03R\x06shared\x12\x1b\n" +
 	"\twide_used\x18. \x03(\x03R\bwideUsed\x12\x1b\n" +
-	"\twide_held\x18/ \x03(\x03R\bwideHeld\x123\n" +
-	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowdingJ\x04\b\x06\x10\a\"\x91\x01\n" +
+	"\twide_held\x18/ \x03(\x03R\bwideHeld\x12\x1f\n" +
+	"\vwide_levels\x180 \x03(\x03R\n" +
+	"wideLevels\x123\n" +
+	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowdingJ\x04\b\x06\x10\a\"\xb4\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
 	"\achanges\x18\x03 \x03(\x12R\achanges\x12#\n" +
-	"\rasked_changes\x18\x04 \x03(\x12R\faskedChanges\x12\x16\n" +
+	"\rasked_changes\x18\x04 \x03(\x12R\faskedChanges\x12!\n" +
+	"\fwide_changes\x18\x05 \x03(\x12R\vwideChanges\x12\x16\n" +
 	"\x06growth\x18( \x01(\x03R\x06growth*7\n" +
 	"\x05Reuse\x12\x10\n" +
 	"\fREUSE_ANYONE\x10\x00\x12\r\n" +

@@ -221,7 +221,7 @@ func (b *Book) move(claim Claim, how movement) {
 	base := claim.Cost - claim.Sliced.Cost
 	b.add(claim.Days, how.used*base, (how.used-how.spent)*base)
 	if how.used*base != 0 {
-		b.note(claim.Analyst, note{days: claim.Days, used: how.used * base})
+		b.note(claim.Analyst, note{days: claim.Days, used: how.used * base, wide: how.used * claim.Wide.Cost})
 	}
 	if claim.Sliced.Slice != "" {
 		b.moveSliced(claim, how)

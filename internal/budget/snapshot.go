@@ -61,6 +61,11 @@ func (b *Book) Savepoint(put func(key, value []byte)) {
 		for _, n := range own.list {
 			state.Notes = append(state.Notes, int64(n.days.First), int64(n.days.Len()), int64(n.used))
 		}
+		if slices.ContainsFunc(own.list, func(n note) bool { return n.wide != 0 }) {
+			for _, n := range own.list {
+				state.Wide = append(state.Wide, int64(n.wide))
+			}
+		}
 		write(binary.BigEndian.AppendUint32([]byte{keyNotesV1}, uint32(analyst)), &Snapshot{Notes: state})
 		own.changed = false
 	}
@@ -92,6 +97,9 @@ func (b *Book) Restore(key, value []byte) error {
 		for n := range slices.Chunk(state.Notes, 3) {
 			own.list = append(own.list, note{days: day.Range{First: day.Day(n[0]), Last: day.Day(n[0] + n[1] - 1)}, used: privacy.Rho(n[2])})
 			own.claimed = min(b.cap, own.claimed+max(0, privacy.Rho(n[2])))
+		}
+		for i, wide := range state.Wide {
+			own.list[i].wide = privacy.Rho(wide)
 		}
 	}
 	for _, state := range record.Runs {
@@ -190,6 +198,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld)
+		r.wide.levels = toAmounts(state.WideLevels)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -198,6 +207,9 @@ func (b *Book) absorbRuns(s *Snapshot) {
 	}
 	for _, state := range s.Analysts {
 		own := &account{used: fromChanges(state.Changes), asked: fromChanges(state.AskedChanges), growth: state.Growth}
+		if state.WideChanges != nil {
+			own.wide = new(fromChanges(state.WideChanges))
+		}
 		b.ensureRun(day.Run(state.Run)).accounts[Analyst(state.Analyst)] = own
 		bounds := b.notesOf(Analyst(state.Analyst))
 		bounds.restored = max(bounds.restored, slices.Max(own.used[:]))
@@ -209,12 +221,16 @@ func (r *run) state() *RunState {
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Levels: r.levels.list(),
 		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), AgainstLimits: r.againstLimits.listIfAny(), Growth: r.growth,
-		Shared: r.shared.listIfAny(), WideUsed: r.wide.used.listIfAny(), WideHeld: r.wide.held.listIfAny(),
+		Shared: r.shared.listIfAny(), WideUsed: r.wide.used.listIfAny(), WideHeld: r.wide.held.listIfAny(), WideLevels: r.wide.levels.listIfAny(),
 	}
 }
 
 func (a *account) state(number day.Run, analyst Analyst) *AnalystState {
-	return &AnalystState{Run: int32(number), Analyst: uint32(analyst), Changes: a.used.changes(), AskedChanges: a.asked.changes(), Growth: a.growth}
+	state := &AnalystState{Run: int32(number), Analyst: uint32(analyst), Changes: a.used.changes(), AskedChanges: a.asked.changes(), Growth: a.growth}
+	if a.wide != nil {
+		state.WideChanges = a.wide.changes()
+	}
+	return state
 }
 
 func (a *amounts) changes() []int64 {

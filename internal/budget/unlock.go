@@ -51,6 +51,9 @@ func (b *Book) Unlock(step *Step) bool {
 		if at < len(step.Levels) && step.Levels[at] > 0 {
 			r.levels[i] = min(privacy.Rho(step.Levels[at]), OpenLevel)
 		}
+		if at < len(step.WideLevels) {
+			r.wide.levels[i] = min(privacy.Rho(step.WideLevels[at]), OpenLevel)
+		}
 	}
 	for _, ask := range step.Asks {
 		b.recordAsk(ask.Claim())

@@ -12,13 +12,16 @@ import (
 func (r *run) peek(analyst Analyst, unposted *notes) (own account, exists bool) {
 	if posted := r.accounts[analyst]; posted != nil {
 		own, exists = account{used: posted.used, asked: posted.asked, growth: posted.growth}, true
+		if posted.wide != nil {
+			own.wide = new(*posted.wide)
+		}
 	}
 	if unposted == nil {
 		return own, exists
 	}
 	for _, n := range unposted.list {
-		if from, to := offsets(r.number, n.days); from < to && n.used != 0 {
-			own.used.add(from, to, n.used)
+		if from, to := offsets(r.number, n.days); from < to && (n.used != 0 || n.wide != 0) {
+			own.add(from, to, n)
 			exists = true
 		}
 	}

@@ -73,6 +73,7 @@ type wideAmounts struct {
 	used     amounts // held + spent, ≤ the run's used
 	held     amounts
 	proposed amounts // see Propose
+	levels   amounts // see roomInShare; 0 until a step has seen wide demand
 }
 
 func (w *wideAmounts) spent(i int) privacy.Rho { return w.used[i] - w.held[i] }
@@ -155,13 +156,13 @@ func (t *wideTerms) fits(portion Claim) bool {
 			if r.isLoaded(i) {
 				open = r.unlocked[i]
 			}
-			if t.limit >= t.cap && !r.outage && t.cost <= open-r.used[i]-r.proposed[i] && r.wide.used[i]+r.wide.proposed[i] <= plainlyInShare {
+			if t.limit >= t.cap && !r.outage && t.cost <= open-r.used[i]-r.proposed[i] && r.wide.taken(i) <= plainlyInShare {
 				continue
 			}
 			if own == nil {
 				own = t.accountsOf(portion.Analyst).on(r)
 			}
-			if t.roomOn(r, i, own) < t.cost || t.roomInShare(r, i, own) < t.wideCost {
+			if t.roomOn(r, i, own) < t.cost || t.roomInShare(r, i, own, r.wide.taken(i)) < t.wideCost {
 				return false
 			}
 		}
@@ -181,19 +182,24 @@ func (t *wideTerms) roomOn(r *run, i int, own *account) privacy.Rho {
 	return min(t.cap-r.used[i]-r.proposed[i], t.limit-r.againstLimits[i]-own.taken(i))
 }
 
-// roomInShare returns how much of a day's patient share is open to the claim.
-func (t *wideTerms) roomInShare(r *run, i int, own *account) privacy.Rho {
-	return t.wideLimit - t.keptFrom(r, i, own) - r.wide.used[i] - r.wide.proposed[i]
+// roomInShare returns how much of a day's patient share is open to the claim, if so much of that is in its way.
+//
+// The share is divided as the cap is. An analyst may always have their equal part of it. Beyond that, a claim leaves
+// a part for others, which falls to 0 as the day unlocks. And unless it takes only unlocked budget, the share's own level binds it.
+func (t *wideTerms) roomInShare(r *run, i int, own *account, used privacy.Rho) privacy.Rho {
+	left := t.wideLimit - used
+	if !t.advances || !r.isLoaded(i) {
+		return left
+	}
+	mine := own.takenWide(i)
+	room := left - scale(t.wideLimit/keptShareParts, int64(t.cap-r.unlocked[i]), int64(t.cap))
+	if level := r.wide.levels[i]; level > 0 && t.cost > r.spare(i) {
+		room = min(room, t.entitlement(r, i, level, mine, own.asked[i]))
+	}
+	return max(room, min(left, t.settings.WideLimit(t.share)-mine))
 }
 
-// keptFrom returns the part of the patient share that the claim must leave for modest ones. It falls to 0 as the day
-// unlocks. Levels divide a day's whole cap, so without it heavy users could take all of the share while the level is high.
-func (t *wideTerms) keptFrom(r *run, i int, own *account) privacy.Rho {
-	if !t.advances || !r.isLoaded(i) || t.cost <= t.modest(own.asked[i])-own.taken(i) {
-		return 0
-	}
-	return scale(t.wideLimit/keptShareParts, int64(t.cap-r.unlocked[i]), int64(t.cap))
-}
+func (w *wideAmounts) taken(i int) privacy.Rho { return w.used[i] + w.proposed[i] }
 
 // check is Book.Check for a portion.
 func (t *wideTerms) check(portion Claim) *Verdict {
@@ -203,13 +209,13 @@ func (t *wideTerms) check(portion Claim) *Verdict {
 	return t.explain(portion, func(r *run, i int, own *account) (privacy.Rho, estimate) {
 		if room := t.roomOn(r, i, own); room < t.cost && r.isLoaded(i) {
 			return room, t.estimate(r, i)
-		} else if room < t.cost || t.roomInShare(r, i, own) >= t.wideCost {
+		} else if room < t.cost || t.roomInShare(r, i, own, r.wide.taken(i)) >= t.wideCost {
 			return room, estimate{}
 		}
 		start := estimate{inShare: true}
-		if t.wideCost > t.wideLimit-t.keptFrom(r, i, own)-r.wide.spent(i) {
+		if t.wideCost > t.roomInShare(r, i, own, r.wide.spent(i)) {
 			start.steps = 1
 		}
-		return t.roomInShare(r, i, own), start
+		return t.roomInShare(r, i, own, r.wide.taken(i)), start
 	})
 }

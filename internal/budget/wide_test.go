@@ -86,6 +86,12 @@ func TestWideClaimsMatchAPlainTallyThroughLoadsAndSavepoints(t *testing.T) {
 				}
 			}
 		}
+		accounts := Assemble(b.Export(shareReach, []Analyst{1}))
+		for r, i := range accounts.everyDay(shareReach) {
+			if own := accounts.accountsOf(1).on(r); own.takenWide(i) != wide[r.day(i)] || own.used[i] != used[r.day(i)] {
+				t.Fatalf("seed %d: on day %d the analyst has %d, %d of it wide", seed, r.day(i), own.used[i], own.takenWide(i))
+			}
+		}
 		for d := shareReach.First; d <= shareReach.Last; d++ {
 			if block := blockOn(b, d); block.Held+block.Spent != used[d] || block.Wide+block.WideHeld != wide[d] || block.Unlocked < used[d] {
 				t.Fatalf("seed %d: %+v should have %d in use, %d of it wide", seed, block, used[d], wide[d])

@@ -36,7 +36,7 @@ type Job struct {
 	ID           string
 	At, Deadline float64
 	// Modest means that with this job its analyst has asked none of its blocks
-	// for more than an equal share of the cap.
+	// for more than an equal share of the cap, nor a wide job for more than one of the patient share.
 	Modest bool
 	// question numbers the job's SQL and kind of noise. Zero means no SQL.
 	question uint32
@@ -108,7 +108,7 @@ func (w *Workload) share() privacy.Rho { return w.Cap / privacy.Rho(w.accounts()
 
 func (w *Workload) markModest() {
 	asked, share := make([][]privacy.Rho, len(w.Analysts)), w.share()
-	meters := make([]meter, len(w.Analysts))
+	meters, askedWide := make([]meter, len(w.Analysts)), make([][]privacy.Rho, len(w.Analysts))
 	for analyst := range asked {
 		asked[analyst] = make([]privacy.Rho, w.blocks())
 	}
@@ -125,6 +125,14 @@ func (w *Workload) markModest() {
 		})
 		days := job.Charged().Intersect(day.Range{Last: day.Day(len(own) - 1)})
 		job.Modest = slices.Max(own[days.First:days.Last+1]) <= share
+		if job.IsWide() {
+			wide := append(askedWide[job.Analyst], make([]privacy.Rho, len(own)-len(askedWide[job.Analyst]))...)
+			for d := days.First; d <= days.Last; d++ {
+				wide[d] = min(wide[d]+job.Wide.Cost, share+1)
+			}
+			askedWide[job.Analyst] = wide
+			job.Modest = job.Modest && float64(slices.Max(wide[days.First:days.Last+1])) <= w.Header.PatientShare*float64(share)
+		}
 	}
 }
 

@@ -55,7 +55,7 @@ func explainShare(verdict *budget.Verdict, wide budget.Wide, patience time.Durat
 		return CodeBudgetHeld, facts + " free. Jobs under way hold more, and it runs within seconds if they fail.", 0
 	}
 	start, wait := describeStart(verdict, patience, settings)
-	return CodeBudgetLocked, facts + " free for it. The rest is kept for analysts within their equal share, and opens as the day unlocks. " + start, wait
+	return CodeBudgetLocked, facts + " free for it. The rest is kept for analysts who ask for less of it. " + start, wait
 }
 
 // explainCost is Explain for a job that the cap, a limit or the policy blocks, and that asks the tightest day for the claim's Cost.

@@ -106,9 +106,16 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		fresh -= float64(next.Spent) / limit
 	}
 	step.Outlook.FreshLevel = units(o.at(0, 0).level(fresh))
+	wideParts, wideLimit := forecast.wideParts(), book.Settings().WideLimit(book.Cap())
+	if forecast.Wide != nil {
+		step.WideLevels = make([]int64, span.Len())
+	}
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
 		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.keptForSharing(book, block)))
+		if part := wideParts[future.band]; part > 0 { // wide jobs are taken to have the same appetites as the rest
+			step.WideLevels[block.Day-span.First] = units(future.level(float64(wideLimit-block.Wide) / limit / part))
+		}
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*budget.ShortestLifeDays-float64(block.Steps), 1)

@@ -100,7 +100,7 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 	f.Steps++
 	f.learnAnalysts(book, asks)
 	// Early classes rest on little knowledge of the analysts, so they fade faster.
-	usual := f.fade(max(1, f.window(4*usualDays)/4), f.Usual)
+	usual := f.fade(max(1, f.window(4*usualDays)/4), f.Usual, f.Wide)
 	recent := f.fade(f.window(recentDays), f.Recent)
 	span, limit, horizon := book.Span(), float64(book.Cap()), book.Settings().Horizon()
 	ordinary := float64(max(1, book.OrdinaryShare())) / limit
@@ -122,6 +122,10 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 		}
 		for band := bandOf(from); band < bands && ageBands[band] < to; band++ {
 			asked := float32(float64(ask.Weight) * taken * float64(min(to, ageBands[band+1])-max(from, ageBands[band])) / bandDays(band))
+			if claim.IsWide() {
+				f.Wide = append(f.Wide, make([]float32, bands-len(f.Wide))...)
+				f.Wide[band] += usual * asked
+			}
 			f.Usual[band*classes] += usual * asked * modest
 			f.Recent[band*classes] += recent * asked * modest
 			f.Usual[band*classes+class] += usual * asked * (1 - modest)
@@ -190,6 +194,19 @@ func (f *Forecast) baseRate() uint64 {
 		return 0
 	}
 	return uint64(unseenJobs * budget.RateDays * max(0, 1/f.window(usualDays)-1.0/usualDays))
+}
+
+// wideParts returns, for a block in each band, the part of its coming demand that is wide.
+func (f *Forecast) wideParts() (parts [bands]float64) {
+	var wide, all float64
+	for band := len(f.Wide) - 1; band >= 0; band-- {
+		usual, kept := accumulate(f.Usual, band), math.Exp(-bandDays(band)/foresightDays)
+		wide, all = wide*kept+float64(f.Wide[band])*(1-kept), all*kept+(usual[0]+usual[classes-1])*(1-kept)
+		if wide > 0 {
+			parts[band] = wide / max(wide, all)
+		}
+	}
+	return parts
 }
 
 // likeness is 1 if all the demand that is not modest has about one appetite,

@@ -87,7 +87,9 @@ type Forecast struct {
 	// For each analyst, the value of steps when they first asked.
 	Since []uint64 `protobuf:"varint,9,rep,packed,name=since,proto3" json:"since,omitempty"`
 	// For each column that a claim has been sliced by, in order.
-	Ballots       []*Ballot `protobuf:"bytes,40,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	Ballots []*Ballot `protobuf:"bytes,40,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	// For each band of ages, the part of usual that is wide, of all classes. It is empty until there is any.
+	Wide          []float32 `protobuf:"fixed32,50,rep,packed,name=wide,proto3" json:"wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Forecast) GetBallots() []*Ballot {
 	return nil
 }
 
+func (x *Forecast) GetWide() []float32 {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
 // Ballot has the analysts who have asked about a column's values, the latest last, and one such value for each.
 type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +261,7 @@ const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\n" +
 	")internal/ledger/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a\x1cinternal/budget/budget.proto\"0\n" +
 	"\x06Report\x12&\n" +
-	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\x84\x02\n" +
+	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\x98\x02\n" +
 	"\bForecast\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x1a\n" +
@@ -262,7 +271,8 @@ const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\x05usual\x18\x06 \x03(\x02R\x05usual\x12\x16\n" +
 	"\x06recent\x18\a \x03(\x02R\x06recent\x12\x14\n" +
 	"\x05since\x18\t \x03(\x04R\x05since\x122\n" +
-	"\aballots\x18( \x03(\v2\x18.ration.scheduler.BallotR\aballotsJ\x04\b\b\x10\t\"T\n" +
+	"\aballots\x18( \x03(\v2\x18.ration.scheduler.BallotR\aballots\x12\x12\n" +
+	"\x04wide\x182 \x03(\x02R\x04wideJ\x04\b\b\x10\t\"T\n" +
 	"\x06Ballot\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x1a\n" +
 	"\banalysts\x18\x02 \x03(\rR\banalysts\x12\x16\n" +
