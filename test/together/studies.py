@@ -47,13 +47,13 @@ class Study:
             self.first = self.first if self.session.cluster.command(*self.load_of(*days))[0] else days[0]
 
     def ask(self, analyst: Analyst) -> None:
-        """Counts patients over months, or visits on a few days, which may use up a neighbour of those."""
+        """Counts patients, or a day's visits. Dear counts fill the share, and cheap ones go on."""
         if random.random() < 0.8:
             first, last = random.choice([(self.first, "2025-09-15"), ("2025-09-16", self.last)])
-            counted, rho = "DISTINCT id", random.choice([0.002, 0.01])
+            counted, rho = "DISTINCT id", 0.05 if random.random() < 0.1 else 0.00005
         else:
             first = last = random.choice([self.first, self.last])
-            counted, rho = "*", 0.001
+            counted, rho = "*", 0.0001
         request = {"sql": f"SELECT COUNT({counted}) FROM {NAME}.{NAME}", "from": first, "to": last}
         analyst.ask(NAME, request | {"rho": rho, "reuse": False, "patience": 2})
 
