@@ -333,6 +333,11 @@ class Cluster:
         nodes_ready = all(node["up"] and not node.get("not_ready") for node in status.get("nodes", []))
         return nodes_ready and "shards" in status and all(shard["leader"] for shard in status["shards"])
 
+    def await_slabs(self):
+        """Waits until all loads are merged, and no node is building slabs."""
+        while not (status := self.status())["healthy"] or any(n.get("slab_builds") for n in status["nodes"]):
+            time.sleep(0.2)
+
     def await_serving(self):
         while not self.serving():
             time.sleep(0.05)

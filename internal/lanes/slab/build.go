@@ -16,16 +16,18 @@ var ErrNoRoom = errors.New("the slabs have no room for a patient")
 // The seed decides the bits of the empty slots. It is a Builder that has one core, and all the memory that it wants.
 func Build(l *Layout, source Source, counts Counts, tiers shape.Shape, seed [32]byte) ([]Slab, error) {
 	slabs := newSlabs(l, tiers)
-	b := Builder{Layout: l, Shape: tiers, Seed: seed, Sources: []Source{source}, Cores: 1, Words: make([]uint64, counts.mostWords(l))}
+	b := Builder{Layout: l, Shape: tiers, Seed: seed, Sources: []Source{source}, Cores: 1, Do: unpaused, Words: make([]uint64, counts.mostWords(l))}
 	b.Place = func(table, slab int, fill Fill) error {
 		first, end := l.PlanesOf(table)
-		return fill(slabs[slab].Planes[first:end], func() bool { return true })
+		return fill(slabs[slab].Planes[first:end])
 	}
 	if err := b.Build(counts); err != nil {
 		return nil, err
 	}
 	return slabs, nil
 }
+
+func unpaused(task Task) error { return task(func() bool { return true }) }
 
 // FromMemory returns the fewest slabs of some heights that hold a few plain rows, and at least one. Nil heights are the least
 // that fit. Such a shape hides nobody, so this is for made-up rows.

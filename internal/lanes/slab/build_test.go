@@ -152,7 +152,7 @@ func TestSlabsHoldJustTheRows(t *testing.T) {
 		rows := randomRows(random, l, []int{0, 1, 70, 512, 1100}[random.IntN(5)], []int{1, 5, 40}[random.IntN(3)])
 		var heights []int
 		if seed%2 == 0 {
-			heights = slices.Repeat([]int{40 + random.IntN(30)}, len(l.Tables))
+			heights = slices.Repeat([]int{40 + random.IntN(30) + bandRows*int(seed%50/48)}, len(l.Tables))
 		}
 		slabs, err := FromMemory(l, rows, heights, [32]byte{byte(seed)})
 		if err != nil {
@@ -308,7 +308,7 @@ func TestSeveralSourcesAndPassesGiveTheSameSlabs(t *testing.T) {
 			t.Fatal(err)
 		}
 		least, _ := Words(l, tiers)
-		got, b := newSlabs(l, tiers), Builder{Layout: l, Shape: tiers, Cores: 2, Words: make([]uint64, least)}
+		got, b := newSlabs(l, tiers), Builder{Layout: l, Shape: tiers, Cores: 2, Do: unpaused, Words: make([]uint64, least)}
 		for third := range day.Day(3) {
 			part := make(cohort.Memory, len(rows))
 			for table := range rows {
@@ -318,7 +318,7 @@ func TestSeveralSourcesAndPassesGiveTheSameSlabs(t *testing.T) {
 		}
 		b.Place = func(table, slab int, fill Fill) error {
 			first, end := l.PlanesOf(table)
-			return fill(got[slab].Planes[first:end], func() bool { return true })
+			return fill(got[slab].Planes[first:end])
 		}
 		counts, err := Count(l, b.Sources...)
 		if err = errors.Join(err, b.Build(counts)); err != nil || !reflect.DeepEqual(got, want) {

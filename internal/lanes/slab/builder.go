@@ -11,11 +11,17 @@ import (
 	"ration/internal/lanes/shape"
 )
 
-// ErrStopped says that a Fill was told not to proceed.
+// ErrStopped says that a Task was told not to proceed.
 var ErrStopped = errors.New("building slabs was stopped")
 
-// A Fill overwrites one table's planes of one slab, which are as Layout.Places lists them. It calls proceed every few microseconds.
-type Fill func(planes []circuit.Plane, proceed func() bool) error
+// A Fill overwrites one table's planes of one slab, which are as Layout.Places lists them.
+type Fill func(planes []circuit.Plane) error
+
+// A Task only computes. It calls proceed every few microseconds.
+type Task = func(proceed func() bool) error
+
+// Cores share a tall slab, in bands of so many rows.
+const bandRows = 256
 
 // A Builder makes slabs on several cores and in bounded memory, and leaves it to its caller where they are kept.
 type Builder struct {
@@ -25,6 +31,8 @@ type Builder struct {
 	// Sources are read at once. Of each table, no source has an earlier day than the last of the one before it.
 	Sources []Source
 	Cores   int // that fill slabs at once
+	// Do runs a task on one of those cores.
+	Do func(Task) error
 	// Words is the working memory. If the slots of a table don't fit, its rows are read in several passes, each for some slabs.
 	Words []uint64
 	// Place calls fill with memory for one table of one slab. It is called once for each, from several goroutines.
@@ -74,9 +82,9 @@ func (b *Builder) Build(counts Counts) error {
 		for _, end := range Passes(b.Layout, b.Shape, table, len(b.Words)) {
 			rows, err := b.read(table, counts, patientsOf(first, end))
 			if err == nil {
-				err = atOnce(end-first, b.Cores, func(i int) error {
-					return b.Place(table, first+i, func(planes []circuit.Plane, proceed func() bool) error {
-						return rows.fill(planes, patientsOf(first+i, first+i+1), newFiller(b.Seed, table, first+i), proceed)
+				err = atOnce(end-first, 2*b.Cores, func(i int) error {
+					return b.Place(table, first+i, func(planes []circuit.Plane) error {
+						return b.fill(rows, first+i, patientsOf(first+i, first+i+1), planes)
 					})
 				})
 			}
@@ -87,6 +95,23 @@ func (b *Builder) Build(counts Counts) error {
 		}
 	}
 	return nil
+}
+
+func (b *Builder) fill(rows *packedRows, slab int, patients []uint32, planes []circuit.Plane) error {
+	var lanes *[circuit.Lanes]lane
+	err := b.Do(func(proceed func() bool) (err error) {
+		lanes, err = rows.layLanes(planes[0], patients, newFiller(b.Seed, rows.table, slab, 0), proceed)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	height := planes[0].Rows
+	return atOnce((height+bandRows-1)/bandRows, b.Cores, func(band int) error {
+		return b.Do(func(proceed func() bool) error {
+			return rows.fill(planes, lanes, band*bandRows, min((band+1)*bandRows, height), newFiller(b.Seed, rows.table, slab, 1+band), proceed)
+		})
+	})
 }
 
 // read returns some patients' rows of a table.

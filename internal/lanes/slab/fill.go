@@ -10,33 +10,39 @@ type lane struct {
 	firstDay, dayStep uint64
 }
 
-// fill writes the table's planes of one slab, which has these patients in its first lanes.
-func (p *packedRows) fill(planes []circuit.Plane, patients []uint32, random *filler, proceed func() bool) error {
-	isReal, height := planes[0], planes[0].Rows
+// layLanes returns the lanes of a slab that has these patients in its first ones, and writes the table's real plane.
+func (p *packedRows) layLanes(isReal circuit.Plane, patients []uint32, random *filler, proceed func() bool) (*[circuit.Lanes]lane, error) {
 	clear(isReal.Vectors)
-	var lanes [circuit.Lanes]lane
+	lanes := new([circuit.Lanes]lane)
 	for i := range lanes {
 		var rows []uint64
 		if i < len(patients) {
 			if rows = p.sorted(patients[i]); !p.keepsLimits(rows) {
-				return errPastLimits
+				return nil, errPastLimits
 			}
 		}
-		if lanes[i] = p.newLane(rows, height, random); len(rows) > 0 {
+		if lanes[i] = p.newLane(rows, isReal.Rows, random); len(rows) > 0 {
 			isReal.Set(i, lanes[i].empty, 1)
 		}
 		if !proceed() {
-			return ErrStopped
+			return nil, ErrStopped
 		}
 	}
-	var square square
-	for row := range height {
-		mask := isReal.At(row, 0)
-		for i, above := range isReal.At(max(row-1, 0), 0) {
-			mask[i] |= above
+	for row := 1; row < isReal.Rows; row++ {
+		for i, above := range &isReal.Vectors[row-1] {
+			isReal.Vectors[row][i] |= above
 		}
+	}
+	return lanes, nil
+}
+
+// fill writes some rows of the table's other planes of one slab.
+func (p *packedRows) fill(planes []circuit.Plane, lanes *[circuit.Lanes]lane, first, end int, random *filler, proceed func() bool) error {
+	var square square
+	for row := first; row < end; row++ {
+		mask := planes[0].At(row, 0)
 		for word := range p.width {
-			p.gather(&square, &lanes, row, word)
+			p.gather(&square, lanes, row, word)
 			square.transpose()
 			for i, f := range p.fields {
 				if f.word != word {
@@ -82,6 +88,6 @@ func (p *packedRows) gather(s *square, lanes *[circuit.Lanes]lane, row, word int
 
 func write(plane circuit.Plane, row int, bits []circuit.Vector) {
 	for bit := range bits {
-		*plane.At(row, bit) = bits[bit]
+		plane.Vectors[bit*plane.Rows+row] = bits[bit]
 	}
 }

@@ -16,11 +16,12 @@ type filler struct {
 	unused []byte // the end of buffer
 }
 
-// newFiller returns the stream of one table of one slab.
-func newFiller(seed [32]byte, table, slab int) *filler {
+// newFiller returns the stream of one step in filling one table of one slab.
+func newFiller(seed [32]byte, table, slab, step int) *filler {
 	block, _ := aes.NewCipher(seed[:]) // fails only on a key of another length
 	var first [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(first[:], uint64(table)<<32|uint64(slab))
+	binary.BigEndian.PutUint32(first[8:], uint32(step))
 	return &filler{stream: cipher.NewCTR(block, first[:])}
 }
 

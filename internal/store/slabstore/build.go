@@ -33,7 +33,9 @@ const (
 const (
 	// Each seat needs its own counts of every patient's rows.
 	mostSeats = 8
-	wordBytes = 8
+	// Fewer slots are not worth a further seat.
+	slotsPerSeat = 1 << 20
+	wordBytes    = 8
 )
 
 // Rows are what a set is built from. All but the segments' contents must be public or paid for.
@@ -73,7 +75,7 @@ func (s *Store) build(order Order) error {
 		return err
 	}
 	defer end()
-	cores, seats := s.config.Admission.Cores, seatsFor(rows.Shape, s.config.Admission.Cores.Count())
+	cores, seats := s.config.Admission.Cores, min(s.config.Admission.Cores.Count(), mostSeats, 1+rows.Shape.Slots()/slotsPerSeat)
 	if err := s.seats.Acquire(s.ctx, int64(seats)); err != nil {
 		return err
 	}
@@ -100,15 +102,6 @@ func (s *Store) build(order Order) error {
 		s.show(b.set)
 	}
 	return err
-}
-
-// seatsFor returns how many cores a build can keep at work. One core fills all of the tallest slab.
-func seatsFor(tiers shape.Shape, cores int) int {
-	if len(tiers) == 0 {
-		return 1
-	}
-	tallest := shape.Shape{{Heights: tiers[0].Heights, Slabs: 1}}
-	return max(1, min(cores, mostSeats, tiers.Slots()/max(1, tallest.Slots())))
 }
 
 // makeRoom gives a new set its memory, or else a file.
@@ -156,7 +149,7 @@ func (b *site) fill(words int) error {
 		return err
 	}
 	defer release()
-	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Place: b.place}
+	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place}
 	builder.Words = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)
 	_, _ = rand.Read(builder.Seed[:]) // it never fails
 	for part := range b.crew.Seats {
@@ -178,34 +171,39 @@ func (b *site) fill(words int) error {
 }
 
 // place has one table of one slab filled, where it will stay or else for the file.
-func (b *site) place(table, slab int, fill slab.Fill) error {
+func (b *site) place(table, index int, fill slab.Fill) error {
 	first, end := b.Layout.PlanesOf(table)
 	columns, planes := b.set.columns[first:end], make([]circuit.Plane, end-first)
 	if b.set.file == nil {
 		for i, c := range columns {
-			planes[i] = b.set.plane(c, slab, c.vectors[c.starts[slab]:])
+			planes[i] = b.set.plane(c, index, c.vectors[c.starts[index]:])
 		}
-		return b.crew.Do(func(proceed func() bool) error { return fill(planes, proceed) })
+		return fill(planes)
 	}
 	buffer, length := <-b.buffers, 0
 	defer func() { b.buffers <- buffer }()
 	for _, c := range columns {
-		length += c.length(slab)
+		length += c.length(index)
 	}
 	if len(buffer) < length {
 		buffer = make([]circuit.Vector, length)
 	}
 	stretches, rest := make([]stretch, len(columns)), buffer
 	for i, c := range columns {
-		planes[i], rest = b.set.plane(c, slab, rest), rest[c.length(slab):]
-		stretches[i] = stretch{c, slab, asBytes(planes[i].Vectors)}
+		planes[i], rest = b.set.plane(c, index, rest), rest[c.length(index):]
+		stretches[i] = stretch{c, index, asBytes(planes[i].Vectors)}
+	}
+	if err := fill(planes); err != nil {
+		return err
 	}
 	err := b.crew.Do(func(proceed func() bool) error {
-		err := fill(planes, proceed)
 		for _, p := range stretches {
-			p.column.sums[slab] = b.set.file.crypt(p, false, proceed)
+			p.column.sums[index] = b.set.file.crypt(p, false, proceed)
 		}
-		return err
+		if !proceed() {
+			return slab.ErrStopped
+		}
+		return nil
 	})
 	if err != nil {
 		return err
