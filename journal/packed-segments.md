@@ -40,7 +40,8 @@ Large segments are not packed, so a dataset that streams from the disk has no fu
 ## Upgrades
 
 Keepers must write the same bytes. So a bucket changes to format 8 at its first load with the rule `Compacts`, which a load gets once every node has release 0.6.0. Its other segments change when a load, an erasure or a cut next rewrites them.
-The code that writes an index must stay for as long as a load without that rule can be applied.
+The code that writes an index must stay for as long as a load without that rule can be applied. The code that reads one stays too, with its price: stored segments
+still have it, and a stored job's noise follows from that price. Once no node of 0.5.0 can scan, the next sampler can drop both.
 
 ## Measured
 

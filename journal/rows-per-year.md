@@ -52,6 +52,13 @@ What the limits drop counts towards the bound on a load's losses, so [whether a 
 The planner could lower *c*, the rows of a patient in one group, to what these limits allow. That would make counts of visits cheaper over long ranges. It would need the limits to hold over all that one job reads, also when a job that
 waited for lost days reads their restored rows. It is not done.
 
+## What a draft proposes
+
+A draft of OMOP tables always has the yearly limit, and the limit in all for over 15 years. Any other draft has the yearly limit if it saw a year of 1,000 patients, and the limit at least halves the tallest slab.
+`slots_per_day` shares the sum of all tables' `rows_per_day` among them by their rows, since a class is wasted on the tables that a patient doesn't fill. Higher values would make the noise on low classes dearer.
+
+In `ration synth health`, 500 lab results in a calendar year would drop 0.02% of them, and 200 would drop 1.9%. Its schema has 500, where the other limits allow 1,600.
+
 ## What it costs a load
 
 The counts come from the segments' planes of patients. A load with a yearly limit reads those within a year of its days, and one with a limit in all reads the table's. Later loads reuse both until the next checkpoint.
