@@ -51,5 +51,8 @@ Other work shared the machine. Each figure has [one bucket](one-bucket.md) too, 
 |---|---|---|
 | 24 MB of OMOP files, 12 tables over ten years, one node | 6.1 GB | 44 MB in 1,575 segments |
 | 15 million rows of `ration synth health`, all of three nodes | 4.9 GB in 7,875 segments | 515 MB in 1,581 |
+| 327 MB of lifetime histories from `ration synth omop`: 5 million rows, 12 tables, 100 years, one node | Not tried | 317 MB in 15,663 |
+
+The last took 113 s to load and 89 s to merge, since each file was written and synced in turn. Writing up to eight small files at once made that 51 s and 6 s, on a machine that was still far too busy.
 
 Files still number 13 a year for each table and bucket, however few the rows. The catalog has one entry for each load and checkpoint, and names no segment.
