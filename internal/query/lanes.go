@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"ration/internal/cohort"
@@ -20,6 +21,11 @@ type Lanes func(tables []*schema.Schema, program *cohort.Program, pause func() e
 
 // stepsPerOperator is the planning that the compiling of one operator for one class counts as.
 const stepsPerOperator = 500
+
+// UsesLanes reports whether any of the plan's parts runs in lanes.
+func (p *Plan) UsesLanes() bool {
+	return slices.ContainsFunc(p.Parts(), func(part *Plan) bool { return part.Scan.InLanes() })
+}
 
 // ProgramToRun returns the program that computes the plan's Scan, or nil if that is scanned as it is.
 func (p *Plan) ProgramToRun() (*cohort.Program, error) {

@@ -94,7 +94,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		return job{}, err
 	}
-	if p.Scan.InLanes() {
+	if p.UsesLanes() {
 		s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days)
 	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.

@@ -410,3 +410,9 @@ func TestAJobThatNoConnectionAwaitsKeepsItsIDAndPaysOnlyOnceItIsAwaited(t *testi
 		return outcome.State == apitypes.Answered
 	})
 }
+
+func TestAJobOfSeveralPartsIsAnswered(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	request.SQL = "SELECT sex, COUNT(*) FROM visits GROUP BY ROLLUP (sex)"
+	f.answered(0, "rollup", request)
+}
