@@ -29,7 +29,16 @@ func asSet(spans []scan.Span) []scan.Span {
 	return set
 }
 
-func union(a, b []scan.Span) []scan.Span { return asSet(slices.Concat(a, b)) }
+func union(a, b []scan.Span) []scan.Span {
+	set := slices.Grow([]scan.Span(nil), len(a)+len(b))
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].First < a[0].First {
+			a, b = b, a
+		}
+		set, a = extend(set, a[0]), a[1:]
+	}
+	return set
+}
 
 func intersection(a, b []scan.Span) (set []scan.Span) {
 	for len(a) > 0 && len(b) > 0 {
