@@ -21,6 +21,7 @@ import (
 	"ration/internal/schema"
 	"ration/internal/testing/clinic"
 	"ration/internal/testing/querytest"
+	"ration/internal/testing/vocabularytest"
 )
 
 var (
@@ -221,5 +222,24 @@ func TestADefinitionMayComeAsTheWebServiceSendsIt(t *testing.T) {
 		if got := must(atlas.Compile([]byte(wrapped), cdm)); got.SQL != must(atlas.Compile(plain, cdm)).SQL {
 			t.Errorf("%s gives %s", wrapped, got.SQL)
 		}
+	}
+}
+
+func TestALargeConceptSetWithManyExclusionsIsPlanned(t *testing.T) {
+	t.Parallel()
+	const many = vocabularytest.Made(30_000)
+	large := *cdm
+	large.Vocabulary = many.Declared()
+	items := []object{{"concept": object{"CONCEPT_ID": many.ID(0)}, "includeDescendants": true, "includeMapped": true}}
+	for i := range 1000 {
+		items = append(items, object{"concept": object{"CONCEPT_ID": many.ID(100 + 2*i)}, "includeDescendants": true, "isExcluded": true})
+	}
+	compiled := must(atlas.Compile([]byte(jsonOf(object{
+		"ConceptSets":     []object{{"id": 0, "expression": object{"items": items}}},
+		"PrimaryCriteria": object{"CriteriaList": []object{{"ConditionOccurrence": object{"CodesetId": 0}}}},
+	})), &large))
+	statement := must(query.Parse("SELECT COUNT(*) FROM (" + compiled.SQL + ") c"))
+	if _, err := query.Prepare(statement.On(inLanes), &large, tenYears, privacy.Ask{Rho: "0.001"}); err != nil {
+		t.Error(err)
 	}
 }

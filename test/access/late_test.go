@@ -22,7 +22,7 @@ import (
 
 // notReplayed has the routes, besides those for GET, that need no replay here.
 var notReplayed = map[string]string{
-	"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing",
+	"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing", "compileAtlas": "it changes nothing",
 	"raiseReplicas":        "it takes more nodes: see TestALateRequestRaisesNoReplicasOnceTheNodesHaveChanged",
 	"reclaimDays":          "it removes no row, and checks on arrival that no job has read the days",
 	"payForLanes":          "a dataset pays once, and one that is created later has nothing to pay",

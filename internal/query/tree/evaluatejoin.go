@@ -14,6 +14,7 @@ type hashJoin struct {
 	noLeft, noRight     Row  // all NULL
 	doubtful            bool // noise decides which rows match
 	mostPairs           int  // see overrunCells
+	nullsMatch          bool // a key that is NULL equals another, as under EXCEPT
 }
 
 // Samplers before Sampler050 could take a join for smaller than it is, and their jobs are planned as they were. Such a
@@ -25,6 +26,9 @@ func (cc *stepCompiler) joinStep(r *Relation, s, left, right *step) {
 	j := &hashJoin{kind: r.Kind, test: cc.compileCondition(&s.layout, r.Offset, rest...)}
 	j.noLeft.Values, j.noRight.Values = make([]expr.Value, len(left.columns)), make([]expr.Value, len(right.columns))
 	pairs := left.rows * right.rows
+	if alike := cc.keysOfSets(r); alike != nil {
+		equal, pairs, j.nullsMatch = alike, left.rows, true
+	}
 	for _, e := range equal {
 		both := cc.unified(e.own, e.other)
 		j.rightKeys, j.leftKeys = append(j.rightKeys, cc.compile(&right.layout, both[0])...), append(j.leftKeys, cc.compile(&left.layout, both[1])...)
@@ -60,6 +64,25 @@ func (cc *stepCompiler) joinStep(r *Relation, s, left, right *step) {
 	s.run = func(results Results) []Row { return j.run(left.run(results), right.run(results)) }
 }
 
+// keysOfSets returns the keys of an EXCEPT or an INTERSECT of public rows whose columns may all be NULL. It returns nil for any other join.
+// The first right row with a left row's keys then matches it.
+func (cc *stepCompiler) keysOfSets(r *Relation) []equality {
+	if r.Kind < Semi || r.Inputs[0].Op != Public || r.Inputs[1].Op != Public || !cc.rules.Has(expr.Sampler060) {
+		return nil
+	}
+	var tests []*Expr
+	for _, e := range r.Conditions {
+		if !isOperator(e, "not") || !isOperator(e.Args[0], "is distinct from") {
+			return nil
+		}
+		tests = append(tests, operator("=", e.Args[0].Args...))
+	}
+	if equal, rest := cc.equalities(tests, r.Inputs[1]); rest == nil {
+		return equal
+	}
+	return nil
+}
+
 // firstUnknown returns the position from which a row's values could be others if noise had not decided what it matches.
 func (j *hashJoin) firstUnknown(width int) int {
 	switch {
@@ -72,11 +95,11 @@ func (j *hashJoin) firstUnknown(width int) int {
 }
 
 // hashKey returns false if a key is NULL, and so equal to nothing.
-func hashKey(keys []formula, row Row) (string, bool) {
+func (j *hashJoin) hashKey(keys []formula, row Row) (string, bool) {
 	var encoded []byte
 	for _, key := range keys {
 		value := key.on(row.Values)
-		if value.IsNull() {
+		if value.IsNull() && !j.nullsMatch {
 			return "", false
 		}
 		encoded = value.Append(encoded)
@@ -87,7 +110,7 @@ func hashKey(keys []formula, row Row) (string, bool) {
 func (j *hashJoin) run(left, right []Row) (rows []Row) {
 	candidates, matched := map[string][]int{}, make([]bool, len(right))
 	for i, row := range right {
-		if key, ok := hashKey(j.rightKeys, row); ok {
+		if key, ok := j.hashKey(j.rightKeys, row); ok {
 			candidates[key] = append(candidates[key], i)
 		}
 	}
@@ -95,12 +118,14 @@ func (j *hashJoin) run(left, right []Row) (rows []Row) {
 		if len(rows) > j.mostPairs+len(left) {
 			panic("a join has far more rows than were planned")
 		}
-		key, _ := hashKey(j.leftKeys, row)
+		key, _ := j.hashKey(j.leftKeys, row)
 		found := false
 		for _, i := range candidates[key] {
 			if pair := row.beside(right[i]); j.test.on(pair.Values).IsTrue() {
 				if found, matched[i] = true, true; j.kind < Semi {
 					rows = append(rows, pair)
+				} else {
+					break
 				}
 			}
 		}
