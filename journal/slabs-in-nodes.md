@@ -38,3 +38,42 @@ A job that was held up until its set had expired causes another. A state is not 
 
 A node confirms an erasure only when it has no earlier set, in memory, in a file or being built, and every machine that ran one has been overwritten. Planes and a build's packed rows are outside Go's heap, and are unmapped at once.
 Decoded rows pass through the heap, as those of a merge do. A set's file has no name, and its key is only in memory.
+
+## Memory
+
+Planes may take half of the memory for columns, which is a quarter of a node's. That budget is their own, since the room that plain scans leave follows the segments' sizes. A set that fits has no file.
+Any other is written to one, slab by slab, and a job reads each slab's planes of its own columns into a buffer. Columns that jobs use come into memory as far as they fit. A set never has to be built again because memory is short.
+
+A build deals rows into a working area of at most half as much. If a table's slots don't fit there, it is read in several passes, each for some of the slabs. Each seat reads its own part of the segments,
+and has its own counts of each patient's rows. So the seats deal into one array with no lock, and a patient's rows are still in order of their days.
+
+| Option | Why not |
+|---|---|
+| Files that outlast a restart | They need a format, a stored key, and a rule for erasures on a node that was away. A build takes seconds. |
+| AES-GCM | Its tags break up the planes, and one call can't pause. The file is on the node's own disk, so a checksum in memory is enough against damage. |
+| The other executor while a node has no slabs | The job has not paid for that executor's delay. |
+
+## What was measured
+
+The machine had 45 to 90 runnable threads on its 32 cores, so all times are long, and equal runs differed by half. The rows are 60 million of `ration synth health`, in one bucket with 0.68 GB of slabs.
+
+| | |
+|---|---|
+| A build's work, and its allowance | 6.8 and 9 seconds of one core. Nearly half of the work is the first touch of fresh pages, and dealing. |
+| One core and 1.9 GiB, which is the share of 240,000 patients in a node of 4 GiB for 500,000 | It built in 17 s with a peak of 0.48 GB, and served the cohort mix from the file and 0.42 GB of columns, with a peak of 0.95 GB. The full size was not tried. |
+| OMOP with 10,000 patients, on eight cores | 0.57 GB of slabs, in a little over a second |
+
+Wrong guesses:
+
+- **That a seat's time could be taken from the clock.** On that machine 13 of 15 builds overran, since time that a seat had lost to other programs counted. With at most three quanta counted for each, and a longer allowance, none of 7 did.
+- **That one core could fill each slab.** The tallest is most of a small bucket, so that OMOP build took 7 s. Slabs are now filled in bands of 256 slots.
+- **That a table of patients has one row for each.** It keeps other sources' rows on a second day, and no unit test had those. `test/together` found it.
+
+## A stream of loads
+
+This is the open problem. A job on the newest day pins the last load, and that state needs a whole build. While a build is under way, a job that would need another is held back before its charge, for up to ten seconds.
+So all such jobs pin one load, and wait for about two builds. With 12 loads in about 13 s and 20 jobs a second on four cores, the slowest job still took 15 s on that machine, where the aim is 2.
+Waiting jobs also fill the node's window, so 64% of all jobs got 429.
+
+A night's load changes only the last few slots of some lanes. So the next step is to derive a set from the last one: shift those lanes, which takes a few gates for each bit and step, and write the new rows.
+Patients who rise a class, and slabs that the noise adds or takes, need seating that is stable from one shape to the next.
