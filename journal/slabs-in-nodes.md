@@ -20,7 +20,7 @@ A *set* is all slabs of one bucket after one load. It is a local copy that never
 2. **The build has an allowance of processor time,** which follows from the shape, the layout, the number of segments and the bound on the patients' numbers. So do its number of cores, its memory, its passes, and whether it goes to a file.
    All of those are public, or [paid](shapes.md) once however often they are seen.
 3. **Its cores stay busy until their time adds up to the allowance.** Each *seat* holds an ordinary turn, and spins when it has no task: between phases, during reads of the disk, and after the work has ended.
-   Seats pause at the same random intervals in both. Time spent in the cores' queue does not count, so an analyst who fills the queue brings the work no nearer to its allowance.
+   Seats pause at the same random intervals in both. Time spent in the cores' queue, or lost to other programs, does not count, so an analyst who fills the queue brings the work no nearer to its allowance.
 4. **The set comes into use only then,** and so does a failure. The next build begins only then too.
 5. **So a build that ends within its allowance shows nothing but its shape,** to a job that waits for it or to one that probes the cores.
 
@@ -30,9 +30,10 @@ A job that was held up until its set had expired causes another. A state is not 
 ### What is left
 
 - **Work that outlasts its allowance** shows the first of 2, 4 and 8 allowances by which it has ended, and beyond that the second. `ration_slab_builds_overrun_total` counts those.
-  A patient who adds *t* changes that only if the work ends within *t* of such a moment. It takes a slow disk, or a machine on which other programs take half of the processors.
+  A patient who adds *t* changes that only if the work ends within *t* of such a moment. It takes a slow disk or a slow processor. Work of a shape whose slots are nearly all full has the least to spare.
 - **Work and spinning use the caches, the memory and the disk differently,** and a job beside a build could feel which it is. That is as for a load's merge.
 - **A probe of the cores sees a shape with no charge,** as it sees the bound on the numbers. A steward who deletes an unspent dataset and loads it again draws both anew.
+- **A job that is [held back](#a-stream-of-loads) sees the end of a build before its charge.** That is the same moment that a probe sees.
 
 ## Erasures
 
@@ -55,7 +56,7 @@ and has its own counts of each patient's rows. So the seats deal into one array 
 
 ## What was measured
 
-The machine had 45 to 90 runnable threads on its 32 cores, so all times are long, and equal runs differed by half. The rows are 60 million of `ration synth health`, in one bucket with 0.68 GB of slabs.
+For builds, the machine had 45 to 90 runnable threads on its 32 cores, so all times are long, and equal runs differed by half. The rows are 60 million of `ration synth health`, in one bucket with 0.68 GB of slabs.
 
 | | |
 |---|---|
@@ -63,16 +64,29 @@ The machine had 45 to 90 runnable threads on its 32 cores, so all times are long
 | One core and 1.9 GiB, which is the share of 240,000 patients in a node of 4 GiB for 500,000 | It built in 17 s with a peak of 0.48 GB, and served the cohort mix from the file and 0.42 GB of columns, with a peak of 0.95 GB. The full size was not tried. |
 | OMOP with 10,000 patients, on eight cores | 0.57 GB of slabs, in a little over a second |
 
+The cohort mix ran through `bench/cluster` on one node of four cores, with 16 clients on the same cores, a vault, the cap (10, 10⁻⁷) and a cost of 10⁻⁶. Shapes, charges and spend were checked, and values were not.
+DuckDB ran on four other cores, for a part of the same time. The machine had about 27 runnable threads.
+
+| | Jobs a second | p99, ms | A core's time for a job, ms |
+|---|---|---|---|
+| Ration | 66; 93; 89 | 1,304 to 1,881 | 35 to 43 |
+| An earlier sitting, beside the fault tests | 46; 53; 91 | 1,106 to 2,823 | 34 to 43 |
+| DuckDB | 28; 33; 49 | 1,002 to 2,149 | |
+
+Release 0.5.0 had 14 in another sitting. **The aim of 150 is missed.** Half of the node's time is now the delay of the mix's plain scans, which stay on segments. Circuits take a quarter, their own delay 3%, and planning and compiling 7%.
+So running several jobs on each slab, which gained 22% of the circuits' time in a trial, was not built. Slabs do have huge pages. A convoy of plain scans leaves as soon as there are fewer convoys than cores,
+and jobs in lanes are in none. So few scans should now share a delay, and letting them board until the convoy has a core is the next thing to try.
+
 Wrong guesses:
 
-- **That a seat's time could be taken from the clock.** On that machine 13 of 15 builds overran, since time that a seat had lost to other programs counted. With at most three quanta counted for each, and a longer allowance, none of 7 did.
+- **That a seat's time could be taken from the clock.** On that machine 13 of 15 builds overran, since time that a seat had lost to other programs counted. With at most three quanta counted for each, and a longer allowance, none of 6 did.
 - **That one core could fill each slab.** The tallest is most of a small bucket, so that OMOP build took 7 s. Slabs are now filled in bands of 256 slots.
 - **That a table of patients has one row for each.** It keeps other sources' rows on a second day, and no unit test had those. `test/together` found it.
 
 ## A stream of loads
 
 This is the open problem. A job on the newest day pins the last load, and that state needs a whole build. While a build is under way, a job that would need another is held back before its charge, for up to ten seconds.
-So all such jobs pin one load, and wait for about two builds. With 12 loads in about 13 s and 20 jobs a second on four cores, the slowest job still took 15 s on that machine, where the aim is 2.
+So all such jobs pin one load, and wait for about two builds. With 12 loads half a second apart and 20 jobs a second on four cores, the slowest job still took 15 s on that machine, where the aim is 2.
 Waiting jobs also fill the node's window, so 64% of all jobs got 429.
 
 A night's load changes only the last few slots of some lanes. So the next step is to derive a set from the last one: shift those lanes, which takes a few gates for each bit and step, and write the new rows.
