@@ -31,6 +31,7 @@ A job that was held up until its set had expired causes another. A state is not 
 
 - **Work that outlasts its allowance** shows the first of 2, 4 and 8 allowances by which it has ended, and beyond that the second. `ration_slab_builds_overrun_total` counts those.
   A patient who adds *t* changes that only if the work ends within *t* of such a moment. It takes a slow disk or a slow processor. Work of a shape whose slots are nearly all full has the least to spare.
+- **A step that can't pause counts as three quanta at most.** A slow first touch of a huge page of the working area can take longer, and the rows decide how many of those are touched, in steps of 262,144 words.
 - **Work and spinning use the caches, the memory and the disk differently,** and a job beside a build could feel which it is. That is as for a load's merge.
 - **A probe of the cores sees a shape with no charge,** as it sees the bound on the numbers. A steward who deletes an unspent dataset and loads it again draws both anew.
 - **A job that is [held back](#a-stream-of-loads) sees the end of a build before its charge.** That is the same moment that a probe sees.

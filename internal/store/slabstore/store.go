@@ -36,6 +36,8 @@ const (
 	mostOtherSets = 3
 	// No state is built again for so long after its last build has ended, whatever jobs ask.
 	retryPause = 5 * time.Second
+	// A build that failed is repeated only after so long, unless a job needs it.
+	failurePause = time.Minute
 	// Planes may take one of so many parts of the memory for columns. Builds may take one of workParts more while they last.
 	residentParts, workParts = 2, 4
 )
@@ -98,7 +100,7 @@ type Store struct {
 
 	mutex  sync.Mutex // also guards the parts of sets and columns that change
 	sets   map[Bucket][]*Set
-	builds map[State]*build // under way, or ended within retryPause
+	builds map[State]*build // under way, or lately ended
 	// leaving has the sets that were dropped, until their last user lets go.
 	leaving map[*Set]bool
 	status  Status
@@ -235,12 +237,14 @@ func (s *Store) Release(set *Set) {
 	s.freeIfUnused(set)
 }
 
-// Prepare begins to build a state, unless the node has it, or is building any state of that bucket. It reports whether the node has it.
+// Prepare begins to build a state, unless the node has it, has lately failed to build it, or is building any state of that bucket.
+// It reports whether the node has it.
 func (s *Store) Prepare(order Order) (has bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	has = slices.ContainsFunc(s.sets[order.Bucket], func(set *Set) bool { return set.state == order.State })
-	if !has && s.anyUnderWay(order.Bucket) == nil {
+	last := s.builds[order.State]
+	if !has && s.anyUnderWay(order.Bucket) == nil && (last == nil || last.err == nil) {
 		s.start(order)
 	}
 	return has
@@ -305,7 +309,7 @@ func (s *Store) Sweep(fateOf func(State) Fate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for state, b := range s.builds {
-		if !b.endedAt.IsZero() && time.Since(b.endedAt) >= retryPause {
+		if !b.endedAt.IsZero() && time.Since(b.endedAt) >= failurePause {
 			delete(s.builds, state)
 		}
 	}

@@ -193,6 +193,10 @@ func TestJobsCannotHaveAFailedBuildRepeatedAtOnce(t *testing.T) {
 	if _, err := acquire(t, s, healthOrder(State{}, twoYears)); err == nil || s.Status().Builds != 1 {
 		t.Errorf("a second job gives %v after %d builds", err, s.Status().Builds)
 	}
+	s.builds[State{}].endedAt = time.Now().Add(-retryPause)
+	if s.Prepare(healthOrder(State{}, twoYears)) || s.Status().Building > 0 || s.Status().Builds != 1 {
+		t.Errorf("with no job, a failed build is soon repeated: %+v", s.Status())
+	}
 }
 
 func TestAPurgeWaitsUntilEveryMachineIsWiped(t *testing.T) {
