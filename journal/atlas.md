@@ -44,8 +44,14 @@ Queries written by hand gained too:
 | An overlap of two spans | 93 | 45 |
 | Eras by a running sum and `GROUP BY` | 74 | 74 |
 
+## On a node
+
+`bench/atlas` ran the 150 on 45,000 made-up patients, over ten years, with up to 64 measurements a day and 1,000 a year. One node had eight cores of a busy machine. All gave ATLAS's persons, entries and days.
+Under the cap (10, 10⁻⁷) with a vault, a count of persons took 56 ms at the median, and 144 to 182 at the 90th percentile, in two runs. The slowest took 3.7 and 5.6 s, and a load's first job waits about that long for slabs. The attrition took 36 to 38 ms.
+
 ## Wrong guesses
 
+- **That a concept set's `EXCEPT` is a hash join.** Its columns could be NULL, so its test was `IS NOT DISTINCT FROM`, and it was priced as every pair. That refused 3 of the 150.
 - **That a scalar subquery is always an Attach.** A `WHERE` on its value made the join an inner one with a condition, and that was lowered by pairing the outer rows with every period. The totals were right, so only a count of probes showed it.
 - **That `date - INTERVAL '30 days'` is an addition.** The cast to a timestamp was a table of every date, which hid the band from the planner and from lanes.
 - **That a join to one row for each patient stays a join.** If nothing of that row is read, it becomes a test of the other side, which then counts spans. See [one row for each patient](one-row-for-each-patient.md).
