@@ -166,7 +166,7 @@ func countPrice(declared *schema.Dataset, counted string, days, halfWidth int) b
 }
 
 func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
-	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared, nil)}})
+	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String() + schema.DescribeRowLimits(declared.Tables...)}, {"At most", describeWorstLoss(declared, nil)}})
 	if declared.Unit.PatientShare > 0 {
 		fmt.Fprintf(w, "\nThe schema has a patient_share. %s\n", declared.DescribeShare(0))
 	}

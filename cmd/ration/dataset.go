@@ -54,7 +54,7 @@ func newDatasetShow() *cobra.Command {
 			printTable(w, []string{"Dataset", dataset.Name}, [][]string{
 				{"Loaded", describeLoaded(dataset.Loaded)},
 				{"Cap", describeCap(declared)},
-				{"Protects", declared.Unit.String()},
+				{"Protects", declared.Unit.String() + schema.DescribeRowLimits(declared.Tables...)},
 				{"At most", describeWorstLoss(declared, dataset.Loaded)},
 				{"Cohorts run", describeEngine(dataset)},
 			})

@@ -245,13 +245,21 @@ func tablesRead(dataset *schema.Dataset, program *cohort.Program) []*schema.Sche
 func describeUnit(dataset *schema.Dataset, program *cohort.Program) string {
 	tables := tablesRead(dataset, program)
 	if len(tables) == 1 {
-		return tables[0].Unit.String()
+		return tables[0].Unit.String() + schema.DescribeRowLimits(tables...)
 	}
 	var limits []string
 	for _, table := range tables {
 		limits = append(limits, fmt.Sprintf("%d in %s", table.Unit.RowsPerDay, table.Name))
 	}
-	return dataset.Unit.String() + ". Of a day's rows, at most " + strings.Join(limits, ", ")
+	return dataset.Unit.String() + ". Of a day's rows, at most " + strings.Join(limits, ", ") + schema.DescribeRowLimits(tables...)
+}
+
+// describeLimitedUnit is describeUnit for a plain scan. It is empty if the unit's own words say all.
+func describeLimitedUnit(table *schema.Schema) string {
+	if !table.SpanDays() {
+		return ""
+	}
+	return table.Unit.String() + schema.DescribeRowLimits(table)
 }
 
 // TableDays are some days of the table at a position.

@@ -32,7 +32,7 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 	table := a.Input.Table
 	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days}
 	plan.result = &answer.Select{
-		Heading: answer.Heading{Unit: &table.Unit, Rules: &plan.rules}, Variables: domain.Variables{Schema: table, TableDays: days},
+		Heading: answer.Heading{Unit: &table.Unit, UnitText: describeLimitedUnit(table), Rules: &plan.rules}, Variables: domain.Variables{Schema: table, TableDays: days},
 		Limit: a.Select.Limit, Skip: a.Select.Skip,
 	}
 	plan.form = plan.result

@@ -52,6 +52,21 @@ func (l RowLimits) MostRowsWithin(rows, days int) int {
 	return rows
 }
 
+// DescribeRowLimits continues Unit.String with a sentence for each table that has a limit over several days. Answers hold this text.
+func DescribeRowLimits(tables ...*Schema) (text string) {
+	for _, table := range tables {
+		switch {
+		case table.RowsPerYear > 0 && table.RowsPerPatient > 0:
+			text += fmt.Sprintf(". Of %s, at most %d in any 365 days and %d in all", table.Name, table.RowsPerYear, table.RowsPerPatient)
+		case table.RowsPerYear > 0:
+			text += fmt.Sprintf(". Of %s, at most %d in any 365 days", table.Name, table.RowsPerYear)
+		case table.RowsPerPatient > 0:
+			text += fmt.Sprintf(". Of %s, at most %d in all", table.Name, table.RowsPerPatient)
+		}
+	}
+	return text
+}
+
 func (s *Schema) validateRowLimits() error {
 	switch l, perDay := s.RowLimits, s.Unit.RowsPerDay; {
 	case l == RowLimits{}:

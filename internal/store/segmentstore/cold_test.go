@@ -127,3 +127,16 @@ func TestKnownAScanShowsWhetherAnotherHasReadItsColumn(t *testing.T) {
 	})
 	t.Skip("KNOWN BUG: all analysts share a node's columns")
 }
+
+func TestLegsOfPackedSegmentsTakeAsLongWhateverTheirReadsTake(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.timeOfSum() // which reads the headers
+		quick := c.timeOfSum()
+		c.makeCold(100 * time.Microsecond)
+		if slow := c.timeOfSum(); slow != quick {
+			c.t.Errorf("the scan took %s with quick reads, and %s with slow ones", quick, slow)
+		}
+		c.scanEverywhere(c.view(), allDays)
+	}, compact, func(c *cluster) { c.memoryBytes = 0 })
+}

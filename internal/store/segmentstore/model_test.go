@@ -142,7 +142,7 @@ func (c *cluster) finish(through transport.NodeID, load catalog.Load) error {
 	if unstored != 0 && load.Kind != bucket.Erase {
 		c.t.Errorf("a trial is wrong by %d rows", unstored)
 	}
-	delivery := &catalogpb.Delivery{Kind: uint32(load.Kind), Seed: load.Seed[:]}
+	delivery := &catalogpb.Delivery{Kind: uint32(load.Kind), Rules: uint32(load.Rules), Seed: load.Seed[:]}
 	for _, p := range load.Parcels {
 		delivery.Parcels = append(delivery.Parcels, &catalogpb.Parcel{
 			FirstHash: p.FirstHash, LastHash: p.LastHash, FirstDay: int32(p.Days.First), LastDay: int32(p.Days.Last), Name: p.Name[:],
