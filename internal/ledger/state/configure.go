@@ -34,6 +34,9 @@ func (s *Shard) configure(configure *pb.Configure) {
 		d.book.Configure(settingsIn(change))
 		d.settingsVersion, d.isClosed, d.forfeits = change.SettingsVersion, change.Closed, change.Forfeits
 		for _, days := range change.Changes {
+			if days.Version > change.ShapesPayment.GetVersion() { // a later retirement spares no day its fee
+				d.payForShapes(change.ShapesPayment)
+			}
 			if days.PartsPerMillion > 0 {
 				d.book.UnlockEarly(ledger.Days(days.First, days.Last), days.PartsPerMillion)
 				continue
