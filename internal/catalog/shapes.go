@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"context"
-
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/lanes/shape"
@@ -64,20 +62,6 @@ func (v *View) CheckShapesCanBeBought(d *Dataset) error {
 		return refuse(CodeInvalid, "%s would not run in lanes, since its cap and its limits on a patient would make its slabs too large", d.Schema.Name)
 	}
 	return nil
-}
-
-// CloseToPay closes a dataset, and calls pay, which must commit the census. If that fails, it opens the dataset again.
-func (c *Catalog) CloseToPay(ctx context.Context, actor string, d *Dataset, pay func() error) error {
-	lasting := context.WithoutCancel(ctx) // a caller who leaves should not leave the dataset closed
-	if err := c.takeStep(lasting, actor, d, catalogpb.DeleteDataset_CLOSE_TO_PAY); err != nil {
-		return err
-	}
-	d = c.View().DatasetByID(d.ID)
-	err := pay()
-	if err != nil {
-		_ = c.takeStep(lasting, actor, d, catalogpb.DeleteDataset_REOPEN) // it is refused if a load or the census has done so
-	}
-	return err
 }
 
 // checkCensus refuses a census unless the dataset has been closed ever since its spend was read.

@@ -30,7 +30,9 @@ func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
 		_, err := c.CommitDelivery(ctx, "admin", "visits", load, trial)
 		return err
 	}
-	pay := func(pay func() error) error { return c.CloseToPay(ctx, "admin", dataset(), pay) }
+	pay := func(pay func() error) error {
+		return (&catalog.Payments{Catalog: c}).Make(ctx, "admin", dataset(), pay)
+	}
 
 	wantCode(t, commit(c.View()), catalog.CodeConflict)
 	var earlier *catalog.View

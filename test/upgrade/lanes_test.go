@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"ration/client"
@@ -141,4 +143,42 @@ func TestAJobThatLeftNoRoomForShapesIsNotChargedAfterThePayment(t *testing.T) {
 	}
 	_, err := c.Admin.Run(t.Context(), "again", large, nil) // which fits only if the first paid nothing
 	clustertest.Must(t, err)
+}
+
+func TestJobsRunAgainIfTheNodeThatWasPayingForLanesDies(t *testing.T) {
+	t.Parallel()
+	c := startUpgradedClinic(t, archiveOf(clinicArchives, "0.5.0"))
+	job := clinicJob(countByCode, exactRho, false)
+	watcher, err := client.New(client.Config{URLs: []string{c.Node(2).URL}, Token: c.AdminToken, RootCAs: c.Roots(), RetryFor: -1})
+	clustertest.Must(t, err)
+	defer watcher.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	var payment sync.WaitGroup
+	defer payment.Wait()
+	defer stop()
+	payment.Go(func() {
+		defer stop()
+		_, _ = c.Through(1).PayForLanes(ctx, "clinic", false)
+	})
+	for ctx.Err() == nil { // until the dataset is closed
+		if _, err := watcher.Quote(ctx, job); apitypes.HasCode(err, apitypes.CodeNotInForce) {
+			break
+		}
+	}
+	c.Kill(1)
+	stop()
+	clustertest.Await(t, func() error {
+		_, err := watcher.Quote(t.Context(), job)
+		return err
+	})
+	dataset, err := c.Through(2).Dataset(t.Context(), "clinic")
+	clustertest.Must(t, err)
+	t.Logf("the payment was cut off: %v", !dataset.HasShapes)
+	_, err = c.Through(2).Query(t.Context(), job)
+	clustertest.Must(t, err)
+
+	c.Restart(1)
+	c.AwaitHealthy()
+	c.Run("dataset", "lanes", "clinic")
+	c.wantEngine(apitypes.EngineLanes)
 }

@@ -73,6 +73,7 @@ type Config struct {
 	Vocabularies *vocabularystore.Store
 	LoadQueue    *upload.Queue
 	Migrator     Migrator
+	Payments     *catalog.Payments
 	Jobs         Jobs
 	Accounts     Accounts
 	Cluster      Cluster

@@ -64,6 +64,7 @@ type node struct {
 	segments     *segmentstore.Store
 	vocabularies *vocabularystore.Store
 	migrator     *migration.Migrator
+	payments     *catalog.Payments
 	// lostBlocks has, by dataset, the days that kept this node's last try from migrating it.
 	lostBlocks atomic.Pointer[map[string][]day.Range]
 	answers    *answerstore.Store
@@ -215,7 +216,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.frozenShards, n.shardIsFenced, size.MemoryBytes
-	n.accounts = account.New(n.catalog, n.ledger)
+	n.accounts, n.payments = account.New(n.catalog, n.ledger), &catalog.Payments{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)
 	if n.segments, err = n.openSegments(memory); err != nil {
@@ -263,6 +264,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.tendKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
 	loops.Go(func() { n.migrateDatasets(ctx) })
+	loops.Go(func() { n.endAbandonedPayments(ctx) })
 	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, leadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, leadsCatalog) })
@@ -282,7 +284,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Vocabularies: n.vocabularies, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
-		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
+		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Payments: n.payments, Cluster: n,
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

@@ -53,6 +53,7 @@ type report struct {
 	OnlyLate      bool   // it is slow, but no disk of rows hangs
 	Scrubbing     bool   // it has just started, and not yet read all of its replicas' state
 	Outpaced      bool   // it leaves the leading to quicker nodes, which a plainer disk can cause for good
+	IsPaying      bool   // for some dataset's lanes
 	HiddenFolder  bool   // it works in another folder than data_dir now names
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
@@ -105,7 +106,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byt
 	}
 	r.MostCells = scanning.MostCells(n.admission)
 	r.Node.AnswersMissing = r.Answers.Missing
-	r.OutOfTouch = !n.catalog.IsRecent()
+	r.OutOfTouch, r.IsPaying = !n.catalog.IsRecent(), n.payments.AreRunning()
 	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
 	r.Vault.RefusesMerge = blocks.VaultRefusesMerge
 	if _, err := n.Readiness(); cmp.Or(err, wasUnready) != nil {

@@ -24,9 +24,8 @@ func runsProgram(plan *query.Plan) bool {
 // checkLoaded refuses a plan that reads a table on a day that is not loaded, where it would take missing rows for absent ones.
 // unloaded is the first of the plan's days on which no table is loaded, or nil. Such a day could not pay.
 func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) *apitypes.Error {
-	if dataset.Closed != 0 && dataset.IsPaying {
-		return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce,
-			`%s is paying for lanes, so try again soon. If that was cut off, a steward can repeat "ration dataset lanes", or load any day.`, dataset.Schema.Name)
+	if dataset.IsClosedToPay() {
+		return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, "%s is paying for lanes, so try again soon.", dataset.Schema.Name)
 	}
 	if dataset.Closed != 0 {
 		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,

@@ -152,7 +152,7 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 	}
 	switch stored.State {
 	case client.Waiting:
-		if dataset != nil && dataset.Closed != 0 && dataset.IsPaying {
+		if dataset != nil && dataset.IsClosedToPay() {
 			return &apitypes.Reason{Code: "paying_for_lanes", Message: "A steward is moving the dataset to lanes. The job ends uncharged if that succeeds, and goes on if it fails."}
 		}
 		if dataset != nil && dataset.Closed != 0 {
