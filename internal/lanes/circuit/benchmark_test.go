@@ -172,3 +172,31 @@ func BenchmarkBuild(b *testing.B) {
 		})
 	})
 }
+
+// BenchmarkConceptSets gives the time for one row of a slab. The IDs are from all 31 bits, or from 400,000 neighbours as SNOMED's are.
+func BenchmarkConceptSets(b *testing.B) {
+	const rows, width = 200, 31
+	r := rand.New(rand.NewPCG(7, 7))
+	planes := []Plane{randomPlane(r, rows, width)}
+	for _, among := range []uint64{1<<width - 4_000_000, 400_000} {
+		for _, size := range [][2]int{{1, 64}, {1, 5000}, {40, 64}, {40, 1000}} {
+			builder := NewBuilder()
+			for set := range size[0] {
+				var spans []Span
+				for id, gap := uint64(4_000_000), 2*among/uint64(size[1]); len(spans) < size[1]; {
+					id += 1 + r.Uint64N(gap)
+					spans = append(spans, Span{id, id, 1})
+				}
+				builder.Count(set, builder.Any(builder.Look(NewLookup(spans, 1), builder.Input(0, rows, width))), Yes)
+			}
+			c := builder.Build()
+			for _, k := range Available() {
+				b.Run(fmt.Sprintf("%d-sets-of-%d-among-%d/%s", size[0], size[1], among, k), func(b *testing.B) {
+					m, totals := NewMachine(k), new(Totals)
+					b.ReportMetric(median(b, 1, func() { _ = m.Run(c, planes, totals) })/rows, "ns/op")
+					b.ReportMetric(float64(c.Gates)/rows, "gates")
+				})
+			}
+		}
+	}
+}

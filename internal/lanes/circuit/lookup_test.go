@@ -27,7 +27,7 @@ func lookUp(spans []Span, n uint64) uint64 {
 
 func TestLookupsOfEveryNumber(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	for _, width := range []int{7, 10, 13, 17, 40, 62, 64} {
+	for _, width := range []int{7, 10, 13, 17, 31, 40, 62, 64} {
 		for _, count := range []int{14, 100, 3000} {
 			spans := randomSpans(r, count, 1<<min(width, 62), 3)
 			if width == 64 {

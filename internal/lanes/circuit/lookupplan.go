@@ -14,6 +14,9 @@ import (
 // (high = t's high and low ≥ t's low). The first kind cancels in pairs. The second shares its test of the high part
 // among neighbours, and its test of the low part with all others. Two thresholds in a row become one test of
 // equality. So a scattered code costs one load, and a range two.
+//
+// The test of the high part is a product of tests of its halves. If those are wide, as a concept's are, few codes
+// share one, and their table outgrows the nearest cache. A code with no neighbour then takes the quarters instead.
 type lookupProgram struct {
 	code    []uint32
 	results []lookupBit
@@ -32,9 +35,13 @@ const (
 // maxLowBits keeps the table within the nearest cache.
 const maxLowBits = 8
 
+// Beyond mostQuartered thresholds, so many codes share each test of a half that fewer factors are quicker.
+const mostQuartered = 1 << 14
+
 // A lookupPlanner makes each vector of the table when it is first needed.
 type lookupPlanner struct {
 	width, low int
+	quarters   bool // whether a code with no neighbour takes four factors
 	recipes    []uint32
 	made       map[lookupTest]uint32
 }
@@ -46,18 +53,18 @@ type lookupTest struct {
 	constant uint64
 }
 
-type lookupTerm struct {
-	a, b  uint32
-	names []uint32
-}
+// A lookupTerm is the product of two or four factors, and of the exclusive or of some names. With four it has one name.
+type lookupTerm struct{ factors, names []uint32 }
 
 func planLookup(results []lookupBit, width int) *lookupProgram {
 	program := &lookupProgram{results: results, width: width}
-	flips := make([][]uint64, len(results))
+	flips, count := make([][]uint64, len(results)), 0
 	for i, result := range results {
 		flips[i] = thresholdsOf(result.lookup.spans, int(result.bit), 1<<width-1)
+		count += len(flips[i])
 	}
 	p := lookupPlanner{width: width, low: cheapestCut(flips, width), made: map[lookupTest]uint32{}}
+	p.quarters = width-p.low > 2*maxLowBits && count <= mostQuartered
 	body := []uint32{uint32(len(flips))}
 	for _, thresholds := range flips {
 		body = appendTerms(body, p.terms(thresholds))
@@ -72,16 +79,20 @@ func planLookup(results []lookupBit, width int) *lookupProgram {
 // appendTerms adds the code of one result.
 func appendTerms(code []uint32, terms []lookupTerm) []uint32 {
 	// The processor foresees the end of a loop better if its length seldom changes.
-	slices.SortStableFunc(terms, func(x, y lookupTerm) int { return cmp.Compare(len(x.names), len(y.names)) })
-	count := len(code)
-	for code = append(code, 0); len(terms) > 0 && len(terms[0].names) == 1; terms = terms[1:] {
-		code = append(code, terms[0].a, terms[0].b, terms[0].names[0])
-		code[count]++
+	slices.SortStableFunc(terms, func(x, y lookupTerm) int {
+		return cmp.Or(cmp.Compare(len(x.names), len(y.names)), cmp.Compare(len(x.factors), len(y.factors)))
+	})
+	for _, factors := range []int{2, 4} {
+		count := len(code)
+		for code = append(code, 0); len(terms) > 0 && len(terms[0].names) == 1 && len(terms[0].factors) == factors; terms = terms[1:] {
+			code = append(append(code, terms[0].factors...), terms[0].names[0])
+			code[count]++
+		}
 	}
 	code = append(code, uint32(len(terms)))
 	for _, term := range terms {
 		fours := (len(term.names) + 3) / 4
-		code = append(append(code, term.a, term.b, uint32(fours)), term.names...)
+		code = append(append(code, term.factors[0], term.factors[1], uint32(fours)), term.names...)
 		code = append(code, make([]uint32, 4*fours-len(term.names))...)
 	}
 	return code
@@ -155,19 +166,27 @@ func (p *lookupPlanner) terms(thresholds []uint64) (terms []lookupTerm) {
 				i++
 			}
 		}
-		middle := (p.low + p.width) / 2
-		terms = append(terms, lookupTerm{
-			p.test(middle, p.width, false, high>>(middle-p.low)), p.test(p.low, middle, false, high&(1<<(middle-p.low)-1)), names[first:],
-		})
+		terms = append(terms, lookupTerm{p.factors(high<<p.low, len(names)-first == 1), names[first:]})
 	}
 	if len(highs) > 0 {
-		term := lookupTerm{a: tableOne, b: tableOne}
+		term := lookupTerm{factors: []uint32{tableOne, tableOne}}
 		for _, high := range highs {
 			term.names = append(term.names, p.test(p.low, p.width, true, high))
 		}
 		terms = append(terms, term)
 	}
 	return terms
+}
+
+// factors returns the tests whose product says that the number has the high part of another.
+func (p *lookupPlanner) factors(other uint64, isAlone bool) []uint32 {
+	equals := func(from, to int) uint32 { return p.test(from, to, false, other>>from&(1<<(to-from)-1)) }
+	middle := (p.low + p.width) / 2
+	if !isAlone || !p.quarters {
+		return []uint32{equals(middle, p.width), equals(p.low, middle)}
+	}
+	lower, upper := (p.low+middle)/2, (middle+p.width)/2
+	return []uint32{equals(upper, p.width), equals(middle, upper), equals(lower, middle), equals(p.low, lower)}
 }
 
 func (p *lookupPlanner) vectors() int { return tableBits/VectorBytes + 2*p.width + len(p.recipes)/3 }

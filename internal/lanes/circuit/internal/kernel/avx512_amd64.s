@@ -13864,6 +13864,25 @@ productDone:
 	MOVL 0(SI), R9
 	ADDQ $4, SI
 	TESTQ R9, R9
+	JZ longDone
+long:
+	MOVL 0(SI), AX
+	MOVL 4(SI), BX
+	MOVL 8(SI), CX
+	MOVL 12(SI), DX
+	MOVL 16(SI), R10
+	ADDQ $20, SI
+	VMOVDQU64 (DI)(AX*1), Z6
+	VMOVDQU64 (DI)(BX*1), Z7
+	VPTERNLOGQ $0x80, (DI)(CX*1), Z7, Z6
+	VPTERNLOGQ $0xa0, (DI)(DX*1), Z6, Z6
+	VPTERNLOGQ $0x78, (DI)(R10*1), Z6, Z0
+	DECQ R9
+	JNZ long
+longDone:
+	MOVL 0(SI), R9
+	ADDQ $4, SI
+	TESTQ R9, R9
 	JZ termDone
 term:
 	MOVL 0(SI), AX

@@ -517,6 +517,17 @@ func (a *assembler) lookup() {
 				})
 			})
 			read("R9")
+			a.repeat("long", "R9", func() {
+				factors := read("AX", "BX", "CX", "DX", "R10")
+				parts(func(part int) {
+					a.move(at(factors[0], part), a.reg(6))
+					a.move(at(factors[1], part), a.reg(7))
+					a.logic(A&B&C, a.reg(6), a.reg(7), at(factors[2], part))
+					a.logic(A&C, a.reg(6), a.reg(6), at(factors[3], part))
+					a.logic(A^B&C, a.reg(part), a.reg(6), at(factors[4], part))
+				})
+			})
+			read("R9")
 			a.repeat("term", "R9", func() {
 				factors := read("AX", "BX", "R10")
 				parts(func(part int) {

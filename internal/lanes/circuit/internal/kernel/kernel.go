@@ -34,7 +34,8 @@ type Set struct {
 	//
 	// The program names vectors by their offsets in bytes. It has the number of further vectors, and for each
 	// the a, b and c that give a&b ^ c. Then comes the number of results. Each is the exclusive or of some
-	// products and some terms, and each of those lists starts with its length. A product is the a, b and c of a&b&c.
+	// products, some long products and some terms, and each of those lists starts with its length. A product is
+	// the a, b and c of a&b&c, and a long one has five factors.
 	// A term is a, b, n and then 4n names, with n at least 1. It stands for a & b & the exclusive or of the names.
 	Lookup func(program *uint32, table, in, out *Vector, bits, rows int)
 }

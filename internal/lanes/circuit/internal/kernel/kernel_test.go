@@ -132,9 +132,11 @@ func randomLookup(r *rand.Rand, bits, made, results, products, terms, fours int)
 	}
 	program = append(program, uint32(results))
 	for range results {
-		program = append(program, uint32(products))
-		for range 3 * products {
-			program = append(program, name())
+		for _, list := range [][2]int{{products, 3}, {r.IntN(products + 1), 5}} {
+			program = append(program, uint32(list[0]))
+			for range list[0] * list[1] {
+				program = append(program, name())
+			}
 		}
 		program = append(program, uint32(terms))
 		for range terms {

@@ -138,6 +138,12 @@ func lookupGo(program *uint32, table, in, out *Vector, bits, rows int) {
 				}
 			}
 			for range number() {
+				a, b, c, d, e := vector(), vector(), vector(), vector(), vector()
+				for w := range result {
+					result[w] ^= a[w] & b[w] & c[w] & d[w] & e[w]
+				}
+			}
+			for range number() {
 				a, b, sum := vector(), vector(), Vector{}
 				for range number() {
 					p, q, r, s := vector(), vector(), vector(), vector()
