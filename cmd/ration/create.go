@@ -170,6 +170,7 @@ func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 	if declared.Unit.PatientShare > 0 {
 		fmt.Fprintf(w, "\nThe schema has a patient_share. %s\n", declared.DescribeShare(0))
 	}
+	printReachOfLanes(w, declared)
 	counts := "counts"
 	if len(declared.Tables) > 1 {
 		counts += " of " + exampleTable(declared).Name

@@ -8,6 +8,9 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/day"
+	"ration/internal/lanes/shape"
+	"ration/internal/schema"
 )
 
 func newDatasetLanes() *cobra.Command {
@@ -58,5 +61,23 @@ func describeEngine(dataset client.Dataset) string {
 	case len(dataset.Loaded) == 0:
 		return "in lanes, if the loaded days keep its slabs small enough"
 	}
-	return "row by row, with a delay, since its slabs would be too large"
+	const slowly = "row by row, with a delay, since its slabs would be too large"
+	loaded := day.Range{First: dataset.Loaded[0].From, Last: dataset.Loaded[len(dataset.Loaded)-1].To}
+	if obstacle := shape.NewLadder(dataset.Schema).Obstacle(loaded); obstacle != "" {
+		return slowly + ": " + obstacle + ", in a new dataset"
+	}
+	return slowly // because of tables that the user can't see
+}
+
+// printReachOfLanes says from how many loaded years a new dataset would have no lanes, if that is within a lifetime.
+func printReachOfLanes(w io.Writer, declared *schema.Dataset) {
+	const lifetime = 100
+	ladder, first := shape.NewLadder(declared), day.Date(2000, 1, 1)
+	for years := 1; years <= lifetime; years++ {
+		obstacle := ladder.Obstacle(day.Range{First: first, Last: day.Date(1999+years, 12, 31)})
+		if obstacle != "" {
+			fmt.Fprintf(w, "\nWith %s loaded, cohort queries would have no lanes, so they would be slower and large ones would be refused: %s.\n", count(years, "year"), obstacle)
+			return
+		}
+	}
 }

@@ -182,7 +182,7 @@ func (d *derivedRows) check() {
 	syntax.Abandon(err)
 	if p.Work.ScanTime += programTime; p.Work.ScanTime > MaxScanTime && !p.accepted {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work on each row for %d days, and can cover about %d: "+
-			"ask for fewer days, or join each row to fewer others", p.Days.Len(), p.Work.daysInTime(p.Days.Len()))
+			"ask for fewer days, or join each row to fewer others%s", p.Days.Len(), p.Work.daysInTime(p.Days.Len()), p.whyNoLanes(d.reservesShapes()))
 	}
 }
 

@@ -139,8 +139,8 @@ func TestLanesRefuseByGatesAndFallBackOnTheOtherExecutor(t *testing.T) {
 		refusal, isRefused := errors.AsType[*Error](err)
 		return isRefused && refusal.Code == code
 	}
-	if _, err := prepare(tableOne(40), nil); !hasCode(err, syntax.TooSlow) {
-		t.Fatalf("the other executor should find the table too slow, and says %v", err)
+	if _, err := prepare(tableOne(40), nil); !hasCode(err, syntax.TooSlow) || !strings.Contains(err.Error(), "too high for them") {
+		t.Fatalf("the other executor should find the table too slow, and tell why it has no lanes, but says %v", err)
 	}
 	if plan, err := prepare(tableOne(40), lanesOn(dense, wardDecade)); err != nil || !plan.Scan.InLanes() {
 		t.Errorf("lanes refuse the table: %v", err)

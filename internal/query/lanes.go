@@ -58,6 +58,17 @@ func (p *Plan) compileFor(lanes Lanes, dataset *schema.Dataset, pauser *pauser) 
 	p.Work.ScanTime = time.Duration(p.gates) * privacy.GateTime
 }
 
+// whyNoLanes ends the refusal of a program for its time outside lanes.
+func (p *Plan) whyNoLanes(hasShapes bool) string {
+	switch {
+	case p.Scan.InLanes():
+		return ""
+	case hasShapes:
+		return `. Lanes would be faster, but this dataset's limits on a patient are too high for them: "ration dataset show" says which to set`
+	}
+	return `. Lanes would be faster, but this dataset is from before release 0.6.0: a steward can move it with "ration dataset lanes"`
+}
+
 // notInLanes says why lanes refuse a plan.
 type notInLanes struct{ refusal Error }
 

@@ -119,7 +119,7 @@ func (p *pricer) price(ask privacy.Ask, forTime privacy.TimePrice) {
 	if forTime.TooSlow() {
 		instead := "ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most"
 		if p.Program != nil {
-			instead = "ask for fewer days, write EXISTS in place of a join, or allow fewer days between the joined rows"
+			instead = "ask for fewer days, write EXISTS in place of a join, or allow fewer days between the joined rows" + p.whyNoLanes(p.source.reservesShapes())
 		}
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "one patient could move this query's running time so far that hiding it would take too long: %s", instead)
 	}
