@@ -34,6 +34,11 @@ tested on that span alone. The answer has a note that says so.
 
 Without the setting a join repeats the row and pays for that, as it must for enrolment in two plans.
 
+## A join to a death
+
+`cohort LEFT JOIN death` was priced as a row on each of a patient's days: ±684 where `EXISTS` gave ±31 for the same ρ, over five years. It got no wide charge, and no statistic took it.
+The same remedy serves. Where a side of a join has only rows of a table with `rows_per_patient: 1`, package `lower` puts a Top of one row over it. That drops no stored row, and `bounding` again reads only the program.
+
 ## Other spellings
 
 `ROW_NUMBER() = 1`, `DISTINCT ON`, `GROUP BY` the patient, scalar subqueries, `LATERAL ... LIMIT 1` and left joins of such covariates already cost as one row, and a test now says so.

@@ -43,6 +43,14 @@ The ID is now kept, and the load's report counts it. No answer can show it unles
 - If the query's conditions and joins leave a key at most 100,000 integers, those are its groups.
 - Otherwise its groups are the vocabulary's concepts among them, and 0. The key becomes NULL for any other ID, so no row is dropped or counted as another concept.
 
+## A column of few concepts
+
+`GROUP BY gender_concept_id` gave 20,241 rows of noise with the synthetic vocabulary, and was refused with Athena's. So was gender by race with either. A Table 1 gave the mean of the IDs.
+
+A column may now name its `domain`, whose concepts replace the vocabulary's in the second rule above. Groups still come from public facts alone. Taking the domain from the column's name
+would have needed no setting, but would count a site's misfiled concepts as NULL with no way out. So the draft reads the rows, and leaves the domain out if five patients have such a concept.
+A statistic's inputs get their groups by the same rules, and a covariate is then a text.
+
 ## The file
 
 Each table is two IDs, or an ID with a name and a code, and a number that stands for all its other columns. Those have few combinations, so a condition on them is worked

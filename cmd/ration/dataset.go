@@ -117,6 +117,9 @@ func describeDomain(column *schema.Column) string {
 	if column.Type == schema.ID {
 		return "only for joins"
 	}
+	if column.Domain != "" {
+		return "the vocabulary's IDs, of the domain " + column.Domain
+	}
 	if column.Type == schema.Concept {
 		return "the vocabulary's IDs"
 	}

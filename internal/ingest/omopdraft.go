@@ -50,6 +50,9 @@ func DraftOMOP(ctx context.Context, paths []string, options DraftOptions) ([]byt
 	if len(tables) < 2 {
 		return nil, fmt.Errorf("%s has under two of OMOP's tables about patients, such as person.csv and visit_occurrence.parquet; name the folder that has them", paths[0])
 	}
+	if err := checkDomains(ctx, tables, paths[0], files["concept"], options.Note); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(paths[0], files["concept"]), err)
+	}
 	return omopText(tables, files, options), nil
 }
 
@@ -100,6 +103,9 @@ unit: {column: %s, days_per_year: %d, burst: %d, patient_share: 0.5%s}
 			declaration := conceptType
 			switch c.Kind {
 			case omop.Concept:
+				if c.domain != "" {
+					declaration += ", domain: " + c.domain
+				}
 			case omop.ID:
 				declaration = idType
 			default:

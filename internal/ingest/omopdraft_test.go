@@ -151,3 +151,20 @@ func TestALiteralColumnTakesADatabasesValuesAsTheyAre(t *testing.T) {
 		t.Errorf("1.200 beside 0,5: %v", err)
 	}
 }
+
+func TestAnOMOPDraftGivesADomainThatTheRowsBearOut(t *testing.T) {
+	for strays, wantsDomain := range map[int]bool{0: true, 4: true, 5: false} {
+		people := "person_id,gender_concept_id,race_concept_id\n100,8507,0\n101,77,8527\n"
+		for patient := range strays {
+			people += fmt.Sprintf("%d,8527,8527\n", patient)
+		}
+		text, notes, err := draftOMOP(t, map[string]string{
+			"person.csv": people, "death.csv": "person_id,death_date,cause_concept_id\n",
+			"concept.csv": "concept_id,concept_name,domain_id\n8507,MALE,Gender\n8527,White,Race\n0,None,Metadata\n",
+		})
+		if err != nil || strings.Contains(text, "gender_concept_id: {type: concept, domain: Gender,") != wantsDomain || strings.Contains(notes, "not of the domain Gender") != (strays == 4) ||
+			!strings.Contains(text, "race_concept_id: {type: concept, domain: Race,") || !strings.Contains(text, "cause_concept_id: {type: concept, nullable") {
+			t.Errorf("%d patients with a race for a gender gave %v\n%s\n%s", strays, err, text, notes)
+		}
+	}
+}

@@ -73,10 +73,13 @@ type surveyedColumn struct {
 	formats []format  // none for an ID or a concept
 	misfits []misfits // for each of them
 	isEnd   bool      // of a span, which is open beyond its max
+	domain  string    // of a concept, if the model gives it a small one and the rows bear that out
+	held    heldConcepts
 }
 
 func newSurveyedColumn(model omop.Column, heading string, isEnd bool) *surveyedColumn {
-	return &surveyedColumn{Column: model, heading: heading, formats: formats[model.Kind], misfits: make([]misfits, len(formats[model.Kind])), isEnd: isEnd}
+	return &surveyedColumn{Column: model, heading: heading, formats: formats[model.Kind], misfits: make([]misfits, len(formats[model.Kind])), isEnd: isEnd,
+		domain: omop.DomainOf(model.Name), held: heldConcepts{}}
 }
 
 // measure adds a batch's values to one goroutine's misfits.

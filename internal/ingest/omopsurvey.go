@@ -34,7 +34,7 @@ type survey struct {
 	// sampled has every dated row of the patients whose hashes are at most highestHash. Once all are read, it is in order of patient and day.
 	sampled     []sampledRow
 	highestHash atomic.Uint64
-	mutex       sync.Mutex // guards rows and sampled while they are read
+	mutex       sync.Mutex // guards rows, sampled and the columns' concepts while they are read
 
 	// fitOMOP fills these in. For spans, RowsPerYear is that of a calendar year.
 	rowsPerDay int
@@ -129,7 +129,7 @@ func (s *survey) findColumns(path string, reading table.Options) (wanted []strin
 		}
 	}
 	for _, c := range s.columns {
-		if len(c.formats) > 0 || c.Name == s.Key {
+		if len(c.formats) > 0 || c.Name == s.Key || c.domain != "" {
 			s.scanned, wanted = append(s.scanned, c), append(wanted, c.heading)
 		}
 	}
@@ -162,6 +162,12 @@ func (w *surveyor) add(batch *table.Batch) error {
 	}
 	for c, column := range w.scanned {
 		w.misfits[c] = column.measure(w.misfits[c], batch.Columns[1+c], w.patients, w.dates)
+		if column.domain != "" {
+			found := conceptsIn(batch.Columns[1+c], w.patients)
+			w.mutex.Lock()
+			column.held.merge(found)
+			w.mutex.Unlock()
+		}
 	}
 	return cmp.Or(w.sample(batch), w.addKeys(batch))
 }

@@ -61,6 +61,20 @@ var Tables = []Table{
 	events("dose_era", "dose_era_start_date", "dose_era_end_date drug_concept_id unit_concept_id dose_value"),
 }
 
+// DomainOf returns the domain_id that the model demands of a column's concepts, if that domain has few. Otherwise it returns nothing.
+func DomainOf(column string) string {
+	if strings.HasSuffix(column, "_type_concept_id") {
+		return "Type Concept"
+	}
+	return domains[strings.TrimSuffix(column, "_concept_id")]
+}
+
+var domains = map[string]string{
+	"gender": "Gender", "race": "Race", "ethnicity": "Ethnicity", "visit": "Visit", "visit_detail": "Visit",
+	"admitted_from": "Visit", "discharged_to": "Visit", "admitting_source": "Visit", "discharge_to": "Visit",
+	"unit": "Unit", "route": "Route", "condition_status": "Condition Status", "operator": "Meas Value Operator", "payer": "Payer",
+}
+
 const (
 	visits = "visit_occurrence_id visit_detail_id"
 	// transfers has the names of version 5.4, and then those of 5.3.

@@ -122,3 +122,40 @@ func TestAJoinToSpansThatDoNotOverlapAgreesWithPostgreSQL(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinToATableWithOneRowOfAPatientRepeatsNoRow(t *testing.T) {
+	t.Parallel()
+	packed := members.Pack()
+	packed.Tables = slices.Clone(packed.Tables)
+	drugs := members.Table("drugs").Position
+	packed.Tables[drugs].RowsPerPatient = 1
+	dataset := packed.Unpack()
+	queries := []string{
+		"SELECT COUNT(*) FROM " + indexed + " JOIN drugs d USING (patient_id) WHERE d.day <= onset + 30",
+		"SELECT COUNT(*) FROM drugs d JOIN " + indexed + " USING (patient_id) WHERE d.day <= onset + 30 AND d.amount > 3",
+		"SELECT COUNT(*) FILTER (WHERE d.day IS NULL OR d.day > onset) FROM " + indexed + " LEFT JOIN drugs d ON d.patient_id = i.patient_id AND d.amount > 3",
+		"SELECT COUNT(*) FROM drugs d LEFT JOIN " + indexed + " USING (patient_id) WHERE onset IS NULL OR onset < d.day",
+	}
+	for _, sql := range queries {
+		plan := must(Prepare(must(Parse(sql)), dataset, memberDays, privacy.Ask{Rho: "0.001"}))
+		noise := plan.Noises[0]
+		if price := noise.Sensitivity * noise.Sensitivity * float64(noise.Days); !clinic.Near(price, 1) {
+			t.Errorf("%s costs %g", sql, price)
+		}
+		for _, patient := range loneMembers {
+			if worst := lossOverCharge(plan, dataset, patient); worst > justOverOne {
+				t.Fatalf("%s\na patient with more rows than are stored loses %g times what they pay", sql, worst)
+			}
+		}
+	}
+	rows, seen := randomMembers(300, 1), map[uint32]bool{}
+	rows[drugs] = slices.DeleteFunc(rows[drugs], func(row cohort.Row) (isRepeat bool) {
+		isRepeat, seen[row.Patient] = seen[row.Patient], true
+		return isRepeat
+	})
+	for i, refusal := range compareWithPostgres(t, dataset, memberDays, rows, queries) {
+		if refusal != nil {
+			t.Errorf("%v: %s", refusal, queries[i])
+		}
+	}
+}

@@ -47,6 +47,9 @@ type Column struct {
 	// A column of another table is named as in visits.code.
 	ValuesOf string `json:"values_of,omitempty"`
 
+	// Domain is the domain_id of the concepts that a Concept is expected to hold. It only chooses the groups of a query that names none.
+	Domain string `json:"domain,omitempty"`
+
 	// Known has the vocabulary's IDs, so that a load can report a Concept's others. Only the client of a load sets it.
 	Known *vocabulary.IDSet `json:"-"`
 

@@ -127,12 +127,13 @@ func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
 
 func (p *parser) column(name, node *yaml.Node) Column {
 	what := "column " + name.Value
-	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other undeclared ignore_case literal")
+	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other undeclared ignore_case literal domain")
 	column := Column{
 		Name:         p.name(name),
 		Type:         Type(p.text(fields["type"])),
 		Places:       p.integer(fields["places"]),
 		Values:       p.texts(fields["values"]),
+		Domain:       p.text(fields["domain"]),
 		Source:       p.text(fields["source"]),
 		YearsBetween: p.texts(fields["years_between"]),
 		DaysBetween:  p.texts(fields["days_between"]),

@@ -233,6 +233,9 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			if i < len(before.Columns) && column.Nullable && !before.Columns[i].Nullable {
 				changes = append(changes, fmt.Sprintf("Made %s nullable, so GROUP BY has a group for NULL.", d.NameOf(table, column)))
 			}
+			if i < len(before.Columns) && column.Domain != before.Columns[i].Domain {
+				changes = append(changes, fmt.Sprintf("Changed the domain of %s, whose concepts GROUP BY lists.", d.NameOf(table, column)))
+			}
 		}
 	}
 	if now := d.Vocabulary; now != nil && now.Hash() != earlier.Vocabulary.Hash() {

@@ -183,6 +183,8 @@ func (c *Column) validateDomain() error {
 		return errors.New("only an integer, a decimal or a date has min and max")
 	case c.Type == Concept && (c.Min != 0 || c.Max != MaxConceptID):
 		return fmt.Errorf("a concept's min is 0 and its max is %d", MaxConceptID)
+	case c.Type != Concept && c.Domain != "" || len(c.Domain) > MaxValueBytes:
+		return errors.New("only a concept has a domain, which is a domain_id of the vocabulary")
 	case c.Type != Decimal && c.Places != 0:
 		return errors.New("only a decimal has places")
 	case c.Type != Category && len(c.Values) > 0:

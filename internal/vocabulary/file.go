@@ -279,3 +279,17 @@ func (f *File) Known(spans []Span) iter.Seq[uint32] {
 		}
 	}
 }
+
+// OfDomain returns a span for each concept that has some domain_id, in order.
+func (f *File) OfDomain(domain string) (ids []Span) {
+	matches := make([]bool, f.TraitCount(Concept))
+	for traits := range matches {
+		matches[traits] = f.Traits(Concept, uint32(traits))[0] == domain
+	}
+	for place := range f.ids.len() {
+		if matches[f.conceptTraits.at(place)] {
+			ids = append(ids, Span{f.ids.at(place), f.ids.at(place)})
+		}
+	}
+	return ids
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"sync"
 
 	"ration/internal/ingest/table"
 	"ration/internal/vocabulary"
@@ -28,6 +30,31 @@ func Build(ctx context.Context, to io.Writer, paths [3]string) (counts [3]int, _
 		err = errors.New(paths[vocabulary.Concept] + " has no concept")
 	}
 	return counts, err
+}
+
+// Domains returns the domain_id of each concept in a file or a folder whose ID is a key of wanted.
+func Domains(ctx context.Context, path string, wanted map[uint32]string) (map[uint32]string, error) {
+	const domainColumn = 2
+	file, err := open(vocabulary.Concept, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var mutex sync.Mutex
+	domains := map[uint32]string{}
+	return domains, file.Scan(ctx, func() func(*table.Batch) error {
+		return func(batch *table.Batch) error {
+			for row, text := range batch.Columns[0] {
+				id, err := strconv.ParseUint(string(text), 10, 32)
+				if _, isWanted := wanted[uint32(id)]; isWanted && err == nil {
+					mutex.Lock()
+					domains[uint32(id)] = string(batch.Columns[domainColumn][row])
+					mutex.Unlock()
+				}
+			}
+			return nil
+		}
+	})
 }
 
 // open takes tabs for Athena's format, in which a quotation mark is an ordinary character.

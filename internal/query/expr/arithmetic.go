@@ -2,9 +2,10 @@ package expr
 
 // The further functions that a patient's program computes by integer arithmetic, and not from a table of their values.
 var (
-	Quotient, Remainder = quotient, remainder
-	Larger, Smaller     = larger, smaller
-	AddDays, AddMonths  = addDays, addMonths
+	Quotient, Remainder       = quotient, remainder
+	Larger, Smaller           = larger, smaller
+	AddDays, AddMonths        = addDays, addMonths
+	FirstOfMonth, WithinMonth = firstOfMonth, withinMonth
 
 	RoundDown, RoundUp = ofOneNumber["floor"].Function, ofOneNumber["ceil"].Function
 	ToWhole, RoundAt   = toWhole, roundAt

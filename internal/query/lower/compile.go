@@ -331,7 +331,9 @@ func (c compiler) ofOneArgument(n *expr.Node) value {
 	if slices.ContainsFunc(arguments, func(v value) bool { return v.role != tree.Plain }) {
 		refuseIdentifier(n.Offset)
 	}
-	if len(varying) > 1 {
+	if date := calendarParts[n.Function]; date != nil && len(varying) > 1 && c.rules.Has(expr.Sampler060) {
+		return value{date(c, arguments[0], arguments[1]), whole}
+	} else if len(varying) > 1 {
 		syntax.Refuse(syntax.Unsupported, n.Offset, "in a join or a subquery, two columns can be compared, chosen between and used in arithmetic, but not put through this: apply it to one column at a time")
 	}
 	if n.Op == expr.In && arguments[0].cut {

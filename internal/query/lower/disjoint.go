@@ -45,6 +45,15 @@ func (l *lowering) withOneSpan(r rows, m matching, spans *tree.Relation) (rows, 
 	return r, m
 }
 
+// withOneRow returns the rows of a relation that has one stored row of a patient at most, such as their death, under a Top that says so.
+// It drops none of them. So a join to them repeats no row, and its price does not rest on how loads keep that limit.
+func (l *lowering) withOneRow(r rows, relation *tree.Relation) rows {
+	if !relation.HasOneStoredRow() || r.correlated || l.seeksDays {
+		return r
+	}
+	return r.under(&cohort.Node{Op: cohort.Top, Count: 1})
+}
+
 // testOfHeldDate looks for start <= x + a and x + b <= end among the terms of a join's test, with a <= b. It returns the second, or nil.
 func testOfHeldDate(test *cohort.Expr, width int, start, end value) *cohort.Expr {
 	limitsOf := func(term *cohort.Expr) []cohort.Comparison {

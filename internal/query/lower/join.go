@@ -34,7 +34,7 @@ func (l *lowering) join(relation *tree.Relation, above need) rows {
 	}
 	conditions := relation.Conditions
 	read := slices.Concat(columnsOf(conditions...), outerColumns(right))
-	r := l.correlate(l.lower(left, above.with(read...)), read)
+	r := l.correlate(l.withOneRow(l.lower(left, above.with(read...)), left), read)
 
 	switch {
 	case right.Op == tree.Public && kind == tree.Inner:
@@ -105,7 +105,7 @@ func (l *lowering) pairs(kind tree.JoinKind, r rows, left, right *tree.Relation,
 		}
 		return l.reshaped(cohort.Project, matches, columns, above.among(right.Visible()))
 	})
-	if kind != tree.Full {
+	if m.right = l.withOneRow(m.right, right); kind != tree.Full {
 		r, m = l.withOneSpan(r, m, right.DisjointSpans())
 	}
 	joined := r.under(m.node(joinOperators[kind]))

@@ -44,12 +44,13 @@ func (sim *simplifier) finish(outer *Result, statement *syntax.Select) {
 		if !slices.ContainsFunc(a.Select.Items, func(item syntax.Item) bool { return IsAggregate(item.Expr) }) {
 			refuseOccurring(offset)
 		}
-		sim.simplifyAggregate(a)
 		a.Select.SQL, a.Select.Digest, a.Select.Statistic = statement.SQL, statement.Digest, statement.Statistic
+		sim.simplifyAggregate(a)
 	}
 	if !sim.absorb(outer) {
 		q.Outer = outer
 	}
+	q.Aggregates[0].takeConceptsAsTexts()
 }
 
 func refuseOccurring(offset int) {
@@ -62,7 +63,7 @@ func (sim *simplifier) simplifyAggregate(a *Aggregate) {
 	if sim.simplify(rows); sim.countPatients(rows, a.keys) || sim.countDistinctRows(rows, a.keys) {
 		sim.simplify(rows)
 	}
-	sim.listConcepts(rows, a.keys)
+	sim.listConcepts(rows, a)
 	if group := rows.Input.Find(func(r *Relation) bool { return r.Op == Group && sim.crossesPatients(r) }); group != nil {
 		refuseOccurring(group.Offset)
 	}

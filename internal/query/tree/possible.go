@@ -204,8 +204,9 @@ func (v *resolver) passes(test *expr.Node) (ids []vocabulary.Span) {
 	return unionOfSpans(ids, nil)
 }
 
-// besideConcepts reports whether each value of an expression is a stored concept, a public ID or NULL, and some are the first. It returns those public IDs.
-func (v *resolver) besideConcepts(e *Expr) (public []vocabulary.Span, holdsConcepts bool) {
+// besideConcepts asks whether each value of an expression is a stored concept, a public ID or NULL, and some are the first.
+// It returns those public IDs, and the declared domain of each stored column, which may be empty. Otherwise it returns no domain.
+func (v *resolver) besideConcepts(e *Expr) (public []vocabulary.Span, domains []string) {
 	for sources := []*Expr{e}; len(sources) > 0; sources = sources[1:] {
 		v.spend(e.Offset, 1)
 		var values []expr.Value
@@ -217,22 +218,22 @@ func (v *resolver) besideConcepts(e *Expr) (public []vocabulary.Span, holdsConce
 		case column == nil && picksValue(source):
 			sources = append(sources, source.Args[0])
 		case column == nil || !isWhole(column.Variable):
-			return nil, false
+			return nil, nil
 		case column.Of.Op == Public:
 			values = v.eachRow(column.Of, source)
 		case column.Of.Op == Table && column.Position >= FirstDeclared && column.Of.Table.Columns[column.Position-FirstDeclared].Type == schema.Concept:
-			holdsConcepts = true
+			domains = append(domains, column.Of.Table.Columns[column.Position-FirstDeclared].Domain)
 		case sourcesOf(source) == nil:
-			return nil, false
+			return nil, nil
 		default:
 			sources = append(sources, sourcesOf(source)...)
 		}
 		if slices.ContainsFunc(values, func(value expr.Value) bool { return !value.IsNull() && !isID(value) }) {
-			return nil, false
+			return nil, nil
 		}
 		public = unionOfSpans(public, spansOf(values...))
 	}
-	return public, holdsConcepts
+	return public, domains
 }
 
 func isID(value expr.Value) bool {

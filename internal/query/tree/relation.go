@@ -103,13 +103,27 @@ func (r *Relation) isOfPatients() bool {
 
 // DisjointSpans returns a table whose spans are declared not to overlap, if r has each of them at most once and no other rows. Otherwise it returns nil.
 func (r *Relation) DisjointSpans() *Relation {
+	if table := r.onlyTable(); table != nil && table.Table.Day.Span.Disjoint {
+		return table
+	}
+	return nil
+}
+
+// HasOneStoredRow reports whether r has only rows of a table that stores at most one of each patient, each at most once.
+func (r *Relation) HasOneStoredRow() bool {
+	table := r.onlyTable()
+	return table != nil && table.Table.RowsPerPatient == 1
+}
+
+// onlyTable returns a table of which r has each row at most once, and no other rows, or else nil.
+func (r *Relation) onlyTable() *Relation {
 	switch {
-	case r.Op == Table && r.Table.Day.Span.Disjoint:
+	case r.Op == Table:
 		return r
 	case r.Op == Filter || r.Op == Compute || r.Op == Join && (r.Kind >= Semi || r.Kind != Full && r.Inputs[1].isOfPatients()):
-		return r.Inputs[0].DisjointSpans()
+		return r.Inputs[0].onlyTable()
 	case r.Op == Join && r.Kind == Inner && r.Inputs[0].isOfPatients():
-		return r.Inputs[1].DisjointSpans()
+		return r.Inputs[1].onlyTable()
 	}
 	return nil
 }

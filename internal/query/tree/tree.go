@@ -48,6 +48,8 @@ type Aggregate struct {
 
 	keys  int    // how many of the Items are keys, until the query is complete
 	query *Query // that it is a part of
+	// conceptInputs are the calls that stand for those inputs of a statistic that hold concepts.
+	conceptInputs []*Expr
 }
 
 // Result is a relation with the list of columns that a SELECT shows of it.

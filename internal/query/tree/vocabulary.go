@@ -144,34 +144,81 @@ func (v *resolver) readSome() {
 		"or select fewer columns, or add a LIMIT", unread[0].source)
 }
 
-// listConcepts gives each key that holds concepts a list of groups. If the query leaves it few IDs, a condition lists those, and drops no row.
-// Otherwise the key becomes NULL unless it is a concept of the vocabulary, so that no group's ID comes from a patient's row.
-func (sim *simplifier) listConcepts(rows *Result, keys int) {
+// listConcepts gives each key that holds concepts a list of groups, and likewise each input of a statistic.
+func (sim *simplifier) listConcepts(rows *Result, a *Aggregate) {
 	if sim.vocabulary.declared == nil {
 		return
 	}
-	var conditions []*Expr
-	v := newResolver(sim, rows)
-	for i, key := range rows.expressions()[:keys] {
-		for _, part := range choicesOf(key) {
-			others, holdsConcepts := v.besideConcepts(part)
-			if ColumnOf(part) == nil || !holdsConcepts {
-				continue
-			}
-			possible := v.possible(part, rows.Input)
-			if sim.query.Vocabulary = sim.vocabulary.declared; widthOfSpans(possible) <= MostConceptGroups {
-				conditions = append(conditions, operator("or", setOfSpans(possible).Of(part.Offset, part), operator("is null", part)))
-			} else if ids, areFew := v.knownAmong(possible); areFew {
-				known := onlyAmong(setOfSpans(unionOfSpans(ids, others)), part)
-				rows.Items[i].Expr = rows.Items[i].Expr.Rewrite(func(e *Expr) *Expr { return map[*Expr]*Expr{part: known}[e] })
-			} else if part == key {
-				syntax.Refuse(syntax.TooLarge, key.Offset, "each concept that the query allows gets a row, which here makes over %d: keep fewer, as with %s IN "+
-					"(SELECT descendant_concept_id FROM concept_ancestor WHERE ancestor_concept_id = ...), or IN (SELECT concept_id FROM concept WHERE domain_id = 'Gender')",
-					MostConceptGroups, ColumnOf(part).Name)
-			}
+	list := &conceptList{resolver: newResolver(sim, rows)}
+	for i, key := range rows.expressions()[:a.keys] {
+		rows.Items[i].Expr = list.listed(key)
+	}
+	for i, item := range rows.Items {
+		if a.Select.Statistic == nil || !IsAggregate(item.Expr) {
+			continue
+		}
+		if _, domains := list.besideConcepts(item.Expr.Args[0]); domains != nil {
+			input := list.listed(item.Expr.Args[0])
+			rows.Items[i].Expr = withInput(item.Expr, input)
+			a.conceptInputs = append(a.conceptInputs, rows.Items[i].Expr)
 		}
 	}
-	rows.Input = sim.filter(rows.Input, conditions...)
+	rows.Input = sim.filter(rows.Input, list.conditions...)
+}
+
+// conceptList makes sure that no group's ID comes from a patient's row.
+type conceptList struct {
+	*resolver
+	conditions []*Expr // which list some keys' IDs, and drop no row
+}
+
+// listed returns a key with its list of groups. If the query leaves it few IDs, a condition lists those.
+// Otherwise the key becomes NULL unless it is a concept of its columns' domains, or with none, of the vocabulary.
+func (l *conceptList) listed(key *Expr) *Expr {
+	listed := key
+	for _, part := range choicesOf(key) {
+		others, domains := l.besideConcepts(part)
+		if ColumnOf(part) == nil || domains == nil {
+			continue
+		}
+		possible := l.possible(part, l.result.Input)
+		if l.query.Vocabulary = l.vocabulary.declared; widthOfSpans(possible) <= MostConceptGroups {
+			l.conditions = append(l.conditions, operator("or", setOfSpans(possible).Of(part.Offset, part), operator("is null", part)))
+		} else if ids, areFew := l.knownAmong(intersectionOfSpans(possible, l.ofDomains(domains))); areFew {
+			known := onlyAmong(setOfSpans(unionOfSpans(ids, others)), part)
+			listed = listed.Rewrite(func(e *Expr) *Expr { return map[*Expr]*Expr{part: known}[e] })
+		} else if part == key {
+			syntax.Refuse(syntax.TooLarge, key.Offset, "each concept that the query allows gets a row, which here makes over %d: keep fewer, as with %s IN "+
+				"(SELECT descendant_concept_id FROM concept_ancestor WHERE ancestor_concept_id = ...), or IN (SELECT concept_id FROM concept WHERE domain_id = 'Gender')",
+				MostConceptGroups, ColumnOf(part).Name)
+		}
+	}
+	return listed
+}
+
+var conceptDomains = memo.Of(func(*vocabulary.File) *memo.Recent[[]vocabulary.Span] {
+	const mostSpans = 1_000_000
+	return &memo.Recent[[]vocabulary.Span]{Capacity: mostSpans}
+})
+
+// ofDomains returns 0 and the concepts of some domains. It returns all IDs if one has no concept, as the empty domain has none.
+func (v *resolver) ofDomains(domains []string) (ids []vocabulary.Span) {
+	if slices.Contains(domains, "") {
+		return vocabulary.Everything
+	}
+	file := v.vocabulary.open(v.query)
+	for _, domain := range slices.Compact(slices.Sorted(slices.Values(domains))) {
+		own := conceptDomains(file).Get(domain, func() (found []vocabulary.Span, _ int) {
+			syntax.Abandon(file.Use(func() { found = file.OfDomain(domain) }))
+			return found, 1 + len(found)
+		})
+		if len(own) == 0 {
+			return vocabulary.Everything
+		}
+		v.spent(len(own))
+		ids = unionOfSpans(ids, own)
+	}
+	return unionOfSpans(ids, []vocabulary.Span{{}})
 }
 
 // onlyAmong returns a column's value if that is in a set, and otherwise NULL.
