@@ -144,12 +144,19 @@ def write_trace(spec, seed=None):
     return path
 
 
-def replay(trace, environment, rows=0, clients=None):
+def replay(trace, environment, rows=0, clients=None, sample=None):
     """Returns the report of `ration bench`, also when one of its checks failed."""
     options = ["--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--wait", setting("WAIT", "0s")]
     options += ["--clients", setting("CLIENTS", 0) if clients is None else clients]
+    options += ["--sample", sample] if sample else []
     command = pinned(ration(), "bench", trace, *options, "--json")
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
+
+
+def check_sample(sample):
+    """Compares a sample of the cohort mix's answers with the exact ones, and reports whether all are right."""
+    size = ["--from", HEALTH_FIRST_DAY, "--days", HEALTH_DAYS, "--patients", ROWS // 250]
+    return subprocess.run([*map(str, [ration(), "bench", "exact", sample, *size])]).returncode == 0
 
 
 def millis(wait):

@@ -43,6 +43,7 @@ func reportLoneRows() (leaks bool) {
 	for _, q := range [][2]string{
 		{"warm count of few groups", "SELECT wait_minutes > 100, payer, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2"},
 		{"warm count", "SELECT facility, region, payer, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2, 3"},
+		{"warm count of many groups", "SELECT facility, wait_minutes / 2, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2"},
 		{"warm sum", "SELECT wait_minutes, SUM(age) FROM visits GROUP BY 1"},
 		{"warm median", "SELECT MEDIAN(wait_minutes) FROM visits WHERE age <> 109"},
 		{"warm count of patients", "SELECT COUNT(DISTINCT patient_id) FROM visits WHERE age <> 109"},
@@ -57,6 +58,11 @@ func reportLoneRows() (leaks bool) {
 		scanner := segment.NewScanner(checked)
 		start := func() *segment.Pass { return scanner.Start(checked.NewPartial(), patients, proceed) }
 		leaks = reportLone("a lone row in a "+q[0], start, loneDay, spec.Shift(visits)) || leaks
+		if steady := segment.NewSteadyScanner(checked); steady != nil {
+			start := func() *segment.Pass { return steady.Start(checked.NewPartial(), patients, proceed) }
+			paid := time.Duration(checked.JitterShare(1, true) * float64(spec.Shift(visits)))
+			leaks = reportLone("a lone row in a steady "+q[0], start, loneDay, paid) || leaks
+		}
 	}
 
 	spec := scanOf("SELECT COUNT(*) FROM visits WHERE diagnosis > 'M' AND wait_minutes > 90 AND payer = 'other'", days)
@@ -75,7 +81,7 @@ func reportLone(name string, start func() *segment.Pass, segmentOf func(mixed bo
 	if strings.Contains(name, "warm") { // the scan keeps that table in the cache, which a sweep in one go would undo
 		cooling = nil
 	}
-	var differences []float64
+	var differences, usual []float64
 	for began := time.Now(); time.Since(began) < 10**patience; {
 		var took [2]float64
 		for _, which := range rand.Perm(2) {
@@ -89,10 +95,12 @@ func reportLone(name string, start func() *segment.Pass, segmentOf func(mixed bo
 			took[which] = float64(time.Since(cooled))
 			must(0, errors.Join(err, pass.Finish()))
 		}
-		differences = append(differences, (took[1]-took[0])/loneRows)
+		differences, usual = append(differences, (took[1]-took[0])/loneRows), append(usual, took[0]/loneRows/loneDistance)
 	}
 	slices.Sort(differences)
+	slices.Sort(usual)
 	median, verdict := medianOf(differences), ""
+	median.value += medianOf(usual).value // since each lone row took the place of a usual one
 	if leaks = median.exceeds(float64(paid)); leaks {
 		verdict = ": LEAKS"
 	}

@@ -70,10 +70,13 @@ type warmer struct {
 }
 
 // keepWarm reads the next quarter of the table. It is called for each tile.
-func (w *warmer) keepWarm(table []uint64) {
+func (w *warmer) keepWarm(table []uint64) { w.keepPartWarm(table, 4) }
+
+// keepPartWarm reads the next of so many parts.
+func (w *warmer) keepPartWarm(table []uint64, parts int) {
 	const lineWords = chunkBytes / 8
 	next, sum := w.next, w.sum
-	for range ceilingDivide(len(table), 4*lineWords) {
+	for range ceilingDivide(len(table), parts*lineWords) {
 		if next >= len(table) {
 			next = 0
 		}

@@ -73,6 +73,10 @@ type kernels struct {
 	// scatterMoments does so with two words to a slot, the second summing squares.
 	scatterMoments func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 
+	// fenced has the scatters' steady twins, or is nil. isSteady says that those have taken their place.
+	fenced   *scatters
+	isSteady bool
+
 	// prefetch starts to load vectors.
 	prefetch func(vectors []*vector)
 
@@ -84,6 +88,7 @@ type kernels struct {
 type costs struct {
 	gate, quad, quadRow, runs, runPlane, scatterCounts, scatterSums, scatterMoments int
 	page, laneByte                                                                  int // a lookup in a page; decoding and adding up a byte of each row
+	fences                                                                          int // that a steady scatter adds
 }
 
 // maskedPlanes has constant zeros after its planes, up to a whole number of bytes.

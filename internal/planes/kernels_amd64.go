@@ -36,6 +36,7 @@ var avx512 = kernels{
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
 	scatterMoments: scatterMomentsAVX2,
+	fenced:         &fencedAVX2,
 	prefetch:       prefetchSSE,
 	costs:          costs{gate: 14, quad: 68, runs: 400, runPlane: 100, scatterCounts: 3200, scatterSums: 5000, scatterMoments: 6300, page: 250, laneByte: 450},
 }
@@ -60,9 +61,12 @@ var avx2 = kernels{
 	scatterCounts:  scatterCountsBMI2,
 	scatterSums:    scatterSumsBMI2,
 	scatterMoments: scatterMomentsAVX2,
+	fenced:         &fencedAVX2,
 	prefetch:       prefetchSSE,
 	costs:          costs{gate: 28, quad: 20, quadRow: 85, runs: 550, runPlane: 200, scatterCounts: 3900, scatterSums: 6500, scatterMoments: 7800, page: 500, laneByte: 650},
 }
+
+var fencedAVX2 = scatters{counts: steadyCountsBMI2, sums: steadySumsBMI2, moments: steadyMomentsAVX2}
 
 // padToBytes copies planes, adds zeros up to a multiple of 8, and returns that multiple.
 func padToBytes(padded *[32]*vector, planes []*vector) int {
@@ -156,6 +160,15 @@ func scatterSumsBMI2(table []uint64, slots, values []uint32, p *packing, ahead [
 
 //go:noescape
 func scatterMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+
+//go:noescape
+func steadyCountsBMI2(table, lanes []uint32, p *packing, ahead []*vector)
+
+//go:noescape
+func steadySumsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+
+//go:noescape
+func steadyMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 
 //go:noescape
 func prefetchSSE(vectors []*vector)

@@ -139,7 +139,7 @@ func (c *compiler) program(tallies []tally) *Program {
 	m := c.assemble()
 	p := &Program{
 		task: c.task, fetchPlan: c.planFetches(m, tallies), order: c.order, kernels: c.kernels, machine: m, tallies: tallies,
-		warm: c.KeepsWarm(c.Scan), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
+		warm: c.isSteady || c.KeepsWarm(c.Scan), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
 	}
 	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != scan.DayColumn }))
 	p.readsRuns = slices.ContainsFunc(p.computed, func(in input) bool { return in.kind == inputRuns || in.kind == inputRunBit }) ||
@@ -262,8 +262,10 @@ func (c *compiler) counter(t *tally, keys []scan.Key) counter {
 	}
 	best := c.planScatter(t, s, sorted)
 	best = c.cheaper(best, c.planPairs(t, s, best))
-	best = c.cheaper(best, c.planCodes(t, s, sorted))
-	if sorted != nil || t.has(scan.SumOfSquares) {
+	if !c.isSteady {
+		best = c.cheaper(best, c.planCodes(t, s, sorted))
+	}
+	if !c.isSteady && (sorted != nil || t.has(scan.SumOfSquares)) {
 		others := c.slots(unsorted)
 		others.mask = c.and(t.mask, others.mask)
 		best = c.cheaper(best, c.planRuns(t, sorted, others))

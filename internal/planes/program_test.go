@@ -128,6 +128,9 @@ func everyPlan() (all []*kernels) {
 			biased.costs = forced
 			all = append(all, &biased)
 		}
+		if k.fenced != nil {
+			all = append(all, k.steady(0), k.steady(1))
+		}
 	}
 	return all
 }

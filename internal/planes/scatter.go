@@ -58,7 +58,7 @@ func (c *compiler) planScatter(t *tally, s slots, sorted []scan.Digit) plan {
 	} else if codes == nil {
 		cost = c.costs.scatterCounts
 	}
-	return plan{cost, 0, func() counter { return c.newScatter(s, codes, t.has(scan.SumOfSquares), sorted) }}
+	return plan{cost + c.costs.fences, 0, func() counter { return c.newScatter(s, codes, t.has(scan.SumOfSquares), sorted) }}
 }
 
 func (c *compiler) newScatter(s slots, codes number, squares bool, sorted []scan.Digit) *scatterCounter {
@@ -138,6 +138,14 @@ func (s *scatterCounter) add(w *worker, t *totals) {
 }
 
 func (s *scatterCounter) scatter(t *totals, slots, values []uint32, ahead []*vector) {
+	if s.kernels.isSteady {
+		s.scatterSteadily(t, slots, values, ahead)
+	} else {
+		s.scatterAtOnce(t, slots, values, ahead)
+	}
+}
+
+func (s *scatterCounter) scatterAtOnce(t *totals, slots, values []uint32, ahead []*vector) {
 	switch {
 	case s.onlyCounts():
 		s.kernels.scatterCounts(halfWords(t.words), slots, &s.packing, ahead)

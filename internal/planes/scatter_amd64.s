@@ -55,6 +55,17 @@ done: \
 	MOVQ  ahead_base+80(FP), R11; \
 	MOVQ  ahead_len+88(FP), R12
 
+#define UNPACK_COUNTS \
+	MOVQ table_base+0(FP), R14; \
+	MOVQ lanes_base+24(FP), SI; \
+	MOVQ lanes_len+32(FP), CX; \
+	LEAQ (SI)(CX*4), CX; \
+	MOVQ p+48(FP), R15; \
+	MOVQ packing_copyStride(R15), R15; \
+	SHLQ $2, R15; \
+	MOVQ ahead_base+56(FP), R11; \
+	MOVQ ahead_len+64(FP), R12
+
 #define COUNT(at) \
 	MOVL at(SI), AX; \
 	SHRL $1, AX; \
@@ -64,15 +75,7 @@ done: \
 
 // func scatterCountsBMI2(table, lanes []uint32, p *packing, ahead []*vector)
 TEXT ·scatterCountsBMI2(SB), NOSPLIT, $0-80
-	MOVQ table_base+0(FP), R14
-	MOVQ lanes_base+24(FP), SI
-	MOVQ lanes_len+32(FP), CX
-	LEAQ (SI)(CX*4), CX
-	MOVQ p+48(FP), R15
-	MOVQ packing_copyStride(R15), R15
-	SHLQ $2, R15
-	MOVQ ahead_base+56(FP), R11
-	MOVQ ahead_len+64(FP), R12
+	UNPACK_COUNTS
 	EACH_FOUR(FOUR_COUNTS)
 
 #define SUM(at) \
@@ -114,15 +117,45 @@ TEXT ·scatterSumsBMI2(SB), NOSPLIT, $0-104
 
 #define BROADCAST(R, X, Y) VMOVQ R, X; VPBROADCASTQ X, Y
 
+#define UNPACK_MOMENTS \
+	UNPACK_ARGUMENTS; \
+	BZHIQ R9, R8, AX; \
+	BROADCAST(AX, X13, Y13); \
+	INCQ  AX; \
+	BROADCAST(AX, X14, Y14); \
+	SUBQ  R9, BX; \
+	BROADCAST(BX, X15, Y15)
+
 // func scatterMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 //
 // A core stores about once a cycle, so a slot's two words are added as one vector.
 TEXT ·scatterMomentsAVX2(SB), NOSPLIT, $0-104
-	UNPACK_ARGUMENTS
-	BZHIQ R9, R8, AX
-	BROADCAST(AX, X13, Y13)
-	INCQ  AX
-	BROADCAST(AX, X14, Y14)
-	SUBQ  R9, BX
-	BROADCAST(BX, X15, Y15)
+	UNPACK_MOMENTS
 	EACH_FOUR(FOUR_MOMENTS)
+
+// The steady twins wait for each row before they begin the next, so the processor guesses nothing about their slots.
+
+#define STEADY_COUNT(at) COUNT(at); LFENCE
+#define FOUR_STEADY_COUNTS(at) FOUR(STEADY_COUNT, at)
+
+// func steadyCountsBMI2(table, lanes []uint32, p *packing, ahead []*vector)
+TEXT ·steadyCountsBMI2(SB), NOSPLIT, $0-80
+	UNPACK_COUNTS
+	EACH_FOUR(FOUR_STEADY_COUNTS)
+
+#define STEADY_SUM(at) SUM(at); LFENCE
+#define FOUR_STEADY_SUMS(at) FOUR(STEADY_SUM, at)
+
+// func steadySumsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+TEXT ·steadySumsBMI2(SB), NOSPLIT, $0-104
+	UNPACK_ARGUMENTS
+	EACH_FOUR(FOUR_STEADY_SUMS)
+
+#define STEADY_BOTH(at, X) ADD_BOTH(at, X); LFENCE
+#define FOUR_STEADY_MOMENTS(at) \
+	FOUR_ADDENDS(at); STEADY_BOTH(at, X2); STEADY_BOTH(at+4, X3); STEADY_BOTH(at+8, X4); STEADY_BOTH(at+12, X5)
+
+// func steadyMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+TEXT ·steadyMomentsAVX2(SB), NOSPLIT, $0-104
+	UNPACK_MOMENTS
+	EACH_FOUR(FOUR_STEADY_MOMENTS)

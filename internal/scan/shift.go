@@ -42,16 +42,25 @@ const (
 // scan that has been weighed. It follows from the scan and the schema, and is the same on every processor.
 // With no keys or measures, it covers the reading of the rows that pass the filter.
 func (s *Scan) Shift(table *schema.Schema) time.Duration {
+	row, patientDay := s.shifts(table, false)
+	return time.Duration(table.Unit.RowsPerDay)*row + patientDay
+}
+
+// shifts returns the parts of Shift: for each row, and for the day itself.
+func (s *Scan) shifts(table *schema.Schema, isSteady bool) (row, patientDay time.Duration) {
 	r := s.usage(table)
-	row := tileShift + time.Duration(s.Instructions/instructionsPerNanosecond+r.Planes()/planesPerNanosecond)
+	row = tileShift + time.Duration(s.Instructions/instructionsPerNanosecond+r.Planes()/planesPerNanosecond)
 	if r.lookups <= mostWarmLookups && !r.wideLookups {
 		row += time.Duration(r.lookups) * warmShift
 	} else {
 		row += time.Duration(r.lookups) * loneShift
 	}
-	patientDay := patientDayShift
+	patientDay = patientDayShift
 	if n := s.Narrowing(r.Table); n != nil {
 		patientDay += n.shift
+	}
+	if isSteady {
+		return row + time.Duration(len(s.Measures))*r.steadyAccess(s), patientDay
 	}
 	groups, warm := s.Groups(), r.KeepsWarm(s)
 	for i := range s.Measures {
@@ -72,7 +81,7 @@ func (s *Scan) Shift(table *schema.Schema) time.Duration {
 			row += listedShift + access + loneShift
 		}
 	}
-	return time.Duration(r.Table.Unit.RowsPerDay)*row + patientDay
+	return row, patientDay
 }
 
 // GridShift is Shift for adding every row to a cell of so many words, in a grid with so many axes.

@@ -14,6 +14,14 @@ type Scanner struct{ *planes.Scanner }
 // for a segment that another revision of the table laid out differently.
 func NewScanner(checked *scan.Checked) *Scanner { return &Scanner{planes.NewScanner(checked)} }
 
+// NewSteadyScanner is [planes.NewSteadyScanner], and may return nil.
+func NewSteadyScanner(checked *scan.Checked) *Scanner {
+	if steady := planes.NewSteadyScanner(checked); steady != nil {
+		return &Scanner{steady}
+	}
+	return nil
+}
+
 // Prepare gets ready to scan a segment: see [planes.Scanner.Prepare].
 func (s *Scanner) Prepare(one *Segment) error { return s.Scanner.Prepare(&one.period, scanned{one}) }
 

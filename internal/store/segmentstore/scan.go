@@ -14,6 +14,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/segment"
@@ -27,6 +28,7 @@ type question struct {
 	schema  *schema.Dataset  // that it was checked against
 	table   int              // of a plain scan
 	scanner *segment.Scanner // likewise
+	steady  *segment.Scanner // likewise, if it may be steady
 	program *cohort.Program  // nil for a plain scan
 	cohort  *cohort.Checked  // nil for a program in lanes too
 
@@ -50,6 +52,8 @@ func plainQuestion(revision *schema.Dataset, table int, spec *scan.Scan) (q *que
 	q.cost, q.scanner = spec.Cost(), segment.NewScanner(q.result)
 	if q.followsPatients() {
 		q.addCounters(revision, spec.Shift(revision.Tables[table]))
+	} else if !privacy.IsBrief(spec.Jitter) {
+		q.steady = segment.NewSteadyScanner(q.result)
 	}
 	return q, nil
 }

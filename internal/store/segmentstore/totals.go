@@ -91,6 +91,11 @@ func (d *division) rowsJitter(q *question) time.Duration {
 	if len(d.kept) == 0 {
 		return q.scan.Jitter
 	}
+	return privacy.JitterOfPart(q.scan.Jitter, d.patientDays(q), q.schema.Unit.MergedDays(q.days.Len()))
+}
+
+// patientDays returns how many of the days that no total has can be one patient's.
+func (d *division) patientDays(q *question) int {
 	unit, days, unbroken := q.schema.Unit, 0, 0
 	for run := range q.days.Runs() {
 		if d.keeps(run.Days().First) {
@@ -99,7 +104,7 @@ func (d *division) rowsJitter(q *question) time.Duration {
 			unbroken += run.Days().Intersect(q.days).Len()
 		}
 	}
-	return privacy.JitterOfPart(q.scan.Jitter, days+unit.MergedDays(unbroken), unit.MergedDays(q.days.Len()))
+	return min(days+unit.MergedDays(unbroken), unit.MergedDays(q.days.Len()))
 }
 
 // buildJitter returns the jitter for building the total of some days.
