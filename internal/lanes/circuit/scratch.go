@@ -25,18 +25,55 @@ func (s *schedule) touch(id, stage int32) {
 	b.first, b.last = min(b.first, stage), max(b.last, stage)
 }
 
-// layOut gives each buffer the lowest place that is free throughout its life, and returns the vectors in all.
+// A layout of over leastRepacked vectors is worth a second try, in which the mostRepacked largest buffers are placed first.
+const (
+	leastRepacked = 1 << 20
+	mostRepacked  = 1024
+)
+
+// layOut gives each buffer a place that is free throughout its life, and returns the vectors in all.
 func layOut(buffers []buffer) (size int) {
-	starting := make([]*buffer, 0, len(buffers))
+	used := make([]*buffer, 0, len(buffers))
 	for i := range buffers {
 		if b := &buffers[i]; b.vectors > 0 && b.first <= b.last {
-			starting = append(starting, b)
+			used = append(used, b)
 		}
 	}
+	if size = layOutByStart(used, 0); size <= leastRepacked {
+		return size
+	}
+	// Small buffers that live long leave gaps that are too short for the large ones.
+	bySize := slices.SortedStableFunc(slices.Values(used), func(a, b *buffer) int { return cmp.Compare(b.vectors, a.vectors) })
+	large := min(len(used), mostRepacked)
+	if repacked := layOutByStart(bySize[large:], layOutInTurn(bySize[:large])); repacked <= size {
+		return repacked
+	}
+	return layOutByStart(used, 0)
+}
+
+// layOutInTurn gives each buffer the lowest place that those before it in the list leave free.
+func layOutInTurn(buffers []*buffer) (size int) {
+	var placed []*buffer // by offset
+	for _, b := range buffers {
+		b.offset = 0
+		for _, other := range placed {
+			if other.first <= b.last && b.first <= other.last && other.offset < b.offset+b.vectors {
+				b.offset = max(b.offset, other.offset+other.vectors)
+			}
+		}
+		at, _ := slices.BinarySearchFunc(placed, b.offset, func(other *buffer, offset int) int { return cmp.Compare(other.offset, offset) })
+		placed, size = slices.Insert(placed, at, b), max(size, b.offset+b.vectors)
+	}
+	return size
+}
+
+// layOutByStart gives each buffer, when its life starts, the lowest free place from some offset on. It returns the end of all places.
+func layOutByStart(buffers []*buffer, from int) (size int) {
+	starting, size := slices.Clone(buffers), from
 	ending := slices.Clone(starting)
 	slices.SortStableFunc(starting, func(a, b *buffer) int { return cmp.Compare(a.first, b.first) })
 	slices.SortStableFunc(ending, func(a, b *buffer) int { return cmp.Compare(a.last, b.last) })
-	free := gaps{{0, math.MaxInt}}
+	free := gaps{{from, math.MaxInt}}
 	for _, b := range starting {
 		for ; ending[0].last < b.first; ending = ending[1:] {
 			free.give(gap{ending[0].offset, ending[0].offset + ending[0].vectors})
