@@ -144,7 +144,20 @@ func (p TimePrice) JitterOf(forTime Rho) time.Duration {
 	return max(p.shortest, p.exposure.JitterAt(p.usable(forTime)))
 }
 
-// TooLittle refuses an offer that would leave nothing for the noise.
+// LeastOffer returns the refusal of all offers that pay only for a jitter above some length, unless no offer pays for less.
+func (p TimePrice) LeastOffer(longest time.Duration) (_ TooLittle, exists bool) {
+	tooLow, enough := p.least, MaxRho
+	for enough-tooLow > 1 {
+		if middle := tooLow + (enough-tooLow)/2; p.Jitter(middle) > longest {
+			tooLow = middle
+		} else {
+			enough = middle
+		}
+	}
+	return TooLittle{"rho", roundedAbove(enough.Float64())}, p.Jitter(enough) <= longest
+}
+
+// TooLittle refuses an offer that would leave nothing for the noise, or too little for the time.
 type TooLittle struct {
 	Name  string // of the cost that was offered: rho or epsilon
 	Least string // a round amount that would run

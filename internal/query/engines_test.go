@@ -1,9 +1,11 @@
 package query
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -240,5 +242,26 @@ func TestEveryJobLeavesRoomForShapes(t *testing.T) {
 				t.Errorf("plan %d of %d uses %g of its charge, want %g", i, len(plans), used, want)
 			}
 		}
+	}
+}
+
+func TestARefusalOfACheapJobInLanesNamesAnOfferThatRuns(t *testing.T) {
+	t.Parallel()
+	tooSlowElsewhere, dense := tableOne(40), varied(ward, true, func(u *schema.Unit) { u.DaysPerYear, u.Burst = 104, 8 })
+	offer := func(rho string) error {
+		statement := must(Parse(tooSlowElsewhere)).On(lanesThatSay(lanes.MostForNewJob.Gates, nil))
+		_, err := Prepare(statement, dense, wardDecade, privacy.Ask{Rho: json.Number(rho)})
+		return err
+	}
+	err := offer("2e-9")
+	named := regexp.MustCompile(`offer at least rho = ([^,]+),`).FindStringSubmatch(fmt.Sprint(err))
+	if named == nil {
+		t.Fatalf("the refusal names no offer: %v", err)
+	}
+	if err := offer(named[1]); err != nil {
+		t.Errorf("an offer of %s gets %v", named[1], err)
+	}
+	if less := fmt.Sprintf("%.2g", 0.8*must(json.Number(named[1]).Float64())); offer(less) == nil {
+		t.Errorf("%s was named, but %s runs too", named[1], less)
 	}
 }

@@ -52,10 +52,19 @@ func (p *Plan) compileFor(lanes Lanes, dataset *schema.Dataset, pauser *pauser) 
 	if errors.Is(err, cohort.ErrTooLarge) {
 		err = notInLanes{Error{Code: syntax.TooComplex, Message: err.Error()}}
 	} else if err == nil && p.Scan.JitterFor(p.gates) > privacy.MostJitter {
-		err = notInLanes{Error{Code: syntax.CostTooLow, Message: "at so low a cost, hiding this query's running time would take too long: offer more, or ask for a smaller error"}}
+		err = notInLanes{p.tooLongADelay()}
 	}
 	syntax.Abandon(err)
 	p.Work.ScanTime = time.Duration(p.gates) * privacy.GateTime
+}
+
+// tooLongADelay refuses a compiled plan whose jitter is above the most, and names the least offer that would do.
+func (p *Plan) tooLongADelay() Error {
+	least, exists := p.forTime.LeastOffer(privacy.MostJitter * time.Duration(p.Scan.Gates) / time.Duration(p.gates))
+	if !exists {
+		return Error{Code: syntax.TooSlow, Message: "hiding this query's running time would take too long at any cost: ask for more days, or for fewer joins and sorts"}
+	}
+	return Error{Code: syntax.CostTooLow, Message: least.Error()}
 }
 
 // whyNoLanes ends the refusal of a program for its time outside lanes.
