@@ -32,7 +32,7 @@ A row of spans is kept on 1 January, and may be the only kept day of a history t
 2. **Every shard of the wider range votes.** The two-phase protocol is unchanged, but goes by `Claim.Charged()`. So a wide charge is on all its days or on none.
 3. **A wide claim has no slice.** It is on the base, which no fold changes.
 4. **A day that was read shows it.** `Cost` must be above `Wide.Cost`. A reclaim may ignore wide spend, because a job that read the day has left spend there that is not wide.
-   The neighbours' part stays, and the job that paid it read none of the reclaimed rows.
+   The neighbours' part stays, and the job that paid it read none of the reclaimed rows. So does a fee for lanes on that part, which a reclaim ignores too: it is the only write-off that counts against no limit.
 5. **The share only rises.** The catalog cannot know what the shards have spent without a race, so it refuses any lower share. The bound that a verifier prints for the newest share then covers the whole history.
    A shard that is behind has a lower limit, which is safe.
 6. **No allowance covers a wide claim.** Its seed, and a yes to its hold, leave a shard only once the vault has the entry. So no restore forgets an answered wide job, and days that are not loaded need no ceilings.

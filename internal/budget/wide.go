@@ -103,6 +103,17 @@ func (b *Book) Unloaded(days day.Range) iter.Seq[Block] {
 	}
 }
 
+// FirstRead returns the first of some loaded days that a job has read, or may have, or nil. Such a job has paid more than
+// its wide part there. A write-off that counts against no limit is a fee for shapes, and any other may hide a job.
+func (b *Book) FirstRead(days day.Range) *day.Day {
+	for r, i := range b.loadedDays(days) {
+		if r.held[i] > 0 || r.excess[i] > 0 || r.againstLimits[i] > 0 || r.used[i]-r.writtenOff[i] > r.wide.used[i] {
+			return new(r.day(i))
+		}
+	}
+	return nil
+}
+
 // moveWhole is move for a claim that has not been cut into portions.
 func (b *Book) moveWhole(claim Claim, how movement) {
 	if !claim.IsWide() {

@@ -192,3 +192,21 @@ func BenchmarkWideClaim(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyWideChargesAndTheirFeesLeaveADayUnread(t *testing.T) {
+	later := day.Range{First: 10, Last: shareLoaded.Last}
+	for name, change := range map[string]func(*Book){
+		"a wide job": func(b *Book) { b.Charge(wideClaim(1, 20, 30, 1000)) },
+		"a hold":     func(b *Book) { b.Hold(Claim{Analyst: 1, Days: day.Range{First: 20, Last: 20}, Cost: 1}) },
+		"a restore":  func(b *Book) { b.WriteOff([]Restart{{Day: 20, Total: blockOn(b, 20).Spent + 1, Wide: shareCap}}, true) },
+	} {
+		b := shareBook(&Settings{Immediate: true})
+		b.Charge(wideClaim(1, 0, 9, 1000))
+		if b.PayFees(0, 20_000); b.FirstRead(later) != nil || b.FirstRead(shareLoaded) == nil {
+			t.Fatalf("the first days that were read are %v and %v", b.FirstRead(later), b.FirstRead(shareLoaded))
+		}
+		if change(b); b.FirstRead(later) == nil || *b.FirstRead(later) != 20 {
+			t.Errorf("after %s, the first day that was read is %v", name, b.FirstRead(later))
+		}
+	}
+}

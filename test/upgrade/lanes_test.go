@@ -182,3 +182,29 @@ func TestJobsRunAgainIfTheNodeThatWasPayingForLanesDies(t *testing.T) {
 	c.Run("dataset", "lanes", "clinic")
 	c.wantEngine(apitypes.EngineLanes)
 }
+
+func TestADayThatPaidForLanesOnItsWideChargesAloneCanBeReclaimed(t *testing.T) {
+	t.Parallel()
+	c := startUpgradedClinic(t, archiveOf(clinicArchives, "0.5.0"))
+	c.Run("dataset", "update", c.file(strings.Replace(clinicSchema, "days_per_year: 24", "days_per_year: 24, patient_share: 0.5", 1)), "--yes")
+	decade := client.Range{First: clinicDays.First - 3650, Last: clinicDays.First - 1}
+	load := func(days client.Range) (onDays []string) {
+		onDays = []string{"--from", days.First.String(), "--to", days.Last.String()}
+		c.Run(append([]string{"load", "clinic", c.file("id,day,code\nP01," + days.First.String() + ",A\n"), "--table", "visits", "--source", "north"}, onDays...)...)
+		return onDays
+	}
+	read := load(decade)
+	_, err := c.Admin.Query(t.Context(), client.JobRequest{SQL: "SELECT COUNT(DISTINCT id) FROM visits", From: decade.First, To: decade.Last, Rho: exactRho})
+	clustertest.Must(t, err)
+	c.Run("dataset", "lanes", "clinic")
+
+	next := client.Range{First: clinicDays.Last + 1, Last: clinicDays.Last + 1}
+	unread := load(next)
+	if balance, err := c.Admin.Budget(t.Context(), "clinic", next); err != nil || balance.Blocks[0].WrittenOff == 0 {
+		t.Fatalf("the day has %+v, with %v", balance, err)
+	}
+	c.Run(append([]string{"dataset", "reclaim", "clinic", "--retry-for", clustertest.Patience.String()}, unread...)...)
+	if said, _ := c.Command(append([]string{"dataset", "reclaim", "clinic"}, read...)...).CombinedOutput(); !strings.Contains(string(said), "may have read "+decade.First.String()) {
+		t.Errorf("a reclaim of days that were read said %s", said)
+	}
+}

@@ -41,6 +41,18 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 	return balances, nil
 }
 
+// FirstRead returns the first of some days that a job may have read before the call, or nil.
+func (s *Service) FirstRead(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (*day.Day, error) {
+	if days = days.Intersect(dataset.LoadedDays()); days.Len() == 0 {
+		return nil, nil
+	}
+	book, err := s.Settled(ctx, user, dataset, days)
+	if err != nil {
+		return nil, err
+	}
+	return book.FirstRead(days), nil
+}
+
 func neighboursIn(book *budget.Book, days day.Range) (stretches []apitypes.Neighbours) {
 	for block := range book.Unloaded(days) {
 		next := apitypes.Neighbours{From: block.Day, To: block.Day, Held: block.Held, Spent: block.AllSpent()}

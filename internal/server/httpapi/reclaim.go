@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -40,15 +39,10 @@ func (s *Server) checkUnread(c *call, view *catalog.View, dataset *catalog.Datas
 	if err != nil {
 		return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, `nothing was reclaimed, since a ledger shard or the vault is silent: see "ration status"`)
 	}
-	budget, err := s.Accounts.Budget(c.context(), c.user, dataset, days)
-	if i := slices.IndexFunc(budget.Blocks, isCharged); i >= 0 {
+	read, err := s.Accounts.FirstRead(c.context(), c.user, dataset, days)
+	if read != nil {
 		return apitypes.Errorf(http.StatusConflict, "days_charged", "nothing was reclaimed, since a job or a shared table may have read %s; "+
-			`give only days on which "ration budget" shows nothing held, and nothing spent but wide charges`, budget.Blocks[i].Day)
+			`give only days on which "ration budget" shows nothing held, and nothing spent but wide charges and the price of lanes`, *read)
 	}
 	return err
-}
-
-// isCharged ignores wide spend. A job that has read the day has paid more than its wide part there.
-func isCharged(block apitypes.Block) bool {
-	return block.Spent > block.Wide || block.Held > 0 || block.WrittenOff > 0
 }

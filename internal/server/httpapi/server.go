@@ -61,6 +61,7 @@ type Accounts interface {
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error
 	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
 	PriceOfLanes(ctx context.Context, user *catalog.User, view *catalog.View, dataset *catalog.Dataset) (apitypes.LanesPrice, error)
+	FirstRead(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (*day.Day, error)
 	ShippedPin(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error)
 }
 

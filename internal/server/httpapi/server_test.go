@@ -81,6 +81,10 @@ func (j *recordingJobs) Budget(_ context.Context, user *catalog.User, _ *catalog
 	return apitypes.Budget{}, j.err
 }
 
+func (j *recordingJobs) FirstRead(context.Context, *catalog.User, *catalog.Dataset, day.Range) (*day.Day, error) {
+	return nil, j.err
+}
+
 func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (apitypes.Usage, error) {
 	return apitypes.Usage{}, j.err
 }

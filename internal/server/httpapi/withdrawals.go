@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -103,8 +102,8 @@ func (s *Server) hasDeleted(c *call) bool {
 }
 
 func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
-	budget, err := s.Accounts.Budget(c.context(), c.user, dataset, dataset.LoadedDays())
-	if slices.ContainsFunc(budget.Blocks, isCharged) {
+	read, err := s.Accounts.FirstRead(c.context(), c.user, dataset, dataset.LoadedDays())
+	if read != nil {
 		return apitypes.Errorf(http.StatusConflict, "dataset_charged",
 			`%s has spend, which deleting it would reset; "ration dataset retire" removes its rows`, dataset.Schema.Name)
 	}
