@@ -47,13 +47,14 @@ func TestADatasetShowsItsDaysAndNoSecret(t *testing.T) {
 	}
 }
 
-func TestABudgetRangeIsCutToTheLoadedDays(t *testing.T) {
+// Days that are not loaded can have wide charges, so only the accounts can cut the range.
+func TestABudgetIsReadForTheDaysAskedFor(t *testing.T) {
 	f := newFixture(t)
 	for parameters, want := range map[string]string{
-		"":                              "2026-12-01 to 2026-12-31",
-		"from=&to=":                     "2026-12-01 to 2026-12-31",
-		"from=0001-01-01&to=2026-12-02": "2026-12-01 to 2026-12-02",
-		"from=2026-12-30":               "2026-12-30 to 2026-12-31",
+		"":                              "0000-01-01 to 9999-12-31",
+		"from=&to=":                     "0000-01-01 to 9999-12-31",
+		"from=0001-01-01&to=2026-12-02": "0001-01-01 to 2026-12-02",
+		"from=2026-12-30":               "2026-12-30 to 9999-12-31",
 	} {
 		succeed[apitypes.Budget](f, "analyst", "GET /v1/datasets/visits/budget?"+parameters, "")
 		if got := f.jobs.days.String(); got != want {
