@@ -28,6 +28,8 @@ A pass is an ordinary program: the cohort's own operators, a Group that leaves o
 | Table 1 | 1; ±½ for each test; one 1 for each category; for each number its place in its range, from −½ to ½, and that place's square, likewise | 1 + ¼, 1 or ½ for each characteristic |
 | Rates | The event, and 0.35 of the part of the longest follow-up | 1.12 |
 | Curves | A column of the square root of the matrix of running sums, from the step at which follow-up ended | 1.85 for 12 steps, and 3.3 for 1,095 |
+| A model's pass | The residual times the scaled terms *z*, and the curvature times *zz*ᵀ, each times min(1, *C*²/\|*z*\|²) | Fixed, as the terms are scaled so that *C* is a constant |
+| An effect's last pass | For each outcome: the weight times the event, 0.3 of its square, and 0.3 of the weight times the part of follow-up | 1.18 for each outcome |
 
 A NULL takes the place of its value's coordinates with one of no greater length, so missing values cost nothing.
 

@@ -5,8 +5,8 @@ package main
 import (
 	"flag"
 	"fmt"
-	"math"
 	"runtime"
+	"strings"
 
 	"ration/internal/testing/studytest"
 )
@@ -18,13 +18,16 @@ func main() {
 	flag.IntVar(&trial.Patients, "patients", 20_000, "in each cohort")
 	flag.IntVar(&trial.Population, "population", 4_000_000, "patients whose statistics are taken for the truth")
 	times := flag.Float64("times", 1, "multiplies each statistic's usual rho")
+	only := flag.String("only", "", "a part of the names of the statistics to try")
 	flag.Parse()
 
 	for name, rho := range studytest.UsualRho {
-		trial.Rho[name] = *times * rho
+		if strings.Contains(name, *only) {
+			trial.Rho[name] = *times * rho
+		}
 	}
 	fmt.Printf("%-20s %-14s %9s %7s %6s\n", "statistic", "column", "rho", "held", "wider")
 	for _, c := range trial.Run() {
-		fmt.Printf("%-20s %-14s %9.2g %6.1f%% %6.2f\n", c.Statistic, c.Column, trial.Rho[c.Statistic], 100*c.Share(), math.Exp(c.Widening/float64(c.Cells)))
+		fmt.Printf("%-20s %-14s %9.2g %6.1f%% %6.2f\n", c.Statistic, c.Column, trial.Rho[c.Statistic], 100*c.Share(), c.Widening())
 	}
 }

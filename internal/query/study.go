@@ -100,6 +100,14 @@ func (pass *studyPass) rehearsed() []study.Noisy { return make([]study.Noisy, pa
 // program returns the pass's, but for its scan.
 func (pass *studyPass) program(row study.Row) *cohort.Program {
 	program := &cohort.Program{Root: pass.patients, Columns: []cohort.Column{{Value: row.Cell, Size: uint32(pass.Cells)}}}
+	width := len(pass.patients.Aggregates)
+	for _, step := range row.Steps {
+		program.Root = &cohort.Node{Op: cohort.Project, Inputs: []*cohort.Node{program.Root}}
+		for column := range width {
+			program.Root.Values = append(program.Root.Values, cohort.At(column))
+		}
+		program.Root.Values, width = append(program.Root.Values, step...), width+len(step)
+	}
 	for i, value := range row.Values {
 		program.Columns = append(program.Columns, cohort.Column{Value: value, Size: pass.Sizes[i]})
 	}
@@ -111,6 +119,13 @@ func (pass *studyPass) plan(p *planner) {
 	p.Scan = &scan.Scan{Days: p.Days, Keys: []scan.Key{{Groups: pass.Cells}}, Measures: []scan.Measure{{Kind: scan.Count}}}
 	for i := range pass.Sizes {
 		p.Scan.Measures = append(p.Scan.Measures, scan.Measure{Kind: scan.Sum, Column: 1 + i})
+	}
+	for _, partial := range pass.Partial {
+		passesAll := &scan.Filter{Op: scan.OpAnd}
+		for _, test := range partial.Tests {
+			passesAll.Children = append(passesAll.Children, &scan.Filter{Op: scan.OpIn, Column: 1 + test, Spans: []scan.Span{{First: 1, Last: 1}}})
+		}
+		p.Scan.Measures = append(p.Scan.Measures, scan.Measure{Kind: scan.Sum, Column: 1 + partial.Value, Where: passesAll})
 	}
 	// The bound on the sum of the coordinates is so loose that no price would choose Laplace noise.
 	const looseness = 100

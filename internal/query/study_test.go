@@ -29,6 +29,10 @@ var wardStatistics = []string{
 	wardCohort + "SELECT * FROM table_one(c, by => treated)",
 	wardCohort + "SELECT * FROM incidence_rate(TABLE c, time => days, event => high, by => treated, strata => code = 'a' AS is_a, until => 100) r",
 	wardCohort + "SELECT * FROM kaplan_meier(c, time => days, event => high, competing => code = 'a', by => (treated, amount > 5 AS few), every => 30) LIMIT 7",
+	wardCohort + "SELECT * FROM logistic_regression(c, outcome => high, covariates => (treated, LEAST(days, 50) AS days, code < 'b' AS early))",
+	wardCohort + "SELECT * FROM poisson_regression(c, outcome => high, time => days, covariates => (treated, code))",
+	wardCohort + "SELECT * FROM linear_regression(c, outcome => amount, covariates => (treated, days, EXTRACT(dow FROM day) AS weekday))",
+	wardCohort + "SELECT * FROM adjusted_effect(c, treatment => treated, time => days, event => (high, code = 'a' AS is_a), covariates => amount)",
 }
 
 // runWith returns the result of each of a plan's parts.
@@ -108,11 +112,13 @@ func TestAWholePatientLosesNoMoreToAStatisticThanItsPrice(t *testing.T) {
 	t.Parallel()
 	for _, sql := range wardStatistics {
 		plan, worst := must(Prepare(must(Parse(sql)), ward, wardDays, privacy.Ask{Rho: "0.01"})), 0.0
-		method, seed := plan.form.(*answer.Study).Method, clinic.SeedOf(2)
+		form, seed := plan.form.(*answer.Study), clinic.SeedOf(2)
 		for patient := range uint64(60) {
 			b, loss := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 1, patient), lanes.MostForNewJob), 0.0
-			for i, exact := range runWith(plan, seed, b.onSegments(ward)) {
-				for _, moved := range answer.Released(method.Passes()[i], exact) {
+			results := runWith(plan, seed, b.onSegments(ward))
+			for i, exact := range results {
+				row := form.Method.Row(form.Noisy(plan.job(results[:i], seed, nil, nil)))
+				for _, moved := range answer.Released(form.Method.Passes()[i], row, exact) {
 					loss += math.Pow(moved.Float64()/plan.Noises[i].Scale, 2) / 2
 				}
 			}

@@ -34,7 +34,7 @@ func NewStudy(heading Heading, method study.Method, limit int) *Study {
 // Noisy returns what the passes of a job's scans have released, which may be only the first few. It is the only reader of their exact totals.
 func (s *Study) Noisy(job Job) (passes []study.Noisy) {
 	for i, scanned := range job.Scans {
-		exact := Released(s.Method.Passes()[i], scanned.Exact)
+		exact := Released(s.Method.Passes()[i], s.Method.Row(passes), scanned.Exact)
 		own := Job{Scans: job.Scans[i : i+1], Noises: job.Noises, Seed: job.Seed, Data: binary.AppendUvarint(slices.Clip(job.Data), uint64(i))}
 		job.Noises[i].Add(exact, privacy.NewStream(noiseKey(own, [][]privacy.Int128{exact}, nil)))
 		noisy := study.Noisy{Vector: make([]float64, len(exact)), Deviation: job.Noises[i].Scale}
@@ -46,10 +46,10 @@ func (s *Study) Noisy(job Job) (passes []study.Noisy) {
 	return passes
 }
 
-// Released returns a pass's vector before noise, from a scan that has its count and then its sums.
-func Released(pass study.Pass, exact *scan.Partial) []privacy.Int128 {
-	vector, measures := make([]privacy.Int128, pass.Released), 1+len(pass.Sizes)
-	pass.Weigh(func(released, total int, weight int64) {
+// Released returns a pass's vector before noise, from a scan that has a measure for each total of a cell.
+func Released(pass study.Pass, row study.Row, exact *scan.Partial) []privacy.Int128 {
+	vector, measures := make([]privacy.Int128, pass.Released), pass.Measures()
+	row.Weigh(func(released, total int, weight int64) {
 		cell := exact.Cells(total % measures)[total/measures]
 		vector[released] = vector[released].Add(multiply(privacy.Int128Of(weight), privacy.Int128{High: int64(cell.High), Low: cell.Low}))
 	})

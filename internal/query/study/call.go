@@ -36,7 +36,10 @@ type Level struct {
 	Value  expr.Value
 }
 
-var methods = map[string]func(*call) Method{"table_one": newTableOne, "incidence_rate": newRates, "kaplan_meier": newCurves}
+var methods = map[string]func(*call) Method{
+	"table_one": newTableOne, "incidence_rate": newRates, "kaplan_meier": newCurves, "adjusted_effect": newEffect,
+	"logistic_regression": newRegression(newLogistic), "poisson_regression": newRegression(newPoisson), "linear_regression": newRegression(newLinear),
+}
 
 // New returns the Method of a statistic with some inputs. It reports faults through syntax.Refuse.
 func New(statistic *syntax.Statistic, inputs []Input) Method {
@@ -160,9 +163,16 @@ type followUp struct {
 	until       int64 // the longest that counts, in days
 }
 
+// What the arguments of a followUp are.
+const timeMeaning, eventMeaning = "each patient's days of follow-up", "true if follow-up ended in the outcome"
+
 func (c *call) followUp() followUp {
+	return c.followUpOf(c.required("time", timeMeaning), c.required("event", eventMeaning).mustBeTest())
+}
+
+func (c *call) followUpOf(time, event *Input) followUp {
 	const mostDays = 50_000
-	f := followUp{time: c.required("time", "each patient's days of follow-up"), event: c.required("event", "true if follow-up ended in the outcome").mustBeTest()}
+	f := followUp{time: time, event: event}
 	if !f.time.Type.IsNumber() || f.time.Scale != 1 {
 		syntax.Refuse(syntax.WrongType, f.time.Offset, "time is a whole number of days: subtract two dates, or use ROUND")
 	}
@@ -182,6 +192,39 @@ func (f followUp) endsInTime() *cohort.Expr {
 	return apply(cohort.AtMost, f.time.value, number(f.until))
 }
 
+// hasEvent is a test that the event came by until.
+func (f followUp) hasEvent() *cohort.Expr { return apply(cohort.And, f.event.value, f.endsInTime()) }
+
+// covariates returns the inputs that are to be described or adjusted for.
+func (c *call) covariates() []Input {
+	list := c.list(syntax.Covariates)
+	for _, in := range list {
+		if in.Name == "?column?" {
+			syntax.Refuse(syntax.BadSyntax, in.Offset, "this characteristic needs a name: add one with AS")
+		} else if in.Type == expr.Date {
+			syntax.Refuse(syntax.WrongType, in.Offset, "%.80q is a date: take its year, or the days from another", in.Name)
+		}
+	}
+	return list
+}
+
+// A ruler reads a number as a count of steps above its least value, from 0 to steps.
+type ruler struct{ step, steps int64 }
+
+func rulerOf(in *Input, mostSteps int64) ruler {
+	const mostWidth = 1 << 40
+	width := max(1, in.High-in.Low)
+	if width > mostWidth {
+		syntax.Refuse(syntax.NeedsBound, in.Offset, "%.80q has so wide a range that its result would be only noise: bound it with LEAST and GREATEST", in.Name)
+	}
+	step := (width + mostSteps - 1) / mostSteps
+	return ruler{step, (width + step - 1) / step}
+}
+
+func (r ruler) count(in *Input) *cohort.Expr {
+	return apply(cohort.FloorDivide, apply(cohort.Add, in.value, number(r.step/2-in.Low)), number(r.step))
+}
+
 var (
 	apply, number = cohort.Apply, cohort.Number
 	null          = cohort.Number(cohort.Null)
@@ -191,6 +234,27 @@ func isGiven(e *cohort.Expr) *cohort.Expr { return apply(cohort.Not, apply(cohor
 
 func choose(test, then, otherwise *cohort.Expr) *cohort.Expr {
 	return apply(cohort.Case, test, then, otherwise)
+}
+
+func plus(a, b *cohort.Expr) *cohort.Expr  { return apply(cohort.Add, a, b) }
+func times(a, b *cohort.Expr) *cohort.Expr { return apply(cohort.Multiply, a, b) }
+
+// over divides, and rounds towards 0.
+func over(e *cohort.Expr, divisor int64) *cohort.Expr {
+	return apply(cohort.Divide, e, number(divisor))
+}
+
+// clamp also takes Null to low.
+func clamp(e *cohort.Expr, low, high int64) *cohort.Expr {
+	return apply(cohort.Least, apply(cohort.Greatest, e, number(low)), number(high))
+}
+
+// sum adds in pairs, so that its depth is small.
+func sum(terms []*cohort.Expr) *cohort.Expr {
+	if len(terms) == 1 {
+		return terms[0]
+	}
+	return plus(sum(terms[:len(terms)/2]), sum(terms[len(terms)/2:]))
 }
 
 // digits returns high·size + low.

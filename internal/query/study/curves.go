@@ -52,7 +52,7 @@ func newCurves(c *call) Method {
 		entry = entry * float64(2*i+1) / float64(2*i+2)
 	}
 	cells := k.by.count() * k.endings() * len(k.root)
-	k.pass = Pass{Cells: cells, Released: cells, Weigh: k.weigh, Bound: math.Sqrt(squaredBound), Share: 1}
+	k.pass = Pass{Cells: cells, Released: cells, Bound: math.Sqrt(squaredBound), Share: 1}
 	return k
 }
 
@@ -81,7 +81,7 @@ func (k *curves) Row([]Noisy) Row {
 	}
 	step := apply(cohort.FloorDivide, apply(cohort.Greatest, apply(cohort.Subtract, k.time.value, number(1)), number(0)), number(k.every))
 	place := choose(k.endsInTime(), digits(choose(k.event.value, number(hadEvent), ending), len(k.root), step), number(int64(k.steps)))
-	return Row{Cell: choose(k.isKnown(), digits(k.by.index(), k.endings()*len(k.root), place), null)}
+	return Row{Cell: choose(k.isKnown(), digits(k.by.index(), k.endings()*len(k.root), place), null), Weigh: k.weigh}
 }
 
 // Accuracy is for the last step, if few patients are censored before it.

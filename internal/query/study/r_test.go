@@ -110,3 +110,61 @@ func TestCurvesAgreeWithR(t *testing.T) {
 	risk := result.At(599, "risk")
 	agree(t, []float64{(risk.High - risk.Low) / 2 / 1.96}, want[last:], 0.01)
 }
+
+func TestRegressionsAgreeWithR(t *testing.T) {
+	t.Parallel()
+	c := studytest.NewCohort(6000, rand.New(rand.NewPCG(6, 6)))
+	age, disease, rare := c.Covariates[0], c.Covariates[5], c.Covariates[30]
+	age.MayBeNull = true
+	for row := 0; row < len(age.Values); row += 11 {
+		age.Values[row] = cohort.Null
+	}
+	covariates := []studytest.Column{age.As("covariates"), disease.As("covariates"), rare.As("covariates"), c.Band.As("covariates")}
+	terms := "age + " + disease.Name + " + " + rare.Name + " + factor(band)"
+	for name, model := range map[string]struct {
+		inR     string
+		columns []studytest.Column
+	}{
+		"logistic_regression": {"glm(event ~ pressure + " + terms + ", binomial, d)", []studytest.Column{c.Event.As("outcome"), c.Pressure.As("covariates")}},
+		"poisson_regression":  {"glm(event ~ " + terms + ", poisson, d, offset = log(days / 365.25))", []studytest.Column{c.Event.As("outcome"), c.Time.As("time")}},
+		"linear_regression":   {"lm(pressure ~ arm + " + terms + ", d)", []studytest.Column{c.Pressure.As("outcome"), c.Arm.As("covariates")}},
+	} {
+		want := inR(t, "s <- summary("+model.inR+")$coefficients; show(t(s[, 1:2]))", c.Event, c.Time, c.Pressure, c.Arm, age, disease, rare, c.Band)
+		result := exactly(name, nil, append(model.columns, covariates...)...)
+		if len(want) != 2*len(result.Rows) || result.Notes != nil {
+			t.Fatalf("%s has %d terms and the notes %q, and R has %d terms", name, len(result.Rows), result.Notes, len(want)/2)
+		}
+		for row := range result.Rows {
+			got, coefficient, deviation := result.At(row, "coefficient"), want[2*row], want[2*row+1]
+			if own := (got.High - got.Low) / 2 / 1.96; !(math.Abs(got.Value.Float()-coefficient) < 0.02*deviation && math.Abs(own/deviation-1) < 0.03) {
+				t.Errorf("%s, term %d: got %v with an error of %v, and R %v with %v", name, row, got.Value.Float(), own, coefficient, deviation)
+			}
+		}
+	}
+}
+
+func TestAnAdjustedEffectAgreesWithR(t *testing.T) {
+	t.Parallel()
+	c := studytest.NewCohort(6000, rand.New(rand.NewPCG(7, 7)))
+	age, disease := c.Covariates[0], c.Covariates[5]
+	want := inR(t, `e <- fitted(glm(arm ~ age + `+disease.Name+`, binomial, d)); w <- pmin(e, 1 - e) / ifelse(d$arm == 1, e, 1 - e)
+		for (y in list(d$event, d$death)) { r <- 365250 * tapply(w * y, d$arm, sum) / tapply(w * d$days, d$arm, sum); show(r, r[2] / r[1]) }`, c.Arm, c.Event, c.Death, c.Time, age, disease)
+	result := exactly("adjusted_effect", nil, c.Arm.As("treatment"), c.Time.As("time"), c.Event.As("event"), c.Death.As("event"), age.As("covariates"), disease.As("covariates"))
+	var got []float64
+	for _, row := range result.Rows {
+		got = append(got, row[1].Value.Float(), row[2].Value.Float(), row[3].Value.Float())
+	}
+	agree(t, got, want, 1e-3)
+}
+
+func TestATermThatNobodyHasOrThatRepeatsAnotherIsUnknown(t *testing.T) {
+	c := studytest.NewCohort(3000, rand.New(rand.NewPCG(8, 8)))
+	male, again := c.Covariates[1].As("covariates"), c.Covariates[1].As("covariates")
+	again.Name = "again"
+	result := exactly("logistic_regression", nil, c.Arm.As("outcome"), c.Covariates[0].As("covariates"), male, again, studytest.Test("nobody", make([]int64, 3000)).As("covariates"))
+	for row, isKnown := range []bool{true, true, false, false, false} {
+		if got := result.At(row, "coefficient"); got.Value.IsNull() == isKnown {
+			t.Errorf("%s is %v", result.Rows[row][0].Value.Text(), got)
+		}
+	}
+}

@@ -31,7 +31,7 @@ func newRates(c *call) Method {
 		r.spreadWeights(c.argument("weights").Offset)
 	}
 	cells := r.by.count() * r.strata.count()
-	r.pass = Pass{Cells: cells, Sizes: []uint32{2, uint32(r.until + 1)}, Released: 2 * cells, Weigh: r.weigh, Bound: one * math.Sqrt(1+timeWeight*timeWeight), Share: 1}
+	r.pass = Pass{Cells: cells, Sizes: []uint32{2, uint32(r.until + 1)}, Released: 2 * cells, Bound: one * math.Sqrt(1+timeWeight*timeWeight), Share: 1}
 	return r
 }
 
@@ -63,7 +63,7 @@ func (r *rates) MostRows() int  { return r.pass.Cells + 2*r.by.count() }
 
 func (r *rates) Row([]Noisy) Row {
 	cell := choose(r.isKnown(), digits(r.by.index(), r.strata.count(), r.strata.index()), null)
-	return Row{cell, []*cohort.Expr{apply(cohort.And, r.event.value, r.endsInTime()), r.time.value}}
+	return Row{Cell: cell, Values: []*cohort.Expr{r.hasEvent(), r.time.value}, Weigh: r.weigh}
 }
 
 // Accuracy is for patients who are all followed to the end.
@@ -99,6 +99,11 @@ func incidenceOf(events, years estimate) incidence {
 
 func (i incidence) estimate() estimate {
 	return estimate{i.rate, i.linear * max(0, i.rate), i.noise + float64(i.quadratic*square(i.rate))}
+}
+
+// cell returns the rate in events for so many years.
+func (i incidence) cell(per float64) Cell {
+	return notNegative(score(per*i.rate, square(per)*i.noise, per*i.linear, i.quadratic))
 }
 
 func (e estimate) plus(other estimate) estimate {
@@ -157,8 +162,7 @@ func (r *rates) Result(passes []Noisy) (table Table) {
 	var tally noiseTally
 	addRow := func(group int, stratum []Cell, of func([]incidence) incidence) {
 		i := of(byGroup[group])
-		rate := score(r.per*i.rate, square(r.per)*i.noise, r.per*i.linear, i.quadratic)
-		row := slices.Concat(r.by.cells(group), stratum, []Cell{notNegative(i.events.normal()), notNegative(i.years.normal()), notNegative(rate)})
+		row := slices.Concat(r.by.cells(group), stratum, []Cell{notNegative(i.events.normal()), notNegative(i.years.normal()), i.cell(r.per)})
 		if r.by != nil && group > 0 {
 			row = append(row, ratioOf(i, of(byGroup[0])))
 		} else if r.by != nil {

@@ -1,4 +1,4 @@
-// Package study has the statistics of a study: a Table 1, rates and survival curves. It knows no SQL and draws no noise,
+// Package study has the statistics of a study: a Table 1, rates, survival curves, regressions and an adjusted effect. It knows no SQL and draws no noise,
 // and it has no clock, disk or network.
 //
 // A Method reads one row for each patient, in one or more passes. In each, a patient falls in at most one cell and adds a few
@@ -21,36 +21,65 @@ type Method interface {
 	MostRows() int
 	Passes() []Pass
 	// Row returns what a patient adds in the pass after some others, as expressions of the inputs, which are at their positions in the Call.
+	// The planner calls it before the job runs, with passes that have no Vector, for a Row of the same form.
 	Row(earlier []Noisy) Row
 	Result(passes []Noisy) Table
 	// Accuracy returns the main column. In a group of n patients, its noise is about perPatient/n times that of the last pass.
 	Accuracy() (column string, perPatient float64)
 }
 
-// A Pass is one reading of the patients. Its totals are, for each cell in turn, the number of patients and then the sum of each value.
+// A Pass is one reading of the patients. Its totals are, for each cell in turn, the number of patients, the sum of each value, and then the Partial sums.
 type Pass struct {
 	Cells int
 	// Sizes has that of each value, which is clamped from 0 to one less. A Null counts as 0.
-	Sizes []uint32
-	// Released is the length of the noisy vector. Weigh calls add for each term of the map from the totals to that vector.
+	Sizes   []uint32
+	Partial []PartialSum
+	// Released is the length of the noisy vector.
 	Released int
-	Weigh    func(add func(released, total int, weight int64))
-	// Bound is the greatest length of that map of one patient's totals.
+	// Bound is the greatest length that one patient can add to that vector.
 	Bound float64
 	// Share is the pass's part of the cost. Those of a Method add up to 1.
 	Share float64
 }
 
-// Total returns the index of a cell's sum of a value, or with Patients, of its count.
-func (p *Pass) Total(cell, value int) int { return cell*(1+len(p.Sizes)) + 1 + value }
+// A PartialSum adds up a value for the patients whose values at some Tests are all 1.
+type PartialSum struct {
+	Value int
+	Tests []int
+}
 
 // Patients stands for a value that is 1 for every patient.
 const Patients = -1
 
+// Measures counts the totals of one cell.
+func (p *Pass) Measures() int { return 1 + len(p.Sizes) + len(p.Partial) }
+
+// Total returns the index of a cell's sum of a value. The partial sums count on from the last value.
+func (p *Pass) Total(cell, value int) int { return cell*p.Measures() + 1 + value }
+
 // A Row is a patient's part in a pass. They are in no cell if Cell is Null.
 type Row struct {
+	// Steps add columns after the inputs, which later steps and the other fields can read.
+	Steps  [][]*cohort.Expr
 	Cell   *cohort.Expr
 	Values []*cohort.Expr
+	// Weigh calls add for each term of the map from the pass's totals to its noisy vector.
+	Weigh func(add func(released, total int, weight int64))
+}
+
+// steps builds those of a Row.
+type steps struct {
+	list  [][]*cohort.Expr
+	width int // of the row so far
+}
+
+// let computes some values once, and returns the columns that have them.
+func (s *steps) let(values ...*cohort.Expr) (columns []*cohort.Expr) {
+	for range values {
+		columns, s.width = append(columns, cohort.At(s.width)), s.width+1
+	}
+	s.list = append(s.list, values)
+	return columns
 }
 
 // Noisy is what a pass has released.

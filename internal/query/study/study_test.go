@@ -1,6 +1,7 @@
 package study_test
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -27,6 +28,7 @@ func hostileRow(columns []studytest.Column, random *rand.Rand) []studytest.Colum
 }
 
 func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	made := studytest.NewCohort(2000, random)
 	calls := made.Calls()
@@ -38,9 +40,10 @@ func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
 				call.Columns[i].MayBeNull, call.Columns[i].ShowsNull = nulls > 0, nulls > 1
 			}
 			for _, rho := range []float64{1e-9, 0.01, 1e6} { // later passes follow from the noise
+				tries := 300 / len(call.Method().Passes())
 				call.Run(rho, random, func(pass study.Pass, row study.Row) {
 					longest := 0.0
-					for range 300 {
+					for range tries {
 						var squares float64
 						for _, x := range studytest.Vector(pass, row, hostileRow(call.Columns, random)) {
 							squares += x * x
@@ -58,10 +61,19 @@ func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
 
 func TestIntervalsHoldTheTruth(t *testing.T) {
 	t.Parallel()
-	trial := studytest.Trial{Seed: 7, Cohorts: 120, Patients: 20_000, Population: 600_000, Rho: studytest.UsualRho, Workers: 2}
-	for _, c := range trial.Run() { // so few cohorts can't tell 93% from 95%: bench/coverage does
-		if c.Share() < 0.9 || c.Share() > 0.985 {
-			t.Errorf("%s: %.1f%% of the intervals of %s hold the truth", c.Statistic, 100*c.Share(), c.Column)
+	usual := func(names ...string) map[string]float64 {
+		rho := maps.Clone(studytest.UsualRho)
+		maps.DeleteFunc(rho, func(name string, _ float64) bool { return !slices.Contains(names, name) })
+		return rho
+	}
+	for _, trial := range []studytest.Trial{
+		{Seed: 7, Cohorts: 120, Patients: 20_000, Population: 600_000, Rho: usual("table_one", "incidence_rate", "kaplan_meier"), Workers: 2},
+		{Seed: 7, Cohorts: 10, Patients: 20_000, Population: 200_000, Rho: usual("logistic_regression"), Workers: 2},
+	} {
+		for _, c := range trial.Run() { // so few cohorts can't tell 93% from 95%: bench/coverage does
+			if c.Share() < 0.9 || c.Share() > 0.985 {
+				t.Errorf("%s: %.1f%% of the intervals of %s hold the truth", c.Statistic, 100*c.Share(), c.Column)
+			}
 		}
 	}
 }

@@ -35,8 +35,7 @@ type characteristic struct {
 	*Input
 	first  int
 	levels []expr.Value // of a text
-	// A number is kept as a count of steps above its Low, from 0 to steps.
-	step, steps int64
+	ruler               // of a number
 }
 
 // mostSteps keeps a square within a column.
@@ -45,24 +44,19 @@ const mostSteps = 1 << 15
 func newTableOne(c *call) Method {
 	t := &tableOne{by: c.groups("by"), coordinates: []coordinate{{value: Patients, weight: one}}}
 	squaredBound := 1.0
-	for _, in := range c.list(syntax.Covariates) {
+	for _, in := range c.covariates() {
 		own := characteristic{Input: &in, first: len(t.coordinates)}
-		switch {
-		case in.Name == "?column?":
-			syntax.Refuse(syntax.BadSyntax, in.Offset, "this characteristic needs a name: add one with AS")
-		case in.Type == expr.Text:
+		if in.Type == expr.Text {
 			squaredBound += t.addText(&own)
-		case in.Type == expr.Boolean || in.Type.IsNumber():
+		} else {
 			squaredBound += t.addNumber(&own)
-		default:
-			syntax.Refuse(syntax.WrongType, in.Offset, "%.80q is a date: take its year, or the days from another", in.Name)
 		}
 		t.characteristics = append(t.characteristics, own)
 	}
 	if t.characteristics == nil {
 		syntax.Refuse(syntax.BadSyntax, c.Offset, "these rows have no other column to describe: select some, or name them as in covariates => (age, sex)")
 	}
-	t.pass.Cells, t.pass.Released, t.pass.Weigh = t.by.count(), t.by.count()*len(t.coordinates), t.weigh
+	t.pass.Cells, t.pass.Released = t.by.count(), t.by.count()*len(t.coordinates)
 	t.pass.Bound, t.pass.Share = one*math.Sqrt(squaredBound), 1
 	return t
 }
@@ -89,14 +83,8 @@ func (t *tableOne) addText(c *characteristic) (squaredBound float64) {
 // addNumber gives a number or a test its place in its range, from −½ to ½. A number also gets four times that place's square, less ½,
 // which has the same range. A NULL has 0 in both, and ½ in a last coordinate.
 func (t *tableOne) addNumber(c *characteristic) (squaredBound float64) {
-	const mostWidth = 1 << 40
-	width := max(1, c.High-c.Low)
-	if width > mostWidth {
-		syntax.Refuse(syntax.NeedsBound, c.Offset, "%.80q has so wide a range that its mean would be only noise: bound it with LEAST and GREATEST", c.Name)
-	}
-	c.step = (width + mostSteps - 1) / mostSteps
-	c.steps = (width + c.step - 1) / c.step
-	steps := apply(cohort.FloorDivide, apply(cohort.Add, c.value, number(c.step/2-c.Low)), number(c.step))
+	c.ruler = rulerOf(c.Input, mostSteps)
+	steps := c.count(c.Input)
 
 	own := []coordinate{{value: t.addValue(steps, c.steps), weight: 2 * c.placeWeight(), offset: -c.steps * c.placeWeight()}}
 	if c.Type != expr.Boolean {
@@ -131,7 +119,7 @@ func (t *tableOne) weigh(add func(released, total int, weight int64)) {
 }
 
 func (t *tableOne) Passes() []Pass  { return []Pass{t.pass} }
-func (t *tableOne) Row([]Noisy) Row { return Row{t.by.index(), t.values} }
+func (t *tableOne) Row([]Noisy) Row { return Row{Cell: t.by.index(), Values: t.values, Weigh: t.weigh} }
 func (t *tableOne) MostRows() int   { return t.pass.Released }
 
 // Accuracy is that of a share. Its sum has the noise, and its divisor adds at most half of that, or more if it leaves out NULLs.

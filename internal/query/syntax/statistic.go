@@ -25,7 +25,10 @@ func (a Argument) IsSetting() bool {
 const Covariates = "covariates"
 
 // takesCovariates has an entry for each statistic.
-var takesCovariates = map[string]bool{"table_one": true, "incidence_rate": false, "kaplan_meier": false}
+var takesCovariates = map[string]bool{
+	"table_one": true, "incidence_rate": false, "kaplan_meier": false, "adjusted_effect": true,
+	"logistic_regression": true, "poisson_regression": true, "linear_regression": true,
+}
 
 // TakesOtherColumns reports whether the call leaves its Covariates to be found.
 func (s *Statistic) TakesOtherColumns() bool {

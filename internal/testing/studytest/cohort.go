@@ -12,6 +12,8 @@ type Cohort struct {
 	// Covariates are age, sex and 38 diseases, from common to rare.
 	Covariates                    []Column
 	Arm, Band, Time, Event, Death Column
+	// Pressure is a number that rises with the same covariates, and is 4 lower under the second drug.
+	Pressure Column
 }
 
 // What is planted in a Cohort.
@@ -43,7 +45,7 @@ func NewCohort(patients int, random *rand.Rand) Cohort {
 	c := Cohort{
 		Covariates: []Column{Number("age", 20, 100, list()), Test("male", list())},
 		Arm:        Test("arm", list()), Band: Text("band", []string{"1 young", "2 middle", "3 old"}, list()),
-		Time: Number("days", 0, Days, list()), Event: Test("event", list()), Death: Test("death", list()),
+		Time: Number("days", 0, Days, list()), Event: Test("event", list()), Death: Test("death", list()), Pressure: Number("pressure", 80, 200, list()),
 	}
 	means := []float64{meanAge, 0.5}
 	for disease := range diseases {
@@ -64,6 +66,7 @@ func NewCohort(patients int, random *rand.Rand) Cohort {
 			toArm, toOutcome = toArm+onArm*(float64(covariate.Values[p])-means[i]), toOutcome+onOutcome*(float64(covariate.Values[p])-means[i])
 		}
 		c.Arm.Values[p] = draw(math.Exp(toArm))
+		c.Pressure.Values[p] = int64(min(max(math.Round(135+10*toOutcome-4*float64(c.Arm.Values[p])+14*random.NormFloat64()), 80), 200))
 		outcome := random.ExpFloat64() / (yearlyHazard * math.Exp(toOutcome) * math.Pow(HazardRatio, float64(c.Arm.Values[p])))
 		death, leaving := random.ExpFloat64()/yearlyDeaths, min(Days/365.25, meanYearsFollowed*random.ExpFloat64())
 		end := min(outcome, death, leaving)
@@ -79,16 +82,22 @@ func truth(is bool) int64 {
 	return 0
 }
 
-// Calls returns each statistic of a whole study of the cohort.
+// Calls returns each statistic of the cohort.
 func (c Cohort) Calls() []Call {
-	table := Call{Name: "table_one", Columns: []Column{c.Arm.As("by")}}
-	for _, covariate := range c.Covariates {
-		table.Columns = append(table.Columns, covariate.As("covariates"))
+	adjusted := func(name string, columns ...Column) Call {
+		for _, covariate := range c.Covariates {
+			columns = append(columns, covariate.As("covariates"))
+		}
+		return Call{Name: name, Columns: columns}
 	}
 	by, time, event := c.Arm.As("by"), c.Time.As("time"), c.Event.As("event")
 	return []Call{
-		table,
+		adjusted("table_one", by),
 		{Name: "incidence_rate", Columns: []Column{by, time, event, c.Band.As("strata")}, Settings: map[string][]float64{"weights": {5, 3, 2}}},
 		{Name: "kaplan_meier", Columns: []Column{by, time, event, c.Death.As("competing")}, Settings: map[string][]float64{"every": {90}}},
+		adjusted("adjusted_effect", c.Arm.As("treatment"), time, event),
+		adjusted("logistic_regression", c.Arm.As("outcome")),
+		adjusted("poisson_regression", c.Event.As("outcome"), time, c.Arm.As("covariates")),
+		adjusted("linear_regression", c.Pressure.As("outcome"), c.Arm.As("covariates")),
 	}
 }

@@ -101,37 +101,56 @@ func (c Call) Run(rho float64, random *rand.Rand, seen func(pass study.Pass, row
 
 // Vector returns what a pass releases of some patients, before noise.
 func Vector(pass study.Pass, row study.Row, columns []Column) []float64 {
-	e := evaluation{columns, map[*cohort.Expr][]int64{}}
-	cells, totals := e.of(row.Cell), make([]int64, pass.Cells*(1+len(pass.Sizes)))
-	for value := study.Patients; value < len(pass.Sizes); value++ {
-		values, most := e.of(cohort.Number(1)), int64(1)
-		if value != study.Patients {
-			values, most = e.of(row.Values[value]), int64(pass.Sizes[value])-1
-		}
-		for patient, cell := range cells {
-			if cell != cohort.Null {
-				totals[pass.Total(min(max(int(cell), 0), pass.Cells-1), value)] += min(max(values[patient], 0), most)
-			}
+	e := evaluation{known: map[*cohort.Expr][]int64{}}
+	for _, column := range columns {
+		e.columns = append(e.columns, column.Values)
+	}
+	for _, added := range slices.Concat(row.Steps...) {
+		e.columns = append(e.columns, e.of(added))
+	}
+	cells, totals := e.of(row.Cell), make([]int64, pass.Cells*pass.Measures())
+	values := make([][]int64, len(pass.Sizes))
+	for i, size := range pass.Sizes {
+		for _, value := range e.of(row.Values[i]) {
+			values[i] = append(values[i], min(max(value, 0), int64(size)-1))
 		}
 	}
+	for patient, cell := range cells {
+		if cell == cohort.Null {
+			continue
+		}
+		own := totals[pass.Total(min(max(int(cell), 0), pass.Cells-1), study.Patients):]
+		own[0]++
+		for i := range values {
+			own[1+i] += values[i][patient]
+		}
+	}
+	for i, partial := range pass.Partial { // only a pass of one cell has any
+		amounts, first, last := values[partial.Value], values[partial.Tests[0]], values[partial.Tests[len(partial.Tests)-1]]
+		total := int64(0)
+		for patient, cell := range cells {
+			total += truth(cell != cohort.Null) * amounts[patient] * first[patient] * last[patient]
+		}
+		totals[pass.Total(0, len(values)+i)] = total
+	}
 	vector := make([]float64, pass.Released)
-	pass.Weigh(func(released, total int, weight int64) { vector[released] += float64(weight) * float64(totals[total]) })
+	row.Weigh(func(released, total int, weight int64) { vector[released] += float64(weight) * float64(totals[total]) })
 	return vector
 }
 
 // evaluation computes expressions for all patients at once.
 type evaluation struct {
-	columns []Column
+	columns [][]int64
 	known   map[*cohort.Expr][]int64
 }
 
 func (v evaluation) of(e *cohort.Expr) []int64 {
 	if e.Kind == cohort.Field {
-		return v.columns[e.Value].Values
+		return v.columns[e.Value]
 	} else if v.known[e] != nil {
 		return v.known[e]
 	}
-	values := slices.Repeat([]int64{e.Value}, len(v.columns[0].Values))
+	values := slices.Repeat([]int64{e.Value}, len(v.columns[0]))
 	args, x := make([][]int64, len(e.Args)), make([]int64, len(e.Args))
 	shallow := &cohort.Expr{Kind: e.Kind, Spans: e.Spans}
 	for i, arg := range e.Args {
@@ -159,6 +178,10 @@ func apply(e *cohort.Expr, x []int64) int64 {
 		return x[0] * x[1]
 	case kind == cohort.FloorDivide && x[1] > 0:
 		return (x[0] - (x[0]%x[1]+x[1])%x[1]) / x[1]
+	case kind == cohort.Divide && x[1] > 0:
+		return x[0] / x[1]
+	case kind == cohort.Map && x[0] >= e.Spans[0].First && x[0]-e.Spans[0].First < int64(len(e.Spans)) && e.Spans[x[0]-e.Spans[0].First].First == x[0]:
+		return e.Spans[x[0]-e.Spans[0].First].Value
 	case kind == cohort.AtMost:
 		return truth(x[0] <= x[1])
 	case kind == cohort.Least:

@@ -1,0 +1,132 @@
+package study
+
+import (
+	"math"
+
+	"ration/internal/cohort"
+	"ration/internal/portable"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// The greatest sizes of a patient's residual and curvature, as integers.
+const mostResidual, mostCurvature = 1 << 19, 1 << 16
+
+// A family says how a model's outcome follows from its linear predictor.
+type family struct {
+	// outcome is from 0 to most. exposure, from 0 to mostExposure, multiplies its mean.
+	outcome, exposure  *cohort.Expr
+	most, mostExposure int64
+	isKnown            *cohort.Expr
+
+	// start takes the mean of the outcome over most, at the full exposure. It returns the predictor, the variance of that quotient, and the curvature.
+	start func(mean float64) (predictor, variance, curvature float64)
+	// skewAt returns the slope of the curvature's logarithm.
+	skewAt func(predictor float64) float64
+	// fit returns a patient's residual and its curvature, which is the slope of the mean in the predictor.
+	// A residual may reach room times the outcome's range. units returns the integers that stand for 1 in each.
+	fit   func(predictor *cohort.Expr, room int64, s *steps) (residual, curvature *cohort.Expr)
+	units func(room int64) (residual, curvature float64)
+
+	// The result's coefficient is that of the predictor times scale, and its intercept also has offset.
+	scale, offset float64
+	// ratio names the column with a coefficient's exponential. A linear model has none.
+	ratio string
+}
+
+func logistic(x float64) float64 { return 1 / (1 + portable.Exp(-x)) }
+
+func newLogistic(c *call) *family {
+	return logisticOf(c.required("outcome", "true or false for each patient").mustBeTest())
+}
+
+func logisticOf(outcome *Input) *family {
+	return &family{
+		outcome: outcome.value, exposure: number(1), most: 1, mostExposure: 1, isKnown: isGiven(outcome.value), scale: 1, ratio: "odds_ratio",
+		start: func(mean float64) (float64, float64, float64) {
+			return portable.Log(mean / (1 - mean)), mean * (1 - mean), mean * (1 - mean)
+		},
+		skewAt: func(x float64) float64 { return logistic(-x) - logistic(x) },
+		units:  func(int64) (float64, float64) { return mostResidual, 4 * mostCurvature },
+		fit: func(predictor *cohort.Expr, _ int64, s *steps) (*cohort.Expr, *cohort.Expr) {
+			l := lookupOf(predictor, s)
+			mean := l.of(func(x float64) float64 { return mostResidual * logistic(x) })
+			return apply(cohort.Subtract, choose(outcome.value, number(mostResidual), number(0)), mean),
+				l.of(func(x float64) float64 { return 4 * mostCurvature * logistic(x) * logistic(-x) })
+		},
+	}
+}
+
+func newPoisson(c *call) *family {
+	const mostCount = 1000
+	outcome := c.required("outcome", "each patient's number of events, or true for one")
+	if !outcome.Type.IsNumber() && outcome.Type != expr.Boolean || outcome.Scale != 1 {
+		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome is a whole number of events, or a test")
+	} else if outcome.High > mostCount {
+		syntax.Refuse(syntax.NeedsBound, outcome.Offset, "one patient could have over %d events: cap them, as in LEAST(visits, 20)", mostCount)
+	}
+	f := &family{outcome: outcome.value, exposure: number(1), most: max(1, outcome.High), mostExposure: 1, scale: 1, ratio: "rate_ratio"}
+	f.isKnown = apply(cohort.AtMost, number(0), outcome.value)
+	if time := c.optional("time"); time != nil {
+		followed := c.followUpOf(time, outcome)
+		if followed.until < time.High && outcome.Type != expr.Boolean {
+			syntax.Refuse(syntax.Unsupported, time.Offset, "a count of events can't be cut at until: leave that out, and bound both the time and the count in the cohort")
+		} else if outcome.Type == expr.Boolean {
+			f.outcome = followed.hasEvent()
+		}
+		f.exposure, f.mostExposure = clamp(time.value, 0, followed.until), followed.until
+		f.isKnown, f.offset = apply(cohort.And, f.isKnown, apply(cohort.Less, number(0), time.value)), portable.Log(daysInYear/float64(followed.until))
+	}
+	f.start = func(mean float64) (float64, float64, float64) {
+		return portable.Log(mean * float64(f.most)), mean / float64(f.most), mean * float64(f.most)
+	}
+	f.skewAt = func(float64) float64 { return 1 }
+	f.units = func(room int64) (float64, float64) {
+		unit := float64(mostResidual / (room * f.most))
+		return unit, unit * mostCurvature / mostResidual
+	}
+	// A patient whose mean at the full exposure would pass the bound has both it and their outcome scaled down. That too follows from their covariates alone.
+	f.fit = func(predictor *cohort.Expr, room int64, s *steps) (*cohort.Expr, *cohort.Expr) {
+		l := lookupOf(predictor, s)
+		unit, _ := f.units(room)
+		scale := func(x float64) float64 { return min(unit, mostResidual*portable.Exp(-x)) }
+		mean := s.let(over(times(f.exposure, l.of(func(x float64) float64 { return scale(x) * portable.Exp(x) })), f.mostExposure))[0]
+		return apply(cohort.Subtract, times(f.outcome, l.of(scale)), mean), over(mean, mostResidual/mostCurvature)
+	}
+	return f
+}
+
+// newLinear's predictor is in units of the outcome's range.
+func newLinear(c *call) *family {
+	outcome := c.required("outcome", "a number for each patient")
+	if !outcome.Type.IsNumber() {
+		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome is a number: for a test, use logistic_regression")
+	}
+	r := rulerOf(outcome, mostSteps)
+	perStep := linkUnit / r.steps
+	return &family{
+		outcome: r.count(outcome), exposure: number(1), most: r.steps, mostExposure: 1, isKnown: isGiven(outcome.value),
+		scale: float64(r.step) / float64(outcome.Scale) * linkUnit / float64(perStep), offset: float64(outcome.Low) / float64(outcome.Scale),
+		start:  func(mean float64) (float64, float64, float64) { return mean, mean * (1 - mean) / 16, 1 }, // as if its deviation were a quarter of the most
+		skewAt: func(float64) float64 { return 0 },
+		units:  func(room int64) (float64, float64) { return mostResidual / float64(room), mostCurvature },
+		fit: func(predictor *cohort.Expr, room int64, _ *steps) (*cohort.Expr, *cohort.Expr) {
+			return over(apply(cohort.Subtract, times(r.count(outcome), number(perStep)), predictor), room*linkUnit/mostResidual), number(mostCurvature)
+		},
+	}
+}
+
+// ratioCell returns the cell of a number's exponential.
+func ratioCell(c Cell) Cell {
+	if c.Value.IsNull() {
+		return c
+	}
+	const most = 60
+	exp := func(x float64) float64 {
+		if x > most {
+			return math.Inf(1)
+		}
+		return portable.Exp(max(x, -most))
+	}
+	return between(exp(c.Value.Float()), exp(c.Low), exp(c.High))
+}

@@ -1,0 +1,57 @@
+package study
+
+import (
+	"math"
+	"slices"
+)
+
+func dot(a, b []float64) (total float64) {
+	for i := range a {
+		total += float64(a[i] * b[i])
+	}
+	return total
+}
+
+// An axis is an eigenvector of a symmetric matrix, with its eigenvalue.
+type axis struct {
+	direction []float64
+	value     float64
+}
+
+// axesOf decomposes a symmetric matrix by Jacobi's rotations. No library promises the same bits on every processor.
+func axesOf(matrix [][]float64) []axis {
+	a, axes := make([][]float64, len(matrix)), make([]axis, len(matrix))
+	for i := range a {
+		a[i], axes[i].direction = slices.Clone(matrix[i]), make([]float64, len(matrix))
+		axes[i].direction[i] = 1
+	}
+	const mostSweeps, negligible = 30, 1e-12
+	for sweep, hasTurned := 0, true; hasTurned && sweep < mostSweeps; sweep++ {
+		hasTurned = false
+		for p := range a {
+			for q := p + 1; q < len(a); q++ {
+				if !(math.Abs(a[p][q]) > negligible*(math.Abs(a[p][p])+math.Abs(a[q][q]))) {
+					continue
+				}
+				half := (a[q][q] - a[p][p]) / (2 * a[p][q])
+				tangent := math.Copysign(1, half) / (math.Abs(half) + math.Sqrt(square(half)+1))
+				cosine := 1 / math.Sqrt(square(tangent)+1)
+				turn := func(x, y *float64) {
+					*x, *y = cosine*(*x-float64(tangent**y)), cosine*(*y+float64(tangent**x))
+				}
+				for k := range a {
+					turn(&a[k][p], &a[k][q])
+				}
+				for k := range a {
+					turn(&a[p][k], &a[q][k])
+					turn(&axes[p].direction[k], &axes[q].direction[k])
+				}
+				hasTurned = true
+			}
+		}
+	}
+	for i := range axes {
+		axes[i].value = a[i][i]
+	}
+	return axes
+}

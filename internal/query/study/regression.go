@@ -1,0 +1,80 @@
+package study
+
+import (
+	"math"
+
+	"ration/internal/query/expr"
+)
+
+// regression shows a model's coefficients, in the covariates' own units.
+type regression struct{ *model }
+
+func newRegression(familyOf func(*call) *family) func(*call) Method {
+	return func(c *call) Method { return regression{newModel(c.design(), familyOf(c), 1)} }
+}
+
+func (r regression) Passes() []Pass { return r.passes }
+func (r regression) MostRows() int  { return len(r.terms) }
+
+// Accuracy is that of a test which half of the patients pass, if the outcome is one that a tenth have.
+func (r regression) Accuracy() (string, float64) {
+	const usualMean, deviationOfTest = 0.1, 0.5
+	residualUnit, _ := r.units(1)
+	curvature := 1.0
+	if r.ratio != "" {
+		curvature = usualMean
+	}
+	score := 1 / (float64(r.scoreWeights[len(r.scoreWeights)-1]) * residualUnit * radius)
+	return "coefficient", r.scale * score * r.usualLength() / (curvature * deviationOfTest)
+}
+
+func (r regression) Columns() []Column {
+	name, level := Column{Name: "term", Type: expr.Text}, Column{Name: "level", Type: expr.Text}
+	for _, t := range r.terms {
+		name.Width, level.Width = max(name.Width, expr.TextWidth(t.name)), max(level.Width, expr.TextWidth(t.level.Text()))
+	}
+	columns := []Column{name, level, estimated("coefficient")}
+	if r.ratio != "" {
+		columns = append(columns, estimated(r.ratio))
+	}
+	return append(columns, Column{Name: "p_value", Type: expr.Float})
+}
+
+func (r regression) Result(passes []Noisy) (table Table) {
+	f := r.fitTo(passes)
+	var tally noiseTally
+	for j, t := range r.terms {
+		e := r.coefficient(f, j)
+		row := []Cell{text(t.name), {Value: t.level}, e.normal()}
+		if !isMeasurable(f.patients) || f.isAliased(f.rawOf(j)) {
+			row[2], e.noise = unknown, math.Inf(1)
+		}
+		if r.ratio != "" {
+			row = append(row, ratioCell(row[2]))
+		}
+		table.Rows = append(table.Rows, append(row, pValue(row[2], e)))
+		tally.add(e)
+	}
+	table.Notes = append(f.notes(), tally.notes("coefficient")...)
+	return table
+}
+
+func (r regression) coefficient(f *fit, term int) estimate {
+	combination, scale, offset := f.rawOf(term), r.scale/r.terms[term].step, 0.0
+	if term == 0 { // it is for covariates of 0, and not at their least
+		scale, offset = r.scale, r.offset
+		for j := 1; j < len(r.terms); j++ {
+			combination[j] -= float64(f.rawOf(j)[j] * r.terms[j].low / r.terms[j].step)
+		}
+	}
+	e := f.estimateOf(combination)
+	return estimate{offset + float64(scale*e.value), square(scale) * e.sampling, square(scale) * e.noise}
+}
+
+// pValue tests whether an estimate is 0, unless its cell is unknown.
+func pValue(shown Cell, e estimate) Cell {
+	if shown.Value.IsNull() || !(e.sampling+e.noise > 0) {
+		return Cell{Value: expr.Null}
+	}
+	return Cell{Value: expr.Real(twoSided(e.value / math.Sqrt(e.sampling+e.noise)))}
+}
