@@ -37,3 +37,30 @@ A NULL takes the place of its value's coordinates with one of no greater length,
 
 An interval is the set of true values from which the estimate is within 1.96 deviations, with the variance of sampling at that value added to that of the noise. For a share with no noise that is Wilson's interval, and for a rate the score interval.
 Taking the variance at the estimate fails where noise has pushed that to 0. A curve's two variances come from its derivatives in the counts, which gives Greenwood's formula for a plain curve.
+
+## Fits
+
+A survey of the means centres the terms and scales them to equal spread. Five passes of Newton's method follow. Each releases the score and the curvature, but only two pay for the curvature, and a later one is used only if its noise is negligible.
+So with no noise it is the usual method, and agrees with R's `glm` to 2% of a standard error. Passes are averaged by their precision, unless a score is more than noise explains.
+The bounds widen as the noise becomes small beside the sampling error, so the weights become 1.
+
+A public guess at the curvature would save about a third of the cost. But intervals would then be too narrow for correlated covariates, with nothing to show it.
+
+These were tried on one cohort of 20,000 with 42 terms and 1,300 events. Each figure is the half-width for the drug in a Poisson model, where sampling alone gives 0.115.
+
+| Step | ρ = 0.5 | ρ = 5 |
+|---|---|---|
+| Newton's steps, with a floor on the curvature's eigenvalues | 1.6 | 0.94, and diverging |
+| A rare outcome's curvature is magnified, and cut for the few who pass the bound | 0.87 | 1.08, and diverging |
+| The intercept makes up at once for the spread that a step adds | 0.46 | 0.15 |
+| Eigenvalues are drawn together again, and steps trust them | 0.56, and diverging | 0.17 |
+| Only the variances trust them | 0.16 | 0.17, and swinging |
+| A step that went too far shortens the next (kept) | 0.15 | 0.15 |
+
+I expected the score's noise to be the limit. It was the curvature: a stale or noisy one makes the steps swing. Poisson intervals are still too wide, probably since the cut curvature is too low.
+The effect first kept the model's weights in its last pass. Its rates were then those of a healthier population, and held the truth in 88% to 92% of 200 cohorts.
+
+## What is left
+
+- Each pass derives the cohort again. Keeping each patient's row between passes would make a fit several times faster.
+- A score can't be kept for a later job, and there is no hazard ratio.

@@ -124,7 +124,7 @@ func TestAWholePatientLosesNoMoreToAStatisticThanItsPrice(t *testing.T) {
 			}
 			worst = max(worst, loss/(plan.Cost-plan.TimeCost).Float64())
 		}
-		if worst > 1 || worst < 0.4 {
+		if worst > 1 || worst < 0.4 && len(plan.Parts()) == 1 { // no one patient is the worst in every pass of a fit
 			t.Errorf("%s: the worst patient loses %v of the price", sql, worst)
 		}
 	}

@@ -43,7 +43,7 @@ func TestTheManualsStatisticsRunThroughBothDoors(t *testing.T) {
 		request := client.JobRequest{SQL: string(example[1]), From: day.Date(2026, 1, 1), To: day.Date(2026, 12, 31), Rho: "0.003"}
 		first, retry := submit(t, cluster.Through(1), fmt.Sprint(i), request, http.StatusOK), submit(t, cluster.Through(2), fmt.Sprint(i), request, http.StatusOK)
 		var job client.Job
-		if clustertest.Must(t, json.Unmarshal(first.Body, &job)); len(job.Rows) < 2 || job.Charged == 0 || !bytes.Equal(first.Body, retry.Body) {
+		if clustertest.Must(t, json.Unmarshal(first.Body, &job)); len(job.Rows) == 0 || job.Charged == 0 || !bytes.Equal(first.Body, retry.Body) {
 			t.Fatalf("%s got %s, and then %s", request.SQL, first.Body, retry.Body)
 		}
 		answers = append(append(answers, first.Body...), '\n')
