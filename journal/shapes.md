@@ -149,6 +149,7 @@ The shards must all pay or none, with no commit across them. Deletion had solved
 4. Each shard writes off its fees in the entry in which it learns of that, and remembers it. The load gives every day a new version, so a job that was priced before is stale, or must be planned again and then ends.
 
 A restore with an allowance can come between 3 and 4, and raise a day to its ceiling. The fee then stops at the cap, which is safe, since what jobs really spent had room.
+A waiting job is checked again if the payment comes between its check and its charge. At first only new values had that effect, so a slow attempt could be charged with no reserve.
 A shard that hears of the payment and of a later retirement at once takes the fees first. At first it spared those days, whose rows were counted, and which wide charges could then fill.
 A crash between 1 and 3 used to leave the dataset closed. Nodes now report whether they are paying, and the catalog's leader opens a dataset once none has for six seconds. A wrong guess only fails the payment, by step 3.
 The new version ends the reuse of earlier answers. Covering only the newest day would spare them, but a job could then pin a point from before the counters.

@@ -18,6 +18,9 @@ type Staleness struct {
 	NoReserve bool
 }
 
+// ComesWithLoads reports whether there is a reason that a load can bring after the job was checked.
+func (s Staleness) ComesWithLoads() bool { return s.FewerValues || s.NoReserve }
+
 // A Finding is a node's answer to its home's check of a waiting job.
 type Finding int
 

@@ -297,7 +297,7 @@ func (l *leader) pinFor(a *attempt) *pb.Pin {
 	if a.obstacle != nil || a.submitter != nil && a.dataVersion == version {
 		return nil
 	}
-	if a.submitter == nil && version != a.checkedVersion && l.env.Staleness(pb.Decode[pb.Job](a.encoded), version).FewerValues {
+	if a.submitter == nil && version != a.checkedVersion && l.env.Staleness(pb.Decode[pb.Job](a.encoded), version).ComesWithLoads() {
 		a.block() // a load has come since its check
 		return nil
 	}

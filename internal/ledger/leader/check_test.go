@@ -13,12 +13,13 @@ import (
 // A test's node moves a job from mendable to mended, and has no sampler for one of unmendable.
 const mendable, unmendable, mended = 101, 102, 103
 
-// A job with the sampler narrow lacks a value of any load after its own.
-const narrow = 77
+// A job with the sampler narrow lacks a value of any load after its own. For one with unreserved, any such load pays for shapes.
+const narrow, unreserved = 77, 78
 
 func (m *member) Staleness(job *pb.Job, dataVersion uint64) ledger.Staleness {
 	return ledger.Staleness{
 		OlderSampler: job.Sampler == mendable || job.Sampler == unmendable, FewerValues: job.Sampler == narrow && dataVersion > job.DataVersion,
+		NoReserve: job.Sampler == unreserved && dataVersion > job.DataVersion,
 	}
 }
 
@@ -233,11 +234,19 @@ func TestAMendedJobTakesNoOldAnswerAndGivesItsOwnFree(t *testing.T) {
 }
 
 func TestAWaitingJobIsNotChargedForALoadOfValuesThatItLacks(t *testing.T) {
+	checkALoadCancels(t, narrow)
+}
+
+func TestAWaitingJobIsNotChargedAfterAPaymentForShapes(t *testing.T) {
+	checkALoadCancels(t, unreserved)
+}
+
+func checkALoadCancels(t *testing.T, sampler uint32) {
 	for _, isDuringAttempt := range []bool{false, true} {
 		c, job := newCluster(t, 2, locked()), newJob("job", 0, 40, 500)
 		c.catalog.ReadableFormat = state.FormatV4
 		c.change(func(uint64, *pb.DatasetChange) {})
-		job.Sampler = narrow
+		job.Sampler = sampler
 		c.wantState(c.submit(job), pb.State_STATE_WAITING)
 		if isDuringAttempt {
 			isHolding := false
