@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 
 	"ration/internal/apitypes"
 )
@@ -30,7 +32,15 @@ func (c *Client) SetAccess(ctx context.Context, dataset string, rule Rule) (Acce
 
 // ChangeUser changes a user's roles or groups, and leaves their tokens valid.
 func (c *Client) ChangeUser(ctx context.Context, name string, change UserChange) (User, error) {
-	return order[User](ctx, c, request{method: http.MethodPatch, path: "/v1/users/" + name, body: change})
+	user, err := order[User](ctx, c, request{method: http.MethodPatch, path: "/v1/users/" + name, body: change})
+	// An operator who has given that role up is refused a second copy of the very request that did it.
+	if apitypes.HasCode(err, "wrong_role") && !errors.As(err, new(unsent)) && change.Groups == nil && !change.Admit {
+		me, unread := c.Me(ctx)
+		if unread == nil && me.Name == name && slices.Equal(slices.Sorted(slices.Values(me.Roles)), slices.Sorted(slices.Values(change.Roles))) {
+			return me, nil
+		}
+	}
+	return user, err
 }
 
 // SignOn returns the cluster's provider. It has no issuer while single sign-on is off.

@@ -33,8 +33,13 @@ var verdicts = map[string]verdict{
 	"GET /v1/datasets/{name}/sources":       filtered,
 	"GET /v1/datasets/{name}/shared-tables": filtered,
 
+	"GET /v1/views/{name}": {404, 404}, // they have none: test/jobs has views of what is hidden
+	// The dataset has none of OMOP's tables.
+	"POST /v1/datasets/{name}/atlas": {400, 403},
+
 	"GET /v1/datasets":     served,
 	"GET /v1/jobs":         served,
+	"GET /v1/views":        served,
 	"GET /v1/me":           served,
 	"GET /v1/catalog":      served,
 	"GET /v1/node-urls":    served,
@@ -151,7 +156,11 @@ func TestEveryDoorWithEveryRoleAndWithUsersWhoAreDenied(t *testing.T) {
 			t.Errorf("%s has no verdict for analysts who are denied", route)
 		}
 		for i, want := range []int{want.lacksParts, want.lacksAll} {
-			status, shown := c.send(tokens[i], strings.NewReplacer("{id}", "earlier", "{name}", "clinic").Replace(route), job(secretQuery))
+			var body any = job(secretQuery)
+			if strings.HasSuffix(route, "/atlas") {
+				body = map[string]string{"definition": "{}"}
+			}
+			status, shown := c.send(tokens[i], strings.NewReplacer("{id}", "earlier", "views/{name}", "views/none", "{name}", "clinic").Replace(route), body)
 			if want == http.StatusForbidden || route == "GET /v1/jobs" { // these repeat the analyst's own words
 				shown = strings.ReplaceAll(shown, "diagnosis_secret", "")
 			}

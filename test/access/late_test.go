@@ -23,12 +23,14 @@ import (
 // notReplayed has the routes, besides those for GET, that need no replay here.
 var notReplayed = map[string]string{
 	"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing", "compileAtlas": "it changes nothing",
-	"raiseReplicas":        "it takes more nodes: see TestALateRequestRaisesNoReplicasOnceTheNodesHaveChanged",
-	"reclaimDays":          "it removes no row, and checks on arrival that no job has read the days",
-	"payForLanes":          "a dataset pays once, and one that is created later has nothing to pay",
-	"restartShard":         "it takes lost disks: see TestALateRequestGivesUpNoSecondLoss",
-	"abandonStrandedJobs":  "it takes lost rows: see TestALateRequestGivesUpNoSecondLoss",
-	"acknowledgeRollbacks": "it takes a loss: see TestALateAcknowledgementHidesNoSecondLoss",
+	"raiseReplicas":         "it takes more nodes: see TestALateRequestRaisesNoReplicasOnceTheNodesHaveChanged",
+	"reclaimDays":           "it removes no row, and checks on arrival that no job has read the days",
+	"payForLanes":           "a dataset pays once, and one that is created later has nothing to pay",
+	"uploadVocabularyPiece": "a piece is named by its hash, and no schema names it yet",
+	"spreadVocabulary":      "it only makes copies of such pieces",
+	"restartShard":          "it takes lost disks: see TestALateRequestGivesUpNoSecondLoss",
+	"abandonStrandedJobs":   "it takes lost rows: see TestALateRequestGivesUpNoSecondLoss",
+	"acknowledgeRollbacks":  "it takes a loss: see TestALateAcknowledgementHidesNoSecondLoss",
 }
 
 // A delayer is a proxy that keeps a copy of each request that may change something.

@@ -108,6 +108,7 @@ func TestAChangeOfRolesLeavesAnOperator(t *testing.T) {
 	_, err = olga.AddToken(t.Context(), "otto", client.NewToken{})
 	must(t, err)
 	must(t, demote("olga"))
+	must(t, demote("olga")) // as a second copy of that request would be
 	if err := demote("otto"); !apitypes.HasCode(err, "wrong_role") {
 		t.Errorf("a former operator got %v", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/scan"
 	"ration/internal/store/answerstore"
 )
@@ -106,6 +107,7 @@ func TestAPaidJobIsTriedThoughItsDaysLackSomeFile(t *testing.T) {
 	plan, err := f.nodes[0].replan(t.Context(), stored.Draw)
 	f.must(err)
 	f.reachable.Store(0)
+	stored.Draw.Seed = new(privacy.Seed)
 	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()}); err != nil {
 		t.Error(err)
 	}
@@ -131,6 +133,7 @@ func TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries(t *testing.T) {
 	plan, err := node.replan(t.Context(), stored.Draw)
 	f.must(err)
 	f.reachable.Store(0)
+	stored.Draw.Seed = new(privacy.Seed) // which the home has forgotten, now that the job is answered
 	for range 5 {
 		_, err := node.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()})
 		f.must(err)
