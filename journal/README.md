@@ -32,6 +32,10 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The top ten of a large product of keys](large-products.md)
 - [A table of patients, and enrolment](patients-and-enrolment.md)
 - [The shape of a bucket's slabs](shapes.md)
+- [The price of time in lanes](set-bits.md)
+- [Shorter delays at the same price](steady-scatters.md)
+- [A join to the span that holds a date](one-row-for-each-patient.md)
+- [Statistics of a study](statistics.md)
 
 ## The ledger and the scheduler
 
@@ -58,6 +62,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Rotating the receipt key, and renewing certificates](key-rotation.md)
 - [Doubt never ends in a charge](doubt-never-charges.md)
 - [Storing large free answers](large-free-answers.md)
+- [The wide charge in the ledger](wide-charge.md)
 
 ## The vault
 
@@ -90,6 +95,9 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Paying for every scan of a charge](repeated-scans.md)
 - [Reading only the days that a job pays for](reading-only-paid-days.md)
 - [Dropping the engine of day blocks, and splitting `column`](day-blocks-and-scan.md)
+- [Packed segments](packed-segments.md)
+- [A new dataset starts with one bucket](one-bucket.md)
+- [Slabs in nodes](slabs-in-nodes.md)
 
 ## Queries and scans
 
@@ -117,6 +125,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Compiling cohort programs into lanes](lanes-compiler.md)
 - [Building slabs](slabs.md)
 - [Trying to break the lanes engine](lanes-testing.md)
+- [OMOP's vocabulary](vocabulary.md)
+- [ATLAS's definitions as SQL that lanes can run](atlas.md)
 
 ## Loading
 
@@ -146,6 +156,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The catalog alone decides a load, once](deciding-a-load.md)
 - [Asking what rows mean, in place of guessing](asking-not-guessing.md)
 - [Whose patient IDs a sender uses](whose-ids.md)
+- [Limits on a patient's rows in a year, and in all](rows-per-year.md)
+- [Taking an OMOP folder as it is](omop.md)
 
 ## The cluster and its disks
 
@@ -202,6 +214,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A second door, for PostgreSQL's clients](postgres-door.md)
 - [Trying the PostgreSQL door as analysts would](postgres-trial.md)
 - [What a statement means at PostgreSQL's door](postgres-meaning.md)
+- [Saved views](views.md)
 - [A package, an image and Kubernetes](packages.md)
 
 ## Tests and measurements
