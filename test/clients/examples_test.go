@@ -80,12 +80,17 @@ func TestAStewardGetsFromFilesToAnAnswer(t *testing.T) {
 	}
 }
 
-func TestAStewardGetsFromAnOMOPFolderToACount(t *testing.T) {
+func TestAStewardGetsFromAnOMOPFolderToAStudy(t *testing.T) {
 	output := runShell(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), omopPage)
-	for _, shown := range []string{`Loaded 12 of the 12 tables of omop`, `patients\n *\d{3,4} ± `} {
+	for _, shown := range []string{`Loaded 12 of the 12 tables of omop`, `patients\n *1\d{4} ± `, `3\. included +2[45]\d{3} ± `, `gender_concept_id +8532 +true +0\.5`, `true +540 +[34]\d{3} ± `} {
 		if !regexp.MustCompile(shown).MatchString(output) {
 			t.Errorf("the output has nothing like %s", shown)
 		}
+	}
+	// Noise moves each ratio by about 0.05, and they are 0.5 apart.
+	ratios := regexp.MustCompile(`(?m)^(?:true|had_outcome) .* (\d\.\d+) (?:\[.*\]|± \S+)\n(?:\n|Note|Intervals)`).FindAllStringSubmatch(output, -1)
+	if len(ratios) != 2 || ratios[1][1] >= ratios[0][1] {
+		t.Errorf("want a crude ratio, and then a lower one that is adjusted, and got %q", ratios)
 	}
 }
 
