@@ -49,7 +49,7 @@ The ID is now kept, and the load's report counts it. No answer can show it unles
 
 A column may now name its `domain`, whose concepts replace the vocabulary's in the second rule above. Groups still come from public facts alone. Taking the domain from the column's name
 would have needed no setting, but would count a site's misfiled concepts as NULL with no way out. So the draft reads the rows, and leaves the domain out if five patients have such a concept.
-A statistic's inputs get their groups by the same rules, and a covariate is then a text.
+A statistic's inputs get their groups by the same rules, and a covariate is then a category. Its 0 comes last: as the first level it was a regression's reference, and nobody had it.
 
 ## The file
 

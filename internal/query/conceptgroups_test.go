@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"ration/internal/cohort"
@@ -59,6 +60,30 @@ func TestAStatisticTakesAConceptAsACategory(t *testing.T) {
 				t.Errorf("%s: want %v for %s, and got %v", call, value, label, got)
 			}
 		}
+	}
+}
+
+func TestNoStatisticComparesWithTheConceptThatStandsForNone(t *testing.T) {
+	t.Parallel()
+	dataset, rows := withConcepts(700), make(cohort.Memory, 2)
+	dataset.Tables[1].Columns[0].Domain = "Drug"
+	const patients = `WITH c AS (SELECT DISTINCT ON (patient_id) patient_id, drug AS any_drug, day > '2026-01-09' AS is_late,
+		CASE WHEN drug IN (#1, #4) THEN drug ELSE 0 END AS drug FROM drugs ORDER BY patient_id, day, 2) SELECT * FROM `
+	for call, want := range map[string][]string{
+		"logistic_regression(c, outcome => is_late, covariates => drug)": {"<nil>", "#4", "0"},
+		"table_one(c, covariates => drug)":                               {"<nil>", "#1", "#4", "0"},
+	} {
+		var levels []string
+		for _, row := range runStudyOn(must(Prepare(must(Parse(withIDs(patients+call))), dataset, conceptDays, hugeRho)), dataset, rows).Rows {
+			levels = append(levels, fmt.Sprint(row[1]))
+		}
+		if len(levels) < len(want) || fmt.Sprint(levels[:len(want)]) != withIDs(fmt.Sprint(want)) || len(levels) > len(want)+1 {
+			t.Errorf("%s has the levels %v, want %v", call, levels, want)
+		}
+	}
+	_, err := Prepare(must(Parse(withIDs(patients+"table_one(c, covariates => any_drug)"))), dataset, conceptDays, hugeRho)
+	if err == nil || !strings.Contains(err.Error(), "over 100 concepts") {
+		t.Errorf("a covariate with 233 concepts gave %v", err)
 	}
 }
 

@@ -14,7 +14,7 @@ func (l *lowering) deriveInputs(root rows, aggregate *syntax.Select) *Derived {
 	d := l.newDeriver(root, nil)
 	derived := &Derived{Program: d.program, TableDays: d.chooseDay(nil), Aggregate: &tree.Aggregate{Input: tree.NewTable(d.table), Select: aggregate}}
 	for _, item := range aggregate.Items {
-		input := study.Input{Offset: item.Expr.Offset}
+		input := study.Input{Offset: item.Expr.Offset, IsConcept: l.aggregate.HoldsConcepts(item)}
 		if input.Argument, input.Name = tree.InputName(item); !tree.IsAggregate(item.Expr) {
 			syntax.Refuse(syntax.WrongType, input.Offset, "%.80q is the same for every patient: leave it out", input.Name)
 		}

@@ -22,6 +22,8 @@ type Input struct {
 	Type           expr.Type
 	Low, High      int64
 	Scale          int64 // the units in 1
+	// IsConcept says that the integer is an ID, and no amount.
+	IsConcept bool
 	// Levels are its values in order of number, or nil if there are over MaxLevels.
 	Levels []Level
 	// ShowsNull says that the schema or the query expects NULLs, so that they get a row. Any stored column MayBeNull.
@@ -29,6 +31,8 @@ type Input struct {
 
 	value *cohort.Expr
 }
+
+func (in *Input) isCategory() bool { return in.Type == expr.Text || in.IsConcept }
 
 // A Level is one value of an Input.
 type Level struct {

@@ -40,7 +40,7 @@ func (c *call) design() design {
 	d := design{terms: []term{{name: "intercept", level: expr.Null, value: number(1), steps: 1}}, inputs: len(c.inputs)}
 	given := []*cohort.Expr{number(1)}
 	for _, in := range c.covariates() {
-		if in.Type != expr.Text {
+		if !in.isCategory() {
 			r := rulerOf(&in, mostTermSteps)
 			d.terms = append(d.terms, term{in.Name, expr.Null, clamp(r.count(&in), 0, r.steps), r.steps, float64(in.Low) / float64(in.Scale), float64(r.step) / float64(in.Scale)})
 			given = append(given, isGiven(in.value))
@@ -48,7 +48,7 @@ func (c *call) design() design {
 		}
 		in.ShowsNull = false
 		l := levelsOf(&in)
-		for i, level := range l.values[1:] {
+		for i, level := range l.texts()[1:] {
 			d.terms = append(d.terms, term{in.Name, level, apply(cohort.Same, l.index, number(int64(1+i))), 1, 0, 1})
 		}
 		given = append(given, isGiven(l.index))

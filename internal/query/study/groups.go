@@ -2,6 +2,7 @@ package study
 
 import (
 	"slices"
+	"strconv"
 
 	"ration/internal/cohort"
 	"ration/internal/query/expr"
@@ -17,14 +18,18 @@ type levels struct {
 }
 
 func levelsOf(in *Input) levels {
-	if in.Levels == nil || in.Type == expr.Date {
+	if in.Levels == nil && in.IsConcept {
+		syntax.Refuse(syntax.TooLarge, in.Offset, "%.80q could be any of over %d concepts: name some, as in CASE WHEN %[1]s IN (8515, 8516, 8527) THEN %[1]s ELSE 0 END, or write a test", in.Name, MaxLevels)
+	} else if in.Levels == nil || in.Type == expr.Date {
 		syntax.Refuse(syntax.TooLarge, in.Offset, "%.80q must be a test, a text or a number with at most %d values: put it in bands with CASE", in.Name, MaxLevels)
 	}
 	l := levels{Input: in, index: &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{in.value}}}
 	for _, level := range in.Levels {
 		l.values = append(l.values, level.Value)
 	}
-	slices.SortFunc(l.values, expr.Compare)
+	if slices.SortFunc(l.values, expr.Compare); in.IsConcept && len(l.values) > 0 && l.values[0] == expr.Whole(0) {
+		l.values = append(l.values[1:], expr.Whole(0)) // it stands for no concept, so nothing should be compared with it
+	}
 	for _, level := range in.Levels {
 		l.index.Spans = append(l.index.Spans, cohort.Span{First: level.Number, Last: level.Number, Value: int64(slices.Index(l.values, level.Value))})
 	}
@@ -32,6 +37,17 @@ func levelsOf(in *Input) levels {
 		l.index, l.values = choose(isGiven(in.value), l.index, number(int64(len(l.values)))), append(l.values, expr.Null)
 	}
 	return l
+}
+
+// texts returns the values of a category as texts.
+func (l levels) texts() []expr.Value {
+	texts := slices.Clone(l.values)
+	for i, value := range texts {
+		if l.IsConcept && !value.IsNull() {
+			texts[i] = text(strconv.FormatInt(value.Int(), 10)).Value
+		}
+	}
+	return texts
 }
 
 func (l levels) column() Column {

@@ -46,7 +46,7 @@ func newTableOne(c *call) Method {
 	squaredBound := 1.0
 	for _, in := range c.covariates() {
 		own := characteristic{Input: &in, first: len(t.coordinates)}
-		if in.Type == expr.Text {
+		if in.isCategory() {
 			squaredBound += t.addText(&own)
 		} else {
 			squaredBound += t.addNumber(&own)
@@ -70,7 +70,7 @@ func (t *tableOne) addValue(e *cohort.Expr, most int64) int {
 // addText gives each level a coordinate, and a last one to a NULL that is not among them. A patient has 1 in at most one.
 func (t *tableOne) addText(c *characteristic) (squaredBound float64) {
 	l := levelsOf(c.Input)
-	c.levels = l.values
+	c.levels = l.texts()
 	for i := range l.values {
 		t.coordinates = append(t.coordinates, coordinate{value: t.addValue(apply(cohort.Equal, l.index, number(int64(i))), 1), weight: one})
 	}

@@ -50,7 +50,6 @@ func (sim *simplifier) finish(outer *Result, statement *syntax.Select) {
 	if !sim.absorb(outer) {
 		q.Outer = outer
 	}
-	q.Aggregates[0].takeConceptsAsTexts()
 }
 
 func refuseOccurring(offset int) {

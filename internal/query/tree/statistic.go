@@ -68,19 +68,9 @@ func (b *binder) otherColumns(statement *syntax.Select) (names []string) {
 	return names
 }
 
-func withInput(least, input *Expr) *Expr {
-	changed := *least
-	changed.Args = []*Expr{input}
-	return &changed
-}
-
-// takeConceptsAsTexts makes each covariate that holds concepts a category, since a mean of IDs means nothing.
-func (a *Aggregate) takeConceptsAsTexts() {
-	for i, item := range a.Select.Items {
-		if argument, _ := InputName(item); argument == syntax.Covariates && slices.ContainsFunc(a.conceptInputs, func(input *Expr) bool { return Same(input, item.Expr) }) {
-			a.Select.Items[i].Expr = withInput(item.Expr, &Expr{Kind: syntax.Cast, Offset: item.Expr.Offset, Text: "text", Args: item.Expr.Args})
-		}
-	}
+// HoldsConcepts reports whether the input that an item of a statistic's aggregate stands for is a concept's ID.
+func (a *Aggregate) HoldsConcepts(item syntax.Item) bool {
+	return slices.ContainsFunc(a.conceptInputs, func(input *Expr) bool { return Same(input, item.Expr) })
 }
 
 // checkStatistic refuses one whose relation is not patients' rows.

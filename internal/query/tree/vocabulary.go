@@ -158,9 +158,9 @@ func (sim *simplifier) listConcepts(rows *Result, a *Aggregate) {
 			continue
 		}
 		if _, domains := list.besideConcepts(item.Expr.Args[0]); domains != nil {
-			input := list.listed(item.Expr.Args[0])
-			rows.Items[i].Expr = withInput(item.Expr, input)
-			a.conceptInputs = append(a.conceptInputs, rows.Items[i].Expr)
+			least := *item.Expr
+			least.Args = []*Expr{list.listed(least.Args[0])}
+			rows.Items[i].Expr, a.conceptInputs = &least, append(a.conceptInputs, &least)
 		}
 	}
 	rows.Input = sim.filter(rows.Input, list.conditions...)
