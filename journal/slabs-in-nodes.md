@@ -86,9 +86,5 @@ Wrong guesses:
 
 ## A stream of loads
 
-This is the open problem. A job on the newest day pins the last load, and that state needs a whole build. While a build is under way, a job that would need another is held back before its charge, for up to ten seconds.
-So all such jobs pin one load, and wait for about two builds. With 12 loads half a second apart and 20 jobs a second on four cores, the slowest job still took 15 s on that machine, where the aim is 2.
-Waiting jobs also fill the node's window, so 64% of all jobs got 429.
-
-A night's load changes only the last few slots of some lanes. So the next step is to derive a set from the last one: shift those lanes, which takes a few gates for each bit and step, and write the new rows.
-Patients who rise a class, and slabs that the noise adds or takes, need seating that is stable from one shape to the next.
+At first each pinned load needed a whole build. With 12 loads half a second apart and 20 jobs a second on four cores, the slowest job took 15 s on that machine, where the aim is 2.
+Waiting jobs also filled the node's window, so 64% of all jobs got 429. [Derived slabs](derived-slabs.md) has what was done about both.

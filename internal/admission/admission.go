@@ -85,6 +85,7 @@ type Controller struct {
 	reads    *Pool // requests that are not about one job, while they are worked on
 	lookups  *Pool // requests that find or cancel a job, while the ledger is asked
 	window   *Pool
+	aside    *Pool // jobs that have left the window to wait for a build; nobody waits for a place here
 	planners *Pool // queries whose planning is long
 	// Memory is the bytes of results, uploads and replies.
 	Memory *Pool
@@ -116,8 +117,8 @@ func New(config Config) *Controller {
 	c := &Controller{
 		background: NewPool(int64(leastBackground + config.Cores/2)), Exports: NewPool(exportsAtOnce),
 		window: NewPool(windowPlaces(config)), reads: NewPool(readsAtOnce), lookups: NewPool(windowPlaces(config)),
-		planners: NewPool(max(leastPlanners, memory/plannerBytes)),
-		Memory:   NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
+		planners: NewPool(max(leastPlanners, memory/plannerBytes)), aside: NewPool(asideWindows * windowPlaces(config)),
+		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
 	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
@@ -148,6 +149,6 @@ func (c *Controller) Usage() map[string]Usage {
 		"background_jobs": c.background.Usage(), "exports": c.Exports.Usage(), "reads": c.reads.Usage(),
 		"job_slots": c.window.Usage(), "lookups": c.lookups.Usage(), "result_bytes": c.Memory.Usage(),
 		"serving_bytes": c.Serving.Usage(), "request_bytes": c.open.Usage(), "cores": c.Cores.Usage(),
-		"connections": c.connections.usage(),
+		"connections": c.connections.usage(), "jobs_awaiting_slabs": c.aside.Usage(),
 	}
 }

@@ -15,6 +15,8 @@ const (
 	baseWindow, windowPerProcessor = 48, 16
 	// A long request takes a place more for each requestBytesPerPlace, as the ledger logs it.
 	requestBytesPerPlace = 512
+	// The jobs that wait for a build have as many places as this many windows.
+	asideWindows = 16
 
 	// readBytes is the memory that a read is expected to need.
 	readBytes = 1 << 20
@@ -38,6 +40,26 @@ func windowPlaces(config Config) int64 {
 func (c *Controller) Window(ctx context.Context, requestBytes int) (*Allotment, error) {
 	c.accountOf(UserOf(ctx)).share.noteJob()
 	return c.window.Take(ctx, 1+int64(requestBytes/requestBytesPerPlace))
+}
+
+// Aside returns a place for a job that is about to wait for a build, so that it can leave its own to jobs that can run.
+// The job keeps it until its answer is computed. It returns nil if the user has their share of those.
+func (c *Controller) Aside(ctx context.Context, requestBytes int) *Allotment {
+	return c.aside.TryTake(ctx, 1+int64(requestBytes/requestBytesPerPlace))
+}
+
+type stepAsideKey struct{}
+
+// OnStepAside returns a context for which StepAside calls a function.
+func OnStepAside(ctx context.Context, stepAside func()) context.Context {
+	return context.WithValue(ctx, stepAsideKey{}, stepAside)
+}
+
+// StepAside says that the context's job may now wait for a build. Only the job's own goroutine may call it.
+func StepAside(ctx context.Context) {
+	if stepAside, isJob := ctx.Value(stepAsideKey{}).(func()); isJob {
+		stepAside()
+	}
 }
 
 // Background waits for the turn of a charged job that has no place in a window.

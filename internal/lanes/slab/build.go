@@ -68,14 +68,11 @@ func seat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32, error) {
 		if !l.needsLane(rows) {
 			continue
 		}
-		tooLow := slices.IndexFunc(tiers, func(tier shape.Tier) bool { return !fits(rows, tier.Heights) })
-		if tooLow < 0 {
-			tooLow = len(tiers)
-		}
-		if tooLow == 0 {
+		tier := lowestTier(rows, tiers)
+		if tier < 0 {
 			return nil, ErrNoRoom
 		}
-		byTier[tooLow-1] = append(byTier[tooLow-1], uint32(patient))
+		byTier[tier] = append(byTier[tier], uint32(patient))
 	}
 	var seated []uint32
 	lanes := 0
@@ -85,6 +82,19 @@ func seat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32, error) {
 		}
 	}
 	return seated, nil
+}
+
+// lowestTier returns the last tier that has room for a patient's rows, or -1.
+func lowestTier(rows []int, tiers shape.Shape) int {
+	if tooLow := slices.IndexFunc(tiers, func(tier shape.Tier) bool { return !fits(rows, tier.Heights) }); tooLow >= 0 {
+		return tooLow - 1
+	}
+	return len(tiers) - 1
+}
+
+// lanesOf returns the seats of the slabs from first up to end.
+func lanesOf(seats []uint32, first, end int) []uint32 {
+	return seats[min(first*circuit.Lanes, len(seats)):min(end*circuit.Lanes, len(seats))]
 }
 
 func fits(rows, heights []int) bool {

@@ -37,6 +37,10 @@ type Builder struct {
 	Words []uint64
 	// Place calls fill with memory for one table of one slab. It is called once for each, from several goroutines.
 	Place func(table, slab int, fill Fill) error
+	// Earlier is nil if the sources have all rows.
+	Earlier *Earlier
+	// Build sets Seats to the patient of each lane, for slabs that are derived from these.
+	Seats []uint32
 }
 
 // Words returns the working memory that a Builder needs at least, and that with which it reads each table once.
@@ -68,23 +72,27 @@ func Passes(l *Layout, tiers shape.Shape, table, words int) (ends []int) {
 }
 
 // Build makes the slabs of the shape, in its order. The counts are those of the sources.
-// It fails if a patient's rows pass the schema's limits, on which circuits rely.
-func (b *Builder) Build(counts Counts) error {
-	seated, err := seat(b.Layout, counts, b.Shape)
+// It fails if a patient's rows in them pass the schema's limits, on which circuits rely.
+func (b *Builder) Build(counts Counts) (err error) {
+	if b.Earlier == nil {
+		b.Seats, err = seat(b.Layout, counts, b.Shape)
+	} else if err = b.findKept(counts.Patients()); err == nil {
+		b.Seats, err = b.Earlier.reseat(b.Layout, counts, b.Shape)
+	}
 	if err != nil {
 		return err
 	}
-	patientsOf := func(first, end int) []uint32 {
-		return seated[min(first*circuit.Lanes, len(seated)):min(end*circuit.Lanes, len(seated))]
-	}
 	for table, declared := range b.Layout.Tables {
-		first := 0
+		first, fill := 0, b.fill
+		if b.Earlier != nil && b.Earlier.KeptDays[table] > 0 {
+			fill = b.derive
+		}
 		for _, end := range Passes(b.Layout, b.Shape, table, len(b.Words)) {
-			rows, err := b.read(table, counts, patientsOf(first, end))
+			rows, err := b.read(table, counts, lanesOf(b.Seats, first, end))
 			if err == nil {
 				err = atOnce(end-first, 2*b.Cores, func(i int) error {
 					return b.Place(table, first+i, func(planes []circuit.Plane) error {
-						return b.fill(rows, first+i, patientsOf(first+i, first+i+1), planes)
+						return fill(rows, first+i, lanesOf(b.Seats, first+i, first+i+1), planes)
 					})
 				})
 			}

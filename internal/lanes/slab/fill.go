@@ -16,7 +16,7 @@ func (p *packedRows) layLanes(isReal circuit.Plane, patients []uint32, random *f
 	lanes := new([circuit.Lanes]lane)
 	for i := range lanes {
 		var rows []uint64
-		if i < len(patients) {
+		if i < len(patients) && patients[i] != nobody {
 			if rows = p.sorted(patients[i]); !p.keepsLimits(rows) {
 				return nil, errPastLimits
 			}
@@ -28,12 +28,17 @@ func (p *packedRows) layLanes(isReal circuit.Plane, patients []uint32, random *f
 			return nil, ErrStopped
 		}
 	}
-	for row := 1; row < isReal.Rows; row++ {
-		for i, above := range &isReal.Vectors[row-1] {
-			isReal.Vectors[row][i] |= above
+	spreadDown(isReal.Vectors)
+	return lanes, nil
+}
+
+// spreadDown sets each lane's bit in all rows after the first that has it.
+func spreadDown(rows []circuit.Vector) {
+	for row := 1; row < len(rows); row++ {
+		for i, above := range &rows[row-1] {
+			rows[row][i] |= above
 		}
 	}
-	return lanes, nil
 }
 
 // fill writes some rows of the table's other planes of one slab.

@@ -57,6 +57,9 @@ func newPackedRows(l *Layout, table int, counts Counts, patients []uint32, words
 	p.fields, p.width = l.fields(table)
 	rows := 0
 	for _, patient := range patients {
+		if patient == nobody {
+			continue
+		}
 		p.starts[patient+1] = uint32(counts.Of(int(patient))[table])
 		rows += counts.Of(int(patient))[table]
 	}

@@ -45,6 +45,8 @@ type report struct {
 	// RowsFault is why the node can't store rows. AwaitsMerge says that the files which it lacks are yet to be made.
 	RowsFault   string
 	AwaitsMerge bool
+	// SlabsFault is why its builds of slabs keep failing.
+	SlabsFault string `json:",omitempty"`
 	// LacksVocabulary says that it has yet to fetch or to check one.
 	LacksVocabulary bool
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
@@ -103,6 +105,9 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byt
 	r.Answers, r.LostDays, r.RowsWhole = n.reportAnswers(), blocks.Lost, blocks.Whole
 	if r.AwaitsMerge, r.RowsFault = blocks.AwaitsMerge, blocksFault(view, question); blocks.Fault != nil {
 		r.RowsFault = diskFault(blocks.Fault)
+	}
+	if blocks.Slabs.Fault != nil {
+		r.SlabsFault = diskFault(blocks.Slabs.Fault)
 	}
 	r.MostCells = scanning.MostCells(n.admission)
 	r.Node.AnswersMissing = r.Answers.Missing
@@ -311,6 +316,9 @@ func checkWork(view *catalog.View, id transport.NodeID, r report) (found problem
 		found.add(blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", id)
 	case r.Node.BlocksMissing > 0:
 		found.add(blocks, "node %d is fetching %d files of rows", id, r.Node.BlocksMissing)
+	}
+	if r.SlabsFault != "" {
+		found.add(nothing, "node %d cannot build slabs, which cohort queries need: %s", id, r.SlabsFault)
 	}
 	if r.LacksVocabulary {
 		found.add(blocks, `node %d is fetching or checking a vocabulary; if no copy is left, "ration dataset update" with the same files brings it back`, id)

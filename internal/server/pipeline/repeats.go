@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
@@ -38,7 +39,8 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 		} else if planned != nil {
 			program := *planned
 			program.Scan = numbered(program.Scan, number)
-			exact[i], err = s.Rows.Run(t.ctx, dataset, &program)
+			ctx := admission.OnStepAside(t.ctx, func() { t.stepAside(s.Admission, len(draw.Request.Text)) })
+			exact[i], err = s.Rows.Run(ctx, dataset, &program)
 		} else {
 			exact[i], err = s.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, s.firstScans.of(part, number))
 		}

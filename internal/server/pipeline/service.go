@@ -30,8 +30,10 @@ type Rows interface {
 	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *scan.Scan) (*scan.Partial, error)
 	Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error)
 	ScanBytes(cost scan.Cost) int64
-	// AwaitSlabs holds a job in lanes back for a while, if charging it now would add to a queue of builds.
-	AwaitSlabs(ctx context.Context, dataset uint32, days day.Range)
+	// MustAwaitSlabs reports whether charging a job in lanes now would add to a queue of builds, or may leave it with no slabs.
+	MustAwaitSlabs(dataset uint32, days day.Range) bool
+	// AwaitSlabs holds such a job back for a while. It reports whether some node can be expected to have its slabs.
+	AwaitSlabs(ctx context.Context, dataset uint32, days day.Range) bool
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 	// ReachableByAny is also true if only other nodes can use the copies.

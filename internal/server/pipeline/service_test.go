@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/budget"
@@ -60,6 +61,9 @@ type fixture struct {
 	// A test that locks one of these holds up all scans, or all writes of answers.
 	scanning, storing sync.RWMutex
 	answers           sync.Map
+	// While building is locked, jobs in lanes wait: before their charge if isBehind, and after it if lacksSlabs.
+	building                         sync.RWMutex
+	isBehind, lacksSlabs, buildsFail atomic.Bool
 	// freePuts counts the large free answers that were stored. None is while vaultIsDown.
 	freePuts    atomic.Int32
 	vaultIsDown atomic.Bool
@@ -107,8 +111,11 @@ func (f *fixture) load(id uint64) {
 	f.must(err)
 }
 
-func (f *fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error) {
-	f.mayPanic("Run")
+func (f *fixture) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*scan.Partial, error) {
+	if f.mayPanic("Run"); f.lacksSlabs.Load() {
+		admission.StepAside(ctx)
+		f.AwaitSlabs(ctx, dataset.ID, program.Scan.Days)
+	}
 	return cohort.Run(dataset.Schema.Tables, program, make(cohort.Memory, len(dataset.Schema.Tables)))
 }
 
@@ -141,7 +148,13 @@ func (f *fixture) ScanBytes(scan.Cost) int64 {
 	return 1 << 10
 }
 
-func (f *fixture) AwaitSlabs(context.Context, uint32, day.Range) {}
+func (f *fixture) MustAwaitSlabs(uint32, day.Range) bool { return f.isBehind.Load() }
+
+func (f *fixture) AwaitSlabs(context.Context, uint32, day.Range) bool {
+	f.building.RLock()
+	defer f.building.RUnlock()
+	return !f.buildsFail.Load()
+}
 
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool {

@@ -94,9 +94,6 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		return job{}, err
 	}
-	if p.UsesLanes() {
-		s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days)
-	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
 	planned := p.request(user, id(p.asked))
@@ -112,6 +109,11 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		return job{}, err
 	}
 	planned.AwaitsFree = free == nil && s.mayMissPurchases(p, question)
+	if free == nil && p.UsesLanes() && s.Rows.MustAwaitSlabs(p.dataset.ID, p.Days) {
+		if err := s.awaitSlabs(deciding, user, p, planned, t); err != nil {
+			return found(s.Ledger.Earlier(deciding, user, planned, err))
+		}
+	}
 	if client.HasClosed(ctx) {
 		return job{}, ErrClosed
 	}

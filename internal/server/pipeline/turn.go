@@ -9,7 +9,7 @@ import (
 
 // turn is what one job holds of its node while it is worked on. One goroutine has it at a time.
 type turn struct {
-	place  *admission.Allotment // in the window, or among the background jobs
+	place  *admission.Allotment // in the window, among the background jobs, or aside
 	memory *admission.Allotment
 	giant  *admission.Allotment
 	// ctx is for the work that follows the charge. leave ends it.
@@ -17,6 +17,7 @@ type turn struct {
 	leave func()
 	// madeCharge says that the turn's own submission was charged, so that its computation is the job's first.
 	madeCharge bool
+	isAside    bool
 }
 
 func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
@@ -28,6 +29,19 @@ func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) 
 		t.giant.Release()
 	}
 	return err
+}
+
+// stepAside changes the turn's place for one among the jobs that wait for a build, and reports whether there was room.
+func (t *turn) stepAside(node *admission.Controller, requestBytes int) bool {
+	if t.isAside {
+		return true
+	}
+	aside := node.Aside(t.ctx, requestBytes)
+	if aside != nil {
+		t.place.Release()
+		t.place, t.isAside = aside, true
+	}
+	return t.isAside
 }
 
 // computed gives back all but the memory of an answer that is still to be stored. So a slow

@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/lanes/compiled"
@@ -16,6 +17,7 @@ import (
 	"ration/internal/lanes/slab"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
+	"ration/internal/store/segmentstore/segmentstorepb"
 	"ration/internal/store/slabstore"
 )
 
@@ -44,19 +46,63 @@ func (g *gather) slabsOf(b bucketID) slabstore.Need {
 // longestHold bounds AwaitSlabs, since a build may hang on a disk.
 const longestHold = 10 * time.Second
 
-// AwaitSlabs is for a job in lanes that is about to be charged. If it would need a further build, it waits for the one that is under way.
-// All jobs that waited so then pin the same load, and share one build. Otherwise a stream of loads would queue a build for each.
-func (s *Store) AwaitSlabs(ctx context.Context, id uint32, days day.Range) {
-	dataset := s.view().DatasetByID(id)
-	if s.slabs.Status().Building == 0 || !dataset.OnSegments() {
-		return
+// MustAwaitSlabs reports whether a job in lanes would need a build beside one that is under way, or one of those that keep failing.
+func (s *Store) MustAwaitSlabs(id uint32, days day.Range) bool {
+	if status := s.slabs.Status(); status.Building == 0 && status.Fault == nil {
+		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestHold)
+	return slices.ContainsFunc(slabKeeper{s}.needs(id, days), func(need slabstore.Need) bool { return s.slabs.IsBehind(need) || s.slabs.Fails(need) })
+}
+
+// AwaitSlabs is for such a job, before its charge. It waits for the build that is under way. All jobs that waited so then pin the same
+// load, and share one build. Otherwise a stream of loads would queue a build for each. It is false if no node can build some bucket's slabs.
+func (s *Store) AwaitSlabs(ctx context.Context, id uint32, days day.Range) bool {
+	holding, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
+	for _, need := range (slabKeeper{s}).needs(id, days) {
+		if s.slabs.AwaitBuild(holding, need); s.slabs.Fails(need) && !(slabKeeper{s}).anyOtherBuilds(ctx, need.Bucket, days) {
+			return false
+		}
+	}
+	return true
+}
+
+// needs returns what a job that is charged now would need.
+func (k slabKeeper) needs(id uint32, days day.Range) (needs []slabstore.Need) {
+	dataset := k.view().DatasetByID(id)
+	if dataset == nil || !dataset.OnSegments() {
+		return nil
+	}
 	pin, _ := dataset.Version(days)
 	for _, b := range bucketsOf(dataset) {
-		s.slabs.AwaitBuild(ctx, slabKeeper{s}.need(id, b, days, pin))
+		needs = append(needs, k.need(id, b, days, pin))
 	}
+	return needs
+}
+
+// anyOtherBuilds asks the other nodes with a bucket's rows whether they have its slabs for some days, or can expect to build them.
+func (k slabKeeper) anyOtherBuilds(ctx context.Context, b slabstore.Bucket, days day.Range) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	view := k.view()
+	p := k.placementOf(view, view.DatasetByID(b.Dataset))
+	request := &segmentstorepb.ScanRequest{
+		OnlySlabFault: true, Dataset: b.Dataset, Batches: []*segmentstorepb.Batch{{Buckets: []uint32{b.Bucket}}}, FirstDay: int32(days.First), LastDay: int32(days.Last),
+	}
+	return slices.ContainsFunc(p.ranking(bucketID(b.Bucket))[:max(p.Holders, p.Durable)], func(node transport.NodeID) bool {
+		if node == k.self || !k.config.Network.Up(node) {
+			return false
+		}
+		reply, err := k.callForScan(ctx, node, request)
+		return err == nil && !reply.HasSlabFault
+	})
+}
+
+func (k slabKeeper) serveFault(request *segmentstorepb.ScanRequest) bool {
+	days := day.Range{First: day.Day(request.FirstDay), Last: day.Day(request.LastDay)}
+	return slices.ContainsFunc(k.needs(request.Dataset, days), func(need slabstore.Need) bool {
+		return len(request.Batches) > 0 && slices.Contains(request.Batches[0].Buckets, need.Bucket.Bucket) && k.slabs.Fails(need)
+	})
 }
 
 // runInLanes is scanHere for a program in lanes.
@@ -74,7 +120,9 @@ func (g *gather) runInLanes(ctx context.Context, dataset *catalog.Dataset, at po
 			waits.Go(acquire)
 		}
 	}
+	s.scansUnderWay.Add(-1) // a job that waits wants no core
 	waits.Wait()
+	s.scansUnderWay.Add(1)
 	for i, set := range sets {
 		if set == nil {
 			left.buckets = append(left.buckets, own.buckets[i])
@@ -201,8 +249,19 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	if err != nil {
 		return nil, err
 	}
-	shown := k.scannables(ctx, dataset, at, []bucketID{b}, reads)[b]
-	if shown == nil {
+	// A checkpoint of this very state makes the node forget what it has applied, which must not be done all over again.
+	merged := func() *catalog.Checkpoint {
+		if now := k.view().DatasetByID(dataset.ID); at.isDerived() && now.OnSegments() && b.isOf(now) && now.Storage.Newest.Version == at.version {
+			return now.Storage.Newest
+		}
+		return nil
+	}
+	deriving, end := scanning.WhileAdvancing(ctx, overtakenCheckInterval, func(context.Context) bool { return merged() == nil })
+	defer end()
+	shown := k.scannables(deriving, dataset, at, []bucketID{b}, reads)[b]
+	if checkpoint := merged(); shown == nil && checkpoint != nil && ctx.Err() == nil {
+		return k.rowsAt(ctx, k.view().DatasetByID(dataset.ID), b, point{checkpoint, at.version})
+	} else if shown == nil {
 		return nil, errors.New("the bucket's loads could not be applied")
 	}
 	rows := &slabstore.Rows{Layout: layout, Patients: int(shown.state.Numbers())}
@@ -221,6 +280,9 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 				}
 				return files.decoder(part, withColumns)
 			}}
+			if file, isWritten := part.File(); isWritten && built == nil {
+				segments[i].Name = file.Name
+			}
 		}
 		rows.Segments, rows.Lost = append(rows.Segments, segments), append(rows.Lost, lost)
 	}

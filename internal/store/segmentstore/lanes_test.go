@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -178,4 +179,25 @@ func TestALostSegmentStopsOnlyTheJobsInLanesThatReadIt(t *testing.T) {
 		c.must(c.node(1).store.shelf.write(k, data))
 		c.must(c.runInLanes(1, c.view(), allDays))
 	}, withLanes)
+}
+
+func TestJobsAreKeptAwayOnlyWhileNoNodeCanBuildTheirSlabs(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.settleSlabs()
+		for _, id := range c.ids() {
+			c.start(id, c.stop(id), c.view())
+			c.node(id).diskIsNearlyFull.Store(true)
+		}
+		n := c.node(1)
+		time.Sleep(5 * time.Minute)
+		if !n.store.MustAwaitSlabs(1, allDays) || n.store.AwaitSlabs(n.ctx, 1, allDays) || !errors.Is(n.store.Status().Slabs.Fault, syscall.ENOSPC) {
+			t.Errorf("a job would be charged though all disks are full: %+v", n.store.Status().Slabs)
+		}
+		c.node(2).diskIsNearlyFull.Store(false)
+		c.eventually("one node had slabs", func() bool { return n.store.AwaitSlabs(n.ctx, 1, allDays) })
+		c.must(c.runInLanes(1, c.view(), allDays))
+		n.diskIsNearlyFull.Store(false)
+		c.eventually("the fault ended", func() bool { return !n.store.MustAwaitSlabs(1, allDays) && n.store.Status().Slabs.Fault == nil })
+	}, withLanes, func(c *cluster) { c.memoryBytes = 0 })
 }

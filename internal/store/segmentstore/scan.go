@@ -136,7 +136,9 @@ func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question
 		unanswered, err = g.collectThroughOthers(ctx, unanswered)
 	}
 	if err == nil && len(unanswered) > 0 {
-		g.isLastResort = true
+		if g.isLastResort = true; g.scan.InLanes() {
+			admission.StepAside(ctx)
+		}
 		unanswered, err = g.collect(ctx, unanswered)
 	}
 	if err != nil {
@@ -159,6 +161,9 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	}
 	if request.OnlyProgress {
 		return proto.Marshal(&segmentstorepb.ScanReply{IdleMillis: s.progress.Idle().Milliseconds(), IsWaiting: s.peers.AnyFlying()})
+	}
+	if request.OnlySlabFault {
+		return proto.Marshal(&segmentstorepb.ScanReply{HasSlabFault: slabKeeper{s}.serveFault(request)})
 	}
 	if scans := s.scansPerCore(); request.IsOffer && scans > 0 {
 		return proto.Marshal(&segmentstorepb.ScanReply{ScansPerCore: scans})

@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -65,6 +66,36 @@ func TestTheMomentOfAJobDoesNotChooseWhatIsSeenOfLongWork(t *testing.T) {
 			c.t.Errorf("the scans ended at %v, and one after an idle minute took %s", ends, time.Since(began))
 		}
 	})
+}
+
+func TestAJobThatACheckpointOvertakesDoesNotRepeatAnErasure(t *testing.T) {
+	for _, hasLanes := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasLanes), func(t *testing.T) {
+			simulate(t, 1, 1, func(c *cluster) {
+				c.fill()
+				c.settle()
+				c.must(c.load(1, allDays, bucket.Erase))
+				pinned, finish := c.charge()
+				defer finish()
+				ended := make(chan time.Time, 1)
+				go func() {
+					if hasLanes {
+						c.must(c.runInLanes(1, pinned, allDays))
+					} else {
+						c.must(c.scan(1, pinned, allDays))
+					}
+					ended <- time.Now()
+				}()
+				for headOf(c.dataset()).isDerived() {
+					time.Sleep(time.Millisecond)
+				}
+				merged := time.Now()
+				if waited := (<-ended).Sub(merged); waited > 2*overtakenCheckInterval {
+					c.t.Errorf("a job went on for %s after the checkpoint", waited)
+				}
+			}, func(c *cluster) { c.hasLanes = hasLanes })
+		})
+	}
 }
 
 func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {

@@ -2,8 +2,8 @@ package slabstore
 
 import (
 	"crypto/rand"
+	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -26,6 +26,9 @@ const (
 	allowedPerSegment = 500 * time.Microsecond
 	// For each of the bucket's patient numbers, in each pass.
 	allowedPerPatient = 100 * time.Nanosecond
+	// For each vector of a table that is derived. Its segments that are read count rereadWeight times.
+	allowedPerDerived = 120 * time.Nanosecond
+	rereadWeight      = 2
 	// For each vector that goes to a file.
 	allowedPerWritten = 100 * time.Nanosecond
 )
@@ -51,8 +54,13 @@ type Rows struct {
 // A Segment is opened once for each pass over its table.
 type Segment struct {
 	Days day.Range
+	// Name is the hash of its bytes, or zero. Whether two are equal must follow from no row.
+	Name Name
 	Open func(withColumns bool) (*segment.Decoder, error)
 }
+
+// A Name is that of a segment's file.
+type Name = [32]byte
 
 // A site is one build under way.
 type site struct {
@@ -60,6 +68,9 @@ type site struct {
 	store *Store
 	set   *Set
 	crew  *scanning.Crew
+	// base is nil unless the set is derived from it. kept counts each table's first segments, whose rows come from there.
+	base *Set
+	kept []int
 
 	// buffers has an item for each seat, if the set has a file. Each holds one table of one slab.
 	buffers chan []circuit.Vector
@@ -82,9 +93,12 @@ func (s *Store) build(order Order) error {
 	defer s.seats.Release(int64(seats))
 
 	b := &site{Rows: rows, store: s, set: newSet(order.State, rows.Layout, rows.Shape), unreadable: map[*Segment]bool{}}
+	defer b.findBase()()
 	least, most := slab.Words(rows.Layout, rows.Shape)
 	words := min(most, max(least, int(s.config.Memory.Limit()/workParts/wordBytes)*seats/cores.Count()))
-	if err = s.makeRoom(b, seats); err == nil {
+	if err = s.makeRoom(b, seats); err != nil {
+		err = fmt.Errorf("%w: %w", errNoRoom, err)
+	} else {
 		b.crew = &scanning.Crew{Cores: cores, Progress: s.config.Progress, Seats: seats}
 		if !s.config.ShowsBuildTime {
 			b.crew.Allowance = b.allowance(words)
@@ -126,7 +140,7 @@ func (s *Store) makeRoom(b *site, seats int) error {
 	return nil
 }
 
-// allowance follows from the shape, the layout, the number of segments and the bound on the patients' numbers.
+// allowance follows from the shape, the layout, the numbers of segments that are kept and read, and the bound on the patients' numbers.
 func (b *site) allowance(words int) time.Duration {
 	allowance := leastAllowance
 	for table, declared := range b.Layout.Tables {
@@ -134,8 +148,15 @@ func (b *site) allowance(words int) time.Duration {
 		for _, tier := range b.Shape {
 			slots += tier.Slabs * circuit.Lanes * tier.Heights[table]
 		}
+		read := len(b.Segments[table]) - b.kept[table]
+		if b.kept[table] > 0 {
+			for _, place := range b.Layout.Places(table) {
+				allowance += time.Duration(slots/circuit.Lanes*place.Bits) * allowedPerDerived
+			}
+			slots = slots * rereadWeight * read / len(b.Segments[table])
+		}
 		allowance += time.Duration(slots*b.Layout.RowWords(table))*allowedPerWord + time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue
-		allowance += time.Duration(1+passes) * (time.Duration(len(b.Segments[table]))*allowedPerSegment + time.Duration(b.Patients)*allowedPerPatient)
+		allowance += time.Duration(1+passes) * (time.Duration(read)*allowedPerSegment + time.Duration(b.Patients)*allowedPerPatient)
 	}
 	if b.set.file != nil {
 		allowance += time.Duration(b.set.sizeBytes()/circuit.VectorBytes) * allowedPerWritten
@@ -146,10 +167,10 @@ func (b *site) allowance(words int) time.Duration {
 func (b *site) fill(words int) error {
 	working, release, err := b.store.config.Memory.Take(words * wordBytes)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNoRoom, err)
 	}
 	defer release()
-	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place}
+	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place, Earlier: b.earlier()}
 	builder.Words = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)
 	_, _ = rand.Read(builder.Seed[:]) // it never fails
 	for part := range b.crew.Seats {
@@ -159,15 +180,10 @@ func (b *site) fill(words int) error {
 	if err != nil {
 		return err
 	}
-	for table, segments := range b.Segments {
-		b.set.lacks = append(b.set.lacks, slices.Clone(b.Lost[table]))
-		for i := range segments {
-			if b.unreadable[&segments[i]] {
-				b.set.lacks[table] = append(b.set.lacks[table], segments[i].Days)
-			}
-		}
-	}
-	return builder.Build(counts)
+	b.noteSegments()
+	err = builder.Build(counts)
+	b.set.seats = builder.Seats
+	return err
 }
 
 // place has one table of one slab filled, where it will stay or else for the file.
@@ -210,8 +226,9 @@ func (b *site) place(table, index int, fill slab.Fill) error {
 	}
 	if err = b.store.write(b.set, stretches); err != nil {
 		buffer = nil // which a write that hangs still has
+		return fmt.Errorf("%w: %w", errNoRoom, err)
 	}
-	return err
+	return nil
 }
 
 // A source is one seat's part of each table's segments. It reads them without a seat, and decodes them on one.
@@ -235,7 +252,7 @@ func (s source) Batches(table int, use func(slab.Batch) error) error {
 }
 
 func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) error {
-	all := s.Segments[table]
+	all := s.Segments[table][s.kept[table]:]
 	for i := len(all) * s.part / s.crew.Seats; i < len(all)*(s.part+1)/s.crew.Seats; i++ {
 		if withColumns && s.unreadable[&all[i]] { // which no longer changes
 			continue

@@ -23,7 +23,10 @@ type Set struct {
 	lacks   [][]day.Range
 	heights [][]int   // by slab, and then by table
 	columns []*column // by the position of their planes
-	file    *file     // is nil if all columns stay in memory
+	// parts has each table's segments, and seats each lane's patient, for sets that are derived from this one.
+	parts [][]part
+	seats []uint32
+	file  *file // is nil if all columns stay in memory
 
 	users  int
 	usedAt time.Time
@@ -134,8 +137,14 @@ func (s *Store) evict(c *column) {
 func (s *Store) allocate(set *Set) (fits bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.reserve(set.sizeBytes()) {
-		return false, nil
+	for !s.reserve(set.sizeBytes()) {
+		// A stream of loads leaves sets behind that no further job will pin, and one that goes to a file can't be derived from.
+		earlier := s.sets[set.state.Bucket]
+		i := slices.IndexFunc(earlier, func(other *Set) bool { return other.users == 0 && other.file == nil })
+		if i < 0 || i == len(earlier)-1 {
+			return false, nil
+		}
+		s.drop(earlier[i])
 	}
 	for _, c := range set.columns {
 		bytes, release, err := s.config.Memory.Take(int(c.sizeBytes()))

@@ -4,7 +4,7 @@
 // nothing here is durable, replicated or repaired: a set that is lost or damaged is built again.
 //
 //   - store.go says which sets exist, and when they are built and dropped.
-//   - build.go builds one, in a time that follows from its shape.
+//   - build.go builds one, in a time that follows from its shape, and derive.go lets it copy the rows that an earlier set has.
 //   - set.go keeps its planes in memory, and file.go those that don't fit in an encrypted file.
 //   - run.go spreads a program over the cores.
 //
@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -38,12 +39,16 @@ const (
 	retryPause = 5 * time.Second
 	// A build that failed is repeated only after so long, unless a job needs it.
 	failurePause = time.Minute
+	// A build can fail because a checkpoint has overtaken it. After so many in a row, the cause is taken to last.
+	lastingFailures = 3
 	// Planes may take one of so many parts of the memory for columns. Builds may take one of workParts more while they last.
 	residentParts, workParts = 2, 4
 )
 
 // ErrUnusable means that this node can't give a job its slabs for now, so that another should be asked.
 var ErrUnusable = errors.New("the node has no usable slabs")
+
+var errNoRoom = errors.New("there is no room for slabs")
 
 // Config is what a Store needs.
 type Config struct {
@@ -101,6 +106,7 @@ type Store struct {
 	mutex  sync.Mutex // also guards the parts of sets and columns that change
 	sets   map[Bucket][]*Set
 	builds map[State]*build // under way, or lately ended
+	faults map[Bucket]fault
 	// leaving has the sets that were dropped, until their last user lets go.
 	leaving map[*Set]bool
 	status  Status
@@ -112,19 +118,33 @@ type build struct {
 	err     error
 }
 
+// A fault is the last of a bucket's builds that have failed in a row.
+type fault struct {
+	err   error
+	at    time.Time
+	count int
+}
+
+// isLasting reports whether the next build will most likely fail too. It ends by itself, since jobs that are kept away cause no build that could end it.
+func (f fault) isLasting() bool {
+	return (errors.Is(f.err, errNoRoom) || f.count >= lastingFailures) && time.Since(f.at) < 2*failurePause
+}
+
 // Status has figures for operators. All follow from shapes and from earlier jobs.
 type Status struct {
 	MemoryBytes, FileBytes int64
 	Sets, Building         int
 	// Since the node started: builds that have ended, those that failed, and those that outlasted their allowance.
 	Builds, Failures, Overruns uint64
+	// Fault says why the builds of some bucket keep failing, or is nil.
+	Fault error
 }
 
 // New returns a store that has no slabs.
 func New(config Config) *Store {
 	s := &Store{
 		config: config, seats: semaphore.NewWeighted(int64(config.Admission.Cores.Count())),
-		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, leaving: map[*Set]bool{},
+		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, leaving: map[*Set]bool{},
 	}
 	s.reader.Patience, s.machines.mostIdleBytes = config.Patience, config.Memory.Limit()/idleMachineParts
 	s.ctx, s.stop = context.WithCancel(admission.For(context.Background(), admission.Builders))
@@ -144,7 +164,13 @@ func (s *Store) Close() {
 func (s *Store) Status() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.status
+	status := s.status
+	for _, f := range s.faults {
+		if f.isLasting() {
+			status.Fault = f.err
+		}
+	}
+	return status
 }
 
 // Has reports whether Acquire would return at once.
@@ -209,19 +235,33 @@ func (s *Store) underWay(need Need) *build {
 	return nil
 }
 
-// AwaitBuild returns at once if the node has a set that meets a need, is building one, or is building none of that bucket.
-// Otherwise it returns when one of that bucket's builds has ended, or the context has.
+// IsBehind reports whether a need would take a further build, while one of its bucket is under way.
+func (s *Store) IsBehind(need Need) bool { return s.buildAhead(need) != nil }
+
+// AwaitBuild returns at once unless a need IsBehind. Otherwise it returns when one of that bucket's builds has ended, or the context has.
 func (s *Store) AwaitBuild(ctx context.Context, need Need) {
-	s.mutex.Lock()
-	other := s.anyUnderWay(need.Bucket)
-	isMet := other == nil || s.find(need) != nil || s.underWay(need) != nil
-	s.mutex.Unlock()
-	if !isMet {
+	if ahead := s.buildAhead(need); ahead != nil {
 		select {
-		case <-other.ended:
+		case <-ahead.ended:
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (s *Store) buildAhead(need Need) *build {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.find(need) != nil || s.underWay(need) != nil {
+		return nil
+	}
+	return s.anyUnderWay(need.Bucket)
+}
+
+// Fails reports whether the node has no set that meets a need, and that bucket's builds keep failing.
+func (s *Store) Fails(need Need) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.faults[need.Bucket].isLasting() && s.find(need) == nil
 }
 
 // anyUnderWay needs the mutex.
@@ -273,6 +313,9 @@ func (s *Store) start(order Order) *build {
 		s.status.Building--
 		if s.status.Builds++; err != nil {
 			s.status.Failures++
+			s.faults[order.Bucket] = fault{err, b.endedAt, s.faults[order.Bucket].count + 1}
+		} else {
+			delete(s.faults, order.Bucket)
 		}
 	})
 	return b
@@ -313,6 +356,7 @@ func (s *Store) Sweep(fateOf func(State) Fate) {
 			delete(s.builds, state)
 		}
 	}
+	maps.DeleteFunc(s.faults, func(_ Bucket, f fault) bool { return time.Since(f.at) >= 2*failurePause })
 	for _, sets := range s.sets {
 		hasKept := false
 		for _, set := range slices.Backward(slices.Clone(sets)) {

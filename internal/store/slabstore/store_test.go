@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -66,7 +67,7 @@ func healthOrder(state State, days day.Range) Order {
 		for _, table := range segments() {
 			var list []Segment
 			for _, one := range slices.SortedFunc(slices.Values(table), func(a, b *segment.Segment) int { return int(a.Days.First - b.Days.First) }) {
-				list = append(list, Segment{one.Days, one.Decoder})
+				list = append(list, Segment{Days: one.Days, Open: one.Decoder})
 			}
 			rows.Segments, rows.Lost = append(rows.Segments, list), append(rows.Lost, nil)
 		}
@@ -147,6 +148,43 @@ func TestBothEnginesAgreeWhereverSlabsAreKept(t *testing.T) {
 				t.Errorf("after closing, the status is %+v", got)
 			}
 		})
+	}
+}
+
+func TestABuildReadsOnlyTheSegmentsThatAnEarlierSetLacks(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	var opened atomic.Int32
+	// Each state but the last lacks some segments at the end of each table.
+	for version, lacking := range []int{3, 1, 0} {
+		order := healthOrder(State{Version: uint64(version)}, twoYears)
+		rows, end, err := order.Open(t.Context())
+		all := 0
+		for table, segments := range rows.Segments {
+			if health.Tables[table].HasEvents() {
+				segments = segments[:len(segments)-lacking]
+			}
+			for i, one := range segments {
+				segments[i].Name[0], segments[i].Open = 1, func(withColumns bool) (*segment.Decoder, error) {
+					opened.Add(1)
+					return one.Open(withColumns)
+				}
+			}
+			rows.Segments[table], all = segments, all+len(segments)
+		}
+		order.Open = func(context.Context) (*Rows, func(), error) { return rows, end, err }
+		opened.Store(0)
+		set := must(acquire(t, s, order))
+		if version > 0 && int(opened.Load()) > all/2 {
+			t.Errorf("a build opened %d files for %d segments", opened.Load(), all)
+		}
+		if lacking == 0 {
+			checkMix(t, s, set)
+		}
+		s.Release(set)
+	}
+	if !s.Purge(0, 2) && len(s.leaving) > 0 {
+		t.Error("a build still holds the set that it was derived from")
 	}
 }
 

@@ -142,7 +142,11 @@ type ScanRequest struct {
 	// Asks only for ScanReply.idle_millis.
 	OnlyProgress bool `protobuf:"varint,12,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
 	// The node declines unless it has a core without a scan.
-	IsOffer       bool `protobuf:"varint,13,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
+	IsOffer bool `protobuf:"varint,13,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
+	// Asks only for ScanReply.has_slab_fault, of the one bucket in the batches and a job on these days.
+	OnlySlabFault bool  `protobuf:"varint,14,opt,name=only_slab_fault,json=onlySlabFault,proto3" json:"only_slab_fault,omitempty"`
+	FirstDay      int32 `protobuf:"zigzag32,15,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	LastDay       int32 `protobuf:"zigzag32,16,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +272,27 @@ func (x *ScanRequest) GetIsOffer() bool {
 	return false
 }
 
+func (x *ScanRequest) GetOnlySlabFault() bool {
+	if x != nil {
+		return x.OnlySlabFault
+	}
+	return false
+}
+
+func (x *ScanRequest) GetFirstDay() int32 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetLastDay() int32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
 type Batch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -351,7 +376,9 @@ type ScanReply struct {
 	// The node has calls to others under way.
 	IsWaiting bool `protobuf:"varint,6,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	// Is above 0 only if the node declines an offer. It has then done nothing.
-	ScansPerCore  int64 `protobuf:"varint,7,opt,name=scans_per_core,json=scansPerCore,proto3" json:"scans_per_core,omitempty"`
+	ScansPerCore int64 `protobuf:"varint,7,opt,name=scans_per_core,json=scansPerCore,proto3" json:"scans_per_core,omitempty"`
+	// The node has no slabs for the job, and its builds keep failing.
+	HasSlabFault  bool `protobuf:"varint,8,opt,name=has_slab_fault,json=hasSlabFault,proto3" json:"has_slab_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +460,13 @@ func (x *ScanReply) GetScansPerCore() int64 {
 		return x.ScansPerCore
 	}
 	return 0
+}
+
+func (x *ScanReply) GetHasSlabFault() bool {
+	if x != nil {
+		return x.HasSlabFault
+	}
+	return false
 }
 
 // FileRequest is any other call between two stores.
@@ -715,7 +749,7 @@ var File_internal_store_segmentstore_segmentstorepb_segmentstore_proto protorefl
 
 const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc = "" +
 	"\n" +
-	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\x9d\x03\n" +
+	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\xfd\x03\n" +
 	"\vScanRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x1f\n" +
@@ -733,12 +767,15 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\vlast_resort\x18\v \x01(\bR\n" +
 	"lastResort\x12#\n" +
 	"\ronly_progress\x18\f \x01(\bR\fonlyProgress\x12\x19\n" +
-	"\bis_offer\x18\r \x01(\bR\aisOffer\"z\n" +
+	"\bis_offer\x18\r \x01(\bR\aisOffer\x12&\n" +
+	"\x0fonly_slab_fault\x18\x0e \x01(\bR\ronlySlabFault\x12\x1b\n" +
+	"\tfirst_day\x18\x0f \x01(\x11R\bfirstDay\x12\x19\n" +
+	"\blast_day\x18\x10 \x01(\x11R\alastDay\"z\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12 \n" +
 	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\x12!\n" +
-	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\"\x8f\x02\n" +
+	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\"\xb5\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\x124\n" +
 	"\askipped\x18\x02 \x03(\v2\x1a.ration.segmentstore.BatchR\askipped\x12#\n" +
@@ -748,7 +785,8 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
-	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\xe5\x04\n" +
+	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\x12$\n" +
+	"\x0ehas_slab_fault\x18\b \x01(\bR\fhasSlabFault\"\xe5\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +

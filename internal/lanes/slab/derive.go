@@ -1,0 +1,287 @@
+package slab
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/shape"
+)
+
+// nobody is the patient of a lane that is free.
+const nobody = math.MaxUint32
+
+// wordsPerPause are moved between two chances to pause.
+const wordsPerPause = 4096
+
+// Earlier are slabs that have the same first rows as those being built, which are then copied and not read again.
+// A lane's rows end at its last slot, so new rows push the kept ones up. The lanes of a word that go equally far move together.
+// journal/derived-slabs.md has the argument.
+type Earlier struct {
+	Slabs []Slab   // of a layout that the new one Extends
+	Seats []uint32 // as their Builder left them
+	// KeptDays has, for each table, the number of the layout's first days whose rows are kept. The sources have only the later ones.
+	KeptDays []int
+
+	laneOf []uint32 // by patient
+	kept   []slots  // by patient, and then by table
+}
+
+// slots are those of one lane from first up to end.
+type slots struct{ first, end int32 }
+
+func (s slots) count() int { return int(s.end - s.first) }
+
+// Extends reports whether an earlier layout's planes mean the same in this one.
+func (l *Layout) Extends(earlier *Layout) bool {
+	return slices.Equal(l.Tables, earlier.Tables) && l.Days.First == earlier.Days.First && bits.Len(uint(l.Days.Len()-1)) == bits.Len(uint(earlier.Days.Len()-1))
+}
+
+// findKept finds each patient's lane, and the slots of the rows that are kept.
+func (b *Builder) findKept(patients int) error {
+	e, tables := b.Earlier, len(b.Layout.Tables)
+	e.laneOf, e.kept = make([]uint32, patients), make([]slots, patients*tables)
+	return atOnce((len(e.Seats)+circuit.Lanes-1)/circuit.Lanes, 2*b.Cores, func(slab int) error {
+		return b.Do(func(proceed func() bool) error {
+			for lane, patient := range lanesOf(e.Seats, slab, slab+1) {
+				for table, days := range e.KeptDays {
+					if patient == nobody || days == 0 {
+						continue
+					}
+					planes := e.Slabs[slab].Planes
+					kept := keptSlots(planes[b.Layout.Real(table).Position], planes[b.Layout.Day(table).Position], lane, days)
+					if kept.count() > 0 && int(patient) >= patients {
+						return errMiscounted
+					} else if kept.count() > 0 {
+						e.laneOf[patient], e.kept[int(patient)*tables+table] = uint32(slab*circuit.Lanes+lane), kept
+					}
+				}
+				if !proceed() {
+					return ErrStopped
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func keptSlots(isReal, days circuit.Plane, lane, keptDays int) slots {
+	first, end := sort.Search(isReal.Rows, func(row int) bool { return isReal.Get(lane, row) == 1 }), isReal.Rows
+	for end > first && days.Get(lane, end-1) >= uint64(keptDays) {
+		end--
+	}
+	return slots{int32(first), int32(end)}
+}
+
+// reseat returns the patient of each lane, or nobody. Patients stay where they were if they still fit, unless a taller one needs the lane.
+func (e *Earlier) reseat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32, error) {
+	var tierOf []int // by slab
+	for i, tier := range tiers {
+		tierOf = append(tierOf, slices.Repeat([]int{i}, tier.Slabs)...)
+	}
+	// lowest has the last tier that each patient fits, or -1 if they need no lane.
+	lowest, rows := make([]int8, counts.Patients()), make([]int, len(l.Tables))
+	for patient := range lowest {
+		for table, count := range counts.Of(patient) {
+			rows[table] = count + e.kept[patient*len(rows)+table].count()
+		}
+		if lowest[patient] = -1; l.needsLane(rows) {
+			if lowest[patient] = int8(lowestTier(rows, tiers)); lowest[patient] < 0 {
+				return nil, ErrNoRoom
+			}
+		}
+	}
+	seats, stays := slices.Repeat([]uint32{nobody}, len(tierOf)*circuit.Lanes), make([]bool, len(lowest))
+	for lane, patient := range e.Seats[:min(len(e.Seats), len(seats))] {
+		if patient != nobody && int(patient) < len(lowest) && int(lowest[patient]) >= tierOf[lane/circuit.Lanes] {
+			seats[lane], stays[patient] = patient, true
+		}
+	}
+	moving := make([][]uint32, len(tiers))
+	for patient, tier := range lowest {
+		if tier >= 0 && !stays[patient] {
+			moving[tier] = append(moving[tier], uint32(patient))
+		}
+	}
+	lanes := 0
+	for i, tier := range tiers {
+		lanes += tier.Slabs * circuit.Lanes
+		left := moving[i]
+		for _, displaces := range []bool{false, true} {
+			for lane := lanes - 1; lane >= 0 && len(left) > 0; lane-- {
+				if other := seats[lane]; other != nobody && displaces && int(lowest[other]) > i {
+					moving[lowest[other]] = append(moving[lowest[other]], other)
+				} else if other != nobody {
+					continue
+				}
+				seats[lane], left = left[0], left[1:]
+			}
+		}
+		if len(left) > 0 {
+			return nil, ErrNoRoom
+		}
+	}
+	return seats, nil
+}
+
+// A route leads from the lanes of one word of an earlier slab to those of one word of a new slab.
+type route struct {
+	slab, fromWord, toWord int
+	rotation               int // of the word, to the left
+	rise                   int // a slot's earlier row, less its new one
+}
+
+// A shift is the kept rows that take one route.
+type shift struct {
+	route
+	lanes      uint64 // in the new word
+	first, end int    // the new rows in which any of those lanes has a kept one
+}
+
+// A derivation is one table of one slab.
+type derivation struct {
+	*Earlier
+	rows   *packedRows
+	shifts []shift
+	added  [circuit.Lanes][]uint64 // the packed rows that follow each lane's kept ones
+	// By row, the lanes that have any real row there, and those that have an added one.
+	isReal, isAdded []circuit.Vector
+	keepsNone       circuit.Vector
+}
+
+// derive is fill for a table whose first rows are kept.
+func (b *Builder) derive(rows *packedRows, slab int, patients []uint32, planes []circuit.Plane) error {
+	d := &derivation{Earlier: b.Earlier, rows: rows, isReal: planes[0].Vectors}
+	if err := b.Do(func(proceed func() bool) error { return d.lay(patients, proceed) }); err != nil {
+		return err
+	}
+	write := func(field int, proceed func() bool) error {
+		return d.write(planes[1+field], field, newFiller(b.Seed, rows.table, slab, field), proceed)
+	}
+	if len(d.isReal) > bandRows {
+		return atOnce(len(rows.fields), b.Cores, func(field int) error {
+			return b.Do(func(proceed func() bool) error { return write(field, proceed) })
+		})
+	}
+	return b.Do(func(proceed func() bool) (err error) {
+		for field := 0; field < len(rows.fields) && err == nil; field++ {
+			err = write(field, proceed)
+		}
+		return err
+	})
+}
+
+// lay finds where each lane's rows come from, and writes the real plane.
+func (d *derivation) lay(patients []uint32, proceed func() bool) error {
+	height, found := len(d.isReal), map[route]int{}
+	clear(d.isReal)
+	d.isAdded = make([]circuit.Vector, height)
+	for lane, patient := range patients {
+		word, bit := lane/64, uint64(1)<<(lane%64)
+		var kept slots
+		if patient != nobody {
+			if kept, d.added[lane] = d.kept[int(patient)*len(d.KeptDays)+d.rows.table], d.rows.sorted(patient); !d.rows.keepsLimits(d.added[lane]) {
+				return errPastLimits
+			}
+		}
+		end := height - len(d.added[lane])/d.rows.width
+		first := end - kept.count()
+		if end < height {
+			d.isAdded[end][word] |= bit
+		}
+		if first < height {
+			d.isReal[first][word] |= bit
+		}
+		if !proceed() {
+			return ErrStopped
+		}
+		if first == end {
+			d.keepsNone[word] |= bit
+			continue
+		}
+		from := int(d.laneOf[patient])
+		r := route{from / circuit.Lanes, from % circuit.Lanes / 64, word, (lane - from) & 63, int(kept.end) - end}
+		if _, isKnown := found[r]; !isKnown {
+			found[r], d.shifts = len(d.shifts), append(d.shifts, shift{route: r, first: first})
+		}
+		s := &d.shifts[found[r]]
+		s.lanes, s.first, s.end = s.lanes|bit, min(s.first, first), max(s.end, end)
+	}
+	spreadDown(d.isReal)
+	spreadDown(d.isAdded)
+	return nil
+}
+
+// write overwrites the plane of one field. A kept lane's days come with those of its empty slots. No other bit outlasts its row.
+func (d *derivation) write(plane circuit.Plane, field int, random *filler, proceed func() bool) error {
+	position, isDay, moved := d.rows.fields[field].Position, field == 0, 0
+	for bit := range plane.Bits {
+		to := plane.Vectors[bit*plane.Rows:][:plane.Rows]
+		clear(to)
+		for _, s := range d.shifts {
+			if isDay {
+				s.first = max(0, -s.rise)
+			}
+			from := d.Slabs[s.slab].Planes[position]
+			s.copy(to[s.first:s.end], from.Vectors[bit*from.Rows+s.rise+s.first:])
+			if moved += s.end - s.first; moved > wordsPerPause {
+				if moved = 0; !proceed() {
+					return ErrStopped
+				}
+			}
+		}
+		if isDay {
+			d.finishDays(to, bit)
+		} else {
+			d.finishColumn(to, random)
+		}
+		if !proceed() {
+			return ErrStopped
+		}
+	}
+	f, width := d.rows.fields[field], d.rows.width
+	for lane := range d.added {
+		added := d.added[lane]
+		for i, row := f.word, plane.Rows-len(added)/width; i < len(added); i, row = i+width, row+1 {
+			for value := added[i] >> f.shift & (1<<f.Bits - 1); value != 0; value &= value - 1 {
+				plane.At(row, bits.TrailingZeros64(value))[lane/64] |= 1 << (lane % 64)
+			}
+		}
+		if len(added) > 0 && !proceed() {
+			return ErrStopped
+		}
+	}
+	return nil
+}
+
+func (s *shift) copy(to, from []circuit.Vector) {
+	from = from[:len(to)]
+	toWord, fromWord, rotation, lanes := s.toWord&7, s.fromWord&7, s.rotation, s.lanes
+	for row := range to {
+		to[row][toWord] |= bits.RotateLeft64(from[row][fromWord], rotation) & lanes
+	}
+}
+
+// finishDays clears the added rows' slots. The empty slots of a lane that keeps no row get days that rise evenly through the kept days.
+func (d *derivation) finishDays(vectors []circuit.Vector, bit int) {
+	step := uint64(d.KeptDays[d.rows.table]) << 32 / uint64(max(1, len(vectors)))
+	for row := range vectors {
+		vector, isAdded, rising := &vectors[row], &d.isAdded[row], -(uint64(row) * step >> (32 + bit) & 1)
+		for i := range vector {
+			vector[i] = (vector[i] | rising&d.keepsNone[i]) &^ isAdded[i]
+		}
+	}
+}
+
+// finishColumn clears the added rows' slots, and gives the empty ones new random bits.
+func (d *derivation) finishColumn(vectors []circuit.Vector, random *filler) {
+	for row := range vectors {
+		vector, isReal, isAdded, bytes := &vectors[row], &d.isReal[row], &d.isAdded[row], (*[circuit.VectorBytes]byte)(random.take(circuit.VectorBytes))
+		for i := range vector {
+			vector[i] = vector[i]&isReal[i]&^isAdded[i] | binary.LittleEndian.Uint64(bytes[8*i:])&^isReal[i]
+		}
+	}
+}
