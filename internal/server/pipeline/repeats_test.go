@@ -106,6 +106,7 @@ func TestAPaidJobIsTriedThoughItsDaysLackSomeFile(t *testing.T) {
 	f.must(err)
 	plan, err := f.nodes[0].replan(t.Context(), stored.Draw)
 	f.must(err)
+	stored.Draw.Seed = new(privacy.Seed) // which the ledger drops once the answer is stored
 	f.reachable.Store(0)
 	stored.Draw.Seed = new(privacy.Seed)
 	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()}); err != nil {
@@ -132,6 +133,7 @@ func TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries(t *testing.T) {
 	f.must(err)
 	plan, err := node.replan(t.Context(), stored.Draw)
 	f.must(err)
+	stored.Draw.Seed = new(privacy.Seed) // which the ledger drops once the answer is stored
 	f.reachable.Store(0)
 	stored.Draw.Seed = new(privacy.Seed) // which the home has forgotten, now that the job is answered
 	for range 5 {
