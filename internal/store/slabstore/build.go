@@ -2,9 +2,11 @@ package slabstore
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -38,7 +40,9 @@ const (
 	mostSeats = 8
 	// Fewer slots are not worth a further seat.
 	slotsPerSeat = 1 << 20
-	wordBytes    = 8
+	// Seats take turns with the tables that would need a larger buffer than this.
+	mostBufferBytes = 128 << 20
+	wordBytes       = 8
 )
 
 // Rows are what a set is built from. All but the segments' contents must be public or paid for.
@@ -72,8 +76,8 @@ type site struct {
 	base *Set
 	kept []int
 
-	// buffers has an item for each seat, if the set has a file. Each holds one table of one slab.
-	buffers chan []circuit.Vector
+	buffer       *buffer // is nil unless the set has a file
+	hasHungWrite atomic.Bool
 
 	mutex      sync.Mutex
 	unreadable map[*Segment]bool // when their rows were counted
@@ -96,7 +100,7 @@ func (s *Store) build(order Order) error {
 	defer b.findBase()()
 	least, most := slab.Words(rows.Layout, rows.Shape)
 	words := min(most, max(least, int(s.config.Memory.Limit()/workParts/wordBytes)*seats/cores.Count()))
-	if err = s.makeRoom(b, seats); err != nil {
+	if err = s.makeRoom(b); err != nil {
 		err = fmt.Errorf("%w: %w", errNoRoom, err)
 	} else {
 		b.crew = &scanning.Crew{Cores: cores, Progress: s.config.Progress, Seats: seats}
@@ -119,7 +123,7 @@ func (s *Store) build(order Order) error {
 }
 
 // makeRoom gives a new set its memory, or else a file.
-func (s *Store) makeRoom(b *site, seats int) error {
+func (s *Store) makeRoom(b *site) error {
 	fits, err := s.allocate(b.set)
 	if fits || err != nil {
 		return err
@@ -129,10 +133,6 @@ func (s *Store) makeRoom(b *site, seats int) error {
 	}
 	for _, c := range b.set.columns {
 		c.sums = make([]uint32, len(b.set.heights))
-	}
-	b.buffers = make(chan []circuit.Vector, seats)
-	for range seats {
-		b.buffers <- nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -170,6 +170,21 @@ func (b *site) fill(words int) error {
 		return fmt.Errorf("%w: %w", errNoRoom, err)
 	}
 	defer release()
+	if b.set.file != nil {
+		length := bufferLength(b.set, b.crew.Seats, mostBufferBytes/circuit.VectorBytes)
+		bytes, release, lack := b.store.config.Memory.Take(length * circuit.VectorBytes)
+		if lack != nil {
+			return fmt.Errorf("%w: %w", errNoRoom, lack)
+		}
+		b.buffer = newBuffer(asVectors(bytes), b.crew.Seats)
+		defer func() {
+			if b.hasHungWrite.Load() { // which may yet read it
+				clear(bytes)
+			} else {
+				release()
+			}
+		}()
+	}
 	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place, Earlier: b.earlier()}
 	builder.Words = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)
 	_, _ = rand.Read(builder.Seed[:]) // it never fails
@@ -196,14 +211,12 @@ func (b *site) place(table, index int, fill slab.Fill) error {
 		}
 		return fill(planes)
 	}
-	buffer, length := <-b.buffers, 0
-	defer func() { b.buffers <- buffer }()
+	length := 0
 	for _, c := range columns {
 		length += c.length(index)
 	}
-	if len(buffer) < length {
-		buffer = make([]circuit.Vector, length)
-	}
+	buffer, giveBack := b.buffer.take(length)
+	defer giveBack()
 	stretches, rest := make([]stretch, len(columns)), buffer
 	for i, c := range columns {
 		planes[i], rest = b.set.plane(c, index, rest), rest[c.length(index):]
@@ -225,7 +238,7 @@ func (b *site) place(table, index int, fill slab.Fill) error {
 		return err
 	}
 	if err = b.store.write(b.set, stretches); err != nil {
-		buffer = nil // which a write that hangs still has
+		b.hasHungWrite.CompareAndSwap(false, errors.Is(err, scanning.ErrDiskHangs))
 		return fmt.Errorf("%w: %w", errNoRoom, err)
 	}
 	return nil
