@@ -259,7 +259,7 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	deriving, end := scanning.WhileAdvancing(ctx, overtakenCheckInterval, func(context.Context) bool { return merged() == nil })
 	defer end()
 	shown := k.scannables(deriving, dataset, at, []bucketID{b}, reads)[b]
-	if checkpoint := merged(); shown == nil && checkpoint != nil && ctx.Err() == nil {
+	if checkpoint := merged(); shown == nil && checkpoint != nil && k.awaitTick(ctx, shortTick) == nil {
 		return k.rowsAt(ctx, k.view().DatasetByID(dataset.ID), b, point{checkpoint, at.version})
 	} else if shown == nil {
 		return nil, errors.New("the bucket's loads could not be applied")
