@@ -20,7 +20,7 @@ A scan at a point after the checkpoint reads only what has been *shown*: a bucke
 4. **Longer work shows only the tick in which it ended.** All scans of a node share the ticks, so jobs that are sent at chosen moments learn no more than one does. With a wait that each job counted from its own start, they could have narrowed the end down at will.
    [So they could](bugs/job-chooses-when-a-loads-work-begins.md) while the work began as soon as a scan asked.
 
-A scan that a checkpoint overtakes goes on from that checkpoint, at a short tick. That shows only the checkpoint's moment, which any job can see. It used to apply all those loads again, since the node had forgotten its states, and after an erasure that took up to a minute.
+A scan whose work on a large load a checkpoint overtakes goes on from that checkpoint, at a short tick. That shows only the checkpoint's moment, which any job can see. It used to apply all those loads again, since the node had forgotten its states, and after an erasure that took up to a minute.
 
 The rule is in one function, through which every scan gets its buckets. So it also holds on a keeper that has restarted or is slow, in an outage of the vault or the catalog, and for a charge whose loads lie between two checkpoints.
 

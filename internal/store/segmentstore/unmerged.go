@@ -77,7 +77,7 @@ func (s *Store) scannables(ctx context.Context, dataset *catalog.Dataset, at poi
 			made[files.bucket] = one
 		}
 	}
-	if s.awaitTick(ctx, tick) != nil {
+	if ctx.Err() != nil || s.awaitTick(s.ctx, tick) != nil { // work that is done is not given up for a checkpoint
 		return nil
 	}
 	for b, one := range made {
