@@ -32,7 +32,7 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 	program := &cohort.Program{Root: &cohort.Node{Columns: []int{0}}, Columns: []cohort.Column{{Value: cohort.At(0), Size: groups}}, Scan: spec}
 	for _, q := range []*question{must(plainQuestion(dataset, 0, spec)), must(cohortQuestion(dataset, program))} {
 		within := func(mostBytes int64) (*scan.Partial, int64) {
-			l := &localScan{gather: &gather{question: q}, rounds: 1}
+			l := &localScan{gather: &gather{question: q}, chosen: q.scanner, rounds: 1}
 			l.pieces = []piece{{cohort.Segments{{stored}}, new(reading)}}
 			bytes := l.fitMemory(mostBytes)
 			w := &worker{partial: q.result.NewPartial()}
