@@ -160,6 +160,47 @@ func TestNoPatientLosesMoreThanAWideChargeSupposes(t *testing.T) {
 	}
 }
 
+func TestNoMemberLosesMoreThanAWideChargeSupposes(t *testing.T) {
+	t.Parallel()
+	tight, withSpans := 0, 0
+	for seed := range uint64(*cohortQueries / 2) {
+		sql, ask, limits := randomMemberQuery(seed), privacy.Ask{Rho: "0.001"}, Limits{}
+		if seed%3 == 0 {
+			ask = privacy.Ask{Epsilon: "0.05"}
+		}
+		if seed%4 == 0 {
+			limits = Limits{RowsPerDay: int(seed / 4 % 3), Days: int(seed / 12 % 3), Groups: int(seed / 36 % 3)}
+		}
+		plan, err := Prepare(must(Parse(sql)).Within(limits).Unsliced(), members, memberDays, ask)
+		if err != nil {
+			continue
+		}
+		var supposed, worst, bySpans float64
+		for _, part := range plan.Parts() {
+			supposed += part.wholePatientLoss().Float64()
+		}
+		integers := noisedIntegers(plan, members)
+		nobody := integers(make(cohort.Memory, len(members.Tables)))
+		for _, patient := range loneMembers[seed%10*40:][:40] {
+			whole, noSpans := integers(patient), slices.Clone(patient)
+			noSpans[spansTable] = nil
+			worst = max(worst, lossBetween(plan.Noises, members.Cap.Order, whole, nobody)/supposed)
+			bySpans = max(bySpans, lossBetween(plan.Noises, members.Cap.Order, whole, integers(noSpans))/supposed)
+		}
+		if worst > justOverOne {
+			t.Errorf("%s\nwithin %+v, a member loses %g times what a wide charge supposes", sql, limits, worst)
+		}
+		if tight += int(min(worst+0.01, 1)); bySpans > 1e-6 {
+			if withSpans++; plan.wideCharge(members).Days != schema.WideDays(plan.Days, true) {
+				t.Errorf("%s\nreads spans, and would charge only %v", sql, plan.wideCharge(members).Days)
+			}
+		}
+	}
+	if t.Logf("%d plans are tight, and %d read spans", tight, withSpans); min(tight, withSpans) < *cohortQueries/100 {
+		t.Error("the test has lost its power")
+	}
+}
+
 // A wideHistory has one patient whose history fits a year, and a real book of the ledger. Analysts who know the patient's rows fill
 // that book with wide, daily and sliced jobs, while days are loaded in any order, replaced, reclaimed and retired.
 type wideHistory struct {
