@@ -43,6 +43,8 @@ Taking the variance at the estimate fails where noise has pushed that to 0. A cu
 A survey of the means centres the terms and scales them to equal spread. Five passes of Newton's method follow. Each releases the score and the curvature, but only two pay for the curvature, and a later one is used only if its noise is negligible.
 So with no noise it is the usual method, and agrees with R's `glm` to 2% of a standard error. Passes are averaged by their precision, unless a score is more than noise explains.
 The bounds widen as the noise becomes small beside the sampling error, so the weights become 1.
+At first that looked only at the score. The curvature's noise then grew with the cost, and a Poisson model of 2,000 patients had intervals up to five times too wide at ρ = 30,000. So they widen only while that noise stays under 2% too.
+On that cohort, intervals are 6% narrower than with no noise at every ρ from 25 to 10⁷. The likely cause, which is not mended, is that their curvature is from the third step, before the fit has settled.
 
 A public guess at the curvature would save about a third of the cost. But intervals would then be too narrow for correlated covariates, with nothing to show it.
 

@@ -77,19 +77,38 @@ func (m *model) surveyFit(survey Noisy) *fit {
 	}
 
 	// Where the last score's noise would be a small part of its sampling error, the bounds widen, and so weigh fewer patients down.
-	const mostLength, mostRoom, smallPart = 64, 8, 0.02
+	const smallPart = 0.02
 	length, last := m.usualLength(), m.passes[len(m.passes)-1]
 	lastNoise := square(length*survey.Deviation/m.passes[0].Bound) * m.passes[0].Share / last.Share
 	widening := math.Sqrt(math.Sqrt(max(1, smallPart*patients*variance*min(max(exposure, doubt), 1)/lastNoise)))
-	f := &fit{length: min(length*widening, mostLength), room: int64(min(widening, mostRoom)), patients: estimate{value: sums[0], noise: noise}, noise: math.Inf(1)}
-	// A rare outcome's curvature is far below its bound, so it is magnified, and cut for the few patients who then pass that.
-	const usualPartOfBound, mostMagnified = 0.2, 64
-	_, curvatureUnit := m.units(f.room)
-	f.magnified = int64(min(max(usualPartOfBound*mostCurvature/(usualCurvature*curvatureUnit*square(widening)), 1), mostMagnified))
+	f := &fit{patients: estimate{value: sums[0], noise: noise}, noise: math.Inf(1)}
+	// That raises the curvature's noise faster than a higher cost lowers it, so they widen only while that noise stays a small part too.
+	paying := m.passes[curvaturePass]
+	deviation := survey.Deviation / m.passes[0].Bound * paying.Bound * math.Sqrt(m.passes[0].Share/paying.Share)
+	curvature := patients * usualCurvature * min(max(exposure, doubt), 1)
+	for widening = min(widening, mostLength); ; widening = max(1, 0.9*widening) {
+		unit := m.widen(f, widening, usualCurvature)
+		if reach := 2 * math.Sqrt(float64(len(m.terms))) * deviation / (offDiagonal * unit); !(widening > 1 && reach*square(f.length) > smallPart*curvature) {
+			break
+		}
+	}
 	f.scaling, f.coefficients = m.scalingOf(means, deviations, f.length), make([]float64, len(m.terms))
 	f.skew = m.skewAt(start)
 	f.coefficients[0] = start * radius / float64(f.slopes[0])
 	return f
+}
+
+// The widest that a fit's length and room get.
+const mostLength, mostRoom = 64, 8
+
+// widen sets a fit's bounds to some times their least. It returns what a pass then releases for a curvature of 1.
+func (m *model) widen(f *fit, widening, usualCurvature float64) (unit float64) {
+	f.length, f.room = min(m.usualLength()*widening, mostLength), int64(min(widening, mostRoom))
+	// A rare outcome's curvature is far below its bound, so it is magnified, and cut for the few patients who then pass that.
+	const usualPartOfBound, mostMagnified = 0.2, 64
+	_, curvatureUnit := m.units(f.room)
+	f.magnified = int64(min(max(usualPartOfBound*mostCurvature/(usualCurvature*curvatureUnit*square(widening)), 1), mostMagnified))
+	return curvatureUnit * float64(f.magnified) * radius * radius
 }
 
 // step moves the coefficients by one pass's score.

@@ -48,6 +48,9 @@ const surveyShare = 0.06
 
 var passShares = []passShare{{0.02, 0.06}, {0.04, 0.003}, {0.08, 0.25}, {0.18, 0.003}, {0.301, 0.003}}
 
+// curvaturePass is the one that pays most for the curvature, where the survey is 0.
+const curvaturePass = 3
+
 // The weights in a later pass. Entries off the diagonal stand for two, and 2·5² is over 7².
 const (
 	onDiagonal, offDiagonal = 5, 7
