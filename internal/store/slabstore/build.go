@@ -29,7 +29,7 @@ const (
 	// For each of the bucket's patient numbers, in each pass.
 	allowedPerPatient = 100 * time.Nanosecond
 	// For each vector of a table that is derived. Its segments that are read count rereadWeight times.
-	allowedPerDerived = 120 * time.Nanosecond
+	allowedPerDerived = 160 * time.Nanosecond
 	rereadWeight      = 2
 	// For each vector that goes to a file.
 	allowedPerWritten = 100 * time.Nanosecond

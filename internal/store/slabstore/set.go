@@ -137,14 +137,16 @@ func (s *Store) evict(c *column) {
 func (s *Store) allocate(set *Set) (fits bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for !s.reserve(set.sizeBytes()) {
-		// A stream of loads leaves sets behind that no further job will pin, and one that goes to a file can't be derived from.
-		earlier := s.sets[set.state.Bucket]
-		i := slices.IndexFunc(earlier, func(other *Set) bool { return other.users == 0 && other.file == nil })
-		if i < 0 || i == len(earlier)-1 {
-			return false, nil
+	// A stream of loads leaves sets behind that no further job will pin. Without them there is room, and fewer pages are touched for the first time.
+	if earlier := slices.Clone(s.sets[set.state.Bucket]); len(earlier) > 0 && earlier[len(earlier)-1].state.Version < set.state.Version {
+		for _, other := range earlier[:len(earlier)-1] {
+			if other.users == 0 {
+				s.drop(other)
+			}
 		}
-		s.drop(earlier[i])
+	}
+	if !s.reserve(set.sizeBytes()) {
+		return false, nil
 	}
 	for _, c := range set.columns {
 		bytes, release, err := s.config.Memory.Take(int(c.sizeBytes()))
