@@ -61,6 +61,6 @@ Under the cap (10, 10⁻⁷) with a vault, a count of persons took 56 ms at the 
 ## What is left
 
 About 2.5% of random definitions are refused at those limits. Two causes are known, both in definitions that keep all events. One is a sort of every measurement, as for `RestrictVisit` (636 MB). The other is a count of events by both their starts and their ends, which tries every pair.
-A yearly limit on rows, which drafts propose, makes the tallest slab far lower. With 64 measurements a day and no such limit, slabs are too large for a dataset to get lanes at all.
+A yearly limit on rows, which drafts propose, makes the tallest slab far lower. [Without one, slabs take three times the disk.](studies-in-nodes.md)
 
 A running sum that numbers eras ascends in its window's order, but the rows have gone back to their own slots by then. So a `GROUP BY` of it sorts.
