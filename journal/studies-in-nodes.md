@@ -18,6 +18,8 @@ These are from `bench/atlas`, with 150 definitions and 45,000 patients, on one n
 **So the aim of 1.5 GB is met only with a yearly limit.** Without one, the slab for the worst patient alone is over 2 GB, and its empty slots must have random bits. Most of the second row's time is the delay,
 which is in proportion to that slab's gates: the node's cores were idle for most of a profile.
 
+With `memory_mib: 4096`, the second row's node peaked at 3.5 GB, and at 4.15 GB when the largest circuits followed a build at once. A build's buffer was then garbage on the heap. Since it is mapped and given back, that case peaks at 2.6 GB.
+
 One attrition needed 536 MB of scratch memory, where a job may take 512. At its peak only 440 MB were in use, and small buffers that live long had split the rest. Large circuits now also try placing their largest buffers first, which gives 463 MB.
 That view is large because the planner drops a `GROUP BY` whose readers ignore repeats, so its events are not closed up into days. The cohort itself takes 245 MB. Keeping that group would be the better mend.
 
