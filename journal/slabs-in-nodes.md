@@ -12,6 +12,8 @@ A *set* is all slabs of one bucket after one load. It is a local copy that never
 - **A job takes any set that agrees with its pin:** one whose last load of the job's days is the pinned one. A load of a table of patients, and an erasure, count as loads of all days. So a job on old days never waits for a night's loads.
 - **A holder builds a set when all loads are merged,** and after a restart. A burst of loads has one checkpoint at its end, and so one build. It keeps its newest set. Others go after ten idle seconds, and it has three of those at most.
 - **A node without an agreeing set is not ready,** so the job is offered to the other holders. Only as its last resort does one keeper build the pinned state. Any node can do that, since it fetches the files that it lacks.
+- **A job can outlast its dataset's lanes,** since it keeps its engine. If a load has made the whole range too large for slabs, only the job's own days are built, and the set serves no others.
+  One row that was dated 1001 had made a waiting job build 4 GB in 80 s, where its days take 18 MB. Such jobs on different days take turns, five seconds apart.
 - **A segment that is lost or unreadable is left out,** and the set then serves no job on its days. Otherwise one lost month would stop all cohort queries.
 
 ## Why a build's time does not show

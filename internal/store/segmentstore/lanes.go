@@ -154,7 +154,7 @@ func (g *gather) orderFor(ctx context.Context, dataset *catalog.Dataset, b bucke
 		if head := headOf(dataset); head.base == at.base && lastLoadUpTo(dataset, g.days, head.version) == g.pinVersion {
 			at = head // which serves more jobs
 		}
-		return slabKeeper{s}.order(dataset, b, at), nil
+		return slabKeeper{s}.order(dataset, b, at, g.days), nil
 	}
 	for table, days := range g.reads {
 		parts, err := base.state.Segments(table, days)
@@ -167,7 +167,7 @@ func (g *gather) orderFor(ctx context.Context, dataset *catalog.Dataset, b bucke
 			return slabstore.Order{}, err
 		}
 	}
-	return slabKeeper{s}.order(dataset, b, at), nil
+	return slabKeeper{s}.order(dataset, b, at, g.days), nil
 }
 
 // slabKeeper decides which slabs a node should have, and gives their builds the rows.
@@ -195,7 +195,7 @@ func (k slabKeeper) step() (pause time.Duration) {
 				continue
 			}
 			m := k.knownManifest(dataset.ID, head.base, b)
-			if m == nil || !k.shelf.hasSegments(dataset.ID, m, reads) || !k.slabs.Prepare(k.order(dataset, b, head)) {
+			if m == nil || !k.shelf.hasSegments(dataset.ID, m, reads) || !k.slabs.Prepare(k.order(dataset, b, head, dataset.UnretiredDays())) {
 				pause = k.limits.round / 20
 			}
 		}
@@ -225,11 +225,12 @@ func allReads(layout *slab.Layout) (reads []day.Range) {
 	return reads
 }
 
-func (k slabKeeper) order(dataset *catalog.Dataset, b bucketID, at point) slabstore.Order {
+// order is for a state that has at least some days.
+func (k slabKeeper) order(dataset *catalog.Dataset, b bucketID, at point, needed day.Range) slabstore.Order {
 	state := slabstore.State{Bucket: slabstore.Bucket{Dataset: dataset.ID, Bucket: uint32(b)}, Version: at.version, History: dataset.History(at.version)}
 	return slabstore.Order{State: state, Open: func(ctx context.Context) (*slabstore.Rows, func(), error) {
 		end := k.shelf.beginTask()
-		rows, err := k.rowsAt(ctx, dataset, b, at)
+		rows, err := k.rowsAt(ctx, dataset, b, at, needed)
 		if err != nil {
 			end()
 		}
@@ -237,12 +238,24 @@ func (k slabKeeper) order(dataset *catalog.Dataset, b bucketID, at point) slabst
 	}}
 }
 
-// rowsAt waits for the ticks that hide the time of applying loads, as a scan does.
-func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) (*slabstore.Rows, error) {
-	days := dataset.AsOf(at.version).UnretiredDays()
-	if slices.ContainsFunc(dataset.LoadsAfter(at.version), func(load catalog.Load) bool { return load.Retires() }) {
-		days = dataset.AsOf(at.version).LoadedDays() // since AsOf takes no retirement back
+// daysOfSlabs returns the days whose rows a state's slabs have, and those that they leave out.
+//
+// A job keeps its engine, though a load far from all others may since have made slabs too large. Only the job's own days are then built.
+func daysOfSlabs(dataset *catalog.Dataset, ladder *shape.Ladder, version uint64, needed day.Range) (days day.Range, leftOut []day.Range) {
+	days = dataset.AsOf(version).UnretiredDays()
+	if slices.ContainsFunc(dataset.LoadsAfter(version), func(load catalog.Load) bool { return load.Retires() }) {
+		days = dataset.AsOf(version).LoadedDays() // since AsOf takes no retirement back
 	}
+	if ladder.IsAffordable(days) {
+		return days, nil
+	}
+	return needed, []day.Range{{First: days.First, Last: needed.First - 1}, {First: needed.Last + 1, Last: days.Last}}
+}
+
+// rowsAt waits for the ticks that hide the time of applying loads, as a scan does.
+func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point, needed day.Range) (*slabstore.Rows, error) {
+	ladder := shape.NewLadder(dataset.Schema)
+	days, leftOut := daysOfSlabs(dataset, ladder, at.version, needed)
 	layout := slab.NewLayout(dataset.Schema.Tables, days)
 	reads := allReads(layout)
 	base, err := k.manifestOf(ctx, dataset, at.base, b)
@@ -260,17 +273,20 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	defer end()
 	shown := k.scannables(deriving, dataset, at, []bucketID{b}, reads)[b]
 	if checkpoint := merged(); shown == nil && checkpoint != nil && k.awaitTick(ctx, shortTick) == nil {
-		return k.rowsAt(ctx, k.view().DatasetByID(dataset.ID), b, point{checkpoint, at.version})
+		return k.rowsAt(ctx, k.view().DatasetByID(dataset.ID), b, point{checkpoint, at.version}, needed)
 	} else if shown == nil {
 		return nil, errors.New("the bucket's loads could not be applied")
 	}
 	rows := &slabstore.Rows{Layout: layout, Patients: int(shown.state.Numbers())}
-	if rows.Shape, err = k.shapeAt(ctx, dataset, b, at, shape.NewLadder(dataset.Schema), days); err != nil {
+	if rows.Shape, err = k.shapeAt(ctx, dataset, b, at, ladder, days); err != nil {
 		return nil, err
 	}
 	files := k.filesOf(ctx, dataset, b, base)
 	for table, days := range reads {
 		parts, lost := partsOf(shown.state, table, days)
+		if !layout.Tables[table].IsUndated() {
+			lost = append(lost, leftOut...)
+		}
 		segments := make([]slabstore.Segment, len(parts))
 		for i, part := range parts {
 			built := shown.built[segmentID{table, part.Days().First}]

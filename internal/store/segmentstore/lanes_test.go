@@ -201,3 +201,24 @@ func TestJobsAreKeptAwayOnlyWhileNoNodeCanBuildTheirSlabs(t *testing.T) {
 		c.eventually("the fault ended", func() bool { return !n.store.MustAwaitSlabs(1, allDays) && n.store.Status().Slabs.Fault == nil })
 	}, withLanes, func(c *cluster) { c.memoryBytes = 0 })
 }
+
+func TestAJobThatOutlastsItsDatasetsLanesHasOnlyItsOwnDaysBuilt(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.settleSlabs()
+		usual := c.slabs()
+		for misdated := allDays.Last; c.dataset().Lanes() != nil; {
+			misdated *= 2
+			c.must(c.load(1, day.Range{First: misdated, Last: misdated}, bucket.Replace))
+		}
+		c.must(c.load(1, allDays, bucket.Replace))
+		c.settle()
+		time.Sleep(20 * time.Second)
+		for _, days := range []day.Range{oldDays, newDays, allDays} {
+			c.eventually("the job to run", func() bool { return c.runInLanes(1, c.view(), days) == nil })
+			if got := c.slabs(); got.MemoryBytes+got.FileBytes > 2*(usual.MemoryBytes+usual.FileBytes) {
+				t.Fatalf("a job on %s leaves %+v, where all of its dataset had %+v", days, got, usual)
+			}
+		}
+	}, withLanes)
+}

@@ -51,7 +51,7 @@ type Rows struct {
 	Shape    shape.Shape
 	Patients int         // is above every patient's number
 	Segments [][]Segment // by table, the oldest first
-	// Lost has, for each table, the days that have been given up.
+	// Lost has, for each table, the days that have been given up or left out.
 	Lost [][]day.Range
 }
 
