@@ -28,3 +28,25 @@ Patients keep their lanes unless they no longer fit, or a taller patient needs t
    That time is at most a few copies of the tallest lane: one for them, and one for each patient who is displaced in turn. This is the limit that slow disks already had, and `ration_slab_builds_overrun_total` counts it.
 
 A whole build also checks that each patient keeps the schema's limits. A derivation checks only the rows that it reads. Loads enforce the limits, and that check is a second one.
+
+## What was measured
+
+`bench/night` ran on one node of four cores, with 60 million rows, 20 jobs a second, a vault and the cap (10, 10⁻⁷). The night is 12 loads. Other programs shared those cores, with 45 to 85 runnable threads on the machine's 32.
+Each row is one run, so small differences mean nothing. Charges were checked, and values were not. The figures are the slowest job in seconds, and a quiet node's was 0.15 to 1.5.
+
+| | One load | A night | An erasure | Jobs that got 429 in the night |
+|---|---|---|---|---|
+| Before, with loads that replace | 7.6; 8.4 | 14.6; 14.8 | 10.3; 10.0 | 34%; 39% |
+| Derived at 120 ns a vector, and waiting outside the window | 1.9 | 8.4, with two overruns | 10.3 | None |
+| At 160 ns, with older sets dropped at once, and loads that append | 2.7 | 4.7 | 11.1 | None |
+| And builds that never rest for light users | 2.7 | 3.9 | 7.5 | None |
+
+**The aim of 2 s is missed.** A derivation's allowance is 2.6 seconds of one core, against 9.8 for a whole build. A job in a stream waits for two, and for a tick or two before each. An erasure still needs a whole build.
+Waiting outside the window was run by itself only once, while the machine was far overloaded, and 11% of jobs then got 429.
+
+Half of a derivation's work is the first touch of its fresh pages, and copying is under a tenth. So the next step is to write into the pages of the set before the last, or to share the planes of tables that did not change.
+After an erasure, the lanes of the erased could be emptied in place of a whole build.
+
+- **Whole builds overrun often on that busy machine.** Of 17 for buckets of 6 million rows, 14 did. Seats spin, and so use up the allowance, while another's task waits for a page or a processor.
+- **With loads that replace, the replay twice found a day's spend above its sum.** Such loads fold the counters of slices, which the replay doesn't model. With loads that append it agreed.
+- **The slowest plain scan after five erasures of 30 million rows took 2.0 s,** now that [a checkpoint can overtake it](waiting-for-a-tick.md#the-argument).

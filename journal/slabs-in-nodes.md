@@ -10,7 +10,7 @@ So a node must have slabs ready before jobs ask, keep old days served during a n
 A *set* is all slabs of one bucket after one load. It is a local copy that never changes, and nothing of it is durable.
 
 - **A job takes any set that agrees with its pin:** one whose last load of the job's days is the pinned one. A load of a table of patients, and an erasure, count as loads of all days. So a job on old days never waits for a night's loads.
-- **A holder builds a set when all loads are merged,** and after a restart. A burst of loads has one checkpoint at its end, and so one build. It keeps its newest set. Others go after ten idle seconds, and it has three of those at most.
+- **A holder builds a set when all loads are merged,** and after a restart. A burst of loads has one checkpoint at its end, and so one build. It keeps its newest set. Others go after ten idle seconds or when a later state is built, and it has three of those at most.
 - **A node without an agreeing set is not ready,** so the job is offered to the other holders. Only as its last resort does one keeper build the pinned state. Any node can do that, since it fetches the files that it lacks.
 - **A job can outlast its dataset's lanes,** since it keeps its engine. If a load has made the whole range too large for slabs, only the job's own days are built, and the set serves no others.
   One row that was dated 1001 had made a waiting job build 4 GB in 80 s, where its days take 18 MB. Such jobs on different days take turns, five seconds apart.
@@ -27,7 +27,7 @@ A *set* is all slabs of one bucket after one load. It is a local copy that never
 5. **So a build that ends within its allowance shows nothing but its shape,** to a job that waits for it or to one that probes the cores.
 
 An analyst can cause a build only with a charged job whose pin agrees with no set on any holder. That takes a load of the job's days, so it happens about once for each load, which is public.
-A job that was held up until its set had expired causes another. A state is not built again for five seconds, builds share the cores as one user, and step 5 holds for each.
+A job that was held up until its set had expired causes another. A state is not built again for five seconds, builds take turns on the cores as one user, and step 5 holds for each.
 
 ### What is left
 

@@ -183,7 +183,7 @@ func (t *Turn) count(now time.Time) time.Duration {
 		t.owed += t.used(now)
 		return 0
 	}
-	if t.unbroken > longWork {
+	if t.unbroken > longWork || t.user.id == Builders { // jobs wait for a build, so it takes its fair turns but never rests
 		return 0
 	}
 	return t.user.share.spend(now, t.cores.shareOf(t.used(now)))
