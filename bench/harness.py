@@ -154,7 +154,7 @@ def replay(trace, environment, rows=0, clients=None, sample=None):
 
 
 def check_sample(sample):
-    """Compares a sample of the cohort mix's answers with the exact ones, and reports whether all are right."""
+    """Compares a sample of the cohort mix's answers with the exact ones. Returns whether all are right."""
     size = ["--from", HEALTH_FIRST_DAY, "--days", HEALTH_DAYS, "--patients", ROWS // 250]
     return subprocess.run([*map(str, [ration(), "bench", "exact", sample, *size])]).returncode == 0
 

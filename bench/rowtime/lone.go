@@ -18,6 +18,8 @@ import (
 const (
 	// A lone row is so far from the next that their reads of memory cannot overlap.
 	loneRows, loneDistance = 256, 1024
+	// A segment's address moves its time too, so each day has several.
+	loneCopies = 4
 	// coolingBytes is more than the caches hold.
 	coolingBytes = 128 << 20
 )
@@ -77,7 +79,12 @@ func reportLone(name string, start func() *segment.Pass, segmentOf func(mixed bo
 	if !regexp.MustCompile(*only).MatchString(name) {
 		return false
 	}
-	days, cooling := [2]*segment.Segment{segmentOf(false), segmentOf(true)}, make([]byte, coolingBytes)
+	// The day before is a segment of its own, or one of the two would find its planes in the cache.
+	before, cooling := segmentOf(false), make([]byte, coolingBytes)
+	var days [2][loneCopies]*segment.Segment
+	for i := range loneCopies {
+		days[0][i], days[1][i] = segmentOf(false), segmentOf(true)
+	}
 	if strings.Contains(name, "warm") { // the scan keeps that table in the cache, which a sweep in one go would undo
 		cooling = nil
 	}
@@ -86,12 +93,12 @@ func reportLone(name string, start func() *segment.Pass, segmentOf func(mixed bo
 		var took [2]float64
 		for _, which := range rand.Perm(2) {
 			pass := start()
-			must(0, pass.Add(days[0]))
+			must(0, pass.Add(before))
 			for at := 0; at < len(cooling); at += 64 {
 				cooling[at]++
 			}
 			cooled := time.Now()
-			err := pass.Add(days[which])
+			err := pass.Add(days[which][rand.IntN(loneCopies)])
 			took[which] = float64(time.Since(cooled))
 			must(0, errors.Join(err, pass.Finish()))
 		}
