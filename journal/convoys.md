@@ -169,4 +169,4 @@ An unfiltered count at ρ = 10⁻⁶ then lost 9 × 10⁻⁸ where it had paid 3
 | Letting a scan join a convoy that is under way | Whether it still could tells that the delay has not ended, and the rest of that delay is then no longer the noise that was priced. |
 | One delay for all cores | A patient may move only the slowest core, so each must still spin for that core's whole jitter. |
 | Pricing a cohort's work for each patient once, and not on every day | It is at most a quarter of a long query's shift, and nothing in the dearest shapes. |
-| Loops that no stray row can upset | That is the largest gain left: a scatter's shift would fall by up to four fifths, and the index would pay again. I did not try it. |
+| Loops that no stray row can upset | That is the largest gain left: a scatter's shift would fall by up to four fifths, and the index would pay again. I did not try it then. [A fence does it](steady-scatters.md). |
