@@ -48,7 +48,7 @@ The node takes the jitter σ*s*, where σ is the largest *D*(*k*)/(√(*nk*)·*d
 
 ## The price, measured
 
-`bench/rowtime -only steady` times a lone row in a whole scan, with its own time. These are medians in nanoseconds, on one busy Zen 5, with 32 lone rows in a day. `GODEBUG=cpu.avx512bw=off` chose the second column.
+`bench/rowtime -only steady` times a lone row in a whole scan, with its own time. These are medians in nanoseconds, on one busy Zen 5, with `loneRows` set to 32. With its usual 256 they were −3 to 21, with errors of up to 45. `GODEBUG=cpu.avx512bw=off` chose the second column.
 The plain Go kernels have no steady scatter. **No other processor was tried,** and Zen 3 had the slowest stray rows.
 
 | The table | AVX-512 | AVX2 | The measure pays |
