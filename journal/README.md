@@ -98,6 +98,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Packed segments](packed-segments.md)
 - [A new dataset starts with one bucket](one-bucket.md)
 - [Slabs in nodes](slabs-in-nodes.md)
+- [Slabs that are derived from the last ones](derived-slabs.md)
 
 ## Queries and scans
 
@@ -127,6 +128,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Trying to break the lanes engine](lanes-testing.md)
 - [OMOP's vocabulary](vocabulary.md)
 - [ATLAS's definitions as SQL that lanes can run](atlas.md)
+- [OMOP studies in real nodes](studies-in-nodes.md)
 
 ## Loading
 

@@ -16,12 +16,12 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-// Budget acts as if a job were charged just before its dataset was closed.
-func (openLedger) Budget(_ context.Context, _ *catalog.User, dataset *catalog.Dataset, _ day.Range) (balances apitypes.Budget, _ error) {
+// FirstRead acts as if a job were charged just before its dataset was closed.
+func (openLedger) FirstRead(_ context.Context, _ *catalog.User, dataset *catalog.Dataset, _ day.Range) (read *day.Day, _ error) {
 	if dataset.Closed != 0 || dataset.Retired != nil {
-		balances.Blocks = []apitypes.Block{{Spent: 1}}
+		read = new(first)
 	}
-	return balances, nil
+	return read, nil
 }
 
 func TestADeletionThatLosesToAChargeKeepsTheRows(t *testing.T) {
