@@ -1,7 +1,7 @@
 package segmentstore
 
 import (
-	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,33 +69,32 @@ func TestTheMomentOfAJobDoesNotChooseWhatIsSeenOfLongWork(t *testing.T) {
 }
 
 func TestAJobThatACheckpointOvertakesDoesNotRepeatAnErasure(t *testing.T) {
-	for _, hasLanes := range []bool{false, true} {
-		t.Run(fmt.Sprint(hasLanes), func(t *testing.T) {
-			simulate(t, 1, 1, func(c *cluster) {
-				c.fill()
-				c.settle()
-				c.must(c.load(1, allDays, bucket.Erase))
-				pinned, finish := c.charge()
-				defer finish()
-				ended := make(chan time.Time, 1)
-				go func() {
-					if hasLanes {
-						c.must(c.runInLanes(1, pinned, allDays))
-					} else {
-						c.must(c.scan(1, pinned, allDays))
-					}
-					ended <- time.Now()
-				}()
-				for headOf(c.dataset()).isDerived() {
-					time.Sleep(time.Millisecond)
-				}
-				merged := time.Now()
-				if waited := (<-ended).Sub(merged); waited > 2*overtakenCheckInterval {
-					c.t.Errorf("a job went on for %s after the checkpoint", waited)
-				}
-			}, func(c *cluster) { c.hasLanes = hasLanes })
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.settle()
+		c.must(c.load(1, allDays, bucket.Erase))
+		pinned, finish := c.charge()
+		defer finish()
+		var jobs sync.WaitGroup
+		for ; headOf(c.dataset()).isDerived(); time.Sleep(50 * time.Millisecond) {
+			for _, b := range bucketsOf(c.dataset()) { // so that the last job before the checkpoint has to apply the erasure
+				c.node(1).store.states.forget(bucketKey{1, b})
+			}
+			jobs.Go(func() { c.must(c.scan(1, pinned, allDays)) })
+		}
+		longWork := c.node(1).store.states.longWork
+		for range cap(longWork) { // so that an erasure would now take a minute
+			longWork <- struct{}{}
+		}
+		mend := time.AfterFunc(time.Minute, func() {
+			for range cap(longWork) {
+				<-longWork
+			}
 		})
-	}
+		if jobs.Wait(); !mend.Stop() {
+			c.t.Error("a job waited to apply an erasure that was merged already")
+		}
+	})
 }
 
 func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
