@@ -43,6 +43,35 @@ So a shift of 0.03% to 1.5% of a job would have shown, by query. Runs this short
 A wrong guess: that copying either slab into one place makes the two sides alike. Two slabs with the same patients then differed by 64 ± 5 ns.
 That went away once the copy read both slabs each time.
 
+## Time, from a client
+
+`bench/lanes-timing` keeps two datasets with one crowd. Each round gives the worst patient's 1,760 rows to one and takes them from the other. Classes never fall and the cap is huge, so shapes stay the same and nothing is excused as paid.
+A round times three queries, alone and with another analyst's probes, and two builds. It is one sample, since where a build has put its slabs is common to all of a round's jobs.
+Each node had one core, on a machine with 30 to 150 runnable threads on 32. A case leaks if Wilcoxon's |z| passes 4.6, and the intervals are that wide.
+
+| Kernels | Rounds, in two runs | Largest \|z\| of six cases of jobs | What the patient adds to a count of 4 ms, in µs | Rounds with builds | What they add to a whole build, in ms | Largest z with a planted leak |
+|---|---|---|---|---|---|---|
+| AVX-512 | 120; 102 | 1.7; 1.3 | 57 (−428 to 590) | 120 | 0.5 (−2.9 to 3.3) | 4.4; **5.1** |
+| AVX2 | 124; 96 | 2.2; 1.8 | 77 (−423 to 436) | 124 | −0.8 (−2.7 to 2.0) | not run; **4.8** |
+| Go | 76; 42 | 1.6; 1.4 | 96 (−500 to 923) | 76 | 0.0 (−13 to 10) | not run; 1.7 |
+
+The planted leak is 200 ns for each slot that holds a row, or about 0.35 ms. **That is at the edge of what these runs could see.** The first run took each round's median and missed it. The second took each round's least time,
+and found it in one case of six with each set of vector kernels, and not in 38 rounds with Go's. No probe reached 4.6. So the runs rule out about a millisecond, and smaller effects rest on the section above. A quiet machine should do better.
+
+With 200 worst patients a whole build took 2.0 ms more (−2.0 to 6.1, z = 2.1). Without the spinning it took 23 ms more (7 to 41, z = 6.4), so the allowance does hide real work. One patient did not show even then.
+Derived builds had |z| of at most 0.6, but those read only the table of patients again. Beside the whole test suite, 25 of 140 builds overran their allowance.
+
+## In real nodes
+
+Random histories were checked against DuckDB while analysts asked: appends, corrections, backfills, erasures, retirements, updates, cuts, killed and emptied nodes, restores, slabs in files, and a rolling upgrade from 0.5.0 with its payment.
+Random small limits, with patients far above them, were checked against plain scans. None of over 5,000 answers differed by more than its noise. Three other things were wrong:
+
+| Fault | The rule now |
+|---|---|
+| A waiting job kept its engine after a misdated load had ended its dataset's lanes, and had 4 GB built | [Only its own days are built](slabs-in-nodes.md#which-slabs-a-node-has) |
+| Where no slabs could be written, jobs were charged and never answered, and the status was healthy | [They are kept away, and the status says why](derived-slabs.md#jobs-that-wait). Those charged before the first failure wait for room. |
+| The least offer that a refusal named was refused in turn, with no amount | That second refusal names the offer that runs |
+
 ## What is left
 
 - Circuits trust that stored rows are within the schema's limits, and `slab.Build` does not check that. Rows past them would skip a job's own limits, which the other executor applies to any rows.
