@@ -3,7 +3,7 @@
 Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the
 code as it was when the decision was made. The [manual](../README.md#the-manual) describes it as it is now.
 
-Start with [what is open](open-work.md), the aims of [0.4.0](aims-of-0.4.0.md) and [0.5.0](aims-of-0.5.0.md), and [the contracts between the parts](contracts.md). A *trial* is a test of a
+Start with [what is open](open-work.md), [what is left of the older bugs](left-of-the-bugs.md), the aims of [0.4.0](aims-of-0.4.0.md) and [0.5.0](aims-of-0.5.0.md), and [the contracts between the parts](contracts.md). A *trial* is a test of a
 finished part on real processes, as its users would run it. The folder [bugs](bugs) has a note on each bug that was found
 before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 

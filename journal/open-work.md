@@ -1,93 +1,68 @@
 # Open work in 0.6.0
 
-The aim of this release is that a whole study is fast, affordable and right under a real cap. So far the bugs of 0.5.0 are mended, the code is made ready, and the engine of lanes exists **outside the nodes.** No user's query is faster yet.
+The aim of this release is that a whole study is fast, affordable and right under a real cap. A study now runs, from an OMOP folder to an adjusted effect. Projects, upkeep, tools and healing are not begun.
 [The README](../README.md#known-issues) lists the open bugs, [the changelog](../CHANGELOG.md) what users will notice, and [the aims of 0.5.0](aims-of-0.5.0.md) the older leads.
 
 ## Aims
 
 | Aim | State |
 |---|---|
-| Defaults lose nothing and answer nothing wrongly | Done, but for [what is left](#what-is-left-of-the-bugs). The README lists 26 bugs, where it had 72. About fifteen moved to the manual as limits. |
-| Lanes: the scheme for shapes | Reviewed, found unsafe, and [replaced](shapes.md). Its model catches 12 planted mistakes, and a second reader checked it by reading. The manual does not have it yet. |
-| Lanes: the compiler and kernels | [Every operator compiles](lanes-compiler.md), with [kernels](circuits.md) for AVX-512, AVX2 and Go. [A tester](lanes-testing.md) found one wrong total and four faults of quotes, which are mended, and no leak through time in short runs within one process. Nobody has timed it from a client. |
-| Lanes in nodes, 3 times DuckDB, the slowest jobs, plain scans | Not begun. See [what the nodes must do](#before-lanes-go-into-nodes). |
-| The wide charge, and projects | Not begun. A new price goes in the planner's `pricer`, and a waiting job has [one check](doubt-never-charges.md). |
-| OMOP, saved cohorts and statistics | Not begun. A new kind of answer implements `answer.Form`. |
-| Upkeep and tools | Not begun |
-| Three stores, healing and scale | Not begun, but for three faults with S3, which are mended |
-| The code's groundwork | [Day blocks are only migrated](day-blocks-and-scan.md), [old gates and `UnmarshalVT` are gone](one-release-beside.md), and `column`, [`query` and `catalog`](split-of-query.md) are split. [Large excerpts are bytes](large-free-answers.md), and samplers 1 to 4 are frozen. **Cut:** finishing charged jobs before a new sampler, which [would remove no fork](samplers.md). Sampler 5 added 12. |
-| No type has over 100 methods | **Missed so far:** `leader` 187, `Store` and `Shard` 177, `world` 141, `Book` 125, `Service` 109, `node` 108 and `Client` 107 |
-| A quick suite, and a shorter manual | Not begun. The manual has grown from 84,000 words to 88,700. The README's tests were not run on two cores. |
+| Defaults lose nothing and answer nothing wrongly | Done, but for [what is left](left-of-the-bugs.md) |
+| The cohort mix at 3 times DuckDB, with a p99 of 300 ms | **Missed.** See [the figures](../docs/performance.md#the-cohort-mix). A third of a node's time is still the delay of plain scans. |
+| A Table 1 in 0.5 s, and a study in 10 s | [Met](../docs/performance.md#a-whole-study). The million patients were timed with no vault. |
+| The slowest job beside loads and an erasure in 2 s | **Missed:** [3.9 s and 7.5 s](derived-slabs.md#what-was-measured), in one run on a busy machine |
+| The standard mix at 5 times DuckDB | **Missed, and [a quarter slower than 0.5.0](../docs/performance.md#peak-rates)** under a real cap, where it was level before lanes. A job takes 17 to 20 ms of a core, for 11. **Mend this first.** [Steady scatters](steady-scatters.md) are the first suspect. |
+| 1.5 GB of disk for ATLAS's test data | 0.75 GB with yearly limits, and 2.4 GB without |
+| The old executor is deleted | **Not done.** It runs stored datasets until their steward pays for lanes, schemas that can't afford shapes, and jobs beside 0.5.0. |
+| The wide charge buys 3,000 counts | Met: 3,481, and both verifiers pass. With no wide demand, the yield of `reporting` stays at 60.8%. Beside it, studies get only 16.3%, which needs projects. |
+| Projects, and quotes on days that are not loaded | Not begun |
+| OMOP as it is | Built. Among 10 million concepts, a set of 80,000 resolves in 149 ms. |
+| 90% of ATLAS's definitions | 150 of 150 are exact before noise, and none is refused for its time |
+| Statistics agree with R, and their intervals hold in 93% to 97% | They agree. [Coverage](../docs/statistics.md) has 5,000 cohorts only for Table 1, rates and curves, and none of 200,000 patients. Poisson **misses** at 98%, in 40 cohorts from before its last fix. A run of 200 ended with no result. |
+| 25 studies from one cap | Met: 28 |
+| The console's curves, forest plots, search of concepts and import | Not begun. Nobody has tried the statistics from R's client. |
+| Upkeep, tools, three stores, healing and scale | Not begun |
+| The code's shape | The groundwork is done, but for [draining jobs before a new sampler](samplers.md). Eight types still had over 100 methods when last counted. No quick suite yet, and the manual has grown. |
 | The outside check of the release | Not begun |
 
-**The fixes cost the main job nothing that shows.** Three runs each in turn, on an idle machine, of `VAULT=1 REAL_CAP=1 EXACT=0 CLIENTS=160 WAIT=30s bench/cluster mix:8000:3`:
+## Privacy: what is unpaid or unchecked
 
-| | 0.5.0 | 5034d21f |
-|---|---|---|
-| Jobs a second | 1,672; 1,600; 1,826 | 1,637; 1,789; 1,742 |
-| p99, ms | 253 to 265 | 217 to 250 |
+- **Builds of slabs overrun their fixed time on a busy machine,** and then show within a factor of two. 14 of 17 whole builds did. A request that probes the cores also sees a bucket's shape with no charge.
+- [Set bits](set-bits.md) are not paid for on days that a job doesn't read. The time of a fenced row was measured on one processor.
+- Slabs and delays rely on the yearly limit on rows. Nobody checked that it holds after a restore that lost days.
+- The verifiers [can't tell](wide-charge.md#what-a-verifier-checks) whether a wide charge read spans, or what a patient loses beyond its noise's price.
+- [Timing from a client](lanes-testing.md) found no leak in lanes, but resolved only about 1 ms. It missed the planted leak with Go's kernels, and with every probe. Its statistic was changed after a miss, so run it again on a quiet machine.
+- A tester found two overspends of up to 2% in the payment for lanes, which are mended. By reading, a payment that a rollback loses with no vault takes no fee in between.
+- **With loads that replace, a replay twice found a day's spend above the sum of its answers.** Folded counters of slices would explain it, and that is unproven. `bench/night` appends, and agreed.
+- The arguments for vocabularies, shapes in a cluster and the join to deaths were written after their code.
 
-**The engine alone** ran the cohort mix at 199 to 228 jobs a second, and DuckDB at 34, 49 and 53. That is 60 million rows on four cores of an idle machine, three runs each in turn, at cce0495f.
-The commands were `bench/lanes -jobs 400 -seconds 4` and `bench/peer-duckdb threads:1 peak:12:cohorts`, which draw different jobs of the mix. The host held DuckDB's slowest run up. The engine's figure has compiling, and no node, planning, ledger or noise.
-A third of its jobs are plain scans, which ran without their delay. [Another machine](lanes-compiler.md#the-cohort-mix) gave 276 to 329, and I did not find out why.
+## Faults and gaps
 
-Cohorts were not timed in nodes. By the planner's estimate, those with a threshold on a function scan 1.2 to 9 times as long, and queries of spans take 1.5 times as long to plan.
+- Views and statistics are in `test/together`, but not in the simulation. Steady scatters, the tests of sets and the regressions had no tester of their last changes.
+- On one cohort of 2,000, the intervals of logistic and Poisson regression were 6% too narrow.
+- A concept outside its column's `domain` is grouped as NULL, with no note. Loads don't report spans that overlap under `overlap: false`.
+- A folder's tables commit one by one, and `--append` of a folder stops at New Year. Old vocabularies stay until their dataset is deleted, and their deletion from a vault has no test.
+- A refusal in lanes can take two steps to name an offer that runs. Jobs that were charged before a disk filled wait for room for their slabs.
+- `\dv` lists no views, and `ROLLBACK` doesn't undo one. A `dataset delete` that is cut off leaves its dataset closed.
+- Seen once and not traced: a flood of wide jobs that stalled under load, and a wait of 21 s in a trial of code that was discarded. `TestOnlyTheFirstScanOfALoadWaits` failed once in 30 runs.
 
-## What is left of the bugs
+## The next gains in speed
 
-Each group of fixes had a tester who wrote none of it. They found over twenty more faults, which are mended. Nobody tried their last fixes, nor those of the hand-over, the late order and the waiting query's outage.
+[A fit compiles each pass anew](studies-in-nodes.md#what-is-left), and derives its rows again. Concepts are not numbered in the hierarchy's order. Several jobs don't share a pass over a slab.
+[A derivation](derived-slabs.md#what-was-measured) touches fresh pages, and an erasure needs a whole build.
 
-- **A missing day can still show one patient's rows.** `undeclared` mends it for new codes, but only in schemas that have it. Three cases in `test/known` still show it.
-- **Some rows can count twice with no stop,** since a sound feed could send the same bytes: events with no key that are appended again with other values, and two senders who both give no source. The manual has both as limits.
-- **A threshold on a function ties at about 12 digits,** and on a sum of quotients at 16. That is not strictly exact or refused. An outer query's own arithmetic is not checked.
-- **A real end on or after a `max` that is ten years away counts as open.** With a nearer one, about one random query of spans in seven that 0.5.0 answered is refused.
-- **Outer means over impossible groups were mended five times,** all but the first after a tester's find, so expect more. Groups that only the limits on a patient rule out still count.
-- **A restore forgets a job that got only 202 in an outage of the vault.** A hold can last four calls to a slow vault, which passes 30 seconds once a call takes 8.
-- `ration up` could call a backup serving, and two planted faults fail its old test. Which of them failed that test in 0.5.0 is unknown.
-- Seen once and not traced: an answer that was bought again did not replace the lost one, so later askers waited, uncharged.
-- With no test: a quote with no slice gets 409 under `max_cost` if the slice comes back before the job is sent. A mistaken rolling upgrade from 0.4.0 shows only as nodes that are down. `to_char` writes a year BC with a sign.
-- Large free answers are in neither `test/together` nor the simulation. Several fixes of loads, and those of a former analyst's job in the console and a waiting query's outage, have tests that were not seen to fail first. The arguments for day blocks, open ends and ruled-out groups were written with their code, not before it.
+## Tests that were changed
 
-## Before lanes go into nodes
-
-1. [Six conditions](shapes.md#what-the-nodes-must-do) on shapes. Three are open faults of the design: a rebuild's time, set bits on days that a patient lacks, and a free quote that shows the shape.
-2. Jobs must leave 2% of each charge unused, and stored datasets must pay that once. No stated bound and no verifier changes.
-3. The schema needs a table's slots a day, and a yearly limit on rows. Without the first, 100,000 patients take 3.2 slots a row in place of 2.0. With both, 20,000 take 1.8 in place of 3.4.
-4. Building slabs takes 4.5 to 5.4 core-seconds for 60 million rows on a busy machine, against an aim of 3.
-5. A node should give slabs huge pages, and run several jobs on each slab. Trials gained 12% and 22%. A machine's scratch memory keeps bits of its last slab, also after an erasure.
-6. `slab.Build` must check that stored rows keep the schema's limits, since the circuits rely on them. An accepted program can take 4 s to compile, with no pause. Some joins hold every pair, and are refused in tall classes.
-7. The planner still refuses 40 covariates over long ranges, by the old price of time.
-
-## Scripts and tests that were changed
-
-Of 344 outside scripts, 334 say right. The other ten say what they said at 0.5.0. Most ran at 4a2aa40c. These set-ups were adapted, in copies that had **no second reader** and were not tried on the releases with their bugs:
-
-| Set-up | Scripts |
-|---|---|
-| `init --no-vault` | Those that use the libraries for sites, `init-twice-…` and `audit-export-name-…` |
-| `vault decline` after an upgrade | Those that use `cold_upgrade` |
-| `source declare` | `late-source-gets-…`, `late-source-load-…`, `resent-file-…`, `shared-patient-…`, `continuous-enrolment-…` and `first-source-…` |
-| Starts from 0.5.0 | `update-during-upgrade-…` |
-| Already unfit at 0.5.0 | Those of [that release's list](aims-of-0.5.0.md#scripts-and-tests-that-were-changed), `row-limit-…` and `small-append-…` |
-
-`patient-correction-ignored-without-a-stop` says right only because another stop comes first. A token's load is now held where it stopped, which that script takes for its bug.
-
-A second reader found the checks of `test/together` and the simulation stricter, except that a job now counts as stored once its entry is applied, and that half of the vault's seeds have an allowance, where three quarters did.
-Other tests changed with the behaviour that they demand. These are **weaker:** the floors on how many random queries must run, for outer means (a fifth may be refused, for a tenth) and for a near `max` (a half, for a third);
-the generator of thresholds, which accepts two more refusals; the pipeline's test of a job's jitter; and the planner's fuzz test, which no longer matches shared tables.
+Of 141 outside scripts that were run, 138 say right, some in [adapted copies](left-of-the-bugs.md#scripts-and-tests-that-were-changed). The other three say what they said at 0.5.0. They ran before the last changes.
+These tests are **weaker:** `TestSegmentsFitTheirNoisyShape` has looser limits, and the lower bound in the statistics' test of exact loss skips fits. Those of an erasure's files, a budget's range, drafts and the manual's cohorts changed with the behaviour that they demand.
 
 ## Failures of the whole suite
 
-These runs shared the machine with other work.
+| What failed | Cause |
+|---|---|
+| The type checker | A fault in `bench/atlas` |
+| The test of a budget's range in `httpapi` | It demanded the range from before wide charges. |
+| Two tests of repeated scans, and one of uploads | Their stand-ins lacked a seed and a method that new code needs. |
+| Three tests in `test/access` | New routes had no verdict in the test's table. And the client retried an operator's own demotion, which it then called failed. That is mended. |
 
-| Commit | What failed | Cause |
-|---|---|---|
-| 4aff255c | `lost-disks-bar-new-days` hung for ten minutes. | A node deleted an order that it read too late, and never replied. That is mended, with a test. The link is inferred from the ten minutes. |
-| 4aff255c | `TestAnotherConnectionCancelsNoQueryOnAHungNode` | A waking node found no majority for a moment, and ended a waiting query. Mended. |
-| cfc4ccd7 | The linter | Two faults in the new engine |
-| a42d9f91 | `bench/peer-postgres` hung. | PostgreSQL did not start, most likely since another cluster had its port. The script now says so. |
-| a42d9f91 | Three tests of long outages: a removal lost its majority, and holds lasted up to 56 s. | The load was over 700 on 32 cores, and groups elected leaders every few seconds. The records were not kept, so this is inferred. A [new wait in hand-overs](bugs/hand-over-loses-on-slow-links.md) may have added to it, and was narrowed. |
-
-On a quiet machine the whole suite then passed at cce0495f, in 18 minutes, with those three tests unchanged.
-
-Outside it, a round of `test/together` found a false alarm in the status, which is mended. `TestWithNoAllowanceARestoreUndoesNothingThatWasSaidInAnOutage` failed once, probably by its own race, and then passed 40 times.
+[Earlier failures](left-of-the-bugs.md#failures-of-the-whole-suite) are kept too.
