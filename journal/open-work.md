@@ -11,7 +11,7 @@ The aim of this release is that a whole study is fast, affordable and right unde
 | The cohort mix at 3 times DuckDB, with a p99 of 300 ms | **Missed.** See [the figures](../docs/performance.md#the-cohort-mix). A third of a node's time is still the delay of plain scans. |
 | A Table 1 in 0.5 s, and a study in 10 s | [Met](../docs/performance.md#a-whole-study). The million patients were timed with no vault. |
 | The slowest job beside loads and an erasure in 2 s | **Missed:** [3.9 s and 7.5 s](derived-slabs.md#what-was-measured), in one run on a busy machine |
-| The standard mix at 5 times DuckDB | **Missed, and [a quarter slower than 0.5.0](../docs/performance.md#peak-rates)** under a real cap, where it was level before lanes. A job takes 17 to 20 ms of a core, for 11. **Mend this first.** [Steady scatters](steady-scatters.md) are the first suspect. |
+| The standard mix at 5 times DuckDB | **Missed, and [a quarter slower than 0.5.0](../docs/performance.md#peak-rates)** under a real cap, where it was level before lanes. A job takes 17 to 20 ms of a core, for 11. **Mend this first.** The cause is not known. Those runs last 3 s, just after a load, so they may overlap a build of slabs. [Steady scatters](steady-scatters.md) are the other suspect. |
 | 1.5 GB of disk for ATLAS's test data | 0.75 GB with yearly limits, and 2.4 GB without |
 | The old executor is deleted | **Not done.** It runs stored datasets until their steward pays for lanes, schemas that can't afford shapes, and jobs beside 0.5.0. |
 | The wide charge buys 3,000 counts | Met: 3,481, and both verifiers pass. With no wide demand, the yield of `reporting` stays at 60.8%. Beside it, studies get only 16.3%, which needs projects. |
@@ -64,5 +64,6 @@ These tests are **weaker:** `TestSegmentsFitTheirNoisyShape` has looser limits, 
 | The test of a budget's range in `httpapi` | It demanded the range from before wide charges. |
 | Two tests of repeated scans, and one of uploads | Their stand-ins lacked a seed and a method that new code needs. |
 | Three tests in `test/access` | New routes had no verdict in the test's table. And the client retried an operator's own demotion, which it then called failed. That is mended. |
+| The simulation of segments had not ended after 14 minutes under the race detector, and was stopped. | Its disk in memory grew files of slabs one byte at a time. It now grows them in one step. |
 
 [Earlier failures](left-of-the-bugs.md#failures-of-the-whole-suite) are kept too.

@@ -483,7 +483,7 @@ func (n *simulatedNode) damage(held *fileCopy) {
 	if _, err := n.Stat(path); err != nil {
 		return // it has just been deleted
 	}
-	file := must(n.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	file := must(n.MemFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 	defer file.Close()
 	data := must(io.ReadAll(file))
 	for i := len(data) / 2; i < len(data); i += 64 {

@@ -1,8 +1,10 @@
 package segmentstore
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +26,32 @@ func (n *simulatedNode) Create(name string, category vfs.DiskWriteCategory) (vfs
 		return nil, syscall.ENOSPC
 	}
 	return n.MemFS.Create(name, category)
+}
+
+// OpenReadWrite opens a file of slabs, which has no name once it is open.
+func (n *simulatedNode) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := n.MemFS.OpenReadWrite(name, category, options...)
+	return &scratchFile{File: file}, err
+}
+
+// A scratchFile grows in one step. MemFS's own grows by bytes, which takes many minutes under the race detector.
+type scratchFile struct {
+	vfs.File
+	mutex sync.Mutex
+	data  []byte
+}
+
+func (f *scratchFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.data = append(f.data, make([]byte, max(0, int(offset)+len(p)-len(f.data)))...)
+	return copy(f.data[offset:], p), nil
+}
+
+func (f *scratchFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return bytes.NewReader(f.data).ReadAt(p, offset)
 }
 
 func (n *simulatedNode) GetDiskUsage(path string) (vfs.DiskUsage, error) {
