@@ -14,7 +14,7 @@ import (
 	"ration/client"
 	"ration/internal/cluster/transport"
 	"ration/internal/deploy"
-	"ration/internal/server/node"
+	"ration/internal/server/repair"
 )
 
 func init() {
@@ -90,7 +90,7 @@ For a cluster of "ration up", leave the host out.`,
 func enterNode(ctx context.Context, cluster *client.Client, folder *deploy.Folder, site *deploy.Site, replaces uint32) (transport.NodeID, error) {
 	for {
 		added, err := cluster.AddNode(ctx, client.NewNode{URL: folder.URL(*site), PeerAddress: site.PeerAddress(), Zone: site.Zone, Replaces: replaces})
-		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != node.CodeAddressKept || !folder.Local() {
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != repair.CodeAddressKept || !folder.Local() {
 			return transport.NodeID(added.ID), err
 		}
 		site.Port, site.PeerPort = site.Port+2, site.PeerPort+2

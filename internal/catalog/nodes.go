@@ -51,6 +51,14 @@ func (v *Members) Node(id transport.NodeID) *Node {
 	return &v.Nodes[id-1]
 }
 
+// ZoneOf is empty for a node that is newer than the view.
+func (v *Members) ZoneOf(id transport.NodeID) string {
+	if node := v.Node(id); node != nil {
+		return node.Zone
+	}
+	return ""
+}
+
 // NodesIn returns the nodes that are in one of the states, in order of ID.
 func (v *Members) NodesIn(states ...NodeState) []Node {
 	return slices.DeleteFunc(slices.Clone(v.Nodes), func(n Node) bool { return !slices.Contains(states, n.State) })

@@ -12,6 +12,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/pki"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/health"
+	"ration/internal/server/repair"
 	"ration/internal/vault"
 )
 
@@ -25,9 +27,9 @@ const (
 
 // tendKeys makes this node a holder of the vault's key, and finishes any removal that has left a removed node with a key.
 func (n *node) tendKeys(ctx context.Context) {
-	repeat(ctx, keyInterval, func() {
+	repair.Repeat(ctx, keyInterval, func() {
 		// The next turn tries again.
-		if n.host.Leader(catalog.Group) == n.transport.Self() {
+		if n.survey.LeadsCatalog() {
 			_ = n.retireExposedKeys(ctx)
 		}
 		_ = n.joinKeyHolders(ctx)
@@ -52,9 +54,9 @@ func (n *node) retireExposedKeys(ctx context.Context) error {
 }
 
 // finishRemoval returns once no node begins a write that the removed one can read.
-func (n *node) finishRemoval(ctx context.Context, accepted stakes) error {
+func (n *node) finishRemoval(ctx context.Context, accepted health.Stakes) error {
 	err := n.retireExposedKeys(ctx)
-	if err != nil || n.catalog.View().Vault == nil || accepted&secrecy != nothing {
+	if err != nil || n.catalog.View().Vault == nil || accepted&health.Secrecy != health.Nothing {
 		return err
 	}
 	opened := n.vault.reopen()
@@ -78,7 +80,7 @@ func (n *node) nextVaultKey(ctx context.Context, view *catalog.View) (*vault.Rin
 		return nil, err
 	}
 	holders := append(view.VaultKeys.Holders(), n.vault.authority, n.asHolder())
-	for i, said := range n.gather(ctx, view) {
+	for i, said := range n.survey.Gather(ctx, view) {
 		key := said.Vault.HolderKey
 		if key == nil {
 			key = n.transport.PublicKeyOf(transport.NodeID(i + 1))
@@ -141,7 +143,7 @@ func (n *node) ringWithSelf(ctx context.Context, view *catalog.View) (vault.Ring
 }
 
 func (n *node) askForVaultKey(ctx context.Context, peer transport.NodeID, view *catalog.View) (vault.Ring, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, health.ReportTimeout)
 	defer cancel()
 	reply, err := n.transport.Call(ctx, peer, transport.VaultKey, n.vault.keyring.Public())
 	if err != nil {
@@ -198,24 +200,4 @@ func (n *node) keySyncer(ctx context.Context) chore {
 		n.vault.keysStored.Store(view.VaultKeysSet)
 		return nil
 	}
-}
-
-// checkVaultKeys finds a key that is where it should not be, or is not where it should.
-func checkVaultKeys(view *catalog.View, reports []report) (found problems) {
-	if view.RemovedNodeHasVaultKey() {
-		found.add(nothing, "a removed node has the vault's key, which is yet to be replaced")
-	}
-	for i, said := range reports {
-		if key := said.Vault.HolderKey; key != nil && !view.VaultKeys.Admits(key) {
-			found.add(nothing, "node %d has yet to get the vault's key", i+1)
-		}
-	}
-	return found
-}
-
-func vaultKeyWarnings(view *catalog.View) []string {
-	if view.Vault == nil || !view.RemovedNodeHasVaultKey() || view.RemovedNodeHasVaultKey() {
-		return nil
-	}
-	return []string{"a removed node has the vault's key, which is replaced only once every node is upgraded"}
 }

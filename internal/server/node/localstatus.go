@@ -37,7 +37,7 @@ func LocalStatus(ctx context.Context, dir string) (apitypes.Status, error) {
 
 func (n *node) serveStatus(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
 	if string(payload) == transport.WholeCluster {
-		return json.Marshal(n.Status(ctx, apitypes.HealthWait{}))
+		return json.Marshal(n.examiner.Status(ctx, apitypes.HealthWait{}))
 	}
 	return n.serveReport(ctx, from, payload)
 }

@@ -96,7 +96,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("blocks", "Segments of which this node should have a copy, whatever their rows.", float64(blocks.Segments), nil)
 	gauge("blocks_missing", "Segments that this node has yet to fetch or make, damaged ones too.", float64(blocks.Missing), nil)
 	gauge("blocks_lost", "Whether every copy of some day is lost.", oneIf(len(blocks.Lost) > 0), nil)
-	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.missingAnswers.Load() > 0), nil)
+	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.answerCheck.Missing() > 0), nil)
 	for _, dataset := range view.Datasets() {
 		gauge("held_loads", "Loads by sources' tokens that were stopped, and wait for a steward.", float64(len(dataset.Held.Open())), prometheus.Labels{"dataset": dataset.Schema.Name})
 		for _, expected := range dataset.Expectations() {
@@ -160,7 +160,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			gauge("shard_info", "A shard of the ledger, wherever its replicas are.", 1, shard)
 		}
 		gauge("shard_frozen", "Whether this node finds that the shard has lost too many disks.",
-			oneIf(g.isFrozen(group)), shard)
+			oneIf(g.frozen.IsFrozen(group)), shard)
 		gauge("shard_rolled_back", "Whether the shard has lost committed entries, and no steward has acknowledged that.",
 			oneIf(slices.Contains(rollbacks, group) || slices.Contains(catalog.RolledBack(view.Losses), catalog.ShardOf(group))), shard)
 	}

@@ -1,5 +1,4 @@
-// Package node wires the parts of one node together, and looks after the
-// cluster's membership.
+// Package node wires the parts of one node together, and starts them.
 package node
 
 import (
@@ -22,15 +21,16 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
-	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
 	"ration/internal/server/account"
 	"ration/internal/server/console"
 	"ration/internal/server/door/signon"
+	"ration/internal/server/health"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pgwire"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/repair"
 	"ration/internal/server/restore"
 	"ration/internal/server/upload"
 	"ration/internal/shipping"
@@ -48,7 +48,7 @@ var ErrRemoved = errors.New("this node was removed from the cluster: unless that
 // errTwin is why a node stops when it finds another process with its identity at its address.
 var errTwin = errors.New("another machine has taken this node's place, and its address leads there: keep this machine off")
 
-// node is the running parts. It implements httpapi.Cluster.
+// node is the running parts.
 type node struct {
 	configDir    string
 	config       Config
@@ -65,26 +65,33 @@ type node struct {
 	vocabularies *vocabularystore.Store
 	migrator     *migration.Migrator
 	payments     *catalog.Payments
-	// lostBlocks has, by dataset, the days that kept this node's last try from migrating it.
-	lostBlocks atomic.Pointer[map[string][]day.Range]
-	answers    *answerstore.Store
-	ledger     *client.Client
-	accounts   *account.Service
-	jobs       *pipeline.Service
-	waiters    *pgwire.Waiters
-	signOn     *signon.Service
-	host       *replica.Host
-	restores   restore.Restorer
-	vault      *vaultLink
+	answers      *answerstore.Store
+	ledger       *client.Client
+	accounts     *account.Service
+	jobs         *pipeline.Service
+	waiters      *pgwire.Waiters
+	signOn       *signon.Service
+	host         *replica.Host
+	restores     restore.Restorer
+	vault        *vaultLink
 
-	urls                 sync.Map // by node ID, as each last said
-	answerChecker        *answerstore.Checker
-	missingAnswers       atomic.Int64 // as findMissing last counted them
-	refilledFor          atomic.Value // the loss, as a string, that the refiller has looked for, through the whole vault
-	hiddenFolder         atomic.Bool  // the node works in another folder than data_dir now names
-	frozenGroups         atomic.Pointer[[]replica.GroupID]
+	survey      *health.Survey
+	answerCheck *health.AnswerCheck
+	examiner    *health.Examiner
+	frozen      *repair.FrozenWatch
+	migration   *repair.Migration
+
+	urls                 sync.Map                        // by node ID, as each last said
+	hiddenFolder         atomic.Bool                     // the node works in another folder than data_dir now names
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files
 	chosenCertificate    atomic.Pointer[certificateChoice]
+}
+
+// cluster implements httpapi.Cluster.
+type cluster struct {
+	*node
+	*health.Examiner
+	*repair.Members
 }
 
 // Run runs the node of a configuration folder, and logs to standard error. When
@@ -201,12 +208,14 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:    func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound: n.mayFound, ConfirmWait: n.config.confirmWait(), Stalled: n.catalog.IsStalled,
-		Zone:     func(id replica.NodeID) string { return zoneOf(n.catalog.View(), id) },
+		Zone:     func(id replica.NodeID) string { return n.catalog.View().ZoneOf(id) },
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
 		Vault:    func(ctx context.Context) shipping.Files { return groupFiles{ctx, n} },
 		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
+	n.survey = &health.Survey{Transport: n.transport, Catalog: n.catalog, Host: n.host, Addresses: n.peers}
+	n.frozen = &repair.FrozenWatch{Survey: n.survey}
 	if n.catalog.View().Version == 1 && !n.mayFound() {
 		n.logger.Warn("this node has no order to found the cluster, so it waits for a peer that has the ledger. " + catalog.AdviceOnFounding)
 	}
@@ -215,7 +224,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	var stopCalls func()
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()
-	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.frozenShards, n.shardIsFenced, size.MemoryBytes
+	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.survey.FrozenShards, n.shardIsFenced, size.MemoryBytes
 	n.accounts, n.payments = account.New(n.catalog, n.ledger), &catalog.Payments{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)
@@ -225,6 +234,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	defer n.segments.Close()
 	n.catalog.RegainLoads(n.segments.FindsAllFiles)
 	n.migrator, n.vocabularies = n.newMigrator(), n.startVocabularies(ctx)
+	n.migration = &repair.Migration{Survey: n.survey, Migrator: n.migrator, Blocks: n.blocks, Logger: n.logger}
 	defer n.holdAnswers(disks)()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
@@ -234,14 +244,15 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.answers.Close()
-	n.answerChecker = n.answers.NewChecker()
+	n.answerCheck = &health.AnswerCheck{Survey: n.survey, Ledger: n.ledger, Checker: n.answers.NewChecker()}
 	n.waiters = pgwire.NewWaiters(n.catalog, n.transport)
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
 		Catalog:   n.catalog, Rows: rows{n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
-		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.mostCellsOfAny,
+		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.survey.MostCellsOfAny,
 	})
 	defer n.jobs.Close()
+	n.examiner = &health.Examiner{Survey: n.survey, ClusterID: n.clusterID, Accounts: n.accounts, Jobs: n.jobs, Answers: n.answerCheck}
 	n.signOn = &signon.Service{Catalog: n.catalog, Logger: n.logger}
 	n.host.SetPlacement(n.catalog.View().Placement)
 	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
@@ -259,22 +270,22 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	defer loops.Wait()
 	defer stop(nil) // ends the loops
 	n.followArrangement(stop)
-	loops.Go(func() { n.replaceSilentNodes(ctx) })
-	loops.Go(func() { n.watchForFrozenGroups(ctx) })
+	healer := &repair.Healer{Survey: n.survey, ReplaceAfter: n.config.ReplaceAfter, Logger: n.logger}
+	loops.Go(func() { healer.Run(ctx) })
+	loops.Go(func() { n.frozen.Run(ctx) })
 	loops.Go(func() { n.tendKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
-	loops.Go(func() { n.migrateDatasets(ctx) })
-	loops.Go(func() { n.endAbandonedPayments(ctx) })
-	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
-	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, leadsCatalog) })
-	loops.Go(func() { n.jobs.BuySharedTables(ctx, leadsCatalog) })
+	loops.Go(func() { n.migration.Run(ctx) })
+	loops.Go(func() { repair.EndAbandonedPayments(ctx, n.survey, n.payments, n.logger) })
+	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, n.survey.LeadsCatalog) })
+	loops.Go(func() { n.jobs.BuySharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followVouchFile(ctx) })
 	loops.Go(func() { n.followCatalogRestarts(ctx) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
-	loops.Go(func() { n.watchAnswers(ctx) })
+	loops.Go(func() { n.answerCheck.Watch(ctx) })
 	loops.Go(func() { n.watchDisks(ctx, disks, stop) })
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
@@ -282,9 +293,10 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(n.listenForPostgres(ctx))
 
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
+	members := &repair.Members{Survey: n.survey, Answers: n.answerCheck, Blocks: n.blocks, Segments: n.segments, Moved: n.config.Peers, RetireKeys: n.finishRemoval}
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Vocabularies: n.vocabularies, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
-		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Payments: n.payments, Cluster: n,
+		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Payments: n.payments, Cluster: cluster{n, n.examiner, members},
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

@@ -11,13 +11,14 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/health"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/vault"
 )
 
 // findLaterRecord names a node that had seen more of some group than the vault has now.
-func findLaterRecord(ctx context.Context, restorer restore.Restorer, reports []report) (string, error) {
+func findLaterRecord(ctx context.Context, restorer restore.Restorer, reports []health.Report) (string, error) {
 	serials := map[shipping.Group]uint64{} // as read after the reports were made
 	for i, said := range reports {
 		for _, seen := range said.Shipping {
@@ -43,7 +44,7 @@ func CheckVaultIsCurrent(ctx context.Context, dir string, restorer restore.Resto
 	config, _ := ReadConfig(dir) // a drill needs none, and then uses the catalog's addresses
 	asking, cancel := context.WithTimeout(ctx, survivorWait)
 	defer cancel()
-	reports := make([]report, len(view.Nodes))
+	reports := make([]health.Report, len(view.Nodes))
 	var calls sync.WaitGroup
 	for id, address := range view.Peers() {
 		calls.Go(func() {

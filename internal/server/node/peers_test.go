@@ -11,7 +11,8 @@ import (
 func TestOnlyTheRemovedEndOfACallStops(t *testing.T) {
 	cluster := catalogtest.New(t, 2, 1, 1)
 	_, err := cluster.Catalog(1).Arrange(t.Context(), "admin", func(nodes []catalog.Node) ([]catalog.Node, error) {
-		return nodes, setState(nodes, 2, catalog.Removed)
+		nodes[1].State = catalog.Removed
+		return nodes, nil
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,8 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/server/health"
+	"ration/internal/server/repair"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/vault"
@@ -53,7 +55,7 @@ func (n *node) RebuildVault(ctx context.Context, actor string, order apitypes.Re
 	if unmended != nil {
 		return unmended
 	}
-	for began := time.Now(); ; time.Sleep(choreInterval) {
+	for began := time.Now(); ; time.Sleep(repair.ChoreInterval) {
 		if err = n.startBackfill(ctx, actor); err == nil || ctx.Err() != nil || time.Since(began) > outageEndPatience {
 			return err
 		}
@@ -67,7 +69,7 @@ func (n *node) askForRecord(ctx context.Context, files shipping.Files, view *cat
 		return err
 	case n.host.Leader(group) != 0:
 		return shipping.GiveUpRecord(files, shipping.Group(group), view.EpochOf(group), rand.Uint64())
-	case frozen(view, group, n.gather(ctx, view)): // nobody could replace it, and it may be readable again later
+	case health.Frozen(view, group, n.survey.Gather(ctx, view)): // nobody could replace it, and it may be readable again later
 		return nil
 	}
 	return apitypes.Errorf(http.StatusServiceUnavailable, "no_majority",

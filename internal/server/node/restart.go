@@ -13,6 +13,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
+	"ration/internal/server/health"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 )
@@ -21,7 +22,7 @@ import (
 // its best survivor has, and with each day that is loaded by then spent to its cap.
 func (n *node) RestartShard(ctx context.Context, actor string, shard int, dryRun bool) (apitypes.Restart, error) {
 	view := n.catalog.View()
-	reports := n.gather(ctx, view)
+	reports := n.survey.Gather(ctx, view)
 	err := n.checkRestart(ctx, view, shard, reports)
 	if err == nil && !dryRun {
 		err = n.restartShard(ctx, actor, view, shard, reports)
@@ -54,7 +55,7 @@ func forfeits(view *catalog.View, shard int) []apitypes.Forfeit {
 	return forfeits
 }
 
-func (n *node) restartShard(ctx context.Context, actor string, view *catalog.View, shard int, reports []report) error {
+func (n *node) restartShard(ctx context.Context, actor string, view *catalog.View, shard int, reports []health.Report) error {
 	group := catalog.ShardGroup(shard)
 	epoch, err := view.Epoch(shard).Next(rand.Uint64())
 	if err != nil {
@@ -82,7 +83,7 @@ func (n *node) restartShard(ctx context.Context, actor string, view *catalog.Vie
 }
 
 // bestSurvivor returns the node whose replica has got furthest in the latest epoch that is left of a group, or 0.
-func bestSurvivor(present replica.GroupID, reports []report) (node transport.NodeID, best replica.Status) {
+func bestSurvivor(present replica.GroupID, reports []health.Report) (node transport.NodeID, best replica.Status) {
 	for i, report := range reports {
 		consider := func(r replica.Status) {
 			if r.Group.Base() == present.Base() && r.Applied > 0 && cmp.Or(cmp.Compare(r.Group, best.Group), cmp.Compare(r.Committed, best.Committed)) > 0 {
@@ -103,7 +104,7 @@ func bestSurvivor(present replica.GroupID, reports []report) (node transport.Nod
 }
 
 // checkRestart keeps an operator from giving up budget or jobs for nothing. No cap rests on it, even if the old group lives.
-func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int, reports []report) error {
+func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int, reports []health.Report) error {
 	group := catalog.ShardGroup(shard)
 	switch {
 	case shard < 0 || shard >= view.Shards:
@@ -112,7 +113,7 @@ func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int, 
 		return replicasStopped(n.host.Err())
 	case n.host.Lineage() == 0:
 		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "this node is still joining the cluster: use another")
-	case n.host.Leader(group) != 0 || !frozen(view, group, reports):
+	case n.host.Leader(group) != 0 || !health.Frozen(view, group, reports):
 		return apitypes.Errorf(http.StatusConflict, "shard_not_frozen",
 			"shard %d is not known to have lost most of its disks: start the nodes that are down, with empty disks if theirs are lost", shard)
 	case view.Vault != nil:
@@ -120,7 +121,7 @@ func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int, 
 			return apitypes.Errorf(http.StatusConflict, catalog.CodeVaultExists, `the vault may have shard %d: use "ration restore", which keeps its jobs`, shard)
 		}
 	}
-	if silent := unready(view, reports); len(silent) > 0 {
+	if silent := health.Unready(view, reports); len(silent) > 0 {
 		return apitypes.Errorf(http.StatusServiceUnavailable, "survivor_unavailable",
 			"nothing was changed, since nodes %v are not ready, and may have the last copy of shard %d: start them, or remove them if they are gone for good", silent, shard)
 	}

@@ -11,6 +11,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/kv"
+	"ration/internal/server/health"
+	"ration/internal/server/repair"
 )
 
 const restartCatalogOrder = "restart-catalog"
@@ -21,7 +23,7 @@ func OrderCatalogRestart(ctx context.Context, dir string, dryRun bool) error {
 }
 
 func (n *node) followCatalogRestarts(ctx context.Context) {
-	repeat(ctx, recoveryInterval, func() {
+	repair.Repeat(ctx, recoveryInterval, func() {
 		obeyOrders(n, restartCatalogOrder, func(dryRun bool) error { return n.restartCatalog(ctx, dryRun) })
 	})
 }
@@ -46,21 +48,21 @@ func (n *node) checkCatalogRestart(ctx context.Context, view *catalog.View) erro
 	if nodes[0] != n.transport.Self() {
 		return fmt.Errorf("run this on the machine of node %d", nodes[0])
 	}
-	reports := n.gather(ctx, view)
+	reports := n.survey.Gather(ctx, view)
 	for _, id := range nodes {
 		switch said := reports[id-1]; {
 		case view.Vault != nil || said.Vault.Unknown:
 			return errors.New(`the cluster has a vault: use "ration restore"`)
 		case !said.Node.Up:
 			return fmt.Errorf("node %d may have a later change: start it, with empty disks if its own are lost", id)
-		case !said.isReady():
+		case !said.IsReady():
 			return fmt.Errorf("node %d is not ready: %s", id, said.Node.NotReady)
 		case said.Node.CatalogVersion != view.Version:
 			return fmt.Errorf("node %d has another version of the catalog: try again", id)
 		}
 	}
 	switch {
-	case n.host.Leader(catalog.Group) != 0 || !frozen(view, catalog.Group, reports):
+	case n.host.Leader(catalog.Group) != 0 || !health.Frozen(view, catalog.Group, reports):
 		return errors.New("the catalog is not known to have lost most of its disks")
 	case !view.Allows(catalog.Release050):
 		return errors.New("the catalog was lost before every node had release 0.5.0")
@@ -68,7 +70,7 @@ func (n *node) checkCatalogRestart(ctx context.Context, view *catalog.View) erro
 		return errors.New("this node is still joining the cluster: try again")
 	}
 	for shard := range view.Shards {
-		if frozen(view, catalog.ShardGroup(shard), reports) {
+		if health.Frozen(view, catalog.ShardGroup(shard), reports) {
 			continue
 		}
 		if version, err := n.ledger.CatalogVersionOf(ctx, shard); err != nil {

@@ -16,6 +16,8 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
+	"ration/internal/server/health"
+	"ration/internal/server/repair"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/vault"
@@ -52,10 +54,10 @@ func (n *node) followRestores(ctx context.Context, stop context.CancelCauseFunc)
 	start := sync.OnceFunc(func() {
 		for _, group := range n.restores.Groups() {
 			r := &restorer{node: n, group: group, hinted: &hinted}
-			restorers.Go(func() { repeat(ctx, restoreInterval, func() { r.step(ctx) }) })
+			restorers.Go(func() { repair.Repeat(ctx, restoreInterval, func() { r.step(ctx) }) })
 		}
 	})
-	repeat(ctx, restoreInterval/5, func() {
+	repair.Repeat(ctx, restoreInterval/5, func() {
 		if n.vault.Named() {
 			start()
 		}
@@ -63,17 +65,6 @@ func (n *node) followRestores(ctx context.Context, stop context.CancelCauseFunc)
 			stop(err)
 		}
 	})
-}
-
-// repeat calls step, with a pause after each call, until ctx ends.
-func repeat(ctx context.Context, pause time.Duration, step func()) {
-	for ctx.Err() == nil {
-		step()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
-	}
 }
 
 // A restorer does this node's part in the restores of one group.
@@ -185,7 +176,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 		}
 	}
 	view := r.catalog.View()
-	reports := r.gather(ctx, view)
+	reports := r.survey.Gather(ctx, view)
 	if r.host.Err() != nil || time.Since(r.orderedAt) < r.waitBeforeClaim(view, reports) {
 		return r.host.Err()
 	}
@@ -211,7 +202,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	return err
 }
 
-func (r *restorer) waitBeforeClaim(view *catalog.View, reports []report) (wait time.Duration) {
+func (r *restorer) waitBeforeClaim(view *catalog.View, reports []health.Report) (wait time.Duration) {
 	for id := range view.Peers() {
 		// A node that has no lineage must first get any that a peer has, or it would start a rival one.
 		if said := reports[id-1]; said.Disk == 0 || r.host.Lineage() == 0 && said.Lineage != 0 {
@@ -222,7 +213,7 @@ func (r *restorer) waitBeforeClaim(view *catalog.View, reports []report) (wait t
 }
 
 // checkNewLineage fails if a new lineage might shut out a shard that is not restored, and that other nodes still have.
-func (r *restorer) checkNewLineage(ctx context.Context, view *catalog.View, reports []report) error {
+func (r *restorer) checkNewLineage(ctx context.Context, view *catalog.View, reports []health.Report) error {
 	var others []transport.NodeID // which have a lineage, or are silent
 	for id := range view.Peers() {
 		if said := reports[id-1]; !said.Node.Up || said.Disk == 0 || said.Lineage != 0 {
@@ -251,7 +242,7 @@ func (r *restorer) checkNewLineage(ctx context.Context, view *catalog.View, repo
 }
 
 // findRefusal names a node that has seen more of any group than the vault has now.
-func (r *restorer) findRefusal(ctx context.Context, view *catalog.View, reports []report) (string, error) {
+func (r *restorer) findRefusal(ctx context.Context, view *catalog.View, reports []health.Report) (string, error) {
 	if known := view.EpochOf(r.group); known != shipping.Epoch(r.ordered) && known.Restores() >= shipping.Epoch(r.ordered).Restores() {
 		return "the catalog knows of a later restore of " + catalog.GroupName(r.group), nil
 	}
@@ -288,16 +279,4 @@ func (r *restorer) newReplayer(store kv.Store) shipping.Machine {
 		return catalog.NewReplayer(r.restores.Founding, store)
 	}
 	return client.NewReplayer(catalog.ShardOf(r.group), r.catalog.View().Shards, store)
-}
-
-// checkFenced names the groups that the vault has fenced.
-func checkFenced(reports []report) (found problems) {
-	for _, said := range reports {
-		for _, status := range said.Shipping {
-			if status.Fenced {
-				found.add(replicas, `%s decides nothing, because %s: see "ration restore"`, catalog.GroupName(replica.GroupID(status.Group)), status.Fault)
-			}
-		}
-	}
-	return found
 }

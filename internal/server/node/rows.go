@@ -12,6 +12,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/scan"
+	"ration/internal/store/migration"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
 )
@@ -21,7 +22,7 @@ func (n *node) openSegments(memory *scanning.Memory) (*segmentstore.Store, error
 	return segmentstore.Open(segmentstore.Config{
 		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: &fencedLink{Link: n.vault, view: n.catalog.View},
 		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Logger: n.logger,
-		Leads:     func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() },
+		Leads:     n.survey.LeadsCatalog,
 		OldestPin: n.lastingPin,
 	})
 }
@@ -75,7 +76,7 @@ func (n *node) rowsStatus() segmentstore.Status {
 	status, view := n.segments.Status(), n.catalog.View()
 	keepsBlocks := func(name string) bool { return view.Dataset(name) != nil && view.Dataset(name).KeepsBlocks() }
 	status.Lost = slices.DeleteFunc(slices.Clone(status.Lost), func(lost segmentstore.LostDays) bool { return keepsBlocks(lost.Dataset) })
-	if lost := n.lostBlocks.Load(); lost != nil && n.host.Leader(catalog.Group) == n.transport.Self() {
+	if lost := n.migration.LostBlocks(); lost != nil && n.survey.LeadsCatalog() {
 		for _, name := range slices.Sorted(maps.Keys(*lost)) {
 			for i := 0; i < len((*lost)[name]) && keepsBlocks(name); i++ {
 				status.Lost = append(status.Lost, segmentstore.LostDays{Dataset: name, Days: (*lost)[name][i]})
@@ -83,4 +84,8 @@ func (n *node) rowsStatus() segmentstore.Status {
 		}
 	}
 	return status
+}
+
+func (n *node) newMigrator() *migration.Migrator {
+	return migration.New(migration.Config{Catalog: n.catalog, DayBlocks: n.blocks, Parcels: n.segments, OldestPin: n.lastingPin})
 }

@@ -146,7 +146,7 @@ func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
 		for _, member := range members {
 			if member == n.transport.Self() && host.Leader(group) == 0 {
 				readiness.Leaderless++
-				readiness.NeedsRestore = readiness.NeedsRestore || n.isFrozen(group) && n.vault.Named()
+				readiness.NeedsRestore = readiness.NeedsRestore || n.frozen.IsFrozen(group) && n.vault.Named()
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/server/console"
+	"ration/internal/server/health"
 )
 
 // diskInterval is the time between two looks at whether the disks are there.
@@ -36,10 +37,10 @@ func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, d
 		"config", disks.configDir, "data_dir", n.config.DataDir, "mark_file", disks.config.MarkFile)
 	refusal := replicasStopped(fault)
 	n.transport.Serve(transport.Status, func(context.Context, transport.NodeID, []byte) ([]byte, error) {
-		return json.Marshal(report{Node: apitypes.NodeStatus{
+		return json.Marshal(health.Report{Node: apitypes.NodeStatus{
 			Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 			Release: uint32(catalog.ThisRelease), NotReady: refusal.Message,
-		}, Answers: answersReport{Fault: diskFault(fault), Closed: true}})
+		}, Answers: health.AnswersReport{Fault: diskFault(fault), Closed: true}})
 	})
 	pages := console.Handler()
 	server := &http.Server{

@@ -7,12 +7,13 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/server/health"
 )
 
 // URLs lists where clients reach the active nodes. The catalog has only a node's first
 // URL, so each is asked once after it has come up. One that has moved is left out until it has answered.
 func (n *node) URLs(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, health.ReportTimeout)
 	defer cancel()
 	view := n.catalog.View()
 	active, addresses := view.NodesIn(catalog.Active), n.peers(view)
@@ -20,7 +21,7 @@ func (n *node) URLs(ctx context.Context) []string {
 	for _, node := range active {
 		if _, known := n.urls.Load(node.ID); !known && (n.transport.Up(node.ID) || addresses[node.ID] != node.PeerAddress) {
 			calls.Go(func() {
-				var said report
+				var said health.Report
 				if reply, err := n.transport.Call(ctx, node.ID, transport.Status, nil); err == nil && json.Unmarshal(reply, &said) == nil {
 					n.urls.Store(node.ID, said.Node.URL)
 				}

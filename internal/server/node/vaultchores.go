@@ -11,13 +11,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
+	"ration/internal/server/repair"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/vocabularystore"
 	"ration/internal/vault"
 )
 
 const (
-	choreInterval = 500 * time.Millisecond
 	// The vault's segments are compared with the catalog after each checkpoint, and otherwise this often.
 	tidyInterval      = time.Hour
 	tidyRetryInterval = 5 * time.Second
@@ -44,7 +44,7 @@ func (n *node) tendVault(ctx context.Context) {
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
 	}
-	loops.Go(func() { repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
+	loops.Go(func() { repair.Repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
 	loops.Go(func() { n.findDetours(ctx) })
 	n.watchVault(ctx)
 }
@@ -58,7 +58,7 @@ func (n *node) repeatChore(ctx context.Context, aim string, do chore) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(choreInterval):
+		case <-time.After(repair.ChoreInterval):
 		}
 		if view := n.catalog.View(); view.Vault != nil && n.vault.Outage() == nil {
 			if err := do(view); err != nil && ctx.Err() == nil {
@@ -70,7 +70,7 @@ func (n *node) repeatChore(ctx context.Context, aim string, do chore) {
 
 func (n *node) ifCatalogLeader(do chore) chore {
 	return func(view *catalog.View) error {
-		if n.host.Leader(catalog.Group) != n.transport.Self() {
+		if !n.survey.LeadsCatalog() {
 			return nil
 		}
 		return do(view)
@@ -113,11 +113,11 @@ func (n *node) backfillAnswers(ctx context.Context, view *catalog.View, answers 
 	if err := n.AwaitVault(ctx); err != nil {
 		return err
 	}
-	missing, err := n.findMissing(ctx, view, n.gather(ctx, view), 0)
-	if err != nil || missing.count > 0 {
+	missing, err := n.answerCheck.FindMissing(ctx, view, n.survey.Gather(ctx, view), 0)
+	if err != nil || missing.Count > 0 {
 		return errors.Join(err, errors.New("some answers may be on no running node"))
 	}
-	return answers.Run(ctx, missing.silent)
+	return answers.Run(ctx, missing.Silent)
 }
 
 // refiller has the catalog's leader fetch the vault's answers if some are on no node. If that brings none of them back, it does not try again.
@@ -125,26 +125,26 @@ func (n *node) refiller(ctx context.Context) chore {
 	var refill *answerstore.VaultWalk
 	var sought string // the loss as that walk began; a later one may lie before where it has got to
 	return func(view *catalog.View) error {
-		if n.missingAnswers.Load() == 0 || n.host.Leader(catalog.Group) != n.transport.Self() {
+		if n.answerCheck.Missing() == 0 || !n.survey.LeadsCatalog() {
 			refill = nil
-			n.refilledFor.Store("")
+			n.answerCheck.RefilledFor.Store("")
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 		defer cancel()
-		reports := n.gather(ctx, view)
+		reports := n.survey.Gather(ctx, view)
 		if refill == nil {
-			missing, err := n.findMissing(ctx, view, reports, 0) // the last count may be from before the last walk ended
-			if err != nil || missing.count == 0 || missing.loss == n.refilledFor.Load() {
+			missing, err := n.answerCheck.FindMissing(ctx, view, reports, 0) // the last count may be from before the last walk ended
+			if err != nil || missing.Count == 0 || missing.Loss == n.answerCheck.RefilledFor.Load() {
 				return err
 			}
-			refill, sought = n.answers.NewRefill(), missing.loss
+			refill, sought = n.answers.NewRefill(), missing.Loss
 		}
-		if err := refill.Run(ctx, n.answerList(view, reports)); err != nil {
+		if err := refill.Run(ctx, n.answerCheck.List(view, reports)); err != nil {
 			return err
 		}
 		refill = nil
-		n.refilledFor.Store(sought)
+		n.answerCheck.RefilledFor.Store(sought)
 		return nil
 	}
 }

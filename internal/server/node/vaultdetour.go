@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ration/internal/cluster/transport"
+	"ration/internal/server/repair"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 )
@@ -53,7 +54,7 @@ func (l *vaultLink) shipThrough(node transport.NodeID) {
 func (n *node) findDetours(ctx context.Context) {
 	reachedAt, searchedAt := time.Now(), time.Time{}
 	inOutage := func(group shipping.Status) bool { return group.Outage && !group.Fenced }
-	repeat(ctx, choreInterval, func() {
+	repair.Repeat(ctx, repair.ChoreInterval, func() {
 		view := n.catalog.View()
 		if !n.vault.cannotShip() {
 			reachedAt = time.Now()
@@ -64,8 +65,8 @@ func (n *node) findDetours(ctx context.Context) {
 			return
 		}
 		var sound []transport.NodeID
-		for i, said := range n.gather(ctx, view) {
-			if said.isReady() && said.Vault.Fault == "" {
+		for i, said := range n.survey.Gather(ctx, view) {
+			if said.IsReady() && said.Vault.Fault == "" {
 				sound = append(sound, transport.NodeID(i+1))
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/server/health"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
@@ -82,7 +83,7 @@ func (n *node) answerScrubber() func(context.Context, string, int64) (vault.Stre
 		view := n.catalog.View()
 		millis, _ := strconv.ParseUint(from, 10, 64) // a round begins at 0
 		walk.MoveTo(millis)
-		readBytes, err := walk.Step(ctx, n.answerList(view, n.gather(ctx, view)), mostBytes)
+		readBytes, err := walk.Step(ctx, n.answerCheck.List(view, n.survey.Gather(ctx, view)), mostBytes)
 		if lacks := errors.Is(err, answerstore.ErrVaultLacks); lacks || err == nil {
 			n.vault.lacksAnswers.Store(lacks)
 		}
@@ -157,9 +158,9 @@ func newLogCheck() logCheck {
 
 // checkLogsInVault fails until each group has had a record with sound files. Nobody can mend those of a frozen shard.
 func (n *node) checkLogsInVault(ctx context.Context, view *catalog.View, c logCheck) (err error) {
-	reports, files := n.gather(ctx, view), restore.Files(ctx, vault.Patient(n.vault))
+	reports, files := n.survey.Gather(ctx, view), restore.Files(ctx, vault.Patient(n.vault))
 	for group := range view.Placement {
-		if c.whole[group] || frozen(view, group, reports) {
+		if c.whole[group] || health.Frozen(view, group, reports) {
 			continue
 		}
 		if failure := c.check(files, group); failure != nil {

@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"slices"
@@ -22,30 +22,30 @@ func TestSummarize(t *testing.T) {
 		Nodes:     []catalog.Node{{ID: 1}, {ID: 2}, {ID: 3, State: catalog.Draining}},
 		Placement: replica.Placement{0: {1, 2}, 1: {2, 1}},
 	}}
-	for want, alter := range map[string]func(r []report){
-		"": func(r []report) {
+	for want, alter := range map[string]func(r []Report){
+		"": func(r []Report) {
 			r[0].Outpaced = true
 			// A deposed leader that doesn't know it yet, on a node that is not needed.
 			r[2].Replicas = []replica.Status{{Group: 1, Leader: 3, Leading: true, Term: 1, Members: []replica.Member{{Node: 3}}}}
 		},
-		"shard 0 has no leader":                         func(r []report) { r[1].Replicas[1].Leading = false },
-		"shard 0 is waiting for node 1 to catch up":     func(r []report) { r[1].Replicas[1].Members[0].Learner = true },
-		"shard 0 is moving from nodes [2 3] to [1 2]":   func(r []report) { r[1].Replicas[1].Members[0].Node = 3 },
-		"the catalog is waiting for node 2 to catch up": func(r []report) { r[1].Replicas[0].Members = nil }, // its disk was emptied
-		"the catalog is waiting for node 1 to catch up": func(r []report) {
+		"shard 0 has no leader":                         func(r []Report) { r[1].Replicas[1].Leading = false },
+		"shard 0 is waiting for node 1 to catch up":     func(r []Report) { r[1].Replicas[1].Members[0].Learner = true },
+		"shard 0 is moving from nodes [2 3] to [1 2]":   func(r []Report) { r[1].Replicas[1].Members[0].Node = 3 },
+		"the catalog is waiting for node 2 to catch up": func(r []Report) { r[1].Replicas[0].Members = nil }, // its disk was emptied
+		"the catalog is waiting for node 1 to catch up": func(r []Report) {
 			// Node 2 leads, and node 1 has yet to learn that node 3 has left.
 			r[0].Replicas[0].Leading, r[1].Replicas[0].Leading, r[1].Replicas[0].Leader = false, true, 2
 			r[0].Replicas[0].Members = append(r[0].Replicas[0].Members, replica.Member{Node: 3})
 		},
-		"node 2 is behind on the catalog":    func(r []report) { r[1].OutOfTouch = true },
-		"node 2 is down":                     func(r []report) { r[1].Node.Up = false },
-		"node 1 cannot store rows: full":     func(r []report) { r[0].RowsFault = "full" },
-		"node 1 is fetching 4 files of rows": func(r []report) { r[0].Node.BlocksMissing = 4 },
-		"node 1 has yet to check its rows since the last load or change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
+		"node 2 is behind on the catalog":    func(r []Report) { r[1].OutOfTouch = true },
+		"node 2 is down":                     func(r []Report) { r[1].Node.Up = false },
+		"node 1 cannot store rows: full":     func(r []Report) { r[0].RowsFault = "full" },
+		"node 1 is fetching 4 files of rows": func(r []Report) { r[0].Node.BlocksMissing = 4 },
+		"node 1 has yet to check its rows since the last load or change of nodes": func(r []Report) { r[0].BlocksVersion = 6 },
 	} {
-		reports := make([]report, 3)
+		reports := make([]Report, 3)
 		for i := range 2 {
-			reports[i] = report{Node: apitypes.NodeStatus{Up: true}, BlocksVersion: 7, Answers: answersReport{Version: 7}}
+			reports[i] = Report{Node: apitypes.NodeStatus{Up: true}, BlocksVersion: 7, Answers: AnswersReport{Version: 7}}
 			for group := range replica.GroupID(2) {
 				reports[i].Replicas = append(reports[i].Replicas, replica.Status{
 					Group: group, Leader: replica.NodeID(group + 1), Leading: int(group) == i, Term: 2, Members: []replica.Member{{Node: 1}, {Node: 2}},
@@ -53,8 +53,8 @@ func TestSummarize(t *testing.T) {
 			}
 		}
 		alter(reports)
-		_, found := summarize(view, nil, reports)
-		if got := found.texts(); !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
+		_, found := Summarize(view, nil, reports)
+		if got := found.Texts(); !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
@@ -65,26 +65,26 @@ func TestAMovedNodeCountsOnItsNewMachine(t *testing.T) {
 	for moved, want := range map[string]int{"a:2": 0, "d:1": 1} {
 		addresses := view.Peers()
 		addresses[3] = moved
-		if status, _ := summarize(view, addresses, make([]report, 3)); status.Survives.Machines != want {
+		if status, _ := Summarize(view, addresses, make([]Report, 3)); status.Survives.Machines != want {
 			t.Errorf("with node 3 at %s: %+v", moved, status.Survives)
 		}
 	}
 }
 
 func TestOneProblemOfANodeHidesNoOther(t *testing.T) {
-	r := report{Node: apitypes.NodeStatus{Up: true, Slow: true}, AwaitsMerge: true, Scrubbing: true}
+	r := Report{Node: apitypes.NodeStatus{Up: true, Slow: true}, AwaitsMerge: true, Scrubbing: true}
 	if found := checkNode(&catalog.View{Members: catalog.Members{Arranged: 1}}, catalog.Node{ID: 1}, r); len(found) != 4 {
-		t.Errorf("got only %q", found.texts())
+		t.Errorf("got only %q", found.Texts())
 	}
 }
 
 func TestAWaitOverlooksOnlyLaterWork(t *testing.T) {
 	view, wait := &catalog.View{Version: 30, Members: catalog.Members{Arranged: 5}}, apitypes.HealthWait{SinceVersion: 20, Waited: time.Minute}
-	behind := func(whole uint64, age time.Duration) report {
-		return report{Node: apitypes.NodeStatus{BlocksMissing: 1}, RowsWhole: whole, Answers: answersReport{Surplus: 1, SurplusAge: age}}
+	behind := func(whole uint64, age time.Duration) Report {
+		return Report{Node: apitypes.NodeStatus{BlocksMissing: 1}, RowsWhole: whole, Answers: AnswersReport{Surplus: 1, SurplusAge: age}}
 	}
-	reports := []report{behind(20, time.Second), behind(19, time.Hour), behind(0, 0)}
-	overlookNewWork(view, reports, wait)
+	reports := []Report{behind(20, time.Second), behind(19, time.Hour), behind(0, 0)}
+	OverlookNewWork(view, reports, wait)
 	for i, want := range []int{0, 1, 1} {
 		if r := reports[i]; r.Node.BlocksMissing != want || r.Answers.Surplus != want {
 			t.Errorf("report %d is left with %d files and %d answers", i, r.Node.BlocksMissing, r.Answers.Surplus)
@@ -95,8 +95,8 @@ func TestAWaitOverlooksOnlyLaterWork(t *testing.T) {
 func TestAnOlderNodeRemovesNoneWhileADatasetIsOnBlocks(t *testing.T) {
 	known := catalogtest.New(t, 1, 1, 1).Catalog(1)
 	mayRemove := func(question string) bool {
-		r := report{BlocksVersion: known.View().Version, RowsFault: blocksFault(known.View(), []byte(question))}
-		_, err := checkWork(known.View(), 1, r).checkRemoval(2, nothing)
+		r := Report{BlocksVersion: known.View().Version, RowsFault: BlocksFault(known.View(), []byte(question))}
+		_, err := checkWork(known.View(), 1, r).CheckRemoval(2, Nothing)
 		return err == nil
 	}
 	if !mayRemove("") {
@@ -106,27 +106,27 @@ func TestAnOlderNodeRemovesNoneWhileADatasetIsOnBlocks(t *testing.T) {
 	if err == nil {
 		_, err = known.CreateOnBlocks(t.Context(), "admin", schema.Of(table), &budget.Settings{})
 	}
-	if err != nil || mayRemove("") || !mayRemove(seeksBlocks) {
-		t.Errorf("release 0.5.0 may remove a node: %t, and this one: %t, after %v", mayRemove(""), mayRemove(seeksBlocks), err)
+	if err != nil || mayRemove("") || !mayRemove(SeeksBlocks) {
+		t.Errorf("release 0.5.0 may remove a node: %t, and this one: %t, after %v", mayRemove(""), mayRemove(SeeksBlocks), err)
 	}
 }
 
 func TestABootedNodeAdvisesARestoreOnlyIfNoMemberHasTheVaultsEntries(t *testing.T) {
-	member := func(id uint64, isBehind bool) report {
-		return report{Disk: id, Replicas: []replica.Status{{Replica: id, BehindVault: isBehind, Members: []replica.Member{{Node: 1, Replica: 1}, {Node: 2, Replica: 2}}}}}
+	member := func(id uint64, isBehind bool) Report {
+		return Report{Disk: id, Replicas: []replica.Status{{Replica: id, BehindVault: isBehind, Members: []replica.Member{{Node: 1, Replica: 1}, {Node: 2, Replica: 2}}}}}
 	}
 	for why, c := range map[string]struct {
-		peer             report
+		peer             Report
 		leader           uint32
 		isNamed, advises bool
 	}{
 		"the peer leads":       {member(2, false), 2, false, false},
 		"the peer could lead":  {member(2, false), 0, true, false},
-		"the peer is silent":   {report{}, 0, true, false},
+		"the peer is silent":   {Report{}, 0, true, false},
 		"the peer is behind":   {member(2, true), 0, true, true},
-		"the peer was emptied": {report{Disk: 3}, 0, true, true},
+		"the peer was emptied": {Report{Disk: 3}, 0, true, true},
 	} {
-		said := strings.Join(checkConfirmed(catalog.Node{ID: 1}, []report{member(1, true), c.peer}, []apitypes.GroupStatus{{Leader: c.leader}}).texts(), "")
+		said := strings.Join(checkConfirmed(catalog.Node{ID: 1}, []Report{member(1, true), c.peer}, []apitypes.GroupStatus{{Leader: c.leader}}).Texts(), "")
 		if (said != "") != c.isNamed || strings.Contains(said, "ration restore") != c.advises {
 			t.Errorf("if %s, the status says %q", why, said)
 		}
@@ -139,9 +139,9 @@ func TestAZoneCanBeSparedOnlyIfThePresentVotersCanSpareIt(t *testing.T) {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: replica.NodeID(i + 1), Zone: string(zone)})
 	}
 	for second, want := range map[replica.NodeID]bool{2: true, 3: false} {
-		reports := make([]report, 4)
+		reports := make([]Report, 4)
 		reports[1].Replicas = []replica.Status{{Members: []replica.Member{{Node: 1}, {Node: second}, {Node: 4}}}}
-		if status, _ := summarize(view, nil, reports); status.Survives.Zone != want {
+		if status, _ := Summarize(view, nil, reports); status.Survives.Zone != want {
 			t.Errorf("with node %d as a voter: %+v", second, status.Survives)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"fmt"
@@ -10,32 +10,34 @@ import (
 	"ration/internal/catalog"
 )
 
-// stakes is a set of the kinds of data that the removal of a node could lose.
-type stakes int
+// Stakes is a set of the kinds of data that the removal of a node could lose.
+type Stakes int
 
+// The kinds of data.
 const (
-	answers stakes = 1 << iota
-	blocks
-	replicas
-	secrecy // of what is written to the vault afterwards
+	Answers Stakes = 1 << iota
+	Blocks
+	Replicas
+	Secrecy // of what is written to the vault afterwards
 
-	nothing stakes = 0
+	Nothing Stakes = 0
 )
 
 var stakeNames = []string{"answers", "blocks", "replicas", "secrecy"}
 
-func parseStakes(names []string) (set stakes, err error) {
+// ParseStakes reads the values of --lose.
+func ParseStakes(names []string) (set Stakes, err error) {
 	for _, name := range names {
 		i := slices.Index(stakeNames, name)
 		if i < 0 {
-			return nothing, apitypes.Errorf(http.StatusBadRequest, "bad_loss", "what a removal may lose is answers, blocks, replicas or secrecy")
+			return Nothing, apitypes.Errorf(http.StatusBadRequest, "bad_loss", "what a removal may lose is answers, blocks, replicas or secrecy")
 		}
 		set |= 1 << i
 	}
 	return set, nil
 }
 
-func (s stakes) String() string {
+func (s Stakes) String() string {
 	var names []string
 	for i, name := range stakeNames {
 		if s&(1<<i) != 0 {
@@ -48,21 +50,25 @@ func (s stakes) String() string {
 // A problem is a reason why the cluster is not healthy.
 type problem struct {
 	text   string
-	stakes stakes   // while it lasts
+	stakes Stakes   // while it lasts
 	nodes  []uint32 // the only nodes whose removal has those stakes; nil is all
 }
 
-type problems []problem
+// Problems are all that a check has found.
+type Problems []problem
 
-func (p *problems) add(stakes stakes, format string, arguments ...any) {
-	p.addOn(nil, stakes, format, arguments...)
+// Add notes a problem that concerns the removal of any node.
+func (p *Problems) Add(stakes Stakes, format string, arguments ...any) {
+	p.AddOn(nil, stakes, format, arguments...)
 }
 
-func (p *problems) addOn(nodes []uint32, stakes stakes, format string, arguments ...any) {
+// AddOn notes a problem that concerns the removal of only some nodes.
+func (p *Problems) AddOn(nodes []uint32, stakes Stakes, format string, arguments ...any) {
 	*p = append(*p, problem{fmt.Sprintf(format, arguments...), stakes, nodes})
 }
 
-func (p problems) texts() []string {
+// Texts describes the problems for people.
+func (p Problems) Texts() []string {
 	texts := []string{}
 	for _, each := range p {
 		texts = append(texts, each.text)
@@ -70,16 +76,16 @@ func (p problems) texts() []string {
 	return texts
 }
 
-// checkRemoval returns what the removal of a node could lose, and refuses it if that
+// CheckRemoval returns what the removal of a node could lose, and refuses it if that
 // is more than the operator has accepted.
-func (p problems) checkRemoval(id uint32, accepted stakes) (atStake stakes, err error) {
+func (p Problems) CheckRemoval(id uint32, accepted Stakes) (atStake Stakes, err error) {
 	var obstacle string
 	for _, each := range p {
 		if each.nodes != nil && !slices.Contains(each.nodes, id) {
 			continue
 		}
 		atStake |= each.stakes
-		if obstacle == "" && each.stakes&^accepted != nothing {
+		if obstacle == "" && each.stakes&^accepted != Nothing {
 			obstacle = each.text
 		}
 	}

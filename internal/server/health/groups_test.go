@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"testing"
@@ -16,11 +16,11 @@ func TestAShardIsNotFrozenWhileSilentNodesMayHaveItsMajority(t *testing.T) {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: id + 1})
 	}
 	for silent, want := range []bool{true, true, false, false} {
-		reports := make([]report, 6)
+		reports := make([]Report, 6)
 		for i := range 6 - silent {
 			reports[i].Node = apitypes.NodeStatus{Up: true}
 		}
-		if got := frozen(view, 1, reports); got != want {
+		if got := Frozen(view, 1, reports); got != want {
 			t.Errorf("with %d nodes silent, frozen is %v", silent, got)
 		}
 	}
@@ -28,14 +28,14 @@ func TestAShardIsNotFrozenWhileSilentNodesMayHaveItsMajority(t *testing.T) {
 
 func TestAShardThatNoNodeReportsMayBeOnAnyNode(t *testing.T) {
 	view := &catalog.View{Version: 9, Members: catalog.Members{Shards: 1, Replicas: 3, Placement: replica.Placement{0: {1}, 1: {1, 2, 3}}}}
-	reports := make([]report, 6)
+	reports := make([]Report, 6)
 	for id := range transport.NodeID(6) {
 		view.Nodes = append(view.Nodes, catalog.Node{ID: id + 1})
 		reports[id].Node.Up = true
 	}
 	reports[0].Replicas = []replica.Status{{Leading: true, Leader: 1, Applied: 9, Members: []replica.Member{{Node: 1}}}}
-	_, found := summarize(view, nil, reports)
-	if atStake, err := found.checkRemoval(4, nothing); atStake != replicas || err == nil {
-		t.Errorf("%q are at stake, among %q", atStake, found.texts())
+	_, found := Summarize(view, nil, reports)
+	if atStake, err := found.CheckRemoval(4, Nothing); atStake != Replicas || err == nil {
+		t.Errorf("%q are at stake, among %q", atStake, found.Texts())
 	}
 }

@@ -1,0 +1,135 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+)
+
+// laggingEntries is more than a healthy replica has in flight.
+const laggingEntries = 1000
+
+// memberNodes is nil if no node has a replica to tell. The group may then be on any node's other disk.
+func memberNodes(group apitypes.GroupStatus) (nodes []uint32) {
+	for _, member := range group.Members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
+}
+
+// Frozen reports whether a group would have no majority even if every node came back.
+func Frozen(view *catalog.View, group replica.GroupID, reports []Report) bool {
+	var newest replica.Status
+	present := map[uint64]bool{}
+	for _, report := range reports {
+		for _, r := range report.Replicas {
+			if r.Group == group {
+				present[r.Replica] = true
+			}
+			if r.Group == group && r.Applied > newest.Applied {
+				newest = r
+			}
+		}
+	}
+	// Only a node whose replicas are running, or that is gone for good, can be said to lack one.
+	accountedFor := func(node transport.NodeID) bool {
+		return int(node) <= len(reports) && (reports[node-1].IsReady() || view.Node(node).State == catalog.Removed)
+	}
+	// The group may be on any of the silent nodes, wherever it is wanted by now or was last seen.
+	silent := slices.DeleteFunc(slices.Clone(view.Nodes), func(node catalog.Node) bool { return accountedFor(node.ID) })
+	if 2*len(silent) > view.Replicas {
+		return false
+	}
+	if newest.Applied == 0 {
+		return view.Version > 1 && !slices.ContainsFunc(view.Placement[group], func(node transport.NodeID) bool {
+			return !accountedFor(node)
+		})
+	}
+	var voters, lost int
+	for _, member := range newest.Members {
+		if member.Learner {
+			continue
+		}
+		voters++
+		if accountedFor(member.Node) && !present[member.Replica] {
+			lost++
+		}
+	}
+	return 2*lost >= voters
+}
+
+// bestKnown describes each group as its most advanced replica does.
+func bestKnown(view *catalog.View, reports []Report) []apitypes.GroupStatus {
+	groups := make([]apitypes.GroupStatus, 1+view.Shards)
+	for i := range groups {
+		groups[i].Members = []apitypes.MemberStatus{}
+		for _, id := range view.Placement[replica.GroupID(i)] {
+			groups[i].Wanted = append(groups[i].Wanted, uint32(id))
+		}
+	}
+	for _, report := range reports {
+		for _, r := range report.Replicas {
+			group := &groups[r.Group]
+			leaderKnown := group.Leader != 0
+			newer := r.Term > group.Term || r.Term == group.Term && r.Committed >= group.Committed
+			if r.Leading == leaderKnown && !newer || leaderKnown && !r.Leading {
+				continue
+			}
+			group.Term, group.Committed, group.Members = r.Term, r.Committed, group.Members[:0]
+			if r.Leading {
+				group.Leader = uint32(r.Leader)
+			}
+			for _, member := range r.Members {
+				learner := member.Learner || member.Gone || int(member.Node) <= len(reports) && reports[member.Node-1].denies(r)
+				group.Members = append(group.Members, apitypes.MemberStatus{Node: uint32(member.Node), Learner: learner, Lag: member.Lag})
+			}
+		}
+	}
+	return groups
+}
+
+// denies reports whether a member's node has another idea of the group. For a
+// moment after a node returns without its disk, only it knows that. And until a
+// follower has applied a change of members, it needs the old ones' votes to
+// replace the leader.
+func (r Report) denies(group replica.Status) bool {
+	return r.Node.Up && !slices.ContainsFunc(r.Replicas, func(own replica.Status) bool {
+		return own.Group == group.Group && own.Term >= group.Term &&
+			slices.EqualFunc(own.Members, group.Members, func(a, b replica.Member) bool {
+				return a.Replica == b.Replica && a.Learner == b.Learner
+			})
+	})
+}
+
+// groupFault says why a group could not spare a node, if it couldn't.
+func groupFault(group apitypes.GroupStatus) string {
+	if group.Leader == 0 {
+		return "has no leader"
+	}
+	for _, member := range group.Members {
+		if member.Learner || member.Lag > laggingEntries {
+			return fmt.Sprintf("is waiting for node %d to catch up", member.Node)
+		}
+	}
+	members := slices.Sorted(slices.Values(memberNodes(group)))
+	if wanted := slices.Sorted(slices.Values(group.Wanted)); !slices.Equal(members, wanted) {
+		return fmt.Sprintf("is moving from nodes %v to %v", members, wanted)
+	}
+	return ""
+}
+
+// needsOneZone reports whether a group's present voters have no majority without some zone, as can happen while it moves.
+func needsOneZone(view *catalog.View, group apitypes.GroupStatus) bool {
+	votes, all, most := map[string]int{}, 0, 0
+	for _, member := range group.Members {
+		if zone := view.ZoneOf(transport.NodeID(member.Node)); !member.Learner {
+			votes[zone]++
+			all, most = all+1, max(most, votes[zone])
+		}
+	}
+	return all > 0 && 2*most >= all
+}

@@ -1,0 +1,76 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+)
+
+// Summarize joins the reports, of which reports[i] is from node i+1.
+func Summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []Report) (apitypes.Status, Problems) {
+	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(addresses), Warnings: view.Warnings()}
+	var found Problems
+	for _, loss := range view.Losses {
+		found.Add(Nothing, `%s: see docs/recovery.md, then run "ration cluster acknowledge"`, loss)
+	}
+	for _, dataset := range view.Datasets() {
+		if held := dataset.Held.Open(); len(held) > 0 {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(`%s has held loads (%d, the oldest from %s), whose rows are missing until a steward settles them: see "ration source held %[1]s"`,
+				dataset.Schema.Name, len(held), held[0].SourceName))
+		}
+		for _, expected := range dataset.Expectations() {
+			if late := dataset.Late(expected, time.Now()); late.Days > 0 {
+				status.Warnings = append(status.Warnings, fmt.Sprintf("a source of %s is late: %s", dataset.Schema.Name, late))
+			}
+		}
+	}
+	groups := bestKnown(view, reports)
+	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
+		s := reports[node.ID-1].Node
+		s.ID, s.PeerAddress, s.Zone, s.State = uint32(node.ID), addresses[node.ID], node.Zone, node.State.String()
+		if !s.Up {
+			s.URL = node.URL
+		}
+		for _, group := range groups {
+			if slices.Contains(memberNodes(group), s.ID) {
+				s.Replicas++
+			}
+			if group.Leader == s.ID {
+				s.Leaders++
+			}
+		}
+		status.Nodes = append(status.Nodes, s)
+		if reports[node.ID-1].Outpaced && !s.Slow {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("node %d is slower than its peers, through pauses or its disk, so it lets them lead", node.ID))
+		}
+		if reports[node.ID-1].HiddenFolder {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"the data_dir of node %d was moved or mounted over, so its next restart is like losing a disk: restart such nodes one at a time", node.ID))
+		}
+		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports, groups))
+	}
+	found = slices.Concat(found, checkLostDays(view, reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
+	for i, group := range groups {
+		id, fault := replica.GroupID(i), groupFault(group)
+		switch {
+		case group.Leader == 0 && Frozen(view, id, reports):
+			advice := restoreAdvice(view, reports)
+			if advice == "" && id == catalog.Group {
+				advice = `: see "ration cluster restart-catalog"`
+			}
+			// It never moves again, and what is left of it is the last record of its spend.
+			found.AddOn(memberNodes(group), Replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas%s", catalog.GroupName(id), advice)
+		case fault != "":
+			found.Add(Replicas, "%s %s", catalog.GroupName(id), fault)
+		}
+	}
+	status.Catalog, status.Shards = groups[0], groups[1:]
+	status.Survives.Zone = status.Survives.Zone && !slices.ContainsFunc(groups, func(group apitypes.GroupStatus) bool { return needsOneZone(view, group) })
+	status.Vault, status.Warnings = summarizeVault(view, reports, &found), append(status.Warnings, vaultKeyWarnings(view)...)
+	return status, found
+}

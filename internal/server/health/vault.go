@@ -1,0 +1,129 @@
+package health
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
+)
+
+// VaultReport is what one node says of the vault.
+type VaultReport struct {
+	Fault  string // why the node cannot reach it
+	Outage time.Duration
+	// Unknown is true if the node's configuration names a vault, and its catalog does not.
+	Unknown bool
+	// Lacks names what the node has found missing or damaged there, and is being copied again.
+	Lacks []string
+	// RefusesMerge is segmentstore.Status.VaultRefusesMerge. A full vault may still take the small files of a log.
+	RefusesMerge bool
+	// KeepsVersions is true if the vault is a bucket whose versioning has been turned on.
+	KeepsVersions bool
+	// Overdue names the kinds of files whose scrub has not ended for a week. Only the catalog's leader knows.
+	Overdue []string
+	// HolderKey is the public key to which the vault's key is sealed for the node.
+	HolderKey ed25519.PublicKey
+
+	// Of the groups that the node leads:
+	LagEntries    uint64
+	Lag           time.Duration
+	AnswersBehind int
+}
+
+// restoreAdvice ends the sentence about a frozen group. A node sets a disk aside if it sees that it is a backup.
+func restoreAdvice(view *catalog.View, reports []Report) string {
+	if view.Vault == nil && !slices.ContainsFunc(reports, func(r Report) bool { return r.Vault.Unknown }) {
+		return ""
+	}
+	return `, or they are older than the vault: see "ration restore"`
+}
+
+// summarizeVault joins the reports, and adds their problems. It returns nil if there is no vault.
+func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apitypes.VaultStatus {
+	for i, r := range reports {
+		if r.Vault.Unknown {
+			found.Add(Nothing, "node %d runs no jobs, because its vault.yaml names a vault that its data knows nothing of: see docs/vault.md. "+
+				"After a rollback, load nothing, and restore from that vault: see docs/recovery.md", i+1)
+		}
+	}
+	if view.AwaitsChoiceOfVault() {
+		found.Add(Nothing, `the cluster has no vault, so a restored backup can spend a cap twice, and the loss of most disks is final: `+
+			`an operator must run "ration vault attach", or accept the limits in docs/no-vault.md with "ration vault decline"`)
+	}
+	if view.Vault == nil {
+		return nil
+	}
+	status := &apitypes.VaultStatus{OutOfReach: []uint32{}, Backfilling: view.Vault.Backfilling}
+	status.URL, status.Allowance = view.Vault.URL, view.Vault.Allowance.String()
+	var fault string
+	var lacks []string
+	for i, r := range reports {
+		lacks = append(lacks, r.Vault.Lacks...)
+		status.LagEntries += r.Vault.LagEntries
+		status.AnswersBehind += r.Vault.AnswersBehind
+		status.LagSeconds = max(status.LagSeconds, r.Vault.Lag.Round(time.Millisecond).Seconds())
+		if r.Vault.RefusesMerge {
+			found.Add(Nothing, "the vault does not take the files of a merge, so replaced and erased rows stay: make room there, or see the log of node %d", i+1)
+		}
+		for _, what := range r.Vault.Overdue {
+			found.Add(Nothing, "the check of the vault's %s is overdue, as it has not ended for a week, so damage there may have gone unseen: "+
+				"see the log of node %d, which reads them as fast as it can", what, i+1)
+		}
+		if r.Vault.Fault != "" {
+			status.OutOfReach, fault = append(status.OutOfReach, uint32(i+1)), r.Vault.Fault
+			status.OutageSeconds = max(status.OutageSeconds, r.Vault.Outage.Round(time.Second).Seconds())
+		}
+	}
+	if fault != "" {
+		found.Add(Nothing, "nodes %v have not reached the vault for up to %v s: %s", status.OutOfReach, status.OutageSeconds, fault)
+	}
+	if slices.ContainsFunc(reports, func(r Report) bool { return r.Vault.KeepsVersions }) {
+		found.Add(Nothing, "the vault's bucket has versioning, so erased rows stay in it: suspend that, and delete its noncurrent versions")
+	}
+	for _, what := range slices.Compact(slices.Sorted(slices.Values(lacks))) {
+		found.Add(Nothing, "the vault lacks %s, which the nodes have yet to copy again", what)
+	}
+	*found = append(*found, checkVaultKeys(view, reports)...)
+	if status.AnswersBehind > 0 {
+		found.Add(Nothing, "the vault has yet to get %d answers", status.AnswersBehind)
+	}
+	if status.Backfilling {
+		found.Add(Nothing, "rows and answers from before the vault was attached are still being copied to it")
+	}
+	return status
+}
+
+// checkVaultKeys finds a key that is where it should not be, or is not where it should.
+func checkVaultKeys(view *catalog.View, reports []Report) (found Problems) {
+	if view.RemovedNodeHasVaultKey() {
+		found.Add(Nothing, "a removed node has the vault's key, which is yet to be replaced")
+	}
+	for i, said := range reports {
+		if key := said.Vault.HolderKey; key != nil && !view.VaultKeys.Admits(key) {
+			found.Add(Nothing, "node %d has yet to get the vault's key", i+1)
+		}
+	}
+	return found
+}
+
+func vaultKeyWarnings(view *catalog.View) []string {
+	if view.Vault == nil || !view.RemovedNodeHasVaultKey() || view.RemovedNodeHasVaultKey() {
+		return nil
+	}
+	return []string{"a removed node has the vault's key, which is replaced only once every node is upgraded"}
+}
+
+// checkFenced names the groups that the vault has fenced.
+func checkFenced(reports []Report) (found Problems) {
+	for _, said := range reports {
+		for _, status := range said.Shipping {
+			if status.Fenced {
+				found.Add(Replicas, `%s decides nothing, because %s: see "ration restore"`, catalog.GroupName(replica.GroupID(status.Group)), status.Fault)
+			}
+		}
+	}
+	return found
+}
