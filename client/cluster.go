@@ -17,6 +17,7 @@ type (
 	GroupStatus  = apitypes.GroupStatus
 	MemberStatus = apitypes.MemberStatus
 	Survives     = apitypes.Survives
+	Problem      = apitypes.Problem
 	NewNode      = apitypes.NewNode
 	NodeState    = apitypes.NodeState
 )

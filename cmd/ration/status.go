@@ -140,8 +140,21 @@ func printStatus(w io.Writer, status client.Status) {
 		return
 	}
 	fmt.Fprintln(w, "\nNot healthy:")
-	for _, problem := range status.Problems {
-		fmt.Fprintln(w, "  -", printable(problem))
+	printRemedies(w, status)
+}
+
+// printRemedies gives a remedy once, after the last of the problems in a row that share it.
+func printRemedies(w io.Writer, status client.Status) {
+	if len(status.Details) == 0 { // from a node of release 0.5.0
+		for _, problem := range status.Problems {
+			fmt.Fprintln(w, "  -", printable(problem))
+		}
+	}
+	for i, problem := range status.Details {
+		fmt.Fprintf(w, "  - %s [%s]\n", printable(problem.Text), printable(problem.Code))
+		if i+1 == len(status.Details) || status.Details[i+1].Remedy != problem.Remedy {
+			fmt.Fprintln(w, "    Remedy:", printable(problem.Remedy))
+		}
 	}
 }
 

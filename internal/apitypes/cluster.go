@@ -7,6 +7,7 @@ type Status struct {
 	Cluster  string        `json:"cluster" doc:"Names the cluster: its first public key, in hexadecimal."`
 	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
 	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
+	Details  []Problem     `json:"problem_details" doc:"The same problems in the same order, each with a code and a remedy."`
 	Warnings []string      `json:"warnings" doc:"Risks in how the cluster is laid out, which leave it healthy."`
 	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`
 	Survives Survives      `json:"survives"`
@@ -16,6 +17,15 @@ type Status struct {
 	Shards   []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
 	Vault    *VaultStatus  `json:"vault,omitempty" doc:"Absent if the cluster has none."`
 	InDoubt  []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
+}
+
+// A Problem is one reason why the cluster is not healthy.
+type Problem struct {
+	Code    string `json:"code" doc:"Names the kind of problem, such as node_down. Later releases keep it, and may add others."`
+	Text    string `json:"text" doc:"What is wrong, for people."`
+	Remedy  string `json:"remedy" doc:"What to do, for people."`
+	Node    uint32 `json:"node,omitempty" doc:"The node that has the problem, if it is one node's."`
+	Passing bool   `json:"passing,omitempty" doc:"The cluster ends it by itself, once the other problems are mended."`
 }
 
 // A HealthWait says when a caller began to wait for health. The status then overlooks the copying and merging of

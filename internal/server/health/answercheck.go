@@ -99,16 +99,16 @@ func (a *AnswerCheck) checkList(ctx context.Context, view *catalog.View, reports
 	defer cancel()
 	switch missing, err := a.FindMissing(ctx, view, reports, 0); {
 	case err != nil && missing.Count > 0:
-		found.Add(Nothing, "%d or more stored answers are on no running node, and node %d has yet to count the rest", missing.Count, a.Transport.Self())
+		found.Add(answersUncounted, "%d or more stored answers are on no running node, and node %d has yet to count the rest", missing.Count, a.Transport.Self())
 	case err != nil:
 		status.Warnings = append(status.Warnings, fmt.Sprintf("node %d has yet to compare all stored answers with the ledger's list: %v", a.Transport.Self(), err))
 	case missing.Count == 0:
 	case len(missing.Silent) > 0:
-		found.Add(Nothing, "nodes %v are silent, and may have the only copies of %d answers", missing.Silent, missing.Count)
+		found.Add(answersUnreachable, "nodes %v are silent, and may have the only copies of %d answers", missing.Silent, missing.Count)
 	case vaultMayHave(view, reports, missing):
-		found.Add(Nothing, "%d stored answers are on no node, and are yet to be fetched from the vault", missing.Count)
+		found.Add(answersInVault, "%d stored answers are on no node, and are yet to be fetched from the vault", missing.Count)
 	default:
-		found.Add(Nothing, `%s. Mount any disk that is late, or else see docs/recovery.md, then run "ration cluster acknowledge"`, missing.Loss)
+		found.Add(answersLost, "%s", missing.Loss).Advise(`mount any disk that is late, or else see docs/recovery.md, then run "ration cluster acknowledge"`)
 	}
 	return found
 }
@@ -126,9 +126,9 @@ func (a *AnswerCheck) CheckWithout(ctx context.Context, view *catalog.View, repo
 	ctx, cancel := context.WithTimeout(ctx, ListTimeout)
 	defer cancel()
 	if missing, err := a.FindMissing(ctx, view, reports, id); err != nil {
-		found.Add(Answers, "the other nodes' answers have yet to be compared with the ledger's list (%v)", err)
+		found.Add(answersNeedNode, "the other nodes' answers have yet to be compared with the ledger's list (%v)", err)
 	} else if missing.Count > 0 {
-		found.Add(Answers, "%d stored answers are on no other running node", missing.Count)
+		found.Add(answersNeedNode, "%d stored answers are on no other running node", missing.Count)
 	}
 	return found
 }

@@ -11,6 +11,7 @@ import (
 
 // checkLostDays has nothing at stake, since no node has a copy to lose.
 func checkLostDays(view *catalog.View, reports []Report) (found Problems) {
+	const mountOr = "mount any disk that is late, or else "
 	var known []segmentstore.LostDays
 	for _, r := range reports {
 		for _, lost := range r.LostDays {
@@ -18,12 +19,12 @@ func checkLostDays(view *catalog.View, reports []Report) (found Problems) {
 			case slices.Contains(known, lost):
 				continue
 			case lost.Days == day.UndatedRange:
-				found.Add(Nothing, "every copy of a table of patients in %s is lost: mount any disk that is late, or else load that table again", lost.Dataset)
+				found.Add(rowsLost, "every copy of a table of patients in %s is lost", lost.Dataset).Advise(mountOr + "load that table again")
 			case dataset != nil && dataset.IsRetired(lost.Days.Last):
-				found.Add(Nothing, "every copy of the record of who was kept on the retired days of %s is lost, and loads need it: "+
-					"mount any disk that is late, or else load any day with --restore all and no source", lost.Dataset)
+				found.Add(rowsLost, "every copy of the record of who was kept on the retired days of %s is lost, and loads need it", lost.Dataset).
+					Advise(mountOr + "load any day with --restore all and no source")
 			default:
-				found.Add(Nothing, "every copy of %s from %s to %s is lost: mount any disk that is late, or else load those days again", lost.Dataset, lost.Days.First, lost.Days.Last)
+				found.Add(rowsLost, "every copy of %s from %s to %s is lost", lost.Dataset, lost.Days.First, lost.Days.Last).Advise(mountOr + "load those days again")
 			}
 			known = append(known, lost)
 		}
@@ -36,22 +37,22 @@ func checkLostDays(view *catalog.View, reports []Report) (found Problems) {
 func checkAnswers(view *catalog.View, reports []Report) (found Problems) {
 	for _, node := range view.NodesIn(catalog.Active) {
 		if fault := reports[node.ID-1].Answers.Fault; fault != "" {
-			found.Add(Nothing, "node %d cannot store answers: %s", node.ID, fault)
+			found.addOnNode(answersUnstorable, node.ID, "cannot store answers: %s", fault)
 		}
 	}
 	if !AllActiveAreReady(view, reports) || len(found) > 0 {
 		return found // the rest follows from that
 	}
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining) {
-		r, own := reports[node.ID-1], []uint32{uint32(node.ID)}
+		r, own := reports[node.ID-1], uint32(node.ID)
 		switch {
 		case !r.Node.Up || r.Answers.Fault != "":
 		case r.Answers.Missing > 0:
-			found.AddOn(own, Answers, "node %d is fetching %d answers", node.ID, r.Answers.Missing)
+			found.addOnNode(answersMoving, node.ID, "is fetching %d answers", r.Answers.Missing).Needs(own)
 		case r.Answers.Surplus > 0:
-			found.AddOn(own, Answers, "node %d is handing over %d answers", node.ID, r.Answers.Surplus)
+			found.addOnNode(answersMoving, node.ID, "is handing over %d answers", r.Answers.Surplus).Needs(own)
 		case r.Answers.Version < view.Arranged:
-			found.AddOn(own, Answers, "node %d has yet to compare its answers with the other nodes'", node.ID)
+			found.addOnNode(answersMoving, node.ID, "has yet to compare its answers with the other nodes'").Needs(own)
 		}
 	}
 	return found
@@ -61,14 +62,14 @@ func checkAnswers(view *catalog.View, reports []Report) (found Problems) {
 func checkMigrations(view *catalog.View, reports []Report) (found Problems) {
 	for _, dataset := range view.Datasets() {
 		if dataset.KeepsBlocks() {
-			found.Add(Nothing, "%s is moving to this release's format, and its jobs and loads wait until it has", dataset.Schema.Name)
+			found.Add(datasetMigrating, "%s is moving to this release's format, and its jobs and loads wait until it has", dataset.Schema.Name)
 		}
 	}
 	if view.Vault != nil && view.Vault.HasOldDefault {
-		found.Add(Nothing, "the vault's allowance has yet to change from the old default to none")
+		found.Add(vaultAllowanceIsOld, "the vault's allowance has yet to change from the old default to none")
 	}
 	if silent := holdUpUpgrade(view, reports); silent != nil {
-		found.Add(Nothing, "the upgrade can't finish while the lost nodes %v may come back with an older release: upgrade and start them, or remove them", silent)
+		found.Add(upgradeIsHeldUp, "the upgrade can't finish while the lost nodes %v may come back with an older release", silent).Advise("upgrade and start them, or remove them")
 	}
 	return found
 }

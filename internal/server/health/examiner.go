@@ -50,23 +50,24 @@ func (e *Examiner) Status(ctx context.Context, wait apitypes.HealthWait) apitype
 		status, found = e.examine(ctx, view, wait)
 	}
 	if newest > view.Version {
-		found.Add(Nothing, "node %d, which made this report, has yet to hear of the last changes", e.Transport.Self())
+		found.Add(reportIsOld, "node %d, which made this report, has yet to hear of the last changes", e.Transport.Self())
 	}
 	asking.Wait()
 	switch {
 	case len(holds.Holds) > 0:
-		found.Add(Nothing, "%d holds are in doubt until their home shards have a majority", len(holds.Holds))
+		found.Add(holdsInDoubt, "%d holds are in doubt until their home shards have a majority", len(holds.Holds))
 	case holdsErr != nil || len(holds.Unreachable) > 0:
-		found.Add(Nothing, "some shards could not be asked for their holds in doubt")
+		found.Add(holdsUnknown, "some shards could not be asked for their holds in doubt")
 	}
 	if stranded > 0 {
-		found.Add(Nothing, `%d charged jobs can never be answered, as their rows are lost or no node has the memory for them: a steward can give them up with "ration abandon"`, stranded)
+		found.Add(jobsStranded, "%d charged jobs can never be answered, as their rows are lost or no node has the memory for them", stranded).
+			Advise(`a steward can give them up with "ration abandon"`)
 	}
 	if unsure > 0 {
-		found.Add(Nothing, "%d charged jobs wait for rows that node %d has yet to find", unsure, e.Transport.Self())
+		found.Add(jobsAwaitRows, "%d charged jobs wait for rows that node %d has yet to find", unsure, e.Transport.Self())
 	}
 	status.Cluster, status.InDoubt = e.ClusterID, append([]apitypes.Hold{}, holds.Holds...)
-	status.Problems, status.Healthy = found.Texts(), len(found) == 0
+	status.Problems, status.Details, status.Healthy = found.Texts(), found.Details(), len(found) == 0
 	return status
 }
 

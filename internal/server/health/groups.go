@@ -1,7 +1,6 @@
 package health
 
 import (
-	"fmt"
 	"slices"
 
 	"ration/internal/apitypes"
@@ -105,21 +104,35 @@ func (r Report) denies(group replica.Status) bool {
 	})
 }
 
-// groupFault says why a group could not spare a node, if it couldn't.
-func groupFault(group apitypes.GroupStatus) string {
-	if group.Leader == 0 {
-		return "has no leader"
-	}
-	for _, member := range group.Members {
-		if member.Learner || member.Lag > laggingEntries {
-			return fmt.Sprintf("is waiting for node %d to catch up", member.Node)
+// checkGroup says why a group could not spare a node, if it couldn't.
+func checkGroup(view *catalog.View, id replica.GroupID, group apitypes.GroupStatus, reports []Report) (found Problems) {
+	const isFrozen = "%s has no leader, and is frozen: it has lost the disks of too many replicas"
+	name, members, wanted := catalog.GroupName(id), slices.Sorted(slices.Values(memberNodes(group))), slices.Sorted(slices.Values(group.Wanted))
+	behind := slices.IndexFunc(group.Members, isBehind)
+	switch {
+	// A frozen group never moves again, and what is left of it is the last record of its spend.
+	case group.Leader == 0 && Frozen(view, id, reports):
+		switch {
+		case hasVault(view, reports): // a node sets a disk aside if it sees that it is a backup
+			found.Add(groupFrozen, isFrozen+", or they are older than the vault", name).Advise(`see "ration restore"`).Needs(members...)
+		case id == catalog.Group:
+			found.Add(groupFrozen, isFrozen, name).Advise(`see "ration cluster restart-catalog"`).Needs(members...)
+		default:
+			found.Add(groupFrozen, isFrozen, name).Needs(members...)
 		}
+	case group.Leader == 0:
+		found.Add(groupLeaderless, "%s has no leader", name)
+	case behind >= 0:
+		node := transport.NodeID(group.Members[behind].Node)
+		found.Add(groupCatchingUp, "%s is waiting for node %d to catch up", name, node).About(node)
+	case !slices.Equal(members, wanted):
+		found.Add(groupMoving, "%s is moving from nodes %v to %v", name, members, wanted)
 	}
-	members := slices.Sorted(slices.Values(memberNodes(group)))
-	if wanted := slices.Sorted(slices.Values(group.Wanted)); !slices.Equal(members, wanted) {
-		return fmt.Sprintf("is moving from nodes %v to %v", members, wanted)
-	}
-	return ""
+	return found
+}
+
+func isBehind(member apitypes.MemberStatus) bool {
+	return member.Learner || member.Lag > laggingEntries
 }
 
 // needsOneZone reports whether a group's present voters have no majority without some zone, as can happen while it moves.

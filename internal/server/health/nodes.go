@@ -14,20 +14,20 @@ import (
 
 func checkNode(view *catalog.View, node catalog.Node, r Report) (found Problems) {
 	for _, group := range r.Rollbacks {
-		found.AddOn([]uint32{uint32(node.ID)}, Replicas,
-			"%s lost committed entries when a machine was rolled back, and node %d has kept them", catalog.GroupName(group), node.ID)
+		found.Add(rollbackFound, "%s lost committed entries when a machine was rolled back, and node %d has kept them", catalog.GroupName(group), node.ID).
+			Needs(uint32(node.ID))
 	}
 	for _, exposed := range r.Exposed {
-		found.Add(Nothing, "node %d ran after its machine was rolled back, and node %d has yet to record that", exposed, node.ID)
+		found.addOnNode(rollbackExposed, exposed, "ran after its machine was rolled back, and node %d has yet to record that", node.ID)
 	}
 	switch {
 	case node.State != catalog.Active: // what is still needed of it shows in the groups and the other nodes
 	case !r.Node.Up:
-		found.Add(Blocks|Replicas, "node %d is down", node.ID)
+		found.addOnNode(nodeDown, node.ID, "is down")
 	case r.Node.NotReady != "":
-		found.Add(Blocks|Replicas, "node %d is not ready: %s", node.ID, r.Node.NotReady)
+		found.addOnNode(nodeNotReady, node.ID, "is not ready: %s", r.Node.NotReady)
 	case r.OutOfTouch && r.Node.CatalogVersion < view.Version:
-		found.Add(Blocks|Replicas, "node %d is behind on the catalog", node.ID)
+		found.addOnNode(nodeBehind, node.ID, "is behind on the catalog")
 	default:
 		found = append(found, checkWork(view, node.ID, r)...)
 	}
@@ -38,29 +38,29 @@ func checkNode(view *catalog.View, node catalog.Node, r Report) (found Problems)
 func checkWork(view *catalog.View, id transport.NodeID, r Report) (found Problems) {
 	switch {
 	case r.RowsFault != "": // the rest follows from that
-		found.Add(Blocks, "node %d cannot store rows: %s", id, r.RowsFault)
+		found.addOnNode(rowsUnstorable, id, "cannot store rows: %s", r.RowsFault)
 	case r.AwaitsMerge:
-		found.Add(Blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", id)
+		found.addOnNode(rowsMerging, id, "is waiting for a large load to be merged, or for buckets to be cut")
 	case r.Node.BlocksMissing > 0:
-		found.Add(Blocks, "node %d is fetching %d files of rows", id, r.Node.BlocksMissing)
+		found.addOnNode(rowsFetching, id, "is fetching %d files of rows", r.Node.BlocksMissing)
 	}
 	if r.SlabsFault != "" {
-		found.Add(Nothing, "node %d cannot build slabs, which cohort queries need: %s", id, r.SlabsFault)
+		found.addOnNode(slabsFailing, id, "cannot build slabs, which cohort queries need: %s", r.SlabsFault)
 	}
 	if r.LacksVocabulary {
-		found.Add(Blocks, `node %d is fetching or checking a vocabulary; if no copy is left, "ration dataset update" with the same files brings it back`, id)
+		found.addOnNode(vocabularyFetching, id, "is fetching or checking a vocabulary").Advise(`if no copy is left, "ration dataset update" with the same files brings it back`)
 	}
 	if r.BlocksVersion < max(view.Arranged, newestLoad(view)) {
-		found.Add(Blocks, "node %d has yet to check its rows since the last load or change of nodes", id)
+		found.addOnNode(rowsUnchecked, id, "has yet to check its rows since the last load or change of nodes")
 	}
 	if r.Scrubbing {
-		found.Add(Replicas, "node %d is checking its ledger's files", id)
+		found.addOnNode(nodeChecking, id, "is checking its ledger's files")
 	}
-	const slow = "node %d is slow: it is losing much of its time to pauses or to its disk"
+	const slow = "is slow: it is losing much of its time to pauses or to its disk"
 	if r.OnlyLate { // a replica that lags is named for that
-		found.Add(Nothing, slow, id)
+		found.addOnNode(nodeSlow, id, slow)
 	} else if r.Node.Slow {
-		found.Add(Replicas, slow, id)
+		found.addOnNode(diskHangs, id, slow)
 	}
 	return found
 }
@@ -92,19 +92,18 @@ func checkConfirmed(node catalog.Node, reports []Report, groups []apitypes.Group
 		}
 	}
 	if len(waiting) > 0 {
-		found.Add(Nothing, "node %d has booted or been upgraded, and does not vote yet in %s: it waits for more of its peers to show that it was not rolled back, as after any long absence. "+
-			`Start them. If you can't, and its machine was not put back from a snapshot or a backup, run "ration disk vouch --config %s" there`,
-			node.ID, strings.Join(waiting, ", "), cmp.Or(r.ConfigDir, "DIR"))
+		found.addOnNode(nodeAbstains, node.ID, "has booted or been upgraded, and does not vote yet in %s: it waits for more of its peers to show that it was not rolled back, as after any long absence", strings.Join(waiting, ", ")).
+			Advise(`start them. If you can't, and its machine was not put back from a snapshot or a backup, run "ration disk vouch --config %s" there`, cmp.Or(r.ConfigDir, "DIR"))
 	}
-	const cannotLead = "node %d has booted, and cannot lead %s: the vault has entries that its disks lack. "
+	const cannotLead = "has booted, and cannot lead %s, since the vault has entries that its disks lack"
 	if len(behind) > 0 {
-		found.Add(Nothing, cannotLead+"Start the nodes that have them, or else see docs/recovery.md", node.ID, strings.Join(behind, ", "))
+		found.addOnNode(nodeBehindVault, node.ID, cannotLead, strings.Join(behind, ", ")).Advise("start the nodes that have them, or else see docs/recovery.md")
 	}
 	if len(allBehind) > 0 {
-		found.Add(Nothing, cannotLead+`No node has them: see "ration restore"`, node.ID, strings.Join(allBehind, ", "))
+		found.addOnNode(nodeBehindVault, node.ID, cannotLead+". No node has them", strings.Join(allBehind, ", ")).Advise(`see "ration restore"`)
 	}
 	if len(voting) > 0 {
-		found.Add(Nothing, "node %d is unconfirmed in %s: it votes, but too few of its peers have shown that it was not rolled back", node.ID, strings.Join(voting, ", "))
+		found.addOnNode(nodeUnconfirmed, node.ID, "is unconfirmed in %s: it votes, but too few of its peers have shown that it was not rolled back", strings.Join(voting, ", "))
 	}
 	return found
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 )
 
 // Stakes is a set of the kinds of data that the removal of a node could lose.
@@ -47,33 +49,69 @@ func (s Stakes) String() string {
 	return strings.Join(names, ",")
 }
 
-// A problem is a reason why the cluster is not healthy.
-type problem struct {
+// A Problem is a reason why the cluster is not healthy.
+type Problem struct {
+	kind   Kind
 	text   string
-	stakes Stakes   // while it lasts
-	nodes  []uint32 // the only nodes whose removal has those stakes; nil is all
+	advice string   // which takes the place of its kind's remedy
+	node   uint32   // that it is about, or 0
+	needs  []uint32 // the only nodes whose removal has its kind's stakes; nil is all
+}
+
+// Advise gives a problem a remedy of its own.
+func (p *Problem) Advise(format string, arguments ...any) *Problem {
+	p.advice = fmt.Sprintf(format, arguments...)
+	return p
+}
+
+// About names the node on which the problem is.
+func (p *Problem) About(node transport.NodeID) *Problem {
+	p.node = uint32(node)
+	return p
+}
+
+// Needs says that the problem holds up the removal of only these nodes.
+func (p *Problem) Needs(nodes ...uint32) { p.needs = nodes }
+
+func (p *Problem) String() string {
+	if p.advice == "" {
+		return p.text
+	}
+	return p.text + ": " + p.advice
 }
 
 // Problems are all that a check has found.
-type Problems []problem
+type Problems []*Problem
 
-// Add notes a problem that concerns the removal of any node.
-func (p *Problems) Add(stakes Stakes, format string, arguments ...any) {
-	p.AddOn(nil, stakes, format, arguments...)
+// Add notes a problem.
+func (p *Problems) Add(kind Kind, format string, arguments ...any) *Problem {
+	added := &Problem{kind: kind, text: fmt.Sprintf(format, arguments...)}
+	*p = append(*p, added)
+	return added
 }
 
-// AddOn notes a problem that concerns the removal of only some nodes.
-func (p *Problems) AddOn(nodes []uint32, stakes Stakes, format string, arguments ...any) {
-	*p = append(*p, problem{fmt.Sprintf(format, arguments...), stakes, nodes})
+// addOnNode notes a problem whose text goes on from "node N".
+func (p *Problems) addOnNode(kind Kind, node transport.NodeID, format string, arguments ...any) *Problem {
+	return p.Add(kind, "node %d %s", node, fmt.Sprintf(format, arguments...)).About(node)
 }
 
 // Texts describes the problems for people.
 func (p Problems) Texts() []string {
 	texts := []string{}
 	for _, each := range p {
-		texts = append(texts, each.text)
+		texts = append(texts, each.String())
 	}
 	return texts
+}
+
+// Details describes them for programs, in the same order.
+func (p Problems) Details() []apitypes.Problem {
+	details := []apitypes.Problem{}
+	for _, each := range p {
+		remedy := cmp.Or(each.advice, each.kind.remedy)
+		details = append(details, apitypes.Problem{Code: each.kind.code, Text: each.text, Remedy: remedy, Node: each.node, Passing: remedy == wait})
+	}
+	return details
 }
 
 // CheckRemoval returns what the removal of a node could lose, and refuses it if that
@@ -81,12 +119,12 @@ func (p Problems) Texts() []string {
 func (p Problems) CheckRemoval(id uint32, accepted Stakes) (atStake Stakes, err error) {
 	var obstacle string
 	for _, each := range p {
-		if each.nodes != nil && !slices.Contains(each.nodes, id) {
+		if each.needs != nil && !slices.Contains(each.needs, id) {
 			continue
 		}
-		atStake |= each.stakes
-		if obstacle == "" && each.stakes&^accepted != Nothing {
-			obstacle = each.text
+		atStake |= each.kind.stakes
+		if obstacle == "" && each.kind.stakes&^accepted != Nothing {
+			obstacle = each.String()
 		}
 	}
 	if obstacle == "" {

@@ -16,7 +16,7 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(addresses), Warnings: view.Warnings()}
 	var found Problems
 	for _, loss := range view.Losses {
-		found.Add(Nothing, `%s: see docs/recovery.md, then run "ration cluster acknowledge"`, loss)
+		found.Add(lossReported, "%s", loss).Advise(`see docs/recovery.md, then run "ration cluster acknowledge"`)
 	}
 	for _, dataset := range view.Datasets() {
 		if held := dataset.Held.Open(); len(held) > 0 {
@@ -56,18 +56,7 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	}
 	found = slices.Concat(found, checkLostDays(view, reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
 	for i, group := range groups {
-		id, fault := replica.GroupID(i), groupFault(group)
-		switch {
-		case group.Leader == 0 && Frozen(view, id, reports):
-			advice := restoreAdvice(view, reports)
-			if advice == "" && id == catalog.Group {
-				advice = `: see "ration cluster restart-catalog"`
-			}
-			// It never moves again, and what is left of it is the last record of its spend.
-			found.AddOn(memberNodes(group), Replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas%s", catalog.GroupName(id), advice)
-		case fault != "":
-			found.Add(Replicas, "%s %s", catalog.GroupName(id), fault)
-		}
+		found = append(found, checkGroup(view, replica.GroupID(i), group, reports)...)
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
 	status.Survives.Zone = status.Survives.Zone && !slices.ContainsFunc(groups, func(group apitypes.GroupStatus) bool { return needsOneZone(view, group) })

@@ -8,6 +8,20 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
+)
+
+// Problems of the vault.
+var (
+	vaultUnknown        = Kind{"vault_unknown", Nothing, ""}
+	vaultUndecided      = Kind{"vault_undecided", Nothing, ""}
+	vaultUnreachable    = Kind{"vault_unreachable", Nothing, `mend the store, its keys or the network; if it is gone for good, see "ration vault rebuild"`}
+	vaultRefusesMerge   = Kind{"vault_full", Nothing, ""}
+	vaultScrubOverdue   = Kind{"vault_scrub_overdue", Nothing, ""}
+	vaultKeepsVersions  = Kind{"vault_keeps_versions", Nothing, ""}
+	vaultFilling        = Kind{"vault_filling", Nothing, wait}
+	vaultKeyChanging    = Kind{"vault_key_changing", Nothing, wait}
+	vaultAllowanceIsOld = Kind{"vault_allowance_changing", Nothing, wait}
 )
 
 // VaultReport is what one node says of the vault.
@@ -33,25 +47,22 @@ type VaultReport struct {
 	AnswersBehind int
 }
 
-// restoreAdvice ends the sentence about a frozen group. A node sets a disk aside if it sees that it is a backup.
-func restoreAdvice(view *catalog.View, reports []Report) string {
-	if view.Vault == nil && !slices.ContainsFunc(reports, func(r Report) bool { return r.Vault.Unknown }) {
-		return ""
-	}
-	return `, or they are older than the vault: see "ration restore"`
+// hasVault reports whether the catalog or some node's configuration names one.
+func hasVault(view *catalog.View, reports []Report) bool {
+	return view.Vault != nil || slices.ContainsFunc(reports, func(r Report) bool { return r.Vault.Unknown })
 }
 
 // summarizeVault joins the reports, and adds their problems. It returns nil if there is no vault.
 func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apitypes.VaultStatus {
 	for i, r := range reports {
 		if r.Vault.Unknown {
-			found.Add(Nothing, "node %d runs no jobs, because its vault.yaml names a vault that its data knows nothing of: see docs/vault.md. "+
-				"After a rollback, load nothing, and restore from that vault: see docs/recovery.md", i+1)
+			found.addOnNode(vaultUnknown, transport.NodeID(i+1), "runs no jobs, because its vault.yaml names a vault that its data knows nothing of").
+				Advise("see docs/vault.md. After a rollback, load nothing, and restore from that vault: see docs/recovery.md")
 		}
 	}
 	if view.AwaitsChoiceOfVault() {
-		found.Add(Nothing, `the cluster has no vault, so a restored backup can spend a cap twice, and the loss of most disks is final: `+
-			`an operator must run "ration vault attach", or accept the limits in docs/no-vault.md with "ration vault decline"`)
+		found.Add(vaultUndecided, "the cluster has no vault, so a restored backup can spend a cap twice, and the loss of most disks is final").
+			Advise(`an operator must run "ration vault attach", or accept the limits in docs/no-vault.md with "ration vault decline"`)
 	}
 	if view.Vault == nil {
 		return nil
@@ -66,11 +77,11 @@ func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apit
 		status.AnswersBehind += r.Vault.AnswersBehind
 		status.LagSeconds = max(status.LagSeconds, r.Vault.Lag.Round(time.Millisecond).Seconds())
 		if r.Vault.RefusesMerge {
-			found.Add(Nothing, "the vault does not take the files of a merge, so replaced and erased rows stay: make room there, or see the log of node %d", i+1)
+			found.Add(vaultRefusesMerge, "the vault does not take the files of a merge, so replaced and erased rows stay").Advise("make room there, or see the log of node %d", i+1)
 		}
 		for _, what := range r.Vault.Overdue {
-			found.Add(Nothing, "the check of the vault's %s is overdue, as it has not ended for a week, so damage there may have gone unseen: "+
-				"see the log of node %d, which reads them as fast as it can", what, i+1)
+			found.Add(vaultScrubOverdue, "the check of the vault's %s is overdue, as it has not ended for a week, so damage there may have gone unseen", what).
+				Advise("see the log of node %d, which reads them as fast as it can", i+1)
 		}
 		if r.Vault.Fault != "" {
 			status.OutOfReach, fault = append(status.OutOfReach, uint32(i+1)), r.Vault.Fault
@@ -78,20 +89,20 @@ func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apit
 		}
 	}
 	if fault != "" {
-		found.Add(Nothing, "nodes %v have not reached the vault for up to %v s: %s", status.OutOfReach, status.OutageSeconds, fault)
+		found.Add(vaultUnreachable, "nodes %v have not reached the vault for up to %v s: %s", status.OutOfReach, status.OutageSeconds, fault)
 	}
 	if slices.ContainsFunc(reports, func(r Report) bool { return r.Vault.KeepsVersions }) {
-		found.Add(Nothing, "the vault's bucket has versioning, so erased rows stay in it: suspend that, and delete its noncurrent versions")
+		found.Add(vaultKeepsVersions, "the vault's bucket has versioning, so erased rows stay in it").Advise("suspend that, and delete its noncurrent versions")
 	}
 	for _, what := range slices.Compact(slices.Sorted(slices.Values(lacks))) {
-		found.Add(Nothing, "the vault lacks %s, which the nodes have yet to copy again", what)
+		found.Add(vaultFilling, "the vault lacks %s, which the nodes have yet to copy again", what)
 	}
 	*found = append(*found, checkVaultKeys(view, reports)...)
 	if status.AnswersBehind > 0 {
-		found.Add(Nothing, "the vault has yet to get %d answers", status.AnswersBehind)
+		found.Add(vaultFilling, "the vault has yet to get %d answers", status.AnswersBehind)
 	}
 	if status.Backfilling {
-		found.Add(Nothing, "rows and answers from before the vault was attached are still being copied to it")
+		found.Add(vaultFilling, "rows and answers from before the vault was attached are still being copied to it")
 	}
 	return status
 }
@@ -99,11 +110,11 @@ func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apit
 // checkVaultKeys finds a key that is where it should not be, or is not where it should.
 func checkVaultKeys(view *catalog.View, reports []Report) (found Problems) {
 	if view.RemovedNodeHasVaultKey() {
-		found.Add(Nothing, "a removed node has the vault's key, which is yet to be replaced")
+		found.Add(vaultKeyChanging, "a removed node has the vault's key, which is yet to be replaced")
 	}
 	for i, said := range reports {
 		if key := said.Vault.HolderKey; key != nil && !view.VaultKeys.Admits(key) {
-			found.Add(Nothing, "node %d has yet to get the vault's key", i+1)
+			found.addOnNode(vaultKeyChanging, transport.NodeID(i+1), "has yet to get the vault's key")
 		}
 	}
 	return found
@@ -121,7 +132,7 @@ func checkFenced(reports []Report) (found Problems) {
 	for _, said := range reports {
 		for _, status := range said.Shipping {
 			if status.Fenced {
-				found.Add(Replicas, `%s decides nothing, because %s: see "ration restore"`, catalog.GroupName(replica.GroupID(status.Group)), status.Fault)
+				found.Add(groupFenced, "%s decides nothing, because %s", catalog.GroupName(replica.GroupID(status.Group)), status.Fault).Advise(`see "ration restore"`)
 			}
 		}
 	}

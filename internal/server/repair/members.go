@@ -123,7 +123,7 @@ func (m *Members) examineRemoval(ctx context.Context, view *catalog.View, id tra
 	found = append(found, m.Answers.CheckWithout(ctx, view, reports, id)...)
 	for _, dataset := range view.Datasets() {
 		if dataset.KeepsBlocks() && m.Blocks.NeedsNode(ctx, dataset, id) {
-			found.Add(health.Blocks, "node %d may have the only copy of some days of %s, which has yet to move to this release's format", id, dataset.Schema.Name)
+			found.Add(health.RowsNeedNode, "node %d may have the only copy of some days of %s, which has yet to move to this release's format", id, dataset.Schema.Name)
 		}
 	}
 	atStake, err := found.CheckRemoval(uint32(id), accepted)
@@ -134,7 +134,7 @@ func (m *Members) examineRemoval(ctx context.Context, view *catalog.View, id tra
 	ctx, cancel := context.WithTimeout(ctx, health.ListTimeout)
 	defer cancel()
 	if removal.Examined, err = m.Segments.ConfirmOnActiveNodes(ctx); err != nil {
-		found.Add(health.Blocks, "the newest rows have yet to reach enough other nodes")
+		found.Add(health.RowsNeedNode, "the newest rows have yet to reach enough other nodes")
 		_, err = found.CheckRemoval(uint32(id), accepted)
 	}
 	return removal, err
