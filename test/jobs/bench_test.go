@@ -41,6 +41,30 @@ func TestBenchAcceptsRightAnswersAndCatchesWrongOnes(t *testing.T) {
 	}
 }
 
+// A load that replaces a day folds its counters, so jobs on other values then add up where they had not.
+func TestBenchCountsTheSpendOfSlicesAcrossALoadThatReplaces(t *testing.T) {
+	t.Parallel()
+	visits, err := schema.Parse(synth.SchemaFile(24))
+	clustertest.Must(t, err)
+	visits.Unlock = schema.Immediate
+	cluster, spec := clustertest.Start(t, clustertest.Options{Nodes: 1}), synth.Spec{From: day.Date(2024, 1, 1), Days: 7, Rows: 1000, Seed: 1}
+	cluster.LoadVisits(visits, spec)
+	trace := filepath.Join(t.TempDir(), "trace.jsonl")
+	cluster.Run("trace", "mix", "--blocks", "7", "--analysts", "5", "--rate", "50", "--seconds", "2", "--rho", "0.00001", "--out", trace)
+	var output bytes.Buffer
+	replay, ended := cluster.Command("bench", trace, "--json"), make(chan error, 1)
+	replay.Stdout = &output
+	go func() { ended <- replay.Run() }()
+	for len(ended) == 0 {
+		cluster.LoadMore("visits", spec)
+	}
+	var report struct{ Checks bench.Checks }
+	clustertest.Must(t, json.Unmarshal(output.Bytes(), &report))
+	if err := <-ended; err != nil || report.Checks.Answers == 0 {
+		t.Errorf("%v: %+v", err, report.Checks)
+	}
+}
+
 func TestASampleOfAnswersAboutHealthEqualsTheGeneratorsOwn(t *testing.T) {
 	t.Parallel()
 	cluster, folder := clustertest.Start(t, clustertest.Options{Nodes: 1}), t.TempDir()

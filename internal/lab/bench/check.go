@@ -13,7 +13,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
-	"ration/internal/budget"
+"ration/internal/budget"
 	"ration/internal/cohort"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -74,6 +74,11 @@ type answer struct {
 	Intervals [][]*[2]*float64
 	Charged   privacy.Rho
 	Reused    bool
+	Receipt   struct {
+		Release struct {
+			CatalogVersion uint64 `json:"catalog_version"`
+		}
+	}
 }
 
 // checker checks answers on all cores, and adds up what they cost.
@@ -91,6 +96,10 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 	after, err := r.cluster.Budget(ctx, r.Dataset, r.days)
 	if err != nil {
 		return Checks{}, err
+	}
+	folds, err := r.readFolds(ctx)
+	if err != nil {
+		return Checks{}, fmt.Errorf("read the loads from an audit export: %w", err)
 	}
 	c := &checker{replay: r}
 	for _, table := range r.dataset.Schema.Tables { // JSON leaves the mark out
@@ -110,7 +119,7 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 		return Checks{}, err
 	}
 	c.judgeCoverage()
-	c.checkSpend(before, after)
+	c.checkSpend(folds, before, after)
 	return c.Checks, nil
 }
 
@@ -177,8 +186,12 @@ func (c *checker) checkJob(o *outcome) error {
 		}
 		c.add(match, fmt.Sprintf("job %s (%s, %s)", o.id, o.SQL, o.request.Days()))
 	}
+	claim := budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced(), Wide: budget.Wide(plan.Wide)}
+	if claim.Sliced.Version = got.Receipt.Release.CatalogVersion; !o.answered() {
+		claim = claim.Whole() // nothing says between which loads it may have been charged
+	}
 	if cost > 0 {
-		*claims = append(*claims, budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced(), Wide: budget.Wide(plan.Wide)})
+		*claims = append(*claims, claim)
 	}
 	return nil
 }
