@@ -188,7 +188,14 @@ func programOf(spec *scan.Scan) *cohort.Program {
 }
 
 // scan asks a node for some days' totals, in one of three ways. A wrong answer fails the test, and an error does not.
-func (c *cluster) scan(through transport.NodeID, pinned *catalog.View, days day.Range) (err error) {
+func (c *cluster) scan(through transport.NodeID, pinned *catalog.View, days day.Range) error {
+	return c.scanIn(c.draw(waysToScan), through, pinned, days)
+}
+
+// waysToScan read different sections of a segment, so one doesn't warm it for another.
+const waysToScan = 3
+
+func (c *cluster) scanIn(way int, through transport.NodeID, pinned *catalog.View, days day.Range) (err error) {
 	n, dataset, spec := c.node(through), pinned.DatasetByID(1), scanOf(days)
 	ctx, cancel := context.WithTimeout(n.ctx, time.Hour)
 	defer cancel()
@@ -196,7 +203,7 @@ func (c *cluster) scan(through transport.NodeID, pinned *catalog.View, days day.
 		return err
 	}
 	var partial *scan.Partial
-	switch c.draw(3) {
+	switch way {
 	case 0:
 		if c.hasLanes {
 			spec.Gates = 1

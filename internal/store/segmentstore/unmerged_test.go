@@ -100,13 +100,16 @@ func TestAJobThatACheckpointOvertakesDoesNotRepeatAnErasure(t *testing.T) {
 func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		c.must(c.scan(1, c.view(), allDays)) // so that the old days are warm
-		c.must(c.load(1, newDays, bucket.Replace))
-		c.must(c.scan(1, c.view(), newDays))
-		began := time.Now()
-		c.must(c.scan(1, c.view(), allDays))
-		if took := time.Since(began); took > 0 || !headOf(c.dataset()).isDerived() {
-			c.t.Errorf("the second scan took %s, or came after the merge", took)
+		for way := range waysToScan {
+			c.must(c.scanIn(way, 1, c.view(), allDays)) // so that the old days are warm
+			c.must(c.load(1, newDays, bucket.Replace))
+			c.must(c.scanIn(way, 1, c.view(), newDays))
+			began := time.Now()
+			c.must(c.scanIn(way, 1, c.view(), allDays))
+			if took := time.Since(began); took > 0 || !headOf(c.dataset()).isDerived() {
+				c.t.Errorf("in way %d the second scan took %s, or came after the merge", way, took)
+			}
+			c.settle()
 		}
 	})
 }
