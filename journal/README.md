@@ -87,6 +87,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Trying the store for segments, and the migration](trial-of-the-store.md)
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
+- [A trial of projects and upkeep](trial-of-projects-and-upkeep.md)
 - [What a load makes cold](what-a-load-makes-cold.md)
 - [Waiting for a tick](waiting-for-a-tick.md)
 - [Leads about the store](leads-store.md)

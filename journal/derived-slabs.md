@@ -48,5 +48,5 @@ Half of a derivation's work is the first touch of its fresh pages, and copying i
 After an erasure, the lanes of the erased could be emptied in place of a whole build.
 
 - **Whole builds overrun often on that busy machine.** Of 17 for buckets of 6 million rows, 14 did. Seats spin, and so use up the allowance, while another's task waits for a page or a processor.
-- **With loads that replace, the replay twice found a day's spend above its sum.** Such loads fold the counters of slices, which the replay doesn't model. With loads that append it agreed.
+- **With loads that replace, the replay twice found a day's spend above its sum.** Such loads fold the counters of slices, which the replay didn't model. [It now does, and agrees](trial-of-projects-and-upkeep.md).
 - **The slowest plain scan after five erasures of 30 million rows took 2.0 s,** now that [a checkpoint can overtake it](waiting-for-a-tick.md#the-argument).
