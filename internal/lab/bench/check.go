@@ -13,7 +13,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
-"ration/internal/budget"
+	"ration/internal/budget"
 	"ration/internal/cohort"
 	"ration/internal/privacy"
 	"ration/internal/query"
