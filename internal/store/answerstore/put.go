@@ -1,6 +1,7 @@
 package answerstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,10 +27,11 @@ type write struct {
 	inVault bool
 
 	// Only its batch uses these.
-	untried []transport.NodeID // the rest of its stripe's ranking
-	synced  []transport.NodeID
-	flying  int
-	ended   bool
+	untried   []transport.NodeID // the rest of its stripe's ranking
+	unreached []transport.NodeID // that were passed over because they seem down
+	synced    []transport.NodeID
+	flying    int
+	ended     bool
 }
 
 // Put stores an answer, given the time of its charge and its hash. It returns the key
@@ -126,7 +128,7 @@ type batch struct {
 	version  uint64 // of the catalog, as the batch began
 	writes   []*write
 	hurried  bool
-	unsent   map[transport.NodeID][]*write
+	unsent   map[route][]*write
 	flying   int
 	outcomes chan outcome
 	cause    error // of the last failure
@@ -135,9 +137,12 @@ type batch struct {
 func (s *Store) newBatch(view *catalog.View, writes []*write) *batch {
 	return &batch{
 		store: s, layout: s.layoutOf(view), version: view.Version, writes: writes, hurried: s.outgoing.isHurried(),
-		unsent: map[transport.NodeID][]*write{}, outcomes: make(chan outcome), cause: transport.ErrUnreachable,
+		unsent: map[route][]*write{}, outcomes: make(chan outcome), cause: transport.ErrUnreachable,
 	}
 }
+
+// A route leads to a node, through a third one unless via is 0.
+type route struct{ node, via transport.NodeID }
 
 type outcome struct {
 	node   transport.NodeID
@@ -175,17 +180,37 @@ func (b *batch) addNode(w *write) {
 	for len(w.untried) > 0 && b.store.ctx.Err() == nil {
 		node := w.untried[0]
 		w.untried = w.untried[1:]
-		if (b.layout.IsActive(node) || slices.Contains(b.layout.Draining, node)) && b.store.config.Transport.Up(node) {
-			b.unsent[node] = append(b.unsent[node], w)
-			w.flying++
+		if !b.layout.IsActive(node) && !slices.Contains(b.layout.Draining, node) {
+			continue
+		}
+		if b.store.config.Transport.Up(node) {
+			b.add(w, route{node: node})
 			return
 		}
+		w.unreached = append(w.unreached, node)
 	}
+}
+
+// addDetours sends a write to the nodes that seem down, through each other node that has taken it. The fault may be only in this node's links.
+func (b *batch) addDetours(w *write) {
+	for _, node := range w.unreached[:min(len(w.unreached), b.layout.Durable)] {
+		for _, via := range w.synced {
+			if via != b.store.self {
+				b.add(w, route{node, via})
+			}
+		}
+	}
+	w.unreached = nil
+}
+
+func (b *batch) add(w *write, r route) {
+	b.unsent[r] = append(b.unsent[r], w)
+	w.flying++
 }
 
 // call starts the calls for what is unsent.
 func (b *batch) call() {
-	for node, writes := range b.unsent {
+	for r, writes := range b.unsent {
 		for len(writes) > 0 {
 			count, size := 0, 0
 			for count < len(writes) && hasRoom(size, writes[count].record) {
@@ -199,8 +224,12 @@ func (b *batch) call() {
 				for _, w := range sent {
 					records = append(records, w.record...)
 				}
-				_, err := b.store.call(b.store.ctx, node, &pb.Request{Verb: pb.Request_STORE, Records: records, Hurried: b.hurried, CatalogVersion: b.version})
-				b.outcomes <- outcome{node, sent, err}
+				request := &pb.Request{Verb: pb.Request_STORE, Records: records, Hurried: b.hurried, CatalogVersion: b.version}
+				if r.via != 0 {
+					request = &pb.Request{Verb: pb.Request_PASS_ON, Node: uint32(r.node), Request: request}
+				}
+				_, err := b.store.call(b.store.ctx, cmp.Or(r.via, r.node), request)
+				b.outcomes <- outcome{r.node, sent, err}
 			}()
 		}
 	}
@@ -214,10 +243,10 @@ func (b *batch) receive(o outcome) {
 	}
 	for _, w := range o.writes {
 		w.flying--
-		if o.err == nil {
-			w.synced = append(w.synced, o.node)
-		} else {
+		if o.err != nil {
 			b.addNode(w)
+		} else if !slices.Contains(w.synced, o.node) { // which two detours may have reached
+			w.synced = append(w.synced, o.node)
 		}
 		b.judge(w)
 	}
@@ -235,6 +264,9 @@ func (b *batch) judge(w *write) {
 	}
 	if w.flying == 0 {
 		b.addNode(w)
+	}
+	if w.flying == 0 {
+		b.addDetours(w)
 	}
 	if w.flying == 0 {
 		w.ended = true

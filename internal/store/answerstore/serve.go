@@ -62,6 +62,9 @@ func (s *Store) serve(ctx context.Context, _ transport.NodeID, payload []byte) (
 }
 
 func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, error) {
+	if request.Verb == pb.Request_PASS_ON && request.Request != nil {
+		return s.call(ctx, transport.NodeID(request.Node), request.Request)
+	}
 	reply := new(pb.Reply)
 	if request.Verb == pb.Request_STORE {
 		if request.Hurried {

@@ -31,6 +31,7 @@ const (
 	Request_TALLY   Request_Verb = 4 // sum up the selection, for each period of the level
 	Request_LIST    Request_Verb = 5 // return a page of the selection's keys, beginning after the one in keys if there is one
 	Request_HAS     Request_Verb = 6 // name the keys that the node has intact
+	Request_PASS_ON Request_Verb = 7 // send the request to a node that the asker can't reach, and return its reply
 )
 
 // Enum value maps for Request_Verb.
@@ -43,6 +44,7 @@ var (
 		4: "TALLY",
 		5: "LIST",
 		6: "HAS",
+		7: "PASS_ON",
 	}
 	Request_Verb_value = map[string]int32{
 		"UNKNOWN": 0,
@@ -52,6 +54,7 @@ var (
 		"TALLY":   4,
 		"LIST":    5,
 		"HAS":     6,
+		"PASS_ON": 7,
 	}
 )
 
@@ -96,7 +99,10 @@ type Request struct {
 	LastMillis  uint64 `protobuf:"varint,7,opt,name=last_millis,json=lastMillis,proto3" json:"last_millis,omitempty"`
 	Level       uint32 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"`
 	// For a STORE: a client may be waiting for one of the records.
-	Hurried       bool `protobuf:"varint,9,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	Hurried bool `protobuf:"varint,9,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	// For a PASS_ON.
+	Node          uint32   `protobuf:"varint,10,opt,name=node,proto3" json:"node,omitempty"`
+	Request       *Request `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +198,20 @@ func (x *Request) GetHurried() bool {
 		return x.Hurried
 	}
 	return false
+}
+
+func (x *Request) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Request) GetRequest() *Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
 }
 
 type Reply struct {
@@ -337,7 +357,7 @@ var File_internal_store_answerstore_answerstorepb_answerstore_proto protoreflect
 
 const file_internal_store_answerstore_answerstorepb_answerstore_proto_rawDesc = "" +
 	"\n" +
-	":internal/store/answerstore/answerstorepb/answerstore.proto\x12\x12ration.answerstore\"\xf8\x02\n" +
+	":internal/store/answerstore/answerstorepb/answerstore.proto\x12\x12ration.answerstore\"\xd0\x03\n" +
 	"\aRequest\x124\n" +
 	"\x04verb\x18\x01 \x01(\x0e2 .ration.answerstore.Request.VerbR\x04verb\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
@@ -348,7 +368,10 @@ const file_internal_store_answerstore_answerstorepb_answerstore_proto_rawDesc = 
 	"\vlast_millis\x18\a \x01(\x04R\n" +
 	"lastMillis\x12\x14\n" +
 	"\x05level\x18\b \x01(\rR\x05level\x12\x18\n" +
-	"\ahurried\x18\t \x01(\bR\ahurried\"R\n" +
+	"\ahurried\x18\t \x01(\bR\ahurried\x12\x12\n" +
+	"\x04node\x18\n" +
+	" \x01(\rR\x04node\x125\n" +
+	"\arequest\x18\v \x01(\v2\x1b.ration.answerstore.RequestR\arequest\"_\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -356,7 +379,8 @@ const file_internal_store_answerstore_answerstorepb_answerstore_proto_rawDesc = 
 	"\x05VOUCH\x10\x03\x12\t\n" +
 	"\x05TALLY\x10\x04\x12\b\n" +
 	"\x04LIST\x10\x05\x12\a\n" +
-	"\x03HAS\x10\x06\"\xf5\x01\n" +
+	"\x03HAS\x10\x06\x12\v\n" +
+	"\aPASS_ON\x10\a\"\xf5\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x129\n" +
@@ -392,12 +416,13 @@ var file_internal_store_answerstore_answerstorepb_answerstore_proto_goTypes = []
 }
 var file_internal_store_answerstore_answerstorepb_answerstore_proto_depIdxs = []int32{
 	0, // 0: ration.answerstore.Request.verb:type_name -> ration.answerstore.Request.Verb
-	3, // 1: ration.answerstore.Reply.tallies:type_name -> ration.answerstore.Reply.Tally
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 1: ration.answerstore.Request.request:type_name -> ration.answerstore.Request
+	3, // 2: ration.answerstore.Reply.tallies:type_name -> ration.answerstore.Reply.Tally
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_answerstore_answerstorepb_answerstore_proto_init() }
