@@ -418,6 +418,72 @@ def running_sums(steps: Counter[int]) -> Counter[int]:
     return +sums
 
 
+LOST_PROJECT = "?"  # stands for one that a lost history of the catalog may have changed
+
+
+@dataclass
+class Project:
+    """Budget that a steward set aside. No cap rests on its checks."""
+
+    name: str
+    approval: str
+    days: range
+    cost: int
+    wide_cost: int
+    opened: float = math.inf  # versions of the catalog
+    ended: float = math.inf
+    members: dict[str, list[int]] = field(default_factory=dict)  # when each joined and left, in turn
+    spent: Counter[int] = field(default_factory=Counter)  # as steps from day to day
+    wide_spent: Counter[int] = field(default_factory=Counter)
+    jobs: Counter[str] = field(default_factory=Counter)
+
+    def follow(self, kind: str, version: int, named: Json) -> None:
+        if kind == "open_project":
+            self.opened = version
+        if kind == "end_project":
+            self.ended = min(self.ended, version)
+        added = named.get("added", [])
+        for analyst in *added, *named.get("removed", []):
+            if self.is_member(analyst, version) != (analyst in added):
+                self.members.setdefault(analyst, []).append(version)
+
+    def is_member(self, analyst: str, version: int) -> bool:
+        return bisect_right(self.members.get(analyst, []), version) % 2 == 1
+
+    def allows(self, analyst: str, version: int) -> bool:
+        return self.opened <= version < self.ended and self.is_member(analyst, version)
+
+    def may_pay(self, analyst: str, days: range) -> bool:
+        is_within = days[0] in self.days and days[-1] in self.days
+        return self.opened < math.inf and analyst in self.members and is_within
+
+    def reserve(self) -> Counter[int]:
+        around = dict.fromkeys(days_around(self.days, True), self.wide_cost)
+        return +Counter(around | dict.fromkeys(self.days, self.cost))
+
+    def count(self, job: Terms, own_days: range) -> None:
+        """Add a charge on one run of days."""
+        read = range(max(job.first, own_days.start), min(job.last + 1, own_days.stop))
+        wide_cost = job.wide.cost if job.wide else 0
+        for steps, days, cost in (
+            (self.spent, read, job.cost - wide_cost),
+            (self.spent, own_days, wide_cost),
+            (self.wide_spent, own_days, wide_cost),
+        ):
+            if days:
+                steps[days.start] += cost
+                steps[days.stop] -= cost
+
+    def is_over(self) -> bool:
+        most_wide = max(running_sums(self.wide_spent).values(), default=0)
+        return bool(running_sums(self.spent) - self.reserve()) or most_wide > self.wide_cost
+
+    def summary(self) -> Json:
+        most = max(running_sums(self.spent).values(), default=0)
+        amounts = {"reserve": to_rho(self.cost), "most_spent": to_rho(most)}
+        return {"name": self.name, "approval": self.approval, **amounts, "jobs": self.jobs}
+
+
 # Sorting on disk.
 
 Row = tuple[Any, ...]
@@ -504,7 +570,7 @@ class Terms(NamedTuple):
 TERMS = struct.Struct(">iiq")
 ATTEMPT = struct.Struct(">IQQ")  # home, term and sequence
 SEQUENCE_BITS = 40  # the rest of a sequence number counts the restores of its home
-NO_PAYMENT = b"", b"", 0, b"", b""
+NO_PAYMENT = b"", b"", 0, b"", b"", ""
 # In the column where a receipt has the number of its line, counted through all the files:
 PAYMENT, EARLIER_PAYMENT = 0, -1
 
@@ -533,6 +599,7 @@ class Payment(NamedTuple):
     place: int
     chain: bytes
     is_whole: bool  # each of its other shards has a charge or a hold
+    project: str
 
 
 @dataclass
@@ -577,9 +644,9 @@ class Ledger:
         self.lanes_fee = 0  # the millionths of its spend that each day may have written off to pay for lanes
         self.shards: list[Shard] = []
         # Each shard's charge or hold for a job that spans shards, by attempt.
-        self.parts = Table(width=11)
+        self.parts = Table(width=13)
         # This and by_seal get every payment, and then every receipt.
-        self.by_job = Table(width=9)
+        self.by_job = Table(width=10)
         folds = self.folds = Folds()
         self.committed = Totals(folds)
         self.logged = Totals(folds)  # committed, without what only other evidence shows
@@ -593,10 +660,13 @@ class Ledger:
         # What those answers alone have spent, and their costs on the base that no other shard has charged.
         self.unseen_signed, self.unseen_uncharged = Totals(folds), Totals(folds)
         self.datasets: set[str] = set()
+        self.projects: dict[int, Project] = {}  # by the version that created each
+        self.forked_at = 0  # the catalog may have lost changes of any project from before this version
         # A restore may forget charges and holds, and writes off at least what they cost.
         self.restored_at: dict[tuple[int, int], int] = {}  # catalog versions, by shard and number
         self.written_off: Counter[int] = Counter()
         self.on_slices: Counter[int] = Counter()  # forgotten jobs may have lain under these counters
+        self.stated: Counter[int] = Counter()  # each block's spend, by its own line
         self.stated_wide: Counter[int] = Counter()  # by each block's own line, so with any write-off
         self.exhausted: set[int] = set()  # days whose write-off may have stopped at the cap
         self.forgotten, self.forgotten_count = Totals(folds), 0
@@ -729,7 +799,7 @@ class Ledger:
         decode_point(self.key)
         self.keys = {0: self.key}  # by the catalog version from which each is in force
         self.newest_key = self.key
-        if header["format"] not in (1, 2, 3, 4, 5, 6) or self.shard_count < 1:
+        if header["format"] not in (1, 2, 3, 4, 5, 6, 7) or self.shard_count < 1:
             raise ValueError("its format is unknown: use a newer verifier")
         was = self.earlier
         if was and (was.key, was.dataset, was.shard_count) != (self.key, self.dataset, self.shard_count):
@@ -752,6 +822,9 @@ class Ledger:
             self.datasets.add(change["dataset"])
         if change.get("folds_all"):
             self.folds.add(change["version"], self.loaded)
+            self.forked_at = change["version"]
+        if change.get("project") is not None:
+            self.change_project(change, change["project"], ours)
         if kind in ("found", "add_user"):
             if not change["user"] or change["user"] in self.user_numbers:
                 raise ValueError("it adds nobody, or a user a second time")
@@ -766,7 +839,7 @@ class Ledger:
         elif ours and kind == "update_dataset" and self.unit and "schema" in change:
             self.take_share(change["schema"].get("unit", {}))
         elif ours and kind == "delete_dataset":  # it released nothing, so no answer may name its loads
-            self.unit, self.loads, self.loaded = "", {}, range(0)
+            self.unit, self.loads, self.loaded, self.projects = "", {}, range(0), {}
         elif ours and kind == "load_patients":  # which any job on the loaded days may read
             self.loads[change["version"]] = self.loaded
         elif ours and kind in CHANGES_OF_DAYS:
@@ -778,6 +851,53 @@ class Ledger:
             if kind in ("load", "append", "retire"):  # the others create no day
                 before = self.loaded or days
                 self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
+
+    def change_project(self, change: Json, named: Json, ours: bool) -> None:
+        number = index(named["id"])
+        if ours and change["kind"] == "create_project":
+            if number != change["version"]:
+                raise ValueError("its project has another number than its version")
+            amounts = to_units(named["rho"]), to_units(named["wide_rho"])
+            self.projects[number] = Project(named["name"], named["approval"], to_days(change), *amounts)
+        if number in self.projects:
+            self.projects[number].follow(change["kind"], change["version"], named)
+
+    def may_charge_project(self, number: int, analyst: int, days: range, sliced: Sliced | None) -> bool:
+        if not number or number < self.forked_at:
+            return True
+        project = self.projects.get(number)
+        return project is not None and not sliced and project.may_pay(self.user_name(analyst), days)
+
+    def project_name(self, number: int) -> str:
+        return "" if not number else LOST_PROJECT if number < self.forked_at else self.projects[number].name
+
+    def count_for_project(self, project: Project, job: Terms, shard: int) -> None:
+        paying = job.charged
+        for start in range(paying.start - paying.start % RUN_DAYS, paying.stop, RUN_DAYS):
+            if self.shard_of(start) == shard:
+                project.count(job, range(max(start, paying.start), min(start + RUN_DAYS, paying.stop)))
+
+    def project_forbids(self, receipt: Receipt) -> bool:
+        """Tell whether a receipt's project was not open to its analyst at its charge."""
+        if not receipt.project or not receipt.charge or receipt.catalog_version < self.forked_at:
+            return False
+        return not any(
+            number < self.forked_at or project.allows(receipt.analyst, receipt.catalog_version)
+            for number, project in self.projects.items()
+            if project.name == receipt.project
+        )
+
+    def check_projects(self) -> None:
+        """Hold each project to its reserve, and note the days whose write-off may have stopped at one."""
+        unspent: Counter[int] = Counter()
+        for number, project in self.projects.items():
+            unspent.update(project.reserve())
+            unspent.subtract(running_sums(project.spent))
+            if number >= self.forked_at and project.is_over():
+                self.fail("over_reserve", f"the project {project.name} has spent more than its reserve")
+        self.exhausted.update(
+            day for day, left in unspent.items() if self.stated[day] + left >= self.cap.day_units
+        )
 
     def follow_earlier(self, deletes: bool) -> None:
         """Require the exports to agree on each change that both have, and a charged dataset to remain."""
@@ -854,7 +974,7 @@ class Ledger:
             raise ValueError("its mark has the wrong length")
         sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
         wide = read_wide(line["wide"], cost) if line.get("wide") is not None and not sliced else None
-        on_base = line.get("on_base") is True
+        on_base, project = line.get("on_base") is True, index(line.get("project", 0))
         if (
             shard.at.length in shard.folds_at and shard.at.length != shard.folded_at
         ):  # a restore starts new counters
@@ -862,10 +982,11 @@ class Ledger:
             shard.spent.fold()
             shard.used.fold()
         if charged:
-            flagged = home + (2**31 if sliced else 2**30 if wide else 0), *attempt[1:]
+            flagged = home + (2**31 if sliced else 2**30 if wide else 0) + 2**29 * bool(project), *attempt[1:]
             entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *flagged)
             for text in seal, job_id.encode():
                 entry += bytes([len(text)]) + text
+            entry += struct.pack(">Q", project) if project else b""
             entry += sliced.chained(on_base) if sliced else TERMS.pack(*wide) if wide else b""
             shard.at = shard.at.after(entry)
             if self.earlier and self.must_extend_earlier(shard):
@@ -883,6 +1004,7 @@ class Ledger:
             and (self.shard_of(paying[-1]) - shard.number) % self.shard_count < width
             and bool(seal) == (charged and home == shard.number)
             and (charged or width > 1)
+            and self.may_charge_project(project, analyst, days, sliced)
         ):
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
@@ -893,14 +1015,19 @@ class Ledger:
             totals.add(days, cost, None if on_base else job.sliced, wide)
         if charged:
             shard.base.add(days, cost - (sliced.cost if sliced and not on_base else 0), None, wide)
+        if charged and project in self.projects:
+            self.count_for_project(self.projects[project], job, shard.number)
+            if seal:
+                self.projects[project].jobs[self.user_name(analyst)] += 1
 
         terms = job.pack()
         payment = NO_PAYMENT
         if seal:
-            payment = job_key(analyst, job_id, home), seal, shard.at.length, shard.at.chain, answer
+            payment = job_key(analyst, job_id, home), seal, *shard.at, answer, self.project_name(project)
         if width > 1:
             settled = charged and shard.at.length <= shard.settled
-            self.parts.add(ATTEMPT.pack(*attempt), shard.number, analyst, terms, charged, settled, *payment)
+            agreed = analyst, terms, str(project)  # as text, since it may not fit SQLite's integers
+            self.parts.add(ATTEMPT.pack(*attempt), shard.number, *agreed, charged, settled, *payment)
         else:
             self.commit(job)
             self.pay(terms, True, *payment)
@@ -922,9 +1049,17 @@ class Ledger:
         return spent, spent - self.logged.by_day()
 
     def pay(
-        self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes, answer: bytes
+        self,
+        terms: bytes,
+        is_whole: bool,
+        job: bytes,
+        seal: bytes,
+        place: int,
+        chain: bytes,
+        answer: bytes,
+        project: str,
     ) -> None:
-        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole, False, None)
+        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole, False, None, project)
         if self.by_seal:
             self.by_seal.add(seal, self.payment_mark, terms, answer, is_whole, False)
 
@@ -933,7 +1068,9 @@ class Ledger:
         job, payment, last_shard = None, None, -1
         count, any_charged, any_settled = 0, False, False
         shown: set[int] = set()
-        for _, shard, analyst, terms, charged, settled, *at_home in parts:
+        projects: set[str] = set()
+        for _, shard, analyst, terms, project, charged, settled, *at_home in parts:
+            projects.add(project)
             job = job or (analyst, terms)
             if job != (analyst, terms):
                 both = f"{self.name_of(*job)}, and shard {shard} {self.name_of(analyst, terms)}"
@@ -947,6 +1084,8 @@ class Ledger:
             any_charged, any_settled = any_charged or charged, any_settled or settled
         if job is None:
             return
+        if len(projects) > 1:
+            self.fail("unequal_charges", f"the shards charge {self.name_of(*job)} to different projects")
         agreed = read_terms(job[1])
         (days, cost, sliced, wide), last, paying = agreed.spend, agreed.last, agreed.charged
         if last in self.unseen:
@@ -992,7 +1131,7 @@ class Ledger:
             self.fail("wrong_cap", f"{line['day']} does not have the dataset's cap")
         elif not held + spent <= unlocked <= cap:
             self.fail("over_cap", f"{line['day']} is over what it has unlocked, or over its cap")
-        self.stated_wide[day] = to_units(line.get("wide", "0"))
+        self.stated[day], self.stated_wide[day] = spent, to_units(line.get("wide", "0"))
         if self.stated_wide[day] > self.cap.wide_units:
             self.fail("over_share", f"{line['day']} has spent more than the patient share on wide charges")
         written_off, fee = to_units(line.get("written_off", "0")), 0
@@ -1016,6 +1155,7 @@ class Ledger:
                 self.check_shard(shard)
         for attempt, parts in self.parts.groups():
             self.join_parts(attempt, parts)
+        self.check_projects()
         self.ended = True
 
     def count_unseen(self, signed: Terms) -> None:
@@ -1110,6 +1250,7 @@ class Receipt(NamedTuple):
     purchases: Purchases | None
     request: bytes  # its hash
     wide: Wide | None
+    project: str
 
 
 # The keys that signed last are tried first, as their tables are still cached.
@@ -1208,7 +1349,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             part = read_slice(release["slice"], release["catalog_version"], cost)
         logged = int(release.get("catalog_version", 0))
         fields = analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part
-        return Receipt(*fields, logged, bought, sha256(canonical(signed["request"]).encode()), wide)
+        request, project = canonical(signed["request"]), str(signed["request"].get("project", ""))
+        return Receipt(*fields, logged, bought, sha256(request.encode()), wide, project)
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -1291,6 +1433,8 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
         seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
     elif problem := check_purchases(ledger, receipt, receipt.purchases):
         return problem._replace(message=f"{name} {problem.message}")
+    if ledger.project_forbids(receipt):
+        return Problem("not_in_project", f"{name} was charged to a project that was not open to that analyst")
     paid = receipt.wide.cost if receipt.wide else receipt.cost
     if receipt.price > paid:
         short = f"paid {to_rho(paid)} for noise that costs {to_rho(receipt.price)}"
@@ -1314,7 +1458,7 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     if analyst:
         place, chain = mark or (None, None)
         job = job_key(analyst, receipt.job, home)
-        shown = receipt.signature, forgettable, receipt.request
+        shown = receipt.signature, forgettable, receipt.request, receipt.project
         ledger.by_job.add(job, number, terms, receipt.seal, place, chain, *shown)
     load = ledger.loads.get(receipt.data_version)
     if not analyst or not load or load[0] > days[-1] or load[-1] < days[0]:
@@ -1430,6 +1574,8 @@ def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem |
         return Problem("rolled_back", f"{name} shows that the log of its home was once different")
     if not paid.is_whole:
         return Problem("missing_charge", f"{name} is not paid for on all its days. {OR_LATER}")
+    if paid.project not in (claimed.project, LOST_PROJECT):
+        return Problem("unequal_charges", f"{name} has a receipt for another project than its charge")
     return compare_terms(name, claimed.terms, paid.terms)
 
 
@@ -1442,11 +1588,11 @@ def check_job(
     """
     requests = set()
     paid = first_signature = None
-    for _, number, terms, seal, place, chain, last, forgettable, request in rows:
+    for _, number, terms, seal, place, chain, last, forgettable, request, project in rows:
         if number == PAYMENT:
             if paid:
                 ledger.fail("double_charge", f"{name} is charged twice")
-            paid = paid or Payment(terms, seal, place, chain, is_whole=last)
+            paid = paid or Payment(terms, seal, place, chain, last, project)
             continue
         if not forgettable and request not in requests:
             requests.add(request)
@@ -1462,7 +1608,8 @@ def check_job(
         if forgettable and (is_reuse or not paid or paid.seal != seal):  # it may have been answered again
             counts["reused" if is_reuse else "forgotten"] += 1
             continue
-        problem = None if is_reuse else check_charge(name, Payment(terms, seal, place, chain, True), paid)
+        claimed = Payment(terms, seal, place, chain, True, project)
+        problem = None if is_reuse else check_charge(name, claimed, paid)
         if problem:
             fail_answer(ledger, number, problem)
         elif signature == first_signature:
@@ -1596,6 +1743,7 @@ def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
         "lost_jobs": ledger.lost_count,
         "restores": restores,
         "forgotten_jobs": ledger.forgotten_count,
+        "projects": [project.summary() for project in ledger.projects.values() if project.opened < math.inf],
         "patients": [cap.patient(most, wide, k, ledger.years_for(k)) for k in patient_days or usual_days],
         "blocks": [
             {"day": to_date(day), "spent": to_rho(spent[day]), **cap.guarantee(spent[day])}
@@ -1633,6 +1781,9 @@ def describe(report: Json) -> Iterator[str]:
     yield from (
         f"Job {name['id']!r} of {name['analyst']} names two requests" for name in report["shared_ids"]
     )
+    for p in report["projects"]:
+        spent = f"has spent up to {p['most_spent']} a day of its {p['reserve']}"
+        yield f"Project {p['name']} ({p['approval']}) {spent}. Jobs: {dict(p['jobs'])}"
     yield f"Protected unit: {report['unit']}"
     yield f"Signed by: {[report['public_key'], *report['later_keys']][-1]}"
     counts = ", ".join(f"{n} {kind.replace('_', ' ')}" for kind, n in report.get("answers", {}).items())

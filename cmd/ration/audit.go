@@ -223,6 +223,9 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	if r.JobsOfUnseenHomes > 0 {
 		rows = append(rows, []string{"Without a home", count(r.JobsOfUnseenHomes, "job") + " charged only by other shards than a home that is absent"})
 	}
+	for _, p := range r.Projects {
+		rows = append(rows, []string{"Project", fmt.Sprintf("%s (%s) has spent up to ρ = %s a day of its %s. Jobs: %s", p.Name, p.Approval, p.MostSpent, p.Reserve, joinPairs(p.Jobs))})
+	}
 	for _, gap := range r.NotSeen {
 		rows = append(rows, []string{"Not seen", gap})
 	}

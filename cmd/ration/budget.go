@@ -72,7 +72,7 @@ func printBudget(w io.Writer, balances client.Budget) {
 		return
 	}
 	var rows [][]string
-	var writtenOff client.Rho
+	var writtenOff, reserved client.Rho
 	headers := []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}
 	if balances.PatientShare > 0 {
 		headers = append(headers, "WIDE")
@@ -82,7 +82,7 @@ func printBudget(w io.Writer, balances client.Budget) {
 		for next := block; end < len(blocks) && blocks[end] == next; next.Day++ {
 			end++
 		}
-		writtenOff = max(writtenOff, block.WrittenOff)
+		writtenOff, reserved = max(writtenOff, block.WrittenOff), max(reserved, block.Reserved)
 		rows = append(rows, []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
 			block.Available.String(), max(0, block.Unlocked-block.Held-block.Spent).String(),
@@ -96,6 +96,9 @@ func printBudget(w io.Writer, balances client.Budget) {
 	if balances.PatientShare > 0 {
 		fmt.Fprintf(w, "WIDE is the part of SPENT that went on questions about whole patients. They may spend up to %s of each day.\n", balances.PatientShare)
 		printNeighbours(w, balances)
+	}
+	if reserved > 0 {
+		fmt.Fprintf(w, "Up to %s of what a day has LOCKED is reserved for projects.\n", reserved)
 	}
 	if writtenOff > 0 {
 		fmt.Fprintf(w, "Up to %s of a day's spend was written off, to pay for lanes or by a restore. A restore's part counts against every analyst's limit.\n", writtenOff)

@@ -26,6 +26,7 @@ type jobFlags struct {
 	from, to            dayFlag
 	rho, epsilon, error numberFlag
 	reuse, daily        bool
+	project             string
 	minGroupSize        int64
 	rows, days, groups  int
 }
@@ -42,6 +43,7 @@ func (f *jobFlags) addTo(command *cobra.Command) {
 	command.Flags().IntVar(&f.days, "max-days", 0, "count a patient's matching rows on at most so many `days`, the earliest")
 	command.Flags().IntVar(&f.groups, "max-groups", 0, "count a patient in at most so many `groups`, the first that they reach")
 	command.Flags().BoolVar(&f.daily, "daily", false, "pay the daily price on the days that are read, and no wide charge on those around them")
+	command.Flags().StringVar(&f.project, "project", "", "pay from the reserve of this `project` of yours")
 	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier answer to the same question, free")
 	command.Flags().SortFlags = false
 }
@@ -58,6 +60,7 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 	request := client.JobRequest{SQL: sql, Rho: json.Number(f.rho), Epsilon: json.Number(f.epsilon), Error: json.Number(f.error)}
 	request.From, request.To, request.MinGroupSize, request.Reuse = f.from.day, f.to.day, f.minGroupSize, &f.reuse
 	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups, request.Daily = f.rows, f.days, f.groups, f.daily
+	request.Project = f.project
 	return request, nil
 }
 

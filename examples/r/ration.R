@@ -20,8 +20,8 @@ ration_bound_id <- function(body) {
 
 # Runs a job and returns a data frame, with NAME_low and NAME_high (a 95%
 # interval) after each noisy column. Give the cost as one of rho, epsilon and
-# error, among the other fields of the job. Without from and to, the range comes
-# from the query's WHERE. The same id and job give the same answer, charged once.
+# error, among the other fields of the job, such as project. Without from and to,
+# the range comes from the query's WHERE. The same id and job give the same answer, charged once.
 ration_query <- function(sql, ..., id = NULL, urls = Sys.getenv("RATION_URL"),
                          token = Sys.getenv("RATION_TOKEN"), ca_file = Sys.getenv("RATION_CA"),
                          retry_seconds = 30) {

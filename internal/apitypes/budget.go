@@ -33,6 +33,8 @@ type Block struct {
 	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that no job was charged: the price of lanes, and what restores added since it may have been spent unrecorded. The latter counts against every analyst's limit."`
 	Shared     privacy.Rho `json:"shared,omitempty" doc:"The part of spent that bought shared tables."`
 	Wide       privacy.Rho `json:"wide,omitempty" doc:"The part of spent that went on wide charges, which counts against the patient share."`
+	Projects   privacy.Rho `json:"projects,omitempty" doc:"The part of spent that came from projects' reserves. It is no part of mine."`
+	Reserved   privacy.Rho `json:"reserved,omitempty" doc:"What projects have left. It is no part of unlocked."`
 	Mine       privacy.Rho `json:"mine" doc:"The caller's own spend."`
 	Share      privacy.Rho `json:"share" doc:"The equal share that this day can give the caller, counting mine."`
 	Available  privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
@@ -41,7 +43,7 @@ type Block struct {
 // Usage says who spent the budget of a range, heaviest first.
 type Usage struct {
 	Analysts []AnalystUsage `json:"analysts"`
-	Others   []AnalystUsage `json:"others,omitempty" doc:"The spend that is no analyst's: on shared tables, and written off by restores or for lanes."`
+	Others   []AnalystUsage `json:"others,omitempty" doc:"The spend that is no analyst's: on shared tables, by projects, and written off by restores or for lanes."`
 }
 
 // AnalystUsage is one analyst's spend over a range.

@@ -23,6 +23,7 @@ type Change struct {
 	// A steward says whose patient IDs some sources use with declare_shared_ids and declare_own_ids.
 	// A stopped load of a source's own user is hold_load. A steward then loads it, or gives it up with dismiss_load.
 	// An analyst changes their own views with save_view and drop_views.
+	// A project has create_project, then open_project or withdraw_project, and then set_project_members and end_project.
 	// The kinds about access are set_access, set_roles, set_groups, set_roles_and_groups, admit_user, set_sign_on and sign_on_keys.
 	Kind string `json:"kind"`
 
@@ -50,8 +51,9 @@ type Change struct {
 	Rule    *Rule    `json:"rule,omitempty"`
 	SignOn  *SignOn  `json:"sign_on,omitempty"`
 	// A restore of a shard names it, and says how many it has now had.
-	Shard    *int `json:"shard,omitempty"`
-	Restores int  `json:"restores,omitempty"`
+	Shard    *int            `json:"shard,omitempty"`
+	Restores int             `json:"restores,omitempty"`
+	Project  *ChangedProject `json:"project,omitempty"`
 	// Spares has the numbers of the columns whose counters a load leaves alone: those of the dataset's other tables.
 	Spares []uint32 `json:"spares,omitempty"`
 	// FoldsAll says that every day of every dataset starts new counters for slices.

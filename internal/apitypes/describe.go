@@ -38,7 +38,11 @@ func (p Price) Sentence() string {
 func (w *WideCharge) describe() string { return DescribeCharge(w.Cost, w.From, w.To) }
 
 func (p Price) parts() string {
-	return fmt.Sprintf("%s of your share and %s of a day's cap", Percent(p.PartOfShare), Percent(p.PartOfCap))
+	whole := "your share"
+	if p.Project != "" {
+		whole = "the reserve of " + p.Project
+	}
+	return fmt.Sprintf("%s of %s and %s of a day's cap", Percent(p.PartOfShare), whole, Percent(p.PartOfCap))
 }
 
 func (p Price) rows() string {

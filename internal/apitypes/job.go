@@ -71,6 +71,7 @@ type JobRequest struct {
 	MaxDays       int         `json:"max_days,omitempty" doc:"Count a patient's matching rows on at most so many days, the earliest. Default: all."`
 	MaxGroups     int         `json:"max_groups,omitempty" doc:"Count a patient in at most so many groups, the first that they reach. Default: all."`
 	Daily         bool        `json:"daily,omitempty" doc:"Pay the daily price on the days that are read, and no wide charge on those around them."`
+	Project       string      `json:"project,omitempty" doc:"One of your projects, whose reserve pays in place of the common budget."`
 	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
 	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier answer to the same question, free. Default: true."`
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
@@ -128,13 +129,14 @@ type Job struct {
 
 // Offer says what would run now in place of a job that doesn't fit.
 type Offer struct {
-	Rho     privacy.Rho `json:"rho,omitempty" doc:"Largest rho that would run now over the same days."`
-	Error   json.Number `json:"error,omitempty" doc:"For a request in error: the smallest, to three digits, that would run now over the same days."`
-	Epsilon json.Number `json:"epsilon,omitempty" doc:"For a request in epsilon: the largest, to three digits, that would run now over the same days."`
-	From    *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
-	To      *day.Day    `json:"to,omitempty"`
-	Daily   privacy.Rho `json:"daily,omitempty" doc:"For a job with a wide charge: its cost at the daily price, if it would then run now."`
-	Free    *FreeOffer  `json:"free,omitempty" doc:"The best that shared tables would give at no cost."`
+	Rho     privacy.Rho  `json:"rho,omitempty" doc:"Largest rho that would run now over the same days, or that a new project could reserve."`
+	WideRho *privacy.Rho `json:"wide_rho,omitempty" doc:"For a new project: the most of rho that could be wide."`
+	Error   json.Number  `json:"error,omitempty" doc:"For a request in error: the smallest, to three digits, that would run now over the same days."`
+	Epsilon json.Number  `json:"epsilon,omitempty" doc:"For a request in epsilon: the largest, to three digits, that would run now over the same days."`
+	From    *day.Day     `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
+	To      *day.Day     `json:"to,omitempty"`
+	Daily   privacy.Rho  `json:"daily,omitempty" doc:"For a job with a wide charge: its cost at the daily price, if it would then run now."`
+	Free    *FreeOffer   `json:"free,omitempty" doc:"The best that shared tables would give at no cost."`
 }
 
 // JobSummary is a job without its answer. If its State is Unavailable then only ID and Reason

@@ -12,6 +12,7 @@ type Price struct {
 	Share       privacy.Rho `json:"share" doc:"The caller's equal share of the job's last day, under today's analysts, weights and shared tables."`
 	PartOfCap   float64     `json:"part_of_cap" doc:"cost over cap."`
 	PartOfShare float64     `json:"part_of_share" doc:"cost over share. It can be above 1."`
+	Project     string      `json:"project,omitempty" doc:"The project that pays. Share is then its whole reserve on a day."`
 	Slice       *Slice      `json:"slice,omitempty" doc:"Absent if the whole cost is charged on all rows."`
 	Wide        *WideCharge `json:"wide,omitempty" doc:"Absent if only the days that are read pay."`
 }

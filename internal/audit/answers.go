@@ -105,7 +105,7 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	m := mention{
 		job:  jobAtHome{v.ids[opened.Analyst], opened.Job, uint32(ledger.Home(release.Days, v.shards))},
 		line: line, terms: v.signedTerms(release), seal: shorten(opened.Seal[:]),
-		reuse: place == nil, signature: shorten(opened.Signature), request: shorten(request[:]), forgettable: v.mayBeForgotten(opened),
+		reuse: place == nil, signature: shorten(opened.Signature), request: shorten(request[:]), forgettable: v.mayBeForgotten(opened), project: opened.Project,
 	}
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
@@ -239,6 +239,8 @@ func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
 		fail(CodeMissingCharge, "lacks its charge on some of %s. %s", m.days, orLater)
 	case own && paid.terms != m.terms:
 		fail(CodeUnequalCharges, "has a receipt for %s, and a charge of %s", m.terms, paid.terms)
+	case own && paid.project != m.project && paid.project != lostProject:
+		fail(CodeUnequalCharges, "has a receipt for the project %q, and a charge for %q", m.project, paid.project)
 	case seen.answered && seen.signature == m.signature:
 		counts.Repeated++
 	case seen.answered || m.reuse && seen.charged:
@@ -294,6 +296,9 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 			return fail(code, "%s", fault)
 		}
 		return verdict{opened: opened, forgotten: forgotten}
+	}
+	if v.projects.forbids(opened) {
+		return fail(CodeNotInProject, "was charged to the project %q, which was not open to that analyst then", opened.Project)
 	}
 	place := opened.Charge
 	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {

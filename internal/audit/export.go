@@ -51,6 +51,8 @@ const (
 	FormatV5 = 5
 	// FormatV6 may have wide charges. Only a dataset with a patient share has it.
 	FormatV6 = 6
+	// FormatV7 may have charges of projects. Only a dataset that has had a project has it.
+	FormatV7 = 7
 )
 
 // Export is one dataset's ledger, as read from a live cluster.
@@ -103,7 +105,9 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 		unconfirmed = `,"catalog":"unconfirmed"`
 	}
 	format := FormatV4
-	if e.HasShare {
+	if slices.ContainsFunc(e.Changes, func(change apitypes.Change) bool { return change.Project != nil && change.Dataset == e.Dataset }) {
+		format = FormatV7
+	} else if e.HasShare {
 		format = FormatV6
 	} else if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
 		format = FormatV5
@@ -184,6 +188,9 @@ func appendCharge(line []byte, kind string, c ledger.Charge) []byte {
 	if c.Wide.Cost != 0 {
 		line = receipt.AppendWide(append(line, `,"wide":`...), c.Wide)
 	}
+	if c.Project != 0 {
+		line = strconv.AppendUint(append(line, `,"project":`...), c.Project, 10)
+	}
 	if c.OnBase {
 		line = append(line, `,"on_base":true`...)
 	}
@@ -213,6 +220,9 @@ func readCharge(line canonical.Value) (ledger.Charge, error) {
 		if charge.Wide, err = receipt.ReadWide(line.Get("wide"), charge.Cost); err != nil {
 			return charge, err
 		}
+	}
+	if line.Get("project").Present() {
+		charge.Project = line.Get("project").Whole(64)
 	}
 	if line.Get("seal").Present() {
 		seal := line.Get("seal").Hash()

@@ -70,6 +70,7 @@ type books struct {
 	kept       [shardCount][]uint64    // the length of each log at each restore
 	writtenOff [shardCount]privacy.Rho // on each of a shard's days
 	request    string                  // that receipts show
+	project    uint64                  // that charges name
 	answers    []string
 }
 
@@ -141,7 +142,7 @@ func (b *books) release(days day.Range, ask privacy.Ask) receipt.Release {
 		AnswerSHA256: sha256.Sum256([]byte("{" + answerText + "}")), Cost: cost, DataVersion: loadVersion,
 		CatalogVersion: uint64(len(b.changes)),
 		Dataset:        b.dataset, Days: days, Noise: receipt.AppendNoise(nil, noises), Nonce: []byte(rand.Text()[:ledger.NonceBytes]),
-		Plan: []byte("the plan's hash."), RequestSHA256: sha256.Sum256([]byte(requestText)),
+		Plan: []byte("the plan's hash."), RequestSHA256: sha256.Sum256([]byte(b.request)),
 	}
 }
 
@@ -153,7 +154,7 @@ func (b *books) answer(id string, days day.Range, ask privacy.Ask) receipt.Relea
 
 func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 	home, shards := ledger.Home(release.Days, shardCount), ledger.ShardsOf(terms{days: release.Days, wide: release.Wide}.paying(), shardCount)
-	part := ledger.Charge{Millis: 1.8e12, Analyst: b.analyst.id, Days: release.Days, Cost: release.Cost, Wide: release.Wide, Home: uint32(home)}
+	part := ledger.Charge{Millis: 1.8e12, Analyst: b.analyst.id, Days: release.Days, Cost: release.Cost, Wide: release.Wide, Home: uint32(home), Project: b.project}
 	if part.Sliced = release.Sliced; part.Sliced.Slice != "" {
 		part.Sliced.Version = release.CatalogVersion
 	}
@@ -350,14 +351,14 @@ func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 	return report
 }
 
-var rhoAsText = regexp.MustCompile(`"(spent|lost|written_off|rho|day_cap)": "([0-9.]+)"`)
+var rhoAsText = regexp.MustCompile(`"(spent|lost|written_off|rho|day_cap|reserve|most_spent)": "([0-9.]+)"`)
 
 func compareReports(t *testing.T, first, second *Report) {
 	nearly := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*a }
 	near := func(a, b Guarantee) bool { return a.Delta == b.Delta && nearly(a.Epsilon, b.Epsilon) }
 	same := first.Unit == second.Unit && first.Jobs == second.Jobs && first.JobsOfUnseenHomes == second.JobsOfUnseenHomes &&
 		len(first.NotSeen) == len(second.NotSeen) && slices.Equal(first.SharedIDs, second.SharedIDs) &&
-		reflect.DeepEqual(first.Answers, second.Answers) && slices.Equal(first.LaterKeys, second.LaterKeys) &&
+		fmt.Sprint(first.Projects) == fmt.Sprint(second.Projects) && reflect.DeepEqual(first.Answers, second.Answers) && slices.Equal(first.LaterKeys, second.LaterKeys) &&
 		slices.EqualFunc(first.Blocks, second.Blocks, func(a, b Block) bool { return near(a.Guarantee, b.Guarantee) }) &&
 		slices.EqualFunc(first.Patients, second.Patients, func(a, b Patient) bool {
 			return a.Days == b.Days && a.Years == b.Years && near(a.Guarantee, b.Guarantee) && nearly(a.EpsilonAtCap, b.EpsilonAtCap) &&

@@ -26,6 +26,7 @@ type history struct {
 	loaded   day.Range // from the oldest loaded day to the newest
 	// lanesFee is the millionths of its spend that each day may have written off to pay for lanes, or 0.
 	lanesFee uint32
+	projects projects
 }
 
 var errShare = errors.New("its patient share is out of range")
@@ -34,6 +35,7 @@ func newHistory() history {
 	return history{
 		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
 		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1},
+		projects: projects{byID: map[uint64]*project{}},
 	}
 }
 
@@ -66,6 +68,9 @@ func (v *verifier) change(text []byte) error {
 	}
 	if change.FoldsAll {
 		v.folds.add(change.Version, v.loaded)
+	}
+	if err := v.projects.change(change, change.Dataset == v.dataset); err != nil {
+		return err
 	}
 	switch ours := change.Dataset == v.dataset; {
 	case change.Kind == "found" || change.Kind == "add_user":
@@ -100,6 +105,7 @@ func (v *verifier) change(text []byte) error {
 		return v.takeShare(change.Schema)
 	case ours && change.Kind == "delete_dataset": // it released nothing, so no answer may name its loads
 		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
+		clear(v.projects.byID)
 	case ours && change.Kind == "load_patients": // which any job on the loaded days may read
 		v.loads[change.Version] = v.loaded
 	case ours && slices.Contains([]string{"load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes"}, change.Kind):

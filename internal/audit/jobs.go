@@ -46,7 +46,7 @@ func (v *verifier) addCharge(charge ledger.Charge) {
 	if charge.Seal != nil {
 		payment = mention{
 			job: jobAtHome{charge.Analyst, charge.ID, charge.Home}, line: fromLedger, terms: agreed,
-			seal: shorten(charge.Seal), position: s.at.length, chain: shorten(s.at.chain[:]),
+			seal: shorten(charge.Seal), position: s.at.length, chain: shorten(s.at.chain[:]), project: v.projects.nameOf(charge.Project),
 		}
 		copy(payment.answer[:], charge.Mark)
 	}
@@ -66,7 +66,7 @@ func (v *verifier) addCharge(charge ledger.Charge) {
 func (v *verifier) partOf(c ledger.Charge) part {
 	return part{
 		attempt: attemptName{c.Home, c.Term, c.Sequence}, shard: uint32(v.shard.index),
-		analyst: c.Analyst, terms: v.termsOf(c),
+		analyst: c.Analyst, project: c.Project, terms: v.termsOf(c),
 	}
 }
 
@@ -150,6 +150,9 @@ func (v *verifier) join(a *attempt, p part) {
 	if p.terms != a.first.terms || p.analyst != a.first.analyst {
 		v.fail(CodeUnequalCharges, "shard %d has a job of %s at %s, and shard %d has it as one of %s at %s",
 			a.first.shard, analyst, a.first.terms, p.shard, v.userName(p.analyst), p.terms)
+	}
+	if p.project != a.first.project {
+		v.fail(CodeUnequalCharges, "shards %d and %d charge a job of %s at %s to different projects", a.first.shard, p.shard, analyst, p.terms)
 	}
 	a.shards, a.settled = append(a.shards, p.shard), a.settled || p.settled
 	if p.charged {

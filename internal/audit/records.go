@@ -70,6 +70,7 @@ type part struct {
 	attempt attemptName
 	shard   uint32
 	analyst uint32
+	project uint64
 	terms
 	charged bool
 	settled bool   // so all the attempt's parts must be in the export
@@ -78,13 +79,13 @@ type part struct {
 
 func (p part) append(record fields) fields {
 	record = record.uint32(p.attempt.home).uint64(p.attempt.term).uint64(p.attempt.sequence).uint32(p.shard)
-	return append(p.terms.append(record.uint32(p.analyst)).bool(p.charged).bool(p.settled), p.payment...)
+	return append(p.terms.append(record.uint32(p.analyst).uint64(p.project)).bool(p.charged).bool(p.settled), p.payment...)
 }
 
 func readPart(f fields) part {
 	p := part{
 		attempt: attemptName{f.takeUint32(), f.takeUint64(), f.takeUint64()}, shard: f.takeUint32(),
-		analyst: f.takeUint32(), terms: f.takeTerms(), charged: f.takeBool(), settled: f.takeBool(),
+		analyst: f.takeUint32(), project: f.takeUint64(), terms: f.takeTerms(), charged: f.takeBool(), settled: f.takeBool(),
 	}
 	p.payment = f
 	return p
@@ -118,20 +119,24 @@ type mention struct {
 	request     shortHash // of a receipt
 	answer      shortHash // as in a sealUse, for a charge
 	forgettable bool      // see mayBeForgotten
+	project     string    // see projects.nameOf
 }
 
 func (m mention) append(record fields) fields {
 	record = append(record.uint32(m.job.analyst).uint32(uint32(len(m.job.id))), m.job.id...)
 	record = m.terms.append(record.uint32(m.job.home).uint64(m.line))
-	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.request).hash(m.answer).bool(m.forgettable)
+	record = record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.request).hash(m.answer).bool(m.forgettable)
+	return append(record, m.project...)
 }
 
 func readMention(f fields) mention {
-	return mention{
+	m := mention{
 		job: jobAtHome{f.takeUint32(), string(f.take(int(f.takeUint32()))), f.takeUint32()}, line: f.takeUint64(),
 		terms: f.takeTerms(), seal: f.takeHash(), position: f.takeUint64(), chain: f.takeHash(),
 		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(), request: f.takeHash(), answer: f.takeHash(), forgettable: f.takeBool(),
 	}
+	m.project = string(f)
+	return m
 }
 
 // A sealUse is a charge for a seal, in this export or the earlier one, or a receipt with it.

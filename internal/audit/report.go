@@ -24,6 +24,8 @@ const (
 	CodeWrongCap       = "wrong_cap"
 	CodeOverCap        = "over_cap"
 	CodeOverShare      = "over_share"
+	CodeOverReserve    = "over_reserve"
+	CodeNotInProject   = "not_in_project"
 	CodeMissingCharge  = "missing_charge"
 	CodeDoubleCharge   = "double_charge"
 	CodeUnequalCharges = "unequal_charges"
@@ -80,9 +82,10 @@ type Report struct {
 	LostJobs int           `json:"lost_jobs"`
 	Answers  *AnswerCounts `json:"answers,omitempty"`
 	// SharedIDs name two requests, which an outage of the analyst's index allows.
-	SharedIDs []JobName `json:"shared_ids,omitempty"`
-	Patients  []Patient `json:"patients"`
-	Blocks    []Block   `json:"blocks"`
+	SharedIDs []JobName      `json:"shared_ids,omitempty"`
+	Projects  []ProjectSpend `json:"projects,omitempty"`
+	Patients  []Patient      `json:"patients"`
+	Blocks    []Block        `json:"blocks"`
 }
 
 // Problem is one reason to reject an export.

@@ -99,11 +99,11 @@ func (v *verifier) countForgotten(seen *sealSoFar, use sealUse) {
 
 // checkWriteOffs requires each day's write-off to pay for what was forgotten there, and never to fall.
 // Forgotten jobs may also have lain under the day's counters, and raised no total.
-// A write-off stops at the cap, so on a day with nothing left, checkSpend alone bounds the forgotten jobs.
+// A write-off stops at the cap less the reserves, so on a day with nothing left, checkSpend alone bounds the forgotten jobs.
 func (v *verifier) checkWriteOffs() {
-	forgotten, homeless := v.restores.forgotten.byDay(), v.restores.homeless.byDay()
+	forgotten, homeless, reserved := v.restores.forgotten.byDay(), v.restores.homeless.byDay(), v.projects.unspentByDay()
 	for _, d := range slices.Sorted(maps.Keys(forgotten)) {
-		if unpaid := max(0, forgotten[d]-homeless[d]-v.restores.onSlices[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] && v.restores.stated[d] < v.schema.DayCap() {
+		if unpaid := max(0, forgotten[d]-homeless[d]-v.restores.onSlices[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] && v.restores.stated[d] < v.schema.DayCap()-reserved[d] {
 			v.fail(CodeMissingCharge, "%s lacks %s of what the jobs cost that a restore forgot", d, unpaid)
 		}
 	}

@@ -55,6 +55,7 @@ func (v *verifier) charge(charge ledger.Charge) {
 	s.wide.addWide(job)
 	v.addCharge(charge)
 	v.notePurchase(charge)
+	v.projects.count(charge, v.userName(charge.Analyst), s.index, v.shards)
 }
 
 // count adds a charge or a hold to one of the shard's totals.
@@ -110,7 +111,7 @@ func (v *verifier) faultOf(c ledger.Charge, sealed bool) string {
 	case sealed != (c.Seal != nil):
 		return "has a seal where there is none, or none where there is one"
 	}
-	return ""
+	return v.projects.faultOf(c, v.userName(c.Analyst))
 }
 
 // shardsOf counts the shards that meter days.

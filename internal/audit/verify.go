@@ -103,6 +103,7 @@ func (v *verifier) check(export io.Reader, options Options) error {
 	v.checkWriteOffs()
 	v.checkSpend()
 	v.checkShare()
+	v.checkProjects()
 	v.listNotSeen(options)
 	v.conclude(options.PatientDays)
 	return v.sortError()
@@ -260,7 +261,7 @@ func (v *verifier) isNextShard(shard uint64) bool {
 }
 
 func (v *verifier) begin(header *otherLine) error {
-	if header.format < FormatV1 || header.format > FormatV6 {
+	if header.format < FormatV1 || header.format > FormatV7 {
 		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
 	}
 	if header.shards == 0 {

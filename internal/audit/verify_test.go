@@ -97,8 +97,9 @@ var forgeries = []struct {
 		b.reply("swapped", shown, b.charge("swapped", paid))
 	}},
 	{name: "an answer to another query, signed on an existing charge", code: CodeMissingCharge, answers: true, forge: func(b *books) {
+		paid := b.release(weekOn(0), privacy.Ask{Rho: "0.01"})
 		b.request = strings.Replace(requestText, "1 < 2", "1 > 2", 1)
-		b.answer("swapped", weekOn(0), privacy.Ask{Rho: "0.01"})
+		b.reply("swapped", paid, b.charge("swapped", paid))
 	}},
 	{name: "an answer by another plan, signed on an existing charge", code: CodeMissingCharge, answers: true, forge: func(b *books) {
 		paid := b.release(weekOn(0), privacy.Ask{Rho: "0.01"})
@@ -184,7 +185,7 @@ func TestPlainEditsAreRejected(t *testing.T) {
 		"cut within line":  {end, end[:40], []string{CodeMalformed}},
 		"line after end":   {end, end + charge, []string{CodeMalformed}},
 		"key given twice":  {`"cost":"0.2"`, `"cost":"0.2","cost":"0.1"`, []string{CodeMalformed}},
-		"a newer format":   {`"format":4`, `"format":7`, []string{CodeMalformed}},
+		"a newer format":   {`"format":4`, `"format":8`, []string{CodeMalformed}},
 		"a short mark":     {`"mark":"`, `"mark":"00`, []string{CodeMalformed}},
 		"everything gone":  {export, "", []string{CodeIncomplete}},
 		"signed by others": {end, endLine(digestOf(export[:len(export)-len(end)]), strangers), []string{CodeBadSignature}},

@@ -34,13 +34,14 @@ func (b *Book) Share(analyst Analyst) privacy.Rho {
 }
 
 // ShareOn returns the share that every one of some days can give an analyst, counting what they
-// have had. It is less on a day that has or awaits shared tables, or that others have all but used up.
+// have had. It is less on a day that has projects, or has or awaits shared tables, or that others have all but used up.
 func (b *Book) ShareOn(analyst Analyst, days day.Range) privacy.Rho {
 	whole := b.Share(analyst)
 	least, accounts := whole, b.accountsOf(analyst)
 	for r, i := range b.loadedDays(days) {
-		shared := max(r.shared[i], b.settings.SharedDue(b.cap, r.day(i), b.newest))
-		least = min(least, b.Beside(shared, whole), b.cap-r.used[i]+accounts.on(r).used[i])
+		common := max(0, r.unreserved(i, b.cap)-r.projectSpent[i])
+		shared := min(common, max(r.shared[i], b.settings.SharedDue(common, r.day(i), b.newest)))
+		least = min(least, b.Beside(b.cap-common+shared, whole), r.unreserved(i, b.cap)-r.used[i]+accounts.on(r).used[i])
 	}
 	return least
 }
@@ -92,7 +93,7 @@ type terms struct {
 
 func (b *Book) termsFor(claim Claim) terms {
 	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst)}
-	t.limit, t.saved, t.savedOwn = b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
+	t.limit, t.saved, t.savedOwn = b.limitOf(claim), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	t.isPurchase = claim.Analyst == Buyer
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
@@ -120,17 +121,18 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	if t.alone {
 		used, mine = r.less(t.saved, i, r.used[i]), r.less(t.savedOwn, i, own.used[i])
 	}
-	room := r.unlocked[i] - used
+	open, unlocked := r.unreserved(i, t.cap), r.unreserved(i, r.unlocked[i])
+	room := unlocked - used
 	if t.isPurchase {
 		room = t.cap // it unlocks what it spends
 	} else if t.advances {
 		room = max(room, t.modest(own.asked[i])-mine)
 		if room < t.cost {
-			lent := min(mine, used-r.unlocked[i]) // at most this much of the block's advance is the analyst's
-			room = max(room, min(t.entitlement(r, i, r.levels[i], mine, own.asked[i]), t.ceiling(r.unlocked[i])-used, t.loan-lent))
+			lent := min(mine, used-unlocked) // at most this much of the block's advance is the analyst's
+			room = max(room, min(t.entitlement(r, i, r.levels[i], mine, own.asked[i]), t.ceiling(unlocked, open)-used, t.loan-lent))
 		}
 	}
-	return r.inOutage(i, min(room, t.cap-used, t.limit-r.againstLimits[i]-mine), t.saved)
+	return r.inOutage(i, min(room, open-used, t.limit-r.againstLimits[i]-mine), t.saved)
 }
 
 // modest returns what an analyst may have of a block whatever its level, given what they have asked of it.
@@ -142,10 +144,10 @@ func (t *terms) modest(asked privacy.Rho) privacy.Rho {
 }
 
 // ceiling returns how much of a block may be in use once the level has let a
-// claim draw on it. Half of what is locked stays for modest claims, whatever
+// claim draw on it. Half of what is locked and not reserved stays for modest claims, whatever
 // the scheduler has said.
-func (t *terms) ceiling(unlocked privacy.Rho) privacy.Rho {
-	return unlocked + min(t.MaxAdvance(), (t.cap-unlocked)/2)
+func (t *terms) ceiling(unlocked, unreserved privacy.Rho) privacy.Rho {
+	return unlocked + min(t.MaxAdvance(), (unreserved-unlocked)/2)
 }
 
 // entitlement returns the largest cost that one of a block's levels allows an analyst

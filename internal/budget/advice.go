@@ -13,6 +13,9 @@ import (
 
 // Fits reports whether the policy lets a claim run now. It stops at the first obstacle.
 func (b *Book) Fits(claim Claim) bool {
+	if claim.Project != 0 {
+		return b.Projects().check(claim) == nil
+	}
 	for days, charged := range b.portions(claim) {
 		if charged.IsWide() {
 			if terms := b.wideTermsFor(charged); !terms.fits(charged.on(days)) {
@@ -29,7 +32,7 @@ func (b *Book) Fits(claim Claim) bool {
 func (b *Book) FitsButForProposals(claim Claim) bool {
 	terms := b.termsFor(b.asCharged(claim))
 	terms.alone = true
-	return b.fitsOn(&terms, claim)
+	return claim.Project == 0 && b.fitsOn(&terms, claim)
 }
 
 // fitsOn judges some days of a claim by the terms of all of it.
@@ -69,7 +72,7 @@ func (b *Book) HowMany(claim Claim) int {
 
 // spare returns what a block has unlocked, and neither in use nor proposed.
 func (r *run) spare(i int) privacy.Rho {
-	return r.inOutage(i, r.unlocked[i]-r.used[i]-r.proposed[i], nil)
+	return r.inOutage(i, r.unreserved(i, r.unlocked[i])-r.used[i]-r.proposed[i], nil)
 }
 
 // plainlyFits reports whether room would take the claim on a run even if the analyst had
@@ -78,7 +81,7 @@ func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool 
 	from, to := offsets(r.number, days)
 	modest := t.advances && !r.outage && t.cost <= t.share/2-mostTaken
 	for i := from; i < to; i++ {
-		if t.cost > r.spare(i) && (!modest || t.cost > t.cap-r.used[i]-r.proposed[i]) {
+		if t.cost > r.spare(i) && (!modest || t.cost > r.unreserved(i, t.cap)-r.used[i]-r.proposed[i]) {
 			return false
 		}
 	}
@@ -87,6 +90,9 @@ func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool 
 
 // Check returns nil if the claim Fits, and otherwise says why not.
 func (b *Book) Check(claim Claim) *Verdict {
+	if claim.Project != 0 {
+		return b.Projects().check(claim)
+	}
 	var verdict *Verdict
 	for days, charged := range b.portions(claim) {
 		if charged.IsWide() {
@@ -138,6 +144,10 @@ func (b *Book) Propose(claim Claim) { b.moveProposal(claim, 1) }
 func (b *Book) Withdraw(claim Claim) { b.moveProposal(claim, -1) }
 
 func (b *Book) moveProposal(claim Claim, times privacy.Rho) {
+	if claim.Project != 0 {
+		b.Projects().moveProposal(claim, times)
+		return
+	}
 	b.addProposed(claim.Analyst, claim.Days, times*(claim.Cost-claim.Wide.Cost))
 	if wide := claim.Wide; claim.IsWide() {
 		b.addProposed(claim.Analyst, wide.Days, times*wide.Cost)
@@ -160,6 +170,7 @@ func (b *Book) addProposed(analyst Analyst, days day.Range, cost privacy.Rho) {
 func (b *Book) WithdrawAll() {
 	for _, r := range b.runs {
 		r.proposed, r.wide.proposed = amounts{}, amounts{}
+		r.reserves.withdrawAll()
 		for _, own := range r.accounts {
 			own.proposed = nil
 		}

@@ -30,6 +30,8 @@ type Claim struct {
 	Cost    privacy.Rho
 	Sliced  slicing.Part
 	Wide    Wide
+	// Project is the ID of the project whose reserve pays, or 0. Such a claim has no sliced part.
+	Project uint64
 
 	// onNeighbours marks a portion of a wide claim whose days are not read, and so need not be loaded.
 	onNeighbours bool
@@ -66,6 +68,9 @@ type run struct {
 	queue    queue
 	vaulted
 
+	reserves     *reserves // nil if there are none
+	projectSpent amounts   // the part of used that projects have spent
+
 	changed         bool // its blocks, since the last savepoint
 	changedAccounts []Analyst
 }
@@ -88,6 +93,7 @@ type Book struct {
 	rates         map[Analyst]uint64  // jobs in RateDays
 	baseRate      uint64              // added to each of them
 	votes         map[uint32][]uint32 // by column: see popularity
+	projects      []*Project          // those whose reserves it has
 	changed       bool                // the fields above, runs apart, since the last savepoint
 
 	notes        map[Analyst]*notes
@@ -185,9 +191,16 @@ type Block struct {
 	Shared privacy.Rho
 	// Wide and WideHeld are the parts of Spent and Held that count against the patient share.
 	Wide, WideHeld privacy.Rho
+	// Reserved is what projects have left, which is no part of Unlocked, and WideReserved what they have of the patient share.
+	Reserved, WideReserved privacy.Rho
+	// Projects is the part of Spent that came from reserves.
+	Projects privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
+
+// Common returns what projects leave of the cap, for analysts and shared tables to divide.
+func (b Block) Common() privacy.Rho { return max(0, b.Cap-b.Reserved-b.Projects) }
 
 // AllSpent is what the block's charges and write-offs come to.
 func (b Block) AllSpent() privacy.Rho { return b.Spent + b.Excess }
@@ -207,9 +220,12 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 }
 
 func (r *run) block(i int, cap privacy.Rho) Block {
+	unlocked := r.unreserved(i, r.unlocked[i])
+	reserved, wideReserved := r.reserved(i)
 	return Block{
 		Day: r.day(i), Version: r.versions[i], Cap: cap,
-		Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
+		Unlocked: max(unlocked, r.used[i]), Advanced: max(0, r.used[i]-unlocked),
+		Reserved: min(reserved, cap-r.used[i]), WideReserved: wideReserved, Projects: r.projectSpent[i],
 		Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Shared: r.shared[i],
 		Wide: r.wide.spent(i), WideHeld: r.wide.held[i], Steps: r.steps[i],
 	}

@@ -82,6 +82,8 @@ const (
 	Obstacle_OBSTACLE_MISSING_DAY Obstacle = 4
 	// The job may not pay. Its home says so, and no book does.
 	Obstacle_OBSTACLE_NOT_FREE Obstacle = 5
+	// The claim's project is not open, or not to its analyst, or not on its days.
+	Obstacle_OBSTACLE_NOT_IN_PROJECT Obstacle = 6
 )
 
 // Enum value maps for Obstacle.
@@ -93,14 +95,16 @@ var (
 		3: "OBSTACLE_NEVER_FITS",
 		4: "OBSTACLE_MISSING_DAY",
 		5: "OBSTACLE_NOT_FREE",
+		6: "OBSTACLE_NOT_IN_PROJECT",
 	}
 	Obstacle_value = map[string]int32{
-		"OBSTACLE_UNSPECIFIED": 0,
-		"OBSTACLE_SHORT":       1,
-		"OBSTACLE_OVER_LIMIT":  2,
-		"OBSTACLE_NEVER_FITS":  3,
-		"OBSTACLE_MISSING_DAY": 4,
-		"OBSTACLE_NOT_FREE":    5,
+		"OBSTACLE_UNSPECIFIED":    0,
+		"OBSTACLE_SHORT":          1,
+		"OBSTACLE_OVER_LIMIT":     2,
+		"OBSTACLE_NEVER_FITS":     3,
+		"OBSTACLE_MISSING_DAY":    4,
+		"OBSTACLE_NOT_FREE":       5,
+		"OBSTACLE_NOT_IN_PROJECT": 6,
 	}
 )
 
@@ -577,7 +581,9 @@ type Verdict struct {
 	// The most jobs of about the same cost or less that wait for one of those days.
 	Ahead uint32 `protobuf:"varint,51,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// What the tightest day lacks is room in the patient share, and free is what that has.
-	InShare       bool `protobuf:"varint,52,opt,name=in_share,json=inShare,proto3" json:"in_share,omitempty"`
+	InShare bool `protobuf:"varint,52,opt,name=in_share,json=inShare,proto3" json:"in_share,omitempty"`
+	// Some of those days have room for it only in projects' reserves.
+	Reserved      bool `protobuf:"varint,53,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +702,203 @@ func (x *Verdict) GetInShare() bool {
 	return false
 }
 
+func (x *Verdict) GetReserved() bool {
+	if x != nil {
+		return x.Reserved
+	}
+	return false
+}
+
+// Project is what a shard knows of one that is pending or open.
+type Project struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the catalog that created it.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The days that its jobs may read, and its reserve on each.
+	First int32 `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last  int32 `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	Cost  int64 `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	// The part of that which wide claims may take, as in a Wide.
+	WideFirst int32 `protobuf:"zigzag32,5,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
+	WideLast  int32 `protobuf:"zigzag32,6,opt,name=wide_last,json=wideLast,proto3" json:"wide_last,omitempty"`
+	WideCost  int64 `protobuf:"varint,7,opt,name=wide_cost,json=wideCost,proto3" json:"wide_cost,omitempty"`
+	// Every shard has its reserve, so its members may spend it.
+	Open          bool     `protobuf:"varint,8,opt,name=open,proto3" json:"open,omitempty"`
+	Members       []uint32 `protobuf:"varint,9,rep,packed,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Project) Reset() {
+	*x = Project{}
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Project) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Project) ProtoMessage() {}
+
+func (x *Project) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Project.ProtoReflect.Descriptor instead.
+func (*Project) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Project) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Project) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Project) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Project) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Project) GetWideFirst() int32 {
+	if x != nil {
+		return x.WideFirst
+	}
+	return 0
+}
+
+func (x *Project) GetWideLast() int32 {
+	if x != nil {
+		return x.WideLast
+	}
+	return 0
+}
+
+func (x *Project) GetWideCost() int64 {
+	if x != nil {
+		return x.WideCost
+	}
+	return 0
+}
+
+func (x *Project) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *Project) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// ReserveState is one project's part of a run. Each list has each day's amount less the day before's, without the zeros at its end.
+type ReserveState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Project       uint64                 `protobuf:"varint,1,opt,name=project,proto3" json:"project,omitempty"`
+	Left          []int64                `protobuf:"zigzag64,2,rep,packed,name=left,proto3" json:"left,omitempty"`
+	Held          []int64                `protobuf:"zigzag64,3,rep,packed,name=held,proto3" json:"held,omitempty"`
+	WideLeft      []int64                `protobuf:"zigzag64,4,rep,packed,name=wide_left,json=wideLeft,proto3" json:"wide_left,omitempty"`
+	WideHeld      []int64                `protobuf:"zigzag64,5,rep,packed,name=wide_held,json=wideHeld,proto3" json:"wide_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveState) Reset() {
+	*x = ReserveState{}
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveState) ProtoMessage() {}
+
+func (x *ReserveState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveState.ProtoReflect.Descriptor instead.
+func (*ReserveState) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReserveState) GetProject() uint64 {
+	if x != nil {
+		return x.Project
+	}
+	return 0
+}
+
+func (x *ReserveState) GetLeft() []int64 {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *ReserveState) GetHeld() []int64 {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *ReserveState) GetWideLeft() []int64 {
+	if x != nil {
+		return x.WideLeft
+	}
+	return nil
+}
+
+func (x *ReserveState) GetWideHeld() []int64 {
+	if x != nil {
+		return x.WideHeld
+	}
+	return nil
+}
+
 // Step is one round of unlocking, the same for every shard.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -720,7 +923,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +935,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +948,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Step) GetNumber() uint64 {
@@ -825,7 +1028,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1040,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1053,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ask) GetAnalyst() uint32 {
@@ -941,7 +1144,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1156,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1169,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outlook) GetFreshLevel() int64 {
@@ -1015,7 +1218,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1230,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1243,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Votes) GetColumn() uint32 {
@@ -1077,14 +1280,16 @@ type Snapshot struct {
 	// Never in a savepoint.
 	Queue []*Waiting `protobuf:"bytes,43,rep,name=queue,proto3" json:"queue,omitempty"`
 	// How many the cluster has. It comes with counters, and is never in a savepoint.
-	Shards        uint32 `protobuf:"varint,44,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards uint32 `protobuf:"varint,44,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Those whose reserves the shard has. Only in a savepoint.
+	Projects      []*Project `protobuf:"bytes,70,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1301,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1314,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -1210,6 +1415,13 @@ func (x *Snapshot) GetShards() uint32 {
 	return 0
 }
 
+func (x *Snapshot) GetProjects() []*Project {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
+}
+
 // Waiting is how many jobs of one class of costs wait for each day of a run.
 type Waiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1222,7 +1434,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1446,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1459,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Waiting) GetRun() int32 {
@@ -1282,7 +1494,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1506,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1519,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outline) GetColumn() uint32 {
@@ -1339,7 +1551,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1563,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1576,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CounterState) GetFold() uint64 {
@@ -1418,7 +1630,7 @@ type SlicedHold struct {
 
 func (x *SlicedHold) Reset() {
 	*x = SlicedHold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1642,7 @@ func (x *SlicedHold) String() string {
 func (*SlicedHold) ProtoMessage() {}
 
 func (x *SlicedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1655,7 @@ func (x *SlicedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
 func (*SlicedHold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SlicedHold) GetAnalyst() uint32 {
@@ -1508,7 +1720,7 @@ type KeptFold struct {
 
 func (x *KeptFold) Reset() {
 	*x = KeptFold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1732,7 @@ func (x *KeptFold) String() string {
 func (*KeptFold) ProtoMessage() {}
 
 func (x *KeptFold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1745,7 @@ func (x *KeptFold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
 func (*KeptFold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeptFold) GetVersion() uint64 {
@@ -1580,7 +1792,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[15]
+	mi := &file_internal_budget_budget_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1804,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[15]
+	mi := &file_internal_budget_budget_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1817,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -1667,14 +1879,17 @@ type RunState struct {
 	WideHeld   []int64 `protobuf:"varint,47,rep,packed,name=wide_held,json=wideHeld,proto3" json:"wide_held,omitempty"`
 	WideLevels []int64 `protobuf:"varint,48,rep,packed,name=wide_levels,json=wideLevels,proto3" json:"wide_levels,omitempty"`
 	// Its shard's. Never in a savepoint.
-	Crowding      Crowding `protobuf:"varint,60,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
+	Crowding Crowding        `protobuf:"varint,60,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
+	Reserves []*ReserveState `protobuf:"bytes,70,rep,name=reserves,proto3" json:"reserves,omitempty"`
+	// What projects have spent. Empty if it is zero on every day.
+	ProjectSpent  []int64 `protobuf:"varint,71,rep,packed,name=project_spent,json=projectSpent,proto3" json:"project_spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[16]
+	mi := &file_internal_budget_budget_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1901,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[16]
+	mi := &file_internal_budget_budget_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1914,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -1849,6 +2064,20 @@ func (x *RunState) GetCrowding() Crowding {
 	return Crowding_CROWDING_NONE
 }
 
+func (x *RunState) GetReserves() []*ReserveState {
+	if x != nil {
+		return x.Reserves
+	}
+	return nil
+}
+
+func (x *RunState) GetProjectSpent() []int64 {
+	if x != nil {
+		return x.ProjectSpent
+	}
+	return nil
+}
+
 // AnalystState is what one analyst holds or has spent on one run.
 type AnalystState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1868,7 +2097,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[17]
+	mi := &file_internal_budget_budget_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2109,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[17]
+	mi := &file_internal_budget_budget_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2122,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{17}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1983,7 +2212,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\tfirst_day\x18\x04 \x01(\x05H\x00R\bfirstDay\x88\x01\x01\x12\x18\n" +
 	"\abacking\x18\x05 \x01(\x03R\abackingB\f\n" +
 	"\n" +
-	"_first_day\"\xce\x02\n" +
+	"_first_day\"\xea\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1996,7 +2225,25 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\bin_doubt\x18\t \x01(\bR\ainDoubt\x12!\n" +
 	"\fawaits_vault\x182 \x01(\bR\vawaitsVault\x12\x14\n" +
 	"\x05ahead\x183 \x01(\rR\x05ahead\x12\x19\n" +
-	"\bin_share\x184 \x01(\bR\ainShare\"\xff\x01\n" +
+	"\bin_share\x184 \x01(\bR\ainShare\x12\x1a\n" +
+	"\breserved\x185 \x01(\bR\breserved\"\xde\x01\n" +
+	"\aProject\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x12\n" +
+	"\x04cost\x18\x04 \x01(\x03R\x04cost\x12\x1d\n" +
+	"\n" +
+	"wide_first\x18\x05 \x01(\x11R\twideFirst\x12\x1b\n" +
+	"\twide_last\x18\x06 \x01(\x11R\bwideLast\x12\x1b\n" +
+	"\twide_cost\x18\a \x01(\x03R\bwideCost\x12\x12\n" +
+	"\x04open\x18\b \x01(\bR\x04open\x12\x18\n" +
+	"\amembers\x18\t \x03(\rR\amembers\"\x8a\x01\n" +
+	"\fReserveState\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\x04R\aproject\x12\x12\n" +
+	"\x04left\x18\x02 \x03(\x12R\x04left\x12\x12\n" +
+	"\x04held\x18\x03 \x03(\x12R\x04held\x12\x1b\n" +
+	"\twide_left\x18\x04 \x03(\x12R\bwideLeft\x12\x1b\n" +
+	"\twide_held\x18\x05 \x03(\x12R\bwideHeld\"\xff\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
@@ -2029,7 +2276,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05votes\x18( \x03(\v2\x14.ration.budget.VotesR\x05votes\"7\n" +
 	"\x05Votes\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\rR\x06values\"\xd2\x04\n" +
+	"\x06values\x18\x02 \x03(\rR\x06values\"\x86\x05\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
@@ -2045,7 +2292,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\n" +
 	"kept_folds\x18* \x03(\v2\x17.ration.budget.KeptFoldR\tkeptFolds\x12,\n" +
 	"\x05queue\x18+ \x03(\v2\x16.ration.budget.WaitingR\x05queue\x12\x16\n" +
-	"\x06shards\x18, \x01(\rR\x06shards\"E\n" +
+	"\x06shards\x18, \x01(\rR\x06shards\x122\n" +
+	"\bprojects\x18F \x03(\v2\x16.ration.budget.ProjectR\bprojects\"E\n" +
 	"\aWaiting\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x12\n" +
@@ -2078,7 +2326,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x12\n" +
 	"\x04wide\x18\x03 \x03(\x12R\x04wide\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xea\x04\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xc8\x05\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -2102,7 +2350,9 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\twide_held\x18/ \x03(\x03R\bwideHeld\x12\x1f\n" +
 	"\vwide_levels\x180 \x03(\x03R\n" +
 	"wideLevels\x123\n" +
-	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowdingJ\x04\b\x06\x10\a\"\xb4\x01\n" +
+	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\x127\n" +
+	"\breserves\x18F \x03(\v2\x1b.ration.budget.ReserveStateR\breserves\x12#\n" +
+	"\rproject_spent\x18G \x03(\x03R\fprojectSpentJ\x04\b\x06\x10\a\"\xb4\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
@@ -2113,14 +2363,15 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05Reuse\x12\x10\n" +
 	"\fREUSE_ANYONE\x10\x00\x12\r\n" +
 	"\tREUSE_OWN\x10\x01\x12\r\n" +
-	"\tREUSE_OFF\x10\x02*\x9b\x01\n" +
+	"\tREUSE_OFF\x10\x02*\xb8\x01\n" +
 	"\bObstacle\x12\x18\n" +
 	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOBSTACLE_SHORT\x10\x01\x12\x17\n" +
 	"\x13OBSTACLE_OVER_LIMIT\x10\x02\x12\x17\n" +
 	"\x13OBSTACLE_NEVER_FITS\x10\x03\x12\x18\n" +
 	"\x14OBSTACLE_MISSING_DAY\x10\x04\x12\x15\n" +
-	"\x11OBSTACLE_NOT_FREE\x10\x05*C\n" +
+	"\x11OBSTACLE_NOT_FREE\x10\x05\x12\x1b\n" +
+	"\x17OBSTACLE_NOT_IN_PROJECT\x10\x06*C\n" +
 	"\bCrowding\x12\x11\n" +
 	"\rCROWDING_NONE\x10\x00\x12\x11\n" +
 	"\rCROWDING_HALF\x10\x01\x12\x11\n" +
@@ -2139,7 +2390,7 @@ func file_internal_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
@@ -2149,49 +2400,53 @@ var file_internal_budget_budget_proto_goTypes = []any{
 	(*Warrant)(nil),      // 5: ration.budget.Warrant
 	(*Order)(nil),        // 6: ration.budget.Order
 	(*Verdict)(nil),      // 7: ration.budget.Verdict
-	(*Step)(nil),         // 8: ration.budget.Step
-	(*Ask)(nil),          // 9: ration.budget.Ask
-	(*Outlook)(nil),      // 10: ration.budget.Outlook
-	(*Votes)(nil),        // 11: ration.budget.Votes
-	(*Snapshot)(nil),     // 12: ration.budget.Snapshot
-	(*Waiting)(nil),      // 13: ration.budget.Waiting
-	(*Outline)(nil),      // 14: ration.budget.Outline
-	(*CounterState)(nil), // 15: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 16: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 17: ration.budget.KeptFold
-	(*Notes)(nil),        // 18: ration.budget.Notes
-	(*RunState)(nil),     // 19: ration.budget.RunState
-	(*AnalystState)(nil), // 20: ration.budget.AnalystState
-	nil,                  // 21: ration.budget.Settings.WeightsEntry
-	nil,                  // 22: ration.budget.Settings.LimitsEntry
+	(*Project)(nil),      // 8: ration.budget.Project
+	(*ReserveState)(nil), // 9: ration.budget.ReserveState
+	(*Step)(nil),         // 10: ration.budget.Step
+	(*Ask)(nil),          // 11: ration.budget.Ask
+	(*Outlook)(nil),      // 12: ration.budget.Outlook
+	(*Votes)(nil),        // 13: ration.budget.Votes
+	(*Snapshot)(nil),     // 14: ration.budget.Snapshot
+	(*Waiting)(nil),      // 15: ration.budget.Waiting
+	(*Outline)(nil),      // 16: ration.budget.Outline
+	(*CounterState)(nil), // 17: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 18: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 19: ration.budget.KeptFold
+	(*Notes)(nil),        // 20: ration.budget.Notes
+	(*RunState)(nil),     // 21: ration.budget.RunState
+	(*AnalystState)(nil), // 22: ration.budget.AnalystState
+	nil,                  // 23: ration.budget.Settings.WeightsEntry
+	nil,                  // 24: ration.budget.Settings.LimitsEntry
 }
 var file_internal_budget_budget_proto_depIdxs = []int32{
-	21, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	22, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	23, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	24, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
 	4,  // 3: ration.budget.Settings.sharing:type_name -> ration.budget.Sharing
 	6,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
 	6,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
 	5,  // 6: ration.budget.Sharing.warrants:type_name -> ration.budget.Warrant
 	1,  // 7: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	10, // 8: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
-	9,  // 9: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	11, // 10: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
+	12, // 8: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	11, // 9: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	13, // 10: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
 	3,  // 11: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	19, // 12: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	20, // 13: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	10, // 14: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	18, // 15: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	15, // 16: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	16, // 17: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	17, // 18: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	13, // 19: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
-	2,  // 20: ration.budget.RunState.crowding:type_name -> ration.budget.Crowding
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 12: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	22, // 13: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	12, // 14: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	20, // 15: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	17, // 16: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	18, // 17: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	19, // 18: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	15, // 19: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
+	8,  // 20: ration.budget.Snapshot.projects:type_name -> ration.budget.Project
+	2,  // 21: ration.budget.RunState.crowding:type_name -> ration.budget.Crowding
+	9,  // 22: ration.budget.RunState.reserves:type_name -> ration.budget.ReserveState
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_budget_budget_proto_init() }
@@ -2207,7 +2462,7 @@ func file_internal_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_budget_budget_proto_rawDesc), len(file_internal_budget_budget_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

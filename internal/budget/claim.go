@@ -14,10 +14,14 @@ import (
 // and nothing of fairness, so a log means the same under any policy.
 
 // Bar returns what forbids a claim under every policy, or nil: a day that is not
-// loaded, the cap, the patient share, or the analyst's limit.
+// loaded, the cap, the patient share, a reserve, or the analyst's limit.
 func (b *Book) Bar(claim Claim) (verdict *Verdict) {
 	for days, charged := range b.portions(claim) {
-		verdict = Merge(verdict, b.barAsItIs(charged.on(days)))
+		if claim.Project != 0 {
+			verdict = Merge(verdict, b.Projects().bar(charged.on(days), false))
+		} else {
+			verdict = Merge(verdict, b.barAsItIs(charged.on(days)))
+		}
 	}
 	return verdict
 }
@@ -26,10 +30,11 @@ func (b *Book) barAsItIs(claim Claim) *Verdict {
 	if b.allows(claim) {
 		return nil
 	}
-	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
+	limit, saved, savedOwn := b.limitOf(claim), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
-		room := min(b.cap-r.less(saved, i, r.used[i]), limit-r.againstLimits[i]-r.less(savedOwn, i, own.used[i]))
-		if inShare := b.settings.WideLimit(b.cap) - r.wide.used[i]; claim.IsWide() && room >= claim.Cost && inShare < claim.Wide.Cost {
+		reserved, wideReserved := r.reservedFrom(i, claim)
+		room := min(b.cap-reserved-r.less(saved, i, r.used[i]), limit-r.againstLimits[i]-r.less(savedOwn, i, own.used[i]))
+		if inShare := b.settings.WideLimit(b.cap) - wideReserved - r.wide.used[i]; claim.IsWide() && room >= claim.Cost && inShare < claim.Wide.Cost {
 			return inShare, estimate{inShare: true}
 		}
 		return room, estimate{}
@@ -63,11 +68,11 @@ func (b *Book) allows(claim Claim) bool {
 	}
 	saved := b.saving(tallyUsed, claim)
 	for _, r := range runs {
-		if claim.Cost > b.cap-r.mostInTheWay(saved, claim.Days, &r.used) {
+		if claim.Cost > b.cap-r.mostInTheWay(saved, claim.Days, &r.used) || r.reserves != nil && b.Projects().keepOut(r, claim, saved) {
 			return false
 		}
 	}
-	limit := b.limitOf(claim.Analyst)
+	limit := b.limitOf(claim)
 	if limit >= b.cap {
 		return true // an account is a part of what its block has in use
 	}
@@ -84,11 +89,11 @@ func (b *Book) allows(claim Claim) bool {
 	return true
 }
 
-func (b *Book) limitOf(analyst Analyst) privacy.Rho {
-	if analyst == Buyer {
+func (b *Book) limitOf(claim Claim) privacy.Rho {
+	if claim.Analyst == Buyer {
 		return b.settings.SharedLimit(b.cap)
 	}
-	if limit, limited := b.settings.Limit(analyst); limited {
+	if limit, limited := b.settings.Limit(claim.Analyst); limited && claim.Project == 0 {
 		return limit
 	}
 	return math.MaxInt64
@@ -137,13 +142,14 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	if missing := b.missing(claim); missing != nil {
 		return missing
 	}
-	verdict, limit, wideLimit, accounts := &Verdict{}, b.limitOf(claim.Analyst), b.settings.WideLimit(b.cap), b.accountsOf(claim.Analyst)
+	verdict, limit, wideLimit, accounts := &Verdict{}, b.limitOf(claim), b.settings.WideLimit(b.cap), b.accountsOf(claim.Analyst)
 	saved, savedOwn, heldOwn := b.saving(tallySpent, claim), b.saving(tally(claim.Analyst), claim), b.heldBy(claim.Analyst)
 	for _, r := range b.overlapping(claim.Days) {
 		own := accounts.on(r)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
 			unspent, mine := b.cap-r.less(saved, i, r.used[i]-r.held[i]), r.less(savedOwn, i, own.used[i])+r.againstLimits[i]
 			free, start := room(r, i, own)
+			reserved, wideReserved := r.reservedFrom(i, claim)
 			switch {
 			case claim.Cost <= 0 || !claim.wellFormed() || claim.Cost > unspent:
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), unspent, estimate{})
@@ -151,6 +157,9 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 				verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(i), max(0, wideLimit-r.wide.spent(i)), estimate{inShare: true})
 			case claim.Cost > limit-max(0, mine-r.held[i]-heldOwn): // any hold may be theirs, and be released
 				verdict.add(Obstacle_OBSTACLE_OVER_LIMIT, r.day(i), max(0, limit-mine), estimate{})
+			case claim.Cost > unspent-reserved || claim.IsWide() && claim.Wide.Cost > wideLimit-r.wide.spent(i)-wideReserved:
+				start.steps, start.isReserved = 1, true // a project may end at any time
+				verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, free), start)
 			case claim.Cost > free:
 				verdict.add(Obstacle_OBSTACLE_SHORT, r.day(i), max(0, free), start)
 			}
@@ -214,13 +223,21 @@ func (b *Book) Settle(claim Claim) { b.moveWhole(claim, movement{spent: 1}) }
 // Refund gives a held claim back.
 func (b *Book) Refund(claim Claim) { b.moveWhole(claim, movement{used: -1}) }
 
+// Drop is Refund for a hold that WriteOff is about to count as spent. A project's reserve does not get it back.
+func (b *Book) Drop(claim Claim) { b.moveWhole(claim, movement{used: -1, isWrittenOff: true}) }
+
 // A movement says how many times a claim is added to what is in use, and to the part of that which is spent.
-type movement struct{ used, spent privacy.Rho }
+type movement struct {
+	used, spent  privacy.Rho
+	isWrittenOff bool // see Drop
+}
 
 func (b *Book) move(claim Claim, how movement) {
 	base := claim.Cost - claim.Sliced.Cost
 	b.add(claim.Days, how.used*base, (how.used-how.spent)*base)
-	if how.used*base != 0 {
+	if claim.Project != 0 {
+		b.Projects().move(claim, how)
+	} else if how.used*base != 0 {
 		b.note(claim.Analyst, note{days: claim.Days, used: how.used * base, wide: how.used * claim.Wide.Cost})
 	}
 	if claim.Sliced.Slice != "" {

@@ -5,15 +5,15 @@ import "math"
 // A waiting job is told only what no later job, and no later step, can make false. When it will run is not
 // such a thing: later jobs may go first, and every step sets the levels anew. See journal/stated-waits.md.
 
-// estimate is a Verdict's Steps, Ahead and InShare.
+// estimate is a Verdict's Steps, Ahead, InShare and Reserved.
 type estimate struct {
-	steps, ahead uint32
-	inShare      bool
+	steps, ahead        uint32
+	inShare, isReserved bool
 }
 
 // estimate returns the fewest steps that could make room for the claim on a block that is short, and its queue.
 func (t *terms) estimate(r *run, i int) estimate {
-	spare := r.unlocked[i] - r.less(t.saved, i, r.used[i]-r.held[i])
+	spare := r.unreserved(i, r.unlocked[i]) - r.less(t.saved, i, r.used[i]-r.held[i])
 	if t.cost <= spare {
 		return estimate{}
 	}

@@ -29,7 +29,9 @@ func (b *Book) ForceCharge(claim Claim) bool {
 		b.move(onDay, movement{used: 1, spent: 1})
 		if excess := min(cost-onDay.Cost, math.MaxInt64-b.cap-r.excess[i]); excess > 0 {
 			r.excess[i] += excess
-			b.note(claim.Analyst, note{days: onDay.Days, used: excess})
+			if claim.Project == 0 {
+				b.note(claim.Analyst, note{days: onDay.Days, used: excess})
+			}
 		}
 	}
 	return true

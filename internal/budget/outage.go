@@ -22,9 +22,9 @@ type vaulted struct {
 	outage, barred, countsWhole bool    // see SetReach
 }
 
-// headroom returns how much a day's exposure may still rise.
+// headroom returns how much a day's exposure may still rise. A restore writes off none of the reserves, so it stops at those too.
 func (r *run) headroom(i int) privacy.Rho {
-	return r.ceilings[i] - r.used[i] - r.savings[i] - r.earlierSavings[i]
+	return r.unreserved(i, r.ceilings[i]) - r.used[i] - r.savings[i] - r.earlierSavings[i]
 }
 
 // inOutage limits some room for a claim to what could leave the shard at once. saved is what its slice saves.
@@ -102,8 +102,8 @@ func (b *Book) SetReach(reach Reach) {
 
 // awaitsVault reports whether an outage is in a claim's way.
 func (b *Book) awaitsVault(claim Claim) bool {
-	if claim.IsWide() {
-		return slices.ContainsFunc(b.overlapping(claim.Wide.Days), func(r *run) bool { return r.outage })
+	if claim.IsWide() || claim.Project != 0 {
+		return slices.ContainsFunc(b.overlapping(claim.Charged()), func(r *run) bool { return r.outage })
 	}
 	saved := b.saving(tallyUsed, claim)
 	for r, i := range b.loadedDays(claim.Days) {

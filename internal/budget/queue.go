@@ -26,6 +26,9 @@ func costClass(cost privacy.Rho) uint32 { return uint32(bits.Len64(uint64(cost))
 
 // Enqueue counts a claim as waiting, until leave is called.
 func (b *Book) Enqueue(claim Claim) (leave func()) {
+	if claim.Project != 0 { // it is ahead of nobody
+		return func() {}
+	}
 	runs, days, class := slices.Clone(b.overlapping(claim.Days)), claim.Days, costClass(claim.Cost)
 	count := func(jobs int32) {
 		for _, r := range runs {

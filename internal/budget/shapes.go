@@ -32,7 +32,7 @@ func (b *Book) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
 					continue
 				}
 				amount := FeeOn(used, partsPerMillion)
-				if !yield(Fee{r.day(i), amount, amount <= b.cap-used && r.excess[i] == 0, r.held[i] > 0}) {
+				if !yield(Fee{r.day(i), amount, amount <= r.unreserved(i, b.cap)-used && r.excess[i] == 0, r.held[i] > 0}) {
 					return
 				}
 			}

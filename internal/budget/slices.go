@@ -25,6 +25,9 @@ const mostOwnRanges = 2048
 
 // wellFormed reports whether a claim's sliced or wide part, if it has one, is a proper part of it.
 func (c Claim) wellFormed() bool {
+	if c.Project != 0 && c.Sliced.Slice != "" {
+		return false
+	}
 	if c.IsWide() {
 		return c.onNeighbours || c.isProperlyWide()
 	}

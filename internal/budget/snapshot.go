@@ -40,7 +40,7 @@ func (b *Book) Savepoint(put func(key, value []byte)) {
 	}
 	if b.changed {
 		header := b.wholeHeader()
-		header.Forecast = b.forecast
+		header.Forecast, header.Projects = b.forecast, b.projects
 		write([]byte{keyHeaderV1}, header)
 		b.changed = false
 	}
@@ -88,6 +88,7 @@ func (b *Book) Restore(key, value []byte) error {
 			return fmt.Errorf("budget: the stored cap is %d, and the dataset's is %d", record.Cap, b.cap)
 		}
 		b.absorbHeader(&record)
+		b.projects = record.Projects
 	}
 	b.absorbRuns(&record)
 	b.absorbCounters(&record)
@@ -198,7 +199,8 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld)
-		r.wide.levels = toAmounts(state.WideLevels)
+		r.wide.levels, r.projectSpent = toAmounts(state.WideLevels), toAmounts(state.ProjectSpent)
+		r.absorbReserves(state.Reserves, b.cap)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -222,6 +224,7 @@ func (r *run) state() *RunState {
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Levels: r.levels.list(),
 		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), AgainstLimits: r.againstLimits.listIfAny(), Growth: r.growth,
 		Shared: r.shared.listIfAny(), WideUsed: r.wide.used.listIfAny(), WideHeld: r.wide.held.listIfAny(), WideLevels: r.wide.levels.listIfAny(),
+		Reserves: r.reserves.states(), ProjectSpent: r.projectSpent.listIfAny(),
 	}
 }
 

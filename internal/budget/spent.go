@@ -26,8 +26,10 @@ func (s Spent) ShowLaterAsHeld(snapshot *Snapshot) {
 		copied := s[day.Run(state.Run)]
 		for i, spent := range copied.all {
 			state.Held[i] = max(state.Held[i], state.Used[i]-int64(spent))
-			if state.Shared != nil {
-				state.Shared[i] = min(state.Shared[i], int64(spent))
+			for _, part := range [][]int64{state.Shared, state.ProjectSpent} {
+				if part != nil {
+					part[i] = min(part[i], int64(spent))
+				}
 			}
 		}
 		held := toAmounts(state.WideHeld)

@@ -28,7 +28,7 @@ func Merge(a, b *Verdict) *Verdict {
 	return &Verdict{
 		Obstacle: a.Obstacle, First: min(a.First, b.First), Last: max(a.Last, b.Last), Days: a.Days + b.Days,
 		Tightest: a.Tightest, Free: a.Free, Steps: max(a.Steps, b.Steps), Ahead: max(a.Ahead, b.Ahead), InDoubt: a.InDoubt || b.InDoubt,
-		AwaitsVault: a.AwaitsVault || b.AwaitsVault, InShare: a.InShare,
+		AwaitsVault: a.AwaitsVault || b.AwaitsVault, InShare: a.InShare, Reserved: a.Reserved || b.Reserved,
 	}
 }
 
@@ -38,11 +38,11 @@ func (v *Verdict) add(obstacle Obstacle, d day.Day, free privacy.Rho, start esti
 		return
 	}
 	if obstacle > v.Obstacle {
-		v.Obstacle, v.First, v.Days, v.Steps, v.Ahead = obstacle, int32(d), 0, 0, 0
+		v.Obstacle, v.First, v.Days, v.Steps, v.Ahead, v.Reserved = obstacle, int32(d), 0, 0, 0, false
 	}
 	if v.Days == 0 || int64(free) < v.Free {
 		v.Tightest, v.Free, v.InShare = int32(d), int64(free), start.inShare
 	}
-	v.Steps, v.Ahead = max(v.Steps, start.steps), max(v.Ahead, start.ahead)
+	v.Steps, v.Ahead, v.Reserved = max(v.Steps, start.steps), max(v.Ahead, start.ahead), v.Reserved || start.isReserved
 	v.Last, v.Days = int32(d), v.Days+1
 }

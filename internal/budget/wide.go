@@ -167,7 +167,7 @@ func (t *wideTerms) fits(portion Claim) bool {
 			if r.isLoaded(i) {
 				open = r.unlocked[i]
 			}
-			if t.limit >= t.cap && !r.outage && t.cost <= open-r.used[i]-r.proposed[i] && r.wide.taken(i) <= plainlyInShare {
+			if t.limit >= t.cap && !r.outage && t.cost <= r.unreserved(i, open)-r.used[i]-r.proposed[i] && r.wide.taken(i)+r.reservedWide(i) <= plainlyInShare {
 				continue
 			}
 			if own == nil {
@@ -190,7 +190,7 @@ func (t *wideTerms) roomOn(r *run, i int, own *account) privacy.Rho {
 	case r.isLoaded(i):
 		return t.room(r, i, own)
 	}
-	return min(t.cap-r.used[i]-r.proposed[i], t.limit-r.againstLimits[i]-own.taken(i))
+	return min(r.unreserved(i, t.cap)-r.used[i]-r.proposed[i], t.limit-r.againstLimits[i]-own.taken(i))
 }
 
 // roomInShare returns how much of a day's patient share is open to the claim, if so much of that is in its way.
@@ -198,7 +198,7 @@ func (t *wideTerms) roomOn(r *run, i int, own *account) privacy.Rho {
 // The share is divided as the cap is. An analyst may always have their equal part of it. Beyond that, a claim leaves
 // a part for others, which falls to 0 as the day unlocks. And unless it takes only unlocked budget, the share's own level binds it.
 func (t *wideTerms) roomInShare(r *run, i int, own *account, used privacy.Rho) privacy.Rho {
-	left := t.wideLimit - used
+	left := t.wideLimit - r.reservedWide(i) - used
 	if !t.advances || !r.isLoaded(i) {
 		return left
 	}

@@ -19,7 +19,7 @@ type Restart struct {
 
 // Restarts yields each loaded day at its ceiling, or at what it has in use if that is more. The book's open holds
 // count at their whole cost, since a restore forgets their slices and their analysts. A day that is not loaded
-// has no ceiling, and is yielded only if it has a hold.
+// has no ceiling, and is yielded only if it has a hold. No claim that has left the shard can have taken a reserve.
 func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 	return func(yield func(Restart) bool) {
 		for r, ceilings := range b.ceilingsIn(ceilings) {
@@ -28,6 +28,7 @@ func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 				for _, hold := range holds {
 					total = min(b.cap, total+hold.CostOn(r.day(i)))
 				}
+				total = max(r.unreserved(i, total), min(total, r.used[i]))
 				if (r.isLoaded(i) || r.held[i] > 0) && !yield(Restart{r.day(i), r.used[i] - r.held[i], total, r.wide.used[i]}) {
 					return
 				}
@@ -67,7 +68,7 @@ func (b *Book) HasCounters() bool {
 	return false
 }
 
-// WriteOff makes each day's total its base, with no counters. Every hold on those days must have been refunded.
+// WriteOff makes each day's total its base, with no counters. Every hold on those days must have been dropped.
 // Nobody knows who spent what is written off, so it counts against every analyst's limit. So do the largest
 // counters, since forgotten jobs on other values may have lain under them, and raised no total.
 // The counters may be kept only if no job can have been forgotten. What is written off then goes under them.

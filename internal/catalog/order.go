@@ -71,6 +71,10 @@ func subjectOf(entry *catalogpb.Entry) string {
 		if entry.Actor != ClusterActor {
 			return "the nodes"
 		}
+	case *catalogpb.Entry_ChangeProject:
+		if entry.Actor != ClusterActor {
+			return "the project " + change.ChangeProject.Name
+		}
 	}
 	return ""
 }
@@ -83,7 +87,8 @@ func datasetNamedBy(entry *catalogpb.Entry) string {
 		return declared.Name
 	}
 	return cmp.Or(entry.GetConfigure().GetDataset(), entry.GetUpdateDataset().GetDataset(), entry.GetUnlockEarly().GetDataset(),
-		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset(), entry.GetRestate().GetDataset(), entry.GetDeclareIds().GetDataset())
+		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset(), entry.GetRestate().GetDataset(), entry.GetDeclareIds().GetDataset(),
+		entry.GetChangeProject().GetDataset())
 }
 
 // checkSameDataset refuses a proposal whose dataset's name has been freed since it was made.

@@ -148,6 +148,8 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		if save := change.ChangeViews.Save; save != nil {
 			r.Kind, r.Dataset = "save_view", c.View().DatasetByID(save.Dataset).Schema.Name
 		}
+	case *catalogpb.Entry_ChangeProject:
+		describeProjectChange(&r, change.ChangeProject)
 	case *catalogpb.Entry_Restate:
 		r.Kind, r.Dataset, r.User = "restate", change.Restate.Dataset, change.Restate.User
 	case *catalogpb.Entry_Migrate:

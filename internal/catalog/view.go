@@ -34,6 +34,7 @@ type View struct {
 	access
 	datasetList
 	savedViewList
+	projectList
 
 	// Restored is the version at which a group last began a new epoch.
 	Restored uint64
@@ -112,6 +113,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.commitLoad(entry)
 	case *catalogpb.Entry_DeleteDataset:
 		err = next.deleteDataset(change.DeleteDataset)
+		next.endProjects(time.UnixMilli(entry.UnixMillis), func(p *Project) bool { return next.DatasetByID(p.Dataset).IsDeleted() })
 	case *catalogpb.Entry_StopLoad:
 		if v.UserNamed(entry.Actor) == nil { // it is only for the record
 			err = unknownUser(entry.Actor)
@@ -160,6 +162,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.declineVault()
 	case *catalogpb.Entry_ChangeViews:
 		err = next.changeViews(change.ChangeViews)
+	case *catalogpb.Entry_ChangeProject:
+		err = next.changeProject(entry)
 	case *catalogpb.Entry_Restate:
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")

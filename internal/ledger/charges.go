@@ -28,6 +28,7 @@ type Charge struct {
 	Term, Sequence uint64
 	Sliced         slicing.Part
 	Wide           budget.Wide
+	Project        uint64 // as in a budget.Claim
 	// OnBase says that this shard charged the whole cost on the base, though the job has a slice.
 	OnBase bool
 	// Only the home's entry has these.
@@ -44,15 +45,17 @@ const (
 	// One of these is added to the encoded Home of a charge that has a slice, or a wide part.
 	slicedFlag = 1 << 31
 	wideFlag   = 1 << 30
+	// This is added to that of a project's charge.
+	projectFlag, projectBytes = 1 << 29, 8
 )
 
 // Claim returns what the charge's job asked for.
 func (c Charge) Claim() budget.Claim {
-	return budget.Claim{Analyst: budget.Analyst(c.Analyst), Days: c.Days, Cost: c.Cost, Sliced: c.Sliced, Wide: c.Wide}
+	return budget.Claim{Analyst: budget.Analyst(c.Analyst), Days: c.Days, Cost: c.Cost, Sliced: c.Sliced, Wide: c.Wide, Project: c.Project}
 }
 
 // Append encodes the charge: its numbers big-endian in the order of its fields,
-// then Seal and ID, each after a byte of length. A sliced charge goes on with its part's cost and
+// then Seal and ID, each after a byte of length, and then Project unless that is 0. A sliced charge goes on with its part's cost and
 // version, a byte for OnBase, and its slice after two bytes of length. A wide one goes on with
 // the first day, the last day and the cost of its wide part. The chain hashes these bytes.
 func (c Charge) Append(data []byte) []byte {
@@ -62,12 +65,18 @@ func (c Charge) Append(data []byte) []byte {
 	} else if c.Wide.Cost != 0 {
 		c.Home |= wideFlag
 	}
+	if c.Project != 0 {
+		c.Home |= projectFlag
+	}
 	data = order.AppendUint32(order.AppendUint64(data, uint64(c.Millis)), c.Analyst)
 	data = order.AppendUint32(order.AppendUint32(data, uint32(c.Days.First)), uint32(c.Days.Last))
 	data = order.AppendUint32(order.AppendUint64(data, uint64(c.Cost)), c.Home)
 	data = order.AppendUint64(order.AppendUint64(data, c.Term), c.Sequence)
 	data = append(append(data, byte(len(c.Seal))), c.Seal...)
 	data = append(append(data, byte(len(c.ID))), c.ID...)
+	if c.Project != 0 {
+		data = order.AppendUint64(data, c.Project)
+	}
 	if c.Home&wideFlag != 0 {
 		data = order.AppendUint32(order.AppendUint32(data, uint32(c.Wide.Days.First)), uint32(c.Wide.Days.Last))
 		return order.AppendUint64(data, uint64(c.Wide.Cost))
@@ -125,7 +134,14 @@ func DecodeCharges(page []byte) (charges []Charge, err error) {
 			Seal: texts[0], ID: string(texts[1]),
 		})
 		page = page[end:]
-		if last := &charges[len(charges)-1]; last.Home&slicedFlag != 0 {
+		last := &charges[len(charges)-1]
+		if last.Home&projectFlag != 0 {
+			if len(page) < projectBytes {
+				return nil, errCutShort
+			}
+			last.Home, last.Project, page = last.Home&^projectFlag, order.Uint64(page), page[projectBytes:]
+		}
+		if last.Home&slicedFlag != 0 {
 			page, err = last.cutSliced(page)
 		} else if last.Home&wideFlag != 0 {
 			page, err = last.cutWide(page)

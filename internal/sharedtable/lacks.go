@@ -57,9 +57,9 @@ func (d Day) Lacks(settings *budget.Settings, orders []*budget.Order) (lacks []L
 		spent[purchase.Shared.Name] += purchase.Cost
 		inUse += purchase.Cost
 	}
-	limit := settings.SharedLimit(d.Cap)
-	forAnalysts := (d.Cap - limit) / 2 // stays unspent, even if they have had the other half
-	room := spendable(min(limit-d.WrittenOff-d.Shared, d.Cap-forAnalysts-d.Spent-d.Held) + inUse)
+	limit := settings.SharedLimit(d.Common())
+	forAnalysts := (d.Common() - limit) / 2 // stays unspent, even if they have had the other half
+	room := spendable(min(limit-d.WrittenOff-d.Shared, d.Cap-d.Reserved-forAnalysts-d.Spent-d.Held) + inUse)
 
 	for _, want := range d.fit(d.wants(settings, orders, spent), spent, room, inUse) {
 		if cost := want.Cost - spent[want.Name]; cost > want.Cost/topUpParts {

@@ -33,12 +33,14 @@ var verdicts = map[string]verdict{
 	"GET /v1/datasets/{name}/sources":       filtered,
 	"GET /v1/datasets/{name}/shared-tables": filtered,
 
-	"GET /v1/views/{name}": {404, 404}, // they have none: test/jobs has views of what is hidden
+	"GET /v1/projects/{name}": {404, 404}, // they are in none
+	"GET /v1/views/{name}":    {404, 404}, // they have none: test/jobs has views of what is hidden
 	// The dataset has none of OMOP's tables.
 	"POST /v1/datasets/{name}/atlas": {400, 403},
 
 	"GET /v1/datasets":     served,
 	"GET /v1/jobs":         served,
+	"GET /v1/projects":     served,
 	"GET /v1/views":        served,
 	"GET /v1/me":           served,
 	"GET /v1/catalog":      served,
@@ -160,7 +162,7 @@ func TestEveryDoorWithEveryRoleAndWithUsersWhoAreDenied(t *testing.T) {
 			if strings.HasSuffix(route, "/atlas") {
 				body = map[string]string{"definition": "{}"}
 			}
-			status, shown := c.send(tokens[i], strings.NewReplacer("{id}", "earlier", "views/{name}", "views/none", "{name}", "clinic").Replace(route), body)
+			status, shown := c.send(tokens[i], strings.NewReplacer("{id}", "earlier", "views/{name}", "views/none", "projects/{name}", "projects/none", "{name}", "clinic").Replace(route), body)
 			if want == http.StatusForbidden || route == "GET /v1/jobs" { // these repeat the analyst's own words
 				shown = strings.ReplaceAll(shown, "diagnosis_secret", "")
 			}

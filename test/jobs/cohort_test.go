@@ -33,12 +33,12 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 
 	load("visits")
 	load("prescriptions")
-	if _, err := cluster.Admin.Quote(t.Context(), requests[0]); !apitypes.HasCode(err, "day_not_loaded") || !strings.Contains(err.Error(), "in labs") {
+	if _, err := cluster.Admin.Query(t.Context(), requests[0]); !apitypes.HasCode(err, "day_not_loaded") || !strings.Contains(err.Error(), "in labs") {
 		t.Errorf("before labs is loaded, got %v", err)
 	}
 	load("labs")
 	cluster.Run("load", "health", filepath.Join(folder, "enrolment.csv"), "--table", "enrolment", "--from", "2025-01-01", "--to", "2026-12-31")
-	if _, err := cluster.Admin.Quote(t.Context(), requests[10]); !apitypes.HasCode(err, "day_not_loaded") {
+	if _, err := cluster.Admin.Query(t.Context(), requests[10]); !apitypes.HasCode(err, "day_not_loaded") {
 		t.Errorf("before patients is loaded, got %v", err)
 	}
 	cluster.Run("load", "health", filepath.Join(folder, "patients.csv"), "--table", "patients")

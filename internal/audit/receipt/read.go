@@ -29,6 +29,8 @@ type Opened struct {
 	Alone bool
 	// Purchases is set for an answer from shared tables.
 	Purchases *Purchases
+	// Project is the one that its request names, if any.
+	Project string
 }
 
 // Open checks an answered job's reply against its receipt. The reply may have
@@ -141,6 +143,9 @@ func read(signed canonical.Value) *Opened {
 	}}
 	for _, noise := range release.Get("noise").List() {
 		opened.Noises = append(opened.Noises, readNoise(noise))
+	}
+	if project := signed.Get("request").Get("project"); project.Present() {
+		opened.Project = project.Text()
 	}
 	if charge := signed.Get("charge"); charge.Present() {
 		chain := charge.Get("chain").Hash()

@@ -75,6 +75,64 @@ func (DeleteDataset_Step) EnumDescriptor() ([]byte, []int) {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type ChangeProject_Step int32
+
+const (
+	// It is then pending.
+	ChangeProject_CREATE ChangeProject_Step = 0
+	// Every shard has its reserve.
+	ChangeProject_OPEN ChangeProject_Step = 1
+	// Some shard has not.
+	ChangeProject_WITHDRAW    ChangeProject_Step = 2
+	ChangeProject_SET_MEMBERS ChangeProject_Step = 3
+	ChangeProject_END         ChangeProject_Step = 4
+)
+
+// Enum value maps for ChangeProject_Step.
+var (
+	ChangeProject_Step_name = map[int32]string{
+		0: "CREATE",
+		1: "OPEN",
+		2: "WITHDRAW",
+		3: "SET_MEMBERS",
+		4: "END",
+	}
+	ChangeProject_Step_value = map[string]int32{
+		"CREATE":      0,
+		"OPEN":        1,
+		"WITHDRAW":    2,
+		"SET_MEMBERS": 3,
+		"END":         4,
+	}
+)
+
+func (x ChangeProject_Step) Enum() *ChangeProject_Step {
+	p := new(ChangeProject_Step)
+	*p = x
+	return p
+}
+
+func (x ChangeProject_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeProject_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_catalog_catalogpb_catalog_proto_enumTypes[1].Descriptor()
+}
+
+func (ChangeProject_Step) Type() protoreflect.EnumType {
+	return &file_internal_catalog_catalogpb_catalog_proto_enumTypes[1]
+}
+
+func (x ChangeProject_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeProject_Step.Descriptor instead.
+func (ChangeProject_Step) EnumDescriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5, 0}
+}
+
 // Entry is one change to the catalog. It is stored on every node.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -135,6 +193,7 @@ type Entry struct {
 	//	*Entry_Restate
 	//	*Entry_DeclineVault
 	//	*Entry_ChangeViews
+	//	*Entry_ChangeProject
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,6 +632,15 @@ func (x *Entry) GetChangeViews() *ChangeViews {
 	return nil
 }
 
+func (x *Entry) GetChangeProject() *ChangeProject {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_ChangeProject); ok {
+			return x.ChangeProject
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -725,6 +793,10 @@ type Entry_ChangeViews struct {
 	ChangeViews *ChangeViews `protobuf:"bytes,230,opt,name=change_views,json=changeViews,proto3,oneof"`
 }
 
+type Entry_ChangeProject struct {
+	ChangeProject *ChangeProject `protobuf:"bytes,240,opt,name=change_project,json=changeProject,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -798,6 +870,8 @@ func (*Entry_Restate) isEntry_Change() {}
 func (*Entry_DeclineVault) isEntry_Change() {}
 
 func (*Entry_ChangeViews) isEntry_Change() {}
+
+func (*Entry_ChangeProject) isEntry_Change() {}
 
 // Restate records an order that asked for what was so already. It changes nothing, but no earlier order can follow it.
 type Restate struct {
@@ -1041,6 +1115,142 @@ func (x *DeleteDataset) GetClosed() uint64 {
 	return 0
 }
 
+// ChangeProject is one step in the life of a catalog.Project.
+type ChangeProject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  ChangeProject_Step     `protobuf:"varint,1,opt,name=step,proto3,enum=ration.catalog.ChangeProject_Step" json:"step,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// For all steps but CREATE.
+	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The names of members, for CREATE and SET_MEMBERS.
+	Add    []string `protobuf:"bytes,4,rep,name=add,proto3" json:"add,omitempty"`
+	Remove []string `protobuf:"bytes,5,rep,name=remove,proto3" json:"remove,omitempty"`
+	// The rest is only for CREATE.
+	Dataset        string `protobuf:"bytes,6,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	FirstDay       int32  `protobuf:"zigzag32,7,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	LastDay        int32  `protobuf:"zigzag32,8,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	Cost           int64  `protobuf:"varint,9,opt,name=cost,proto3" json:"cost,omitempty"`
+	WideCost       int64  `protobuf:"varint,10,opt,name=wide_cost,json=wideCost,proto3" json:"wide_cost,omitempty"`
+	Approval       string `protobuf:"bytes,11,opt,name=approval,proto3" json:"approval,omitempty"`
+	EndsUnixMillis int64  `protobuf:"varint,12,opt,name=ends_unix_millis,json=endsUnixMillis,proto3" json:"ends_unix_millis,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChangeProject) Reset() {
+	*x = ChangeProject{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeProject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeProject) ProtoMessage() {}
+
+func (x *ChangeProject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeProject.ProtoReflect.Descriptor instead.
+func (*ChangeProject) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChangeProject) GetStep() ChangeProject_Step {
+	if x != nil {
+		return x.Step
+	}
+	return ChangeProject_CREATE
+}
+
+func (x *ChangeProject) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeProject) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ChangeProject) GetAdd() []string {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *ChangeProject) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *ChangeProject) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *ChangeProject) GetFirstDay() int32 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *ChangeProject) GetLastDay() int32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+func (x *ChangeProject) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *ChangeProject) GetWideCost() int64 {
+	if x != nil {
+		return x.WideCost
+	}
+	return 0
+}
+
+func (x *ChangeProject) GetApproval() string {
+	if x != nil {
+		return x.Approval
+	}
+	return ""
+}
+
+func (x *ChangeProject) GetEndsUnixMillis() int64 {
+	if x != nil {
+		return x.EndsUnixMillis
+	}
+	return 0
+}
+
 // Saves one of a user's views, or drops some.
 type ChangeViews struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1053,7 +1263,7 @@ type ChangeViews struct {
 
 func (x *ChangeViews) Reset() {
 	*x = ChangeViews{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1275,7 @@ func (x *ChangeViews) String() string {
 func (*ChangeViews) ProtoMessage() {}
 
 func (x *ChangeViews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1288,7 @@ func (x *ChangeViews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeViews.ProtoReflect.Descriptor instead.
 func (*ChangeViews) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeViews) GetUser() uint32 {
@@ -1116,7 +1326,7 @@ type SaveView struct {
 
 func (x *SaveView) Reset() {
 	*x = SaveView{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1338,7 @@ func (x *SaveView) String() string {
 func (*SaveView) ProtoMessage() {}
 
 func (x *SaveView) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1351,7 @@ func (x *SaveView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveView.ProtoReflect.Descriptor instead.
 func (*SaveView) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SaveView) GetDataset() uint32 {
@@ -1190,7 +1400,7 @@ type DropViews struct {
 
 func (x *DropViews) Reset() {
 	*x = DropViews{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1412,7 @@ func (x *DropViews) String() string {
 func (*DropViews) ProtoMessage() {}
 
 func (x *DropViews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1425,7 @@ func (x *DropViews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropViews.ProtoReflect.Descriptor instead.
 func (*DropViews) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DropViews) GetNames() []*ViewName {
@@ -1250,7 +1460,7 @@ type ViewName struct {
 
 func (x *ViewName) Reset() {
 	*x = ViewName{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1472,7 @@ func (x *ViewName) String() string {
 func (*ViewName) ProtoMessage() {}
 
 func (x *ViewName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1485,7 @@ func (x *ViewName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewName.ProtoReflect.Descriptor instead.
 func (*ViewName) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ViewName) GetDataset() string {
@@ -1309,7 +1519,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1531,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1544,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Found) GetShards() uint32 {
@@ -1392,7 +1602,7 @@ type AttachVault struct {
 
 func (x *AttachVault) Reset() {
 	*x = AttachVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1614,7 @@ func (x *AttachVault) String() string {
 func (*AttachVault) ProtoMessage() {}
 
 func (x *AttachVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1627,7 @@ func (x *AttachVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachVault.ProtoReflect.Descriptor instead.
 func (*AttachVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AttachVault) GetUrl() string {
@@ -1452,7 +1662,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1674,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1687,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Backfill) GetEnded() uint64 {
@@ -1498,7 +1708,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1720,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1733,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -1552,7 +1762,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1774,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1787,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Token) GetHash() []byte {
@@ -1611,7 +1821,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1833,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1846,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddUser) GetName() string {
@@ -1699,7 +1909,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1921,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1934,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Identity) GetIssuer() string {
@@ -1753,7 +1963,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1975,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1988,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetGroups() []string {
@@ -1812,7 +2022,7 @@ type SetUser struct {
 
 func (x *SetUser) Reset() {
 	*x = SetUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2034,7 @@ func (x *SetUser) String() string {
 func (*SetUser) ProtoMessage() {}
 
 func (x *SetUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2047,7 @@ func (x *SetUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
 func (*SetUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetUser) GetUser() string {
@@ -1898,7 +2108,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2120,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2133,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetAccess) GetDataset() string {
@@ -1988,7 +2198,7 @@ type SetProvider struct {
 
 func (x *SetProvider) Reset() {
 	*x = SetProvider{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2210,7 @@ func (x *SetProvider) String() string {
 func (*SetProvider) ProtoMessage() {}
 
 func (x *SetProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2223,7 @@ func (x *SetProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
 func (*SetProvider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetProvider) GetIssuer() string {
@@ -2096,7 +2306,7 @@ type GroupRoles struct {
 
 func (x *GroupRoles) Reset() {
 	*x = GroupRoles{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2318,7 @@ func (x *GroupRoles) String() string {
 func (*GroupRoles) ProtoMessage() {}
 
 func (x *GroupRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2331,7 @@ func (x *GroupRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
 func (*GroupRoles) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupRoles) GetGroup() string {
@@ -2149,7 +2359,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2371,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2384,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetProviderKeys) GetKeys() []byte {
@@ -2200,7 +2410,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2422,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2435,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 // HoldLoad keeps a load for the stewards, in place of its commit. See catalog.HeldLoad.
@@ -2243,7 +2453,7 @@ type HoldLoad struct {
 
 func (x *HoldLoad) Reset() {
 	*x = HoldLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2465,7 @@ func (x *HoldLoad) String() string {
 func (*HoldLoad) ProtoMessage() {}
 
 func (x *HoldLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2478,7 @@ func (x *HoldLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLoad.ProtoReflect.Descriptor instead.
 func (*HoldLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HoldLoad) GetLoad() *CommitLoad {
@@ -2310,7 +2520,7 @@ type DismissLoad struct {
 
 func (x *DismissLoad) Reset() {
 	*x = DismissLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2532,7 @@ func (x *DismissLoad) String() string {
 func (*DismissLoad) ProtoMessage() {}
 
 func (x *DismissLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2545,7 @@ func (x *DismissLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissLoad.ProtoReflect.Descriptor instead.
 func (*DismissLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DismissLoad) GetDataset() string {
@@ -2364,7 +2574,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2586,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2599,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddToken) GetUser() string {
@@ -2424,7 +2634,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2646,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2659,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -2482,7 +2692,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2704,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2717,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -2563,7 +2773,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2785,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2798,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -2650,7 +2860,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2872,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2885,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -2761,7 +2971,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2983,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2996,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Configure) GetDataset() string {
@@ -2849,7 +3059,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3071,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3084,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -3033,7 +3243,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3255,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3268,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -3153,7 +3363,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3375,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3388,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -3237,7 +3447,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3459,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3472,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3315,7 +3525,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3537,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3550,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3403,7 +3613,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3625,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3638,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -3506,7 +3716,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3728,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3741,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -3583,7 +3793,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3805,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3818,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -3670,7 +3880,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3892,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3905,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -3739,7 +3949,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3961,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3974,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -3794,7 +4004,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +4016,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +4029,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -3853,7 +4063,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4075,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4088,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -3907,7 +4117,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4129,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4142,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -3965,7 +4175,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4187,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4200,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -4034,7 +4244,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4256,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4269,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -4094,7 +4304,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4316,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4329,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -4142,7 +4352,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4364,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4377,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -4197,7 +4407,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4419,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4432,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -4259,7 +4469,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4481,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4494,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4332,7 +4542,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4554,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4567,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4377,7 +4587,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4599,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4612,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -4426,7 +4636,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4648,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4661,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -4507,7 +4717,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4729,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4742,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -4595,7 +4805,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc2\x14\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x8b\x15\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -4651,7 +4861,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x0edelete_dataset\x18K \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDataset\x124\n" +
 	"\arestate\x18\xa0\x01 \x01(\v2\x17.ration.catalog.RestateH\x00R\arestate\x12D\n" +
 	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVault\x12A\n" +
-	"\fchange_views\x18\xe6\x01 \x01(\v2\x1b.ration.catalog.ChangeViewsH\x00R\vchangeViewsB\b\n" +
+	"\fchange_views\x18\xe6\x01 \x01(\v2\x1b.ration.catalog.ChangeViewsH\x00R\vchangeViews\x12G\n" +
+	"\x0echange_project\x18\xf0\x01 \x01(\v2\x1d.ration.catalog.ChangeProjectH\x00R\rchangeProjectB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"t\n" +
@@ -4676,7 +4887,28 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x05CLOSE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REOPEN\x10\x02\x12\x10\n" +
-	"\fCLOSE_TO_PAY\x10\x03J\x04\b\x03\x10\x04\"~\n" +
+	"\fCLOSE_TO_PAY\x10\x03J\x04\b\x03\x10\x04\"\xa4\x03\n" +
+	"\rChangeProject\x126\n" +
+	"\x04step\x18\x01 \x01(\x0e2\".ration.catalog.ChangeProject.StepR\x04step\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03add\x18\x04 \x03(\tR\x03add\x12\x16\n" +
+	"\x06remove\x18\x05 \x03(\tR\x06remove\x12\x18\n" +
+	"\adataset\x18\x06 \x01(\tR\adataset\x12\x1b\n" +
+	"\tfirst_day\x18\a \x01(\x11R\bfirstDay\x12\x19\n" +
+	"\blast_day\x18\b \x01(\x11R\alastDay\x12\x12\n" +
+	"\x04cost\x18\t \x01(\x03R\x04cost\x12\x1b\n" +
+	"\twide_cost\x18\n" +
+	" \x01(\x03R\bwideCost\x12\x1a\n" +
+	"\bapproval\x18\v \x01(\tR\bapproval\x12(\n" +
+	"\x10ends_unix_millis\x18\f \x01(\x03R\x0eendsUnixMillis\"D\n" +
+	"\x04Step\x12\n" +
+	"\n" +
+	"\x06CREATE\x10\x00\x12\b\n" +
+	"\x04OPEN\x10\x01\x12\f\n" +
+	"\bWITHDRAW\x10\x02\x12\x0f\n" +
+	"\vSET_MEMBERS\x10\x03\x12\a\n" +
+	"\x03END\x10\x04\"~\n" +
 	"\vChangeViews\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12,\n" +
 	"\x04save\x18\x02 \x01(\v2\x18.ration.catalog.SaveViewR\x04save\x12-\n" +
@@ -4982,135 +5214,139 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
-	(*Entry)(nil),             // 1: ration.catalog.Entry
-	(*Restate)(nil),           // 2: ration.catalog.Restate
-	(*DeclineVault)(nil),      // 3: ration.catalog.DeclineVault
-	(*UpdateDataset)(nil),     // 4: ration.catalog.UpdateDataset
-	(*DeleteDataset)(nil),     // 5: ration.catalog.DeleteDataset
-	(*ChangeViews)(nil),       // 6: ration.catalog.ChangeViews
-	(*SaveView)(nil),          // 7: ration.catalog.SaveView
-	(*DropViews)(nil),         // 8: ration.catalog.DropViews
-	(*ViewName)(nil),          // 9: ration.catalog.ViewName
-	(*Found)(nil),             // 10: ration.catalog.Found
-	(*AttachVault)(nil),       // 11: ration.catalog.AttachVault
-	(*Backfill)(nil),          // 12: ration.catalog.Backfill
-	(*Allowance)(nil),         // 13: ration.catalog.Allowance
-	(*Token)(nil),             // 14: ration.catalog.Token
-	(*AddUser)(nil),           // 15: ration.catalog.AddUser
-	(*Identity)(nil),          // 16: ration.catalog.Identity
-	(*Membership)(nil),        // 17: ration.catalog.Membership
-	(*SetUser)(nil),           // 18: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 19: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 20: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 21: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 22: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 23: ration.catalog.StopLoad
-	(*HoldLoad)(nil),          // 24: ration.catalog.HoldLoad
-	(*DismissLoad)(nil),       // 25: ration.catalog.DismissLoad
-	(*AddToken)(nil),          // 26: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 27: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 28: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 29: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 30: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 31: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 32: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 33: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 34: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 35: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 36: ration.catalog.Parcel
-	(*Tally)(nil),             // 37: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 38: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 39: ration.catalog.Arrange
-	(*Settle)(nil),            // 40: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 41: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 42: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 43: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 44: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 45: ration.catalog.Barrier
-	(*Restore)(nil),           // 46: ration.catalog.Restore
-	(*RotateKey)(nil),         // 47: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 48: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 49: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 50: ration.catalog.Node
-	(*Members)(nil),           // 51: ration.catalog.Members
-	(*Batch)(nil),             // 52: ration.catalog.Batch
-	(*Outcome)(nil),           // 53: ration.catalog.Outcome
-	(*Exchange)(nil),          // 54: ration.catalog.Exchange
-	nil,                       // 55: ration.catalog.Settle.DisksEntry
+	(ChangeProject_Step)(0),   // 1: ration.catalog.ChangeProject.Step
+	(*Entry)(nil),             // 2: ration.catalog.Entry
+	(*Restate)(nil),           // 3: ration.catalog.Restate
+	(*DeclineVault)(nil),      // 4: ration.catalog.DeclineVault
+	(*UpdateDataset)(nil),     // 5: ration.catalog.UpdateDataset
+	(*DeleteDataset)(nil),     // 6: ration.catalog.DeleteDataset
+	(*ChangeProject)(nil),     // 7: ration.catalog.ChangeProject
+	(*ChangeViews)(nil),       // 8: ration.catalog.ChangeViews
+	(*SaveView)(nil),          // 9: ration.catalog.SaveView
+	(*DropViews)(nil),         // 10: ration.catalog.DropViews
+	(*ViewName)(nil),          // 11: ration.catalog.ViewName
+	(*Found)(nil),             // 12: ration.catalog.Found
+	(*AttachVault)(nil),       // 13: ration.catalog.AttachVault
+	(*Backfill)(nil),          // 14: ration.catalog.Backfill
+	(*Allowance)(nil),         // 15: ration.catalog.Allowance
+	(*Token)(nil),             // 16: ration.catalog.Token
+	(*AddUser)(nil),           // 17: ration.catalog.AddUser
+	(*Identity)(nil),          // 18: ration.catalog.Identity
+	(*Membership)(nil),        // 19: ration.catalog.Membership
+	(*SetUser)(nil),           // 20: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 21: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 22: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 23: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 24: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 25: ration.catalog.StopLoad
+	(*HoldLoad)(nil),          // 26: ration.catalog.HoldLoad
+	(*DismissLoad)(nil),       // 27: ration.catalog.DismissLoad
+	(*AddToken)(nil),          // 28: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 29: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 30: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 31: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 32: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 33: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 34: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 35: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 36: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 37: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 38: ration.catalog.Parcel
+	(*Tally)(nil),             // 39: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 40: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 41: ration.catalog.Arrange
+	(*Settle)(nil),            // 42: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 43: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 44: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 45: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 46: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 47: ration.catalog.Barrier
+	(*Restore)(nil),           // 48: ration.catalog.Restore
+	(*RotateKey)(nil),         // 49: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 50: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 51: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 52: ration.catalog.Node
+	(*Members)(nil),           // 53: ration.catalog.Members
+	(*Batch)(nil),             // 54: ration.catalog.Batch
+	(*Outcome)(nil),           // 55: ration.catalog.Outcome
+	(*Exchange)(nil),          // 56: ration.catalog.Exchange
+	nil,                       // 57: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
-	10, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	15, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	26, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	27, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	28, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	31, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	32, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	38, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	39, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	44, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	45, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	47, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	49, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	40, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	41, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	43, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	46, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	19, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	18, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	20, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	22, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
-	11, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	13, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	12, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	48, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
-	4,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	29, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	30, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	34, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	23, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	35, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
-	24, // 31: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
-	25, // 32: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
-	5,  // 33: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	2,  // 34: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
-	3,  // 35: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	6,  // 36: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
-	0,  // 37: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	7,  // 38: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
-	8,  // 39: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
-	9,  // 40: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	39, // 41: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	15, // 42: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	11, // 43: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	13, // 44: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	14, // 45: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	16, // 46: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	17, // 47: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	17, // 48: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	21, // 49: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	32, // 50: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	53, // 51: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
-	14, // 52: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	33, // 53: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	53, // 54: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	37, // 55: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	33, // 56: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	36, // 57: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	50, // 58: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	51, // 59: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	55, // 60: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	42, // 61: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	1,  // 62: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	12, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
+	17, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	28, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	29, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	30, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	33, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	34, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	40, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	41, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	46, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	47, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	49, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	51, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	42, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	43, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	45, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	48, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	21, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	20, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	22, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	24, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	13, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	15, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	14, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	50, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	5,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	31, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	32, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	36, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	25, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	37, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	26, // 31: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
+	27, // 32: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
+	6,  // 33: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	3,  // 34: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
+	4,  // 35: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
+	8,  // 36: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
+	7,  // 37: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
+	0,  // 38: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	1,  // 39: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
+	9,  // 40: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
+	10, // 41: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
+	11, // 42: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
+	41, // 43: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	17, // 44: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	13, // 45: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	15, // 46: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	16, // 47: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	18, // 48: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	19, // 49: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	19, // 50: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	23, // 51: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	34, // 52: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	55, // 53: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	16, // 54: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	35, // 55: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	55, // 56: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	39, // 57: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	35, // 58: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	38, // 59: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	52, // 60: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	53, // 61: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	57, // 62: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	44, // 63: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 64: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -5156,16 +5392,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Restate)(nil),
 		(*Entry_DeclineVault)(nil),
 		(*Entry_ChangeViews)(nil),
+		(*Entry_ChangeProject)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[31].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   55,
+			NumEnums:      2,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,6 +110,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 		if dataset.HasPaidForShapes() {
 			change.ShapesPayment = &pb.ShapesPayment{Version: dataset.ShapesFrom, PartsPerMillion: dataset.ShapesFee()}
 		}
+		for _, project := range view.LiveProjects(dataset.ID) {
+			change.Projects = append(change.Projects, project.ForShards())
+		}
 		for _, forfeit := range dataset.Forfeits {
 			if view.Allows(catalog.Release050) {
 				change.Forfeits = append(change.Forfeits, &pb.Forfeit{Shard: uint32(forfeit.Shard), First: int32(forfeit.Days.First), Last: int32(forfeit.Days.Last)})

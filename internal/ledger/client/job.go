@@ -48,6 +48,8 @@ type Request struct {
 	Meanings uint64
 	// Derived is set if the node has worked the answer out from released ones. It then ends as Reused.
 	Derived *Derived
+	// Project is that of Claim, as its node has checked it. The ledger does not store it.
+	Project *catalog.Project
 	// Mark is as in apitypes.JobRequest.
 	Mark uint32
 	// Cells is the size of its result, if a node may have too little memory for that. Otherwise it is 0.
@@ -178,13 +180,18 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 	if len(r.Searches) > 0 {
 		scales = pb.NewScales(r.Scales)
 	}
-	return &pb.Job{
+	job := &pb.Job{
 		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.Standing(), UntilMillis: untilMillis(user),
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
 		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings, Mark: r.Mark, Cells: uint32(r.Cells),
 	}
+	if r.Project != nil { // a job that waits must not outlast it, even if the catalog is too ill to end it
+		ends := r.Project.Ends.UnixMilli()
+		job.ProjectVersion, job.UntilMillis = r.Project.Changed, min(cmp.Or(job.UntilMillis, ends), ends)
+	}
+	return job
 }
 
 func (r *Request) searchMessages() (searches []*pb.Search) {

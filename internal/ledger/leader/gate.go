@@ -111,9 +111,9 @@ func (l *leader) openGate() {
 }
 
 // isCovered reports whether a restore would count an applied claim, even if the vault never gets its entry.
-// Ceilings say nothing of the patient share, or of days that are not loaded, so they cover no wide claim.
+// Ceilings say nothing of the patient share, or of days that are not loaded, so they cover no wide claim. Nor do they cover a reserve.
 func (l *leader) isCovered(claim *pb.Claim) bool {
-	return l.Attached() && !claim.IsWide() && l.Dataset(claim.Dataset).Book().UnderCeilings(claim.Days())
+	return l.Attached() && !claim.IsWide() && claim.Project == 0 && l.Dataset(claim.Dataset).Book().UnderCeilings(claim.Days())
 }
 
 // awaitsCeiling reports whether a read asks for ceilings that are not logged yet.

@@ -94,7 +94,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes 
 		} else {
 			l.lookup(from, key, false)
 		}
-	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
+	case l.IsBehind(job.Claim.Dataset, max(job.DataVersion, job.ProjectVersion)):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 	case l.IsStale(&job): // before it claims its ID for this home
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_STALE})

@@ -115,6 +115,9 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	for _, analyst := range analysts {
 		d.Book().ExportOwnCounters(reply.Snapshot, days, read.Columns, analyst)
 	}
+	if read.ListProjects {
+		reply.Projects = d.Book().Projects().IDs()
+	}
 	if read.Queue {
 		d.Book().ExportQueue(reply.Snapshot, days)
 	}

@@ -18,8 +18,11 @@ type Demand struct {
 	halvings uint // one claim in 2^halvings is kept
 }
 
-// Observe counts a job once, when it first arrives, whatever becomes of it.
+// Observe counts a job once, when it first arrives, whatever becomes of it. A project's job asks for nothing that others could have.
 func (d *Demand) Observe(claim budget.Claim) {
+	if claim.Project != 0 {
+		return
+	}
 	if d.seen++; scatter(d.seen)>>(64-d.halvings) != 0 {
 		return
 	}

@@ -20,11 +20,24 @@ const (
 	CodeBudgetInDoubt    = "budget_in_doubt"
 	CodeNotFree          = "not_free"
 	CodeVaultUnreachable = "vault_unreachable"
+	CodeBudgetReserved   = "budget_reserved"
+	CodeReserveSpent     = "reserve_spent"
+	CodeNotInProject     = "not_in_project"
 )
 
 // Explain puts a verdict that is not nil into words, for a job with this much patience.
 // The wait is the least that the job must expect. It is zero if the verdict is final, or the next step may make room.
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
+	switch {
+	case verdict.Obstacle == budget.Obstacle_OBSTACLE_NOT_IN_PROJECT:
+		return CodeNotInProject, "The job's project has ended, or you are no longer one of its members. Nothing was charged.", 0
+	case claim.Project != 0 && verdict.Obstacle == budget.Obstacle_OBSTACLE_NEVER_FITS:
+		return CodeReserveSpent, explainReserve(verdict, claim), 0
+	case verdict.Reserved && !verdict.AwaitsVault:
+		return CodeBudgetReserved, fmt.Sprintf("Projects have reserved the budget that this job needs on some of the days from %s, and %s has rho %s free for it. "+
+			"It can run only if a project ends with enough left. Ask for less, or for other days, or ask the steward for a project.",
+			verdict.Range(), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)), 0
+	}
 	if !claim.IsWide() || verdict.Obstacle >= budget.Obstacle_OBSTACLE_MISSING_DAY || verdict.AwaitsVault {
 		return explainCost(verdict, claim, patience, settings)
 	}
@@ -40,6 +53,16 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 		message += fmt.Sprintf(" This job does not read %s, but it is about whole patients, so it is charged on every day from %s.%s", tightest, claim.Wide.Days, advice)
 	}
 	return code, message, wait
+}
+
+// explainReserve is Explain for a job that its project has too little left for.
+func explainReserve(verdict *budget.Verdict, claim budget.Claim) string {
+	tightest, free := day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
+	if verdict.InShare || !claim.Days.Contains(tightest) {
+		return fmt.Sprintf("This job is about whole patients, so it asks for rho %s on every day from %s, and its project has %s left for such jobs on %s. "+
+			`Ask for less, or pay the daily price with "daily": true, or ask the steward for another project.`, claim.Wide.Cost, claim.Wide.Days, free, tightest)
+	}
+	return fmt.Sprintf("This job asks for rho %s a day, and its project has %s left on %s. Ask for less, or ask the steward for another project.", claim.Cost, free, tightest)
 }
 
 // explainShare is Explain for a wide job that the patient share blocks.

@@ -101,27 +101,28 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		}
 		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
 	}
-	fresh := 1 - o.keptForSharing(book, budget.Block{Day: book.Newest()})
+	fresh := 1 - o.keptForSharing(book, budget.Block{Day: book.Newest(), Cap: book.Cap() - book.Projects().ReservedOn(book.Newest()+1)})
 	for next := range book.Unloaded(day.Range{First: book.Newest() + 1, Last: book.Newest() + 1}) {
 		fresh -= float64(next.Spent) / limit
 	}
+	fresh -= float64(book.Projects().ReservedOn(book.Newest()+1)) / limit
 	step.Outlook.FreshLevel = units(o.at(0, 0).level(fresh))
 	wideParts, wideLimit := forecast.wideParts(), book.Settings().WideLimit(book.Cap())
 	if forecast.Wide != nil {
 		step.WideLevels = make([]int64, span.Len())
 	}
 	for block := range book.All(span) {
-		future := o.at(int(book.Newest()-block.Day), o.idleDays)
-		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.keptForSharing(book, block)))
+		future, open := o.at(int(book.Newest()-block.Day), o.idleDays), block.Cap-block.Reserved
+		step.Levels[block.Day-span.First] = units(future.level(float64(open-block.Spent)/limit - o.keptForSharing(book, block)))
 		if part := wideParts[future.band]; part > 0 { // wide jobs are taken to have the same appetites as the rest
-			step.WideLevels[block.Day-span.First] = units(future.level(float64(wideLimit-block.Wide) / limit / part))
+			step.WideLevels[block.Day-span.First] = units(future.level(float64(wideLimit-block.WideReserved-block.Wide) / limit / part))
 		}
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*budget.ShortestLifeDays-float64(block.Steps), 1)
-		surplus := max(0, float64(block.Cap-unlocked)-future.reserve()*limit)
+		surplus := max(0, float64(open-unlocked)-future.reserve()*limit)
 		// What the fastest pace could not open in time is kept only for the block's own demand.
-		overdue := float64(block.Cap-unlocked) - max((lifeSteps-1)*float64(book.FastestPace()), demandMargin*future.demand()*limit)
+		overdue := float64(open-unlocked) - max((lifeSteps-1)*float64(book.FastestPace()), demandMargin*future.demand()*limit)
 		more := privacy.Rho(min(math.Ceil(max(surplus/lifeSteps, overdue)), float64(book.FastestPace())))
 		step.Unlocked[block.Day-span.First] = int64(unlocked + more)
 	}
@@ -165,9 +166,9 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 // first chooses them after a day, so until then a busy dataset keeps all that they may have.
 func (o *outlook) keptForSharing(book *budget.Book, block budget.Block) float64 {
 	settings := book.Settings()
-	due := float64(settings.SharedDue(book.Cap(), block.Day, book.Newest()))
+	due := float64(settings.SharedDue(block.Common(), block.Day, book.Newest()))
 	if o.usedDays < undecidedDays && settings.FollowsDemand() && settings.Analysts >= budget.LeastSharers {
-		due = max(due, o.pressure*float64(settings.SharedLimit(book.Cap())))
+		due = max(due, o.pressure*float64(settings.SharedLimit(block.Common())))
 	}
 	return max(0, due-float64(block.Shared)) / float64(book.Cap())
 }

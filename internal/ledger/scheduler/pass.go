@@ -131,6 +131,9 @@ func keyOf(policy string) func(*budget.Book, budget.Claim) float64 {
 // dominantShare is the largest part of a block's unlocked budget that the
 // claim's analyst would have, over the analyst's weight.
 func dominantShare(book *budget.Book, claim budget.Claim) (share float64) {
+	if claim.Project != 0 {
+		return 0 // it takes none
+	}
 	taken := float64(claim.Cost) * book.UsualBurden(claim)
 	for stretch := range book.Stretches(claim) {
 		for i, own := range stretch.Own {

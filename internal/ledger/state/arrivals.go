@@ -87,7 +87,7 @@ func (s *Shard) ArrivalsFrom(from Position) (listings []byte, next Position) {
 // noteArrival counts a new job towards unlocking.
 func (s *Shard) noteArrival(claim *pb.Claim) {
 	d := s.datasets[claim.Dataset]
-	if !d.book.UnlocksByArrival() || s.format < FormatV3 {
+	if !d.book.UnlocksByArrival() || s.format < FormatV3 || claim.Project != 0 {
 		d.demand.Observe(claim.Budget())
 		return
 	}

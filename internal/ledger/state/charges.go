@@ -13,7 +13,7 @@ import (
 func (s *Shard) chargeOf(claim *pb.Claim, onBase bool, attempt *pb.Attempt, id string, seal []byte) ledger.Charge {
 	days := ledger.Days(claim.First, claim.Last)
 	return ledger.Charge{
-		Millis: s.nowMillis, Analyst: claim.Analyst, Days: days, Cost: privacy.Rho(claim.Cost), Sliced: claim.Budget().Sliced, OnBase: onBase, Wide: claim.Wide(),
+		Millis: s.nowMillis, Analyst: claim.Analyst, Days: days, Cost: privacy.Rho(claim.Cost), Sliced: claim.Budget().Sliced, OnBase: onBase, Wide: claim.Wide(), Project: claim.Project,
 		Home: uint32(ledger.Home(days, s.shards)), Term: attempt.GetTerm(), Sequence: attempt.GetSequence(), Seal: seal, ID: id,
 	}
 }

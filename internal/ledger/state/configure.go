@@ -55,6 +55,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 			d.prepareNeighbours()
 		}
 		d.payForShapes(change.ShapesPayment)
+		d.book.Projects().Follow(change.Projects, s.catalogVersion)
 	}
 	for _, revocation := range configure.Revocations {
 		s.revocations[revocation.User] = revocation

@@ -16,7 +16,7 @@ const (
 	FormatV3 = 3
 	// FormatV4 has slices, epochs and ceilings.
 	FormatV4 = 4
-	// FormatV5 has wide claims.
+	// FormatV5 has wide claims and projects.
 	FormatV5 = 5
 
 	// NewestFormat is the last that this release can read. See Shard.WriteFormat.

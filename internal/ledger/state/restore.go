@@ -79,7 +79,7 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
 		if !isLossless {
 			for _, claim := range s.heldClaims(id) {
-				d.book.Refund(claim)
+				d.book.Drop(claim)
 			}
 		}
 		if d.book.WriteOff(restarts, isExact); isExact {

@@ -21,7 +21,8 @@ func (s *Service) Offer(ctx context.Context, user *catalog.User, dataset *catalo
 	defer cancel()
 	book := s.Glance(ctx, user, dataset, budget.Outlines(claim))
 	book.UnlockForArrival(book.Span()) // whichever days the job that takes the offer has
-	cost, days := scheduler.Offer(book, claim, canRead)
+	project := s.catalog.View().ProjectByID(claim.Project)
+	cost, days := scheduler.Offer(book, claim, func(of day.Day) bool { return canRead(of) && (project == nil || project.Reserve.Days.Contains(of)) })
 	if days.Len() > 0 {
 		return &apitypes.Offer{Rho: cost, From: &days.First, To: &days.Last}
 	}

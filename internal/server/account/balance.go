@@ -34,7 +34,7 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 		}
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
 			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), WrittenOff: block.WrittenOff,
-			Shared: block.Shared, Wide: block.Wide, Mine: own[i], Available: available[i],
+			Shared: block.Shared, Wide: block.Wide, Projects: block.Projects, Reserved: block.Reserved, Mine: own[i], Available: available[i],
 			Share: max(0, book.ShareOn(budget.Analyst(user.ID), day.Range{First: block.Day, Last: block.Day})),
 		})
 	}

@@ -16,7 +16,9 @@ import (
 // If the ledger has not said, or the days have nothing left, the share is 0, and the dataset's settings stand in.
 func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim, share privacy.Rho) apitypes.Price {
 	price := apitypes.Price{Cost: claim.Cost, Cap: dataset.Schema.DayCap(), Share: share}
-	if share <= 0 {
+	if project := s.catalog.View().ProjectByID(claim.Project); project != nil {
+		price.Project, price.Share = project.Name, project.Reserve.Cost
+	} else if share <= 0 {
 		price.Share = client.EqualShare(s.catalog.View(), dataset, claim)
 	}
 	price.PartOfCap = float64(price.Cost) / float64(max(1, price.Cap))

@@ -27,6 +27,12 @@ var access = map[string]string{
 	"POST /v1/quote":       "analyst",
 	"POST /v1/dry-run":     "analyst",
 
+	"POST /v1/projects":                 "steward",
+	"GET /v1/projects":                  "analyst steward auditor",
+	"GET /v1/projects/{name}":           "analyst steward auditor",
+	"PATCH /v1/projects/{name}/members": "steward",
+	"POST /v1/projects/{name}/end":      "steward",
+
 	"GET /v1/stranded-jobs":    "steward",
 	"DELETE /v1/stranded-jobs": "steward",
 

@@ -21,6 +21,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/server/account"
 	"ration/internal/server/door/signon"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/upload"
@@ -77,6 +78,7 @@ type Config struct {
 	Payments     *catalog.Payments
 	Jobs         Jobs
 	Accounts     Accounts
+	Projects     account.Projects
 	Cluster      Cluster
 	Forwarder    Forwarder // nil keeps every job on this node
 	// Console serves the web console's static files, at / and under /console/.
@@ -104,6 +106,7 @@ func New(config Config) *Server {
 	s.addSharingRoutes()
 	s.addPriceRoutes()
 	s.addPolicyRoutes()
+	projectRoutes{s}.add()
 	s.addCatalogRoute()
 	s.addUserRoutes()
 	s.addAccessRoutes()

@@ -22,9 +22,9 @@ func (s *Server) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
 
 // otherUsage sums up the spend that is no analyst's, under names that no user can have.
 func otherUsage(blocks []apitypes.Block) []apitypes.AnalystUsage {
-	others := []apitypes.AnalystUsage{{Name: "(shared tables)"}, {Name: "(written off)"}}
+	others := []apitypes.AnalystUsage{{Name: "(shared tables)"}, {Name: "(projects)"}, {Name: "(written off)"}}
 	for _, block := range blocks {
-		for i, spent := range []privacy.Rho{block.Shared, block.WrittenOff} {
+		for i, spent := range []privacy.Rho{block.Shared, block.Projects, block.WrittenOff} {
 			if other := &others[i]; spent > 0 {
 				other.Largest, other.Total, other.Blocks = max(other.Largest, spent), other.Total+spent.Float64(), other.Blocks+1
 			}

@@ -279,6 +279,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { repair.EndAbandonedPayments(ctx, n.survey, n.payments, n.logger) })
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, n.survey.LeadsCatalog) })
+	loops.Go(func() { n.accounts.Projects().Tend(ctx, n.survey.LeadsCatalog, n.logger) })
 	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
@@ -296,7 +297,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	members := &repair.Members{Survey: n.survey, Answers: n.answerCheck, Blocks: n.blocks, Segments: n.segments, Moved: n.config.Peers, RetireKeys: n.finishRemoval}
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Vocabularies: n.vocabularies, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
-		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Payments: n.payments, Cluster: cluster{n, n.examiner, members},
+		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Projects: n.accounts.Projects(), Payments: n.payments, Cluster: cluster{n, n.examiner, members},
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

@@ -109,7 +109,7 @@ func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	request.MaxRowsPerDay, _ = strconv.Atoi(get("ration.max_rows_per_day"))
 	request.MaxDays, _ = strconv.Atoi(get("ration.max_days"))
 	request.MaxGroups, _ = strconv.Atoi(get("ration.max_groups"))
-	request.Daily = isOn(get("ration.daily"))
+	request.Daily, request.Project = isOn(get("ration.daily")), get("ration.project")
 	if isOff(get("ration.reuse")) {
 		request.Reuse = new(false)
 	}

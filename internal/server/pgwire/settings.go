@@ -72,7 +72,7 @@ var (
 	knownSettings = map[string]setting{
 		"ration.rho": {"", isAmount}, "ration.epsilon": {"", isAmount}, "ration.error": {"", isAmount}, "ration.patience": {"", isAmount},
 		"ration.min_group_size": {"0", isCount}, "ration.max_rows_per_day": {"0", isCount}, "ration.max_days": {"0", isCount}, "ration.max_groups": {"0", isCount},
-		"ration.from": {"", isDate}, "ration.to": {"", isDate},
+		"ration.from": {"", isDate}, "ration.to": {"", isDate}, "ration.project": {"", anything},
 		"ration.intervals":  {"off", func(value string) bool { return isOn(value) || isOff(value) }},
 		"ration.daily":      {"off", func(value string) bool { return isOn(value) || isOff(value) }},
 		"ration.reuse":      {"on", func(value string) bool { return isOn(value) || isOff(value) }},

@@ -21,11 +21,11 @@ const (
 
 // planKey is all that a plan follows from, but for the days of its dataset's slabs.
 type planKey struct {
-	sql    string
-	days   day.Range // as they were sent
-	ask    privacy.Ask
-	limits query.Limits
-	daily  bool
+	sql               string
+	days              day.Range // as they were sent
+	ask               privacy.Ask
+	limits            query.Limits
+	daily, hasProject bool
 	// release is that of the oldest node.
 	release catalog.Release
 	// meanings decides the schema, unless that is given.
@@ -38,7 +38,10 @@ type planKey struct {
 }
 
 func keyOfPlan(view *catalog.View, request apitypes.JobRequest) planKey {
-	return planKey{sql: request.SQL, days: request.Days(), ask: askOf(request), limits: limitsOf(request), daily: request.Daily, release: view.Release, meanings: view.Meanings()}
+	return planKey{
+		sql: request.SQL, days: request.Days(), ask: askOf(request), limits: limitsOf(request), daily: request.Daily, hasProject: request.Project != "",
+		release: view.Release, meanings: view.Meanings(),
+	}
 }
 
 type keptPlan struct {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
@@ -35,7 +36,8 @@ type prepared struct {
 	meanings    uint64 // see client.Request
 	// isForfeited says that its home may have answered it before a restart, and forgotten that.
 	isForfeited bool
-	release     catalog.Release // of the oldest node
+	release     catalog.Release  // of the oldest node
+	project     *catalog.Project // nil unless the request names one
 }
 
 // notInCatalog is a refusal that a node with a newer catalog might not give.
@@ -114,6 +116,9 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, user *cat
 	if err != nil {
 		return prepared{resolved: r}, err
 	}
+	if refusal := checkProject(view, user, r); refusal != nil {
+		return prepared{resolved: r}, notInCatalog{refusal, r.Plan, view.Version}
+	}
 	return s.checkRunnable(view, r)
 }
 
@@ -133,7 +138,12 @@ func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.Job
 
 func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
 	version, missing := r.dataset.Version(r.Days)
-	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last), view.Release}
+	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last), view.Release, nil}
+	if r.asked.Project != "" {
+		if p.project = view.ProjectNamed(r.asked.Project); p.project == nil { // a stored job's, which must not pay from the common budget
+			return p, client.ErrBehind
+		}
+	}
 	if refusal := checkLoaded(r.dataset, r.Plan, missing); refusal != nil {
 		return p, notInCatalog{refusal, r.Plan, view.Version}
 	}
@@ -165,7 +175,11 @@ func refusal(err error) error {
 }
 
 func (p prepared) claim(user *catalog.User) budget.Claim {
-	return claimOf(p.Plan, budget.Analyst(user.ID))
+	claim := claimOf(p.Plan, budget.Analyst(user.ID))
+	if p.project != nil {
+		claim.Project = p.project.ID
+	}
+	return claim
 }
 
 // giantCells returns a job's client.Request.Cells.
@@ -187,7 +201,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 	}
 	return &client.Request{
 		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: giantCells(p.Plan),
-		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings,
+		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings, Project: p.project,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
@@ -280,6 +294,9 @@ func identityOf(request apitypes.JobRequest) []byte {
 	count(`"max_groups":`, int64(request.MaxGroups))
 	count(`"max_rows_per_day":`, int64(request.MaxRowsPerDay))
 	count(`"min_group_size":`, request.MinGroupSize)
+	if request.Project != "" {
+		text = append(canonical.AppendString(append(text, `"project":`...), strings.ToLower(request.Project)), ',')
+	}
 	cost(`"rho":`, request.Rho)
 	text = canonical.AppendString(append(text, `"sql":`...), request.SQL)
 	if text = append(request.To.Append(append(text, `,"to":"`...)), '"'); request.Views != nil {

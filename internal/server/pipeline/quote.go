@@ -9,14 +9,19 @@ import (
 	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/ledger/scheduler"
 	"ration/internal/query"
 )
 
-// Quote tells what a job would cost and when it would run. It reads no rows.
+// Quote tells what a job would cost and when it would run. It reads no rows, and its days need not be loaded yet.
 func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error) {
 	p, err := s.prepare(ctx, user, request)
+	var unloaded *apitypes.Reason
 	if err != nil {
-		return apitypes.Quote{}, s.confirmMissing(ctx, user, request, err)
+		err = s.confirmMissing(ctx, user, request, err)
+		if unloaded = p.awaitedLoad(err); unloaded == nil {
+			return apitypes.Quote{}, err
+		}
 	}
 	request = p.asked
 	end, err := s.Admission.Read(ctx)
@@ -29,6 +34,11 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		quote.DailyCost = p.DailyCost
 	}
 	quote.ViewsDigest = digestOfViews(request.Views)
+	if unloaded != nil {
+		quote.Price, quote.Reason = s.Accounts.Price(p.dataset, p.claim(user), 0), unloaded
+		s.describePrice(ctx, &quote, p, request)
+		return quote, nil
+	}
 	match, err := s.quoteShared(ctx, &quote, p, user, request)
 	if err != nil {
 		return quote, err
@@ -44,6 +54,15 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		quote.Offer = withFree(quote.Offer, s.freeOffer(ctx, p, match, prospect, request))
 	}
 	return quote, err
+}
+
+// awaitedLoad returns a refusal as a reason, if only a load stands between the job and its days. Its price is then known already. Otherwise it returns nil.
+func (p prepared) awaitedLoad(refusal error) *apitypes.Reason {
+	failure, ok := errors.AsType[*apitypes.Error](refusal)
+	if !ok || failure.Code != scheduler.CodeDayNotLoaded || p.Plan == nil || p.dataset.Closed != 0 || p.dataset.IsRetired(p.Days.First) {
+		return nil
+	}
+	return &apitypes.Reason{Code: failure.Code, Message: failure.Message}
 }
 
 // quoteBudget completes a quote with what the ledger says of its job.

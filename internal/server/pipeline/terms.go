@@ -20,6 +20,9 @@ import (
 // asNewJob returns a request's statement with all that the request and its dataset's newest state decide beside its SQL.
 func asNewJob(statement *query.Statement, newest *catalog.Dataset, request apitypes.JobRequest) *query.Statement {
 	statement = statement.Within(limitsOf(request)).On(lanesOf(newest))
+	if request.Project != "" { // a reserve is the project's alone, so a slice would share room with nobody
+		statement = statement.Unsliced()
+	}
 	if request.Daily {
 		return statement.Daily()
 	}

@@ -54,6 +54,8 @@ class Terms(TypedDict, total=False):
     """Counts a patient in at most so many groups, the first that they reach."""
     daily: bool
     """Pays the daily price on the days that are read, and no wide charge on those around them."""
+    project: str
+    """One of your projects, whose reserve pays in place of the common budget."""
     patience: float | timedelta
     """How long the job may wait for budget, in seconds. Default: a day."""
     reuse: bool
@@ -326,6 +328,8 @@ def _encode(sql: str, terms: Terms) -> bytes:
                 fields[name] = str(operator.index(value))
             case "patience":
                 fields[name] = json.dumps(value.total_seconds() if isinstance(value, timedelta) else value)
+            case "project":
+                fields[name] = json.dumps(value)
             case "daily" if not value:
                 pass
             case "reuse" | "daily":

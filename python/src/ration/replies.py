@@ -115,6 +115,8 @@ class Price:
     """None if the whole cost is charged on all rows."""
     wide: WideCharge | None = None
     """None if only the days that are read pay."""
+    project: str | None = None
+    """The project that pays. The share is then its whole reserve."""
 
     @staticmethod
     def of(price: dict[str, Any]) -> Price:
@@ -127,6 +129,7 @@ class Price:
             part_of_share=float(price["part_of_share"]),
             slice=Slice(sliced["column"], sliced["values"], Decimal(sliced["cost"])) if sliced else None,
             wide=WideCharge.of(price["wide"]) if "wide" in price else None,
+            project=price.get("project"),
         )
 
 

@@ -1342,7 +1342,9 @@ type Read struct {
 	// Asks for no reply unless the vault has all that it rests on, even in an outage.
 	Shipped bool `protobuf:"varint,50,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	// Asks for no reply until the days from first to last of this dataset have logged ceilings, if they need any.
-	CeilingsOf    uint32 `protobuf:"varint,51,opt,name=ceilings_of,json=ceilingsOf,proto3" json:"ceilings_of,omitempty"`
+	CeilingsOf uint32 `protobuf:"varint,51,opt,name=ceilings_of,json=ceilingsOf,proto3" json:"ceilings_of,omitempty"`
+	// Asks for Reply.projects.
+	ListProjects  bool `protobuf:"varint,120,opt,name=list_projects,json=listProjects,proto3" json:"list_projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,6 +1503,13 @@ func (x *Read) GetCeilingsOf() uint32 {
 		return x.CeilingsOf
 	}
 	return 0
+}
+
+func (x *Read) GetListProjects() bool {
+	if x != nil {
+		return x.ListProjects
+	}
+	return false
 }
 
 // ReadAnswers asks for a home's stored answers of one period. Package tally defines periods and keys.
@@ -2271,7 +2280,9 @@ type Reply struct {
 	// See DatasetHeader.
 	ExactRestores []uint32 `protobuf:"varint,151,rep,packed,name=exact_restores,json=exactRestores,proto3" json:"exact_restores,omitempty"`
 	// To a watch: the job is charged now if its watcher accepts the invitation with this number.
-	Invitation    uint64 `protobuf:"varint,160,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	Invitation uint64 `protobuf:"varint,160,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	// The IDs of the dataset's projects whose reserves the shard has.
+	Projects      []uint64 `protobuf:"varint,120,rep,packed,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2535,6 +2546,13 @@ func (x *Reply) GetInvitation() uint64 {
 		return x.Invitation
 	}
 	return 0
+}
+
+func (x *Reply) GetProjects() []uint64 {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
 }
 
 // ReadAnsweredJobs asks for some of the jobs that were answered, paid or free.
@@ -3064,7 +3082,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\x8b\x05\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xb0\x05\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -3088,7 +3106,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05queue\x18* \x01(\bR\x05queue\x12\x18\n" +
 	"\ashipped\x182 \x01(\bR\ashipped\x12\x1f\n" +
 	"\vceilings_of\x183 \x01(\rR\n" +
-	"ceilingsOf\"e\n" +
+	"ceilingsOf\x12#\n" +
+	"\rlist_projects\x18x \x01(\bR\flistProjects\"e\n" +
 	"\vReadAnswers\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12\x12\n" +
@@ -3158,7 +3177,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xd8\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xf4\n" +
 	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
@@ -3196,7 +3215,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x0eexact_restores\x18\x97\x01 \x03(\rR\rexactRestores\x12\x1f\n" +
 	"\n" +
 	"invitation\x18\xa0\x01 \x01(\x04R\n" +
-	"invitation\"]\n" +
+	"invitation\x12\x1a\n" +
+	"\bprojects\x18x \x03(\x04R\bprojects\"]\n" +
 	"\x10ReadAnsweredJobs\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12/\n" +
 	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"\x83\x01\n" +

@@ -154,9 +154,11 @@ type Claim struct {
 	// the rows that it pays for, apart from appends.
 	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// From format 5 on: a budget.Wide, unless wide_cost is 0.
-	WideFirst     int32 `protobuf:"zigzag32,9,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
-	WideLast      int32 `protobuf:"zigzag32,10,opt,name=wide_last,json=wideLast,proto3" json:"wide_last,omitempty"`
-	WideCost      int64 `protobuf:"varint,11,opt,name=wide_cost,json=wideCost,proto3" json:"wide_cost,omitempty"`
+	WideFirst int32 `protobuf:"zigzag32,9,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
+	WideLast  int32 `protobuf:"zigzag32,10,opt,name=wide_last,json=wideLast,proto3" json:"wide_last,omitempty"`
+	WideCost  int64 `protobuf:"varint,11,opt,name=wide_cost,json=wideCost,proto3" json:"wide_cost,omitempty"`
+	// From format 5 on: the ID of the project that pays, or 0.
+	Project       uint64 `protobuf:"varint,12,opt,name=project,proto3" json:"project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *Claim) GetWideLast() int32 {
 func (x *Claim) GetWideCost() int64 {
 	if x != nil {
 		return x.WideCost
+	}
+	return 0
+}
+
+func (x *Claim) GetProject() uint64 {
+	if x != nil {
+		return x.Project
 	}
 	return 0
 }
@@ -452,9 +461,11 @@ type Job struct {
 	// A number by which its sender tells it from others' copies with the same ID, or 0.
 	Mark uint32 `protobuf:"varint,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The size of its result, if a node may have too little memory for that. Otherwise it is 0.
-	Cells         uint32 `protobuf:"varint,62,opt,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cells uint32 `protobuf:"varint,62,opt,name=cells,proto3" json:"cells,omitempty"`
+	// The version of the catalog that last changed its project, which its home must have. Only a job that is new to its home needs it.
+	ProjectVersion uint64 `protobuf:"varint,120,opt,name=project_version,json=projectVersion,proto3" json:"project_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -672,6 +683,13 @@ func (x *Job) GetMark() uint32 {
 func (x *Job) GetCells() uint32 {
 	if x != nil {
 		return x.Cells
+	}
+	return 0
+}
+
+func (x *Job) GetProjectVersion() uint64 {
+	if x != nil {
+		return x.ProjectVersion
 	}
 	return 0
 }
@@ -3784,6 +3802,8 @@ type DatasetChange struct {
 	Forfeits []*Forfeit `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	// Set if the dataset got its shapes after it was created, which takes release 0.6.0 on every node.
 	ShapesPayment *ShapesPayment `protobuf:"bytes,90,opt,name=shapes_payment,json=shapesPayment,proto3" json:"shapes_payment,omitempty"`
+	// All that are pending or open, in order.
+	Projects      []*budget.Project `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3877,6 +3897,13 @@ func (x *DatasetChange) GetForfeits() []*Forfeit {
 func (x *DatasetChange) GetShapesPayment() *ShapesPayment {
 	if x != nil {
 		return x.ShapesPayment
+	}
+	return nil
+}
+
+func (x *DatasetChange) GetProjects() []*budget.Project {
+	if x != nil {
+		return x.Projects
 	}
 	return nil
 }
@@ -4504,7 +4531,7 @@ var File_internal_ledger_internal_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\"\xa3\x02\n" +
+	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\"\xbd\x02\n" +
 	"\x05Claim\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x14\n" +
@@ -4519,7 +4546,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"wide_first\x18\t \x01(\x11R\twideFirst\x12\x1b\n" +
 	"\twide_last\x18\n" +
 	" \x01(\x11R\bwideLast\x12\x1b\n" +
-	"\twide_cost\x18\v \x01(\x03R\bwideCost\"\x8e\x01\n" +
+	"\twide_cost\x18\v \x01(\x03R\bwideCost\x12\x18\n" +
+	"\aproject\x18\f \x01(\x04R\aproject\"\x8e\x01\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -4528,7 +4556,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xab\a\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd4\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4560,7 +4588,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18= \x01(\rH\x00R\tmovedFrom\x88\x01\x01\x12\x12\n" +
 	"\x04mark\x18< \x01(\rR\x04mark\x12\x14\n" +
-	"\x05cells\x18> \x01(\rR\x05cellsB\r\n" +
+	"\x05cells\x18> \x01(\rR\x05cells\x12'\n" +
+	"\x0fproject_version\x18x \x01(\x04R\x0eprojectVersionB\r\n" +
 	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xc7\x02\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
@@ -4820,7 +4849,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breissued\x18\x03 \x01(\bR\breissued\x12*\n" +
 	"\x11access_changed_at\x18Z \x01(\x04R\x0faccessChangedAt\x12!\n" +
-	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xd5\x02\n" +
+	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\x89\x03\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x1a\n" +
@@ -4830,7 +4859,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x16\n" +
 	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
 	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\x12C\n" +
-	"\x0eshapes_payment\x18Z \x01(\v2\x1c.ration.ledger.ShapesPaymentR\rshapesPayment\"U\n" +
+	"\x0eshapes_payment\x18Z \x01(\v2\x1c.ration.ledger.ShapesPaymentR\rshapesPayment\x122\n" +
+	"\bprojects\x18x \x03(\v2\x16.ration.budget.ProjectR\bprojects\"U\n" +
 	"\rShapesPayment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"I\n" +
@@ -4951,7 +4981,8 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Search)(nil),          // 49: ration.ledger.Search
 	(*budget.Verdict)(nil),  // 50: ration.budget.Verdict
 	(budget.Crowding)(0),    // 51: ration.budget.Crowding
-	(*budget.Step)(nil),     // 52: ration.budget.Step
+	(*budget.Project)(nil),  // 52: ration.budget.Project
+	(*budget.Step)(nil),     // 53: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
@@ -5028,14 +5059,15 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	42, // 71: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
 	41, // 72: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
 	40, // 73: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
-	52, // 74: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	46, // 75: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	48, // 76: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	52, // 74: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
+	53, // 75: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	46, // 76: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	48, // 77: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }

@@ -103,7 +103,7 @@ func NewClaim(dataset uint32, claim budget.Claim) *Claim {
 		Dataset: dataset, Analyst: uint32(claim.Analyst), Cost: int64(claim.Cost),
 		First: int32(claim.Days.First), Last: int32(claim.Days.Last),
 		Slice: []byte(claim.Sliced.Slice), SlicedCost: int64(claim.Sliced.Cost), Version: claim.Sliced.Version,
-		WideFirst: int32(claim.Wide.Days.First), WideLast: int32(claim.Wide.Days.Last), WideCost: int64(claim.Wide.Cost),
+		WideFirst: int32(claim.Wide.Days.First), WideLast: int32(claim.Wide.Days.Last), WideCost: int64(claim.Wide.Cost), Project: claim.Project,
 	}
 }
 
@@ -129,7 +129,7 @@ func (c *Claim) Budget() budget.Claim {
 	return budget.Claim{
 		Analyst: budget.Analyst(c.Analyst), Days: c.Days(), Cost: privacy.Rho(c.Cost),
 		Sliced: slicing.Part{Slice: slicing.Slice(c.Slice), Cost: privacy.Rho(c.SlicedCost), Version: c.Version},
-		Wide:   c.Wide(),
+		Wide:   c.Wide(), Project: c.Project,
 	}
 }
 
@@ -156,7 +156,7 @@ func (h *Hold) Charge() ledger.Charge {
 	return ledger.Charge{
 		Millis: h.SinceMillis, Analyst: h.Claim.Analyst, Days: h.Claim.Days(), Cost: privacy.Rho(h.Claim.Cost),
 		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence, Sliced: h.Claim.Budget().Sliced, OnBase: h.OnBase,
-		Wide: h.Claim.Wide(),
+		Wide: h.Claim.Wide(), Project: h.Claim.Project,
 	}
 }
 

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { card, el, fill, meter, showFailure, table } from "./dom.js";
 import { percent, range, rho } from "./format.js";
 
-const describeParts = (price) => `${percent(price.part_of_share)} of your share and ${percent(price.part_of_cap)} of a day's cap`;
+const describeParts = (price) => `${percent(price.part_of_share)} of ${price.project ? `the reserve of ${price.project}` : "your share"} and ${percent(price.part_of_cap)} of a day's cap`;
 const describeSlice = ({ slice }) => (slice ? [el("code", slice.column), ` ${slice.values}`] : "all rows");
 const describeWide = (wide) => `ρ = ${rho(wide.cost)} on every day of ${range(wide)}`;
 const wideFacts = ({ wide }) => (wide ? [["Wide", `Of that, ${describeWide(wide)}, since it is about whole patients`]] : []);

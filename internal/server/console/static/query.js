@@ -10,6 +10,7 @@ import { blame, mistakeIn } from "./mistakes.js";
 import { numberField, readNumber } from "./numbers.js";
 import { describeDataset, tablesOf } from "./schema.js";
 import { priceFacts } from "./price.js";
+import { projectChoice } from "./projects.js";
 import { sameBody, standingOf, withdraw } from "./replace.js";
 import { askLedger, cancelJob, isDenial } from "./verdict.js";
 import { recall, remember, seen } from "./work.js";
@@ -28,12 +29,14 @@ export async function queryPage({ argument, signal }) {
   // The list needs more shards than a job does, and only helps to write one.
   const { datasets } = await listDatasets(signal).catch((error) => (error.reason?.code === "no_majority" ? { datasets: [] } : Promise.reject(error)));
   const draft = recall().draft ?? firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
+  const payer = projectChoice(draft.project, signal);
   const inputs = {
     sql: el("textarea", { id: "sql", rows: 8, spellcheck: false, ariaLabel: "SQL" }),
     from: el("input", { id: "from", type: "date" }),
     to: el("input", { id: "to", type: "date" }),
     kind: choice("kind", costKinds),
     patience: choice("patience", patiences),
+    project: payer.select,
     amount: numberField({ id: "amount" }),
     size: numberField({ id: "size", placeholder: "rows", title: "The error is then that of the means and rates, in groups of at least so many rows" }),
   };
@@ -241,7 +244,7 @@ export async function queryPage({ argument, signal }) {
         problems.sql,
         el("div.row.fields",
           el("label", "From", inputs.from), el("label", "To", inputs.to),
-          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience)),
+          el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience), payer.label),
         problems.from, problems.to, problems.amount, problems.size,
         datasets.map(describeDataset),
         atlasImport(datasets, signal)),
@@ -256,7 +259,7 @@ const isDefinition = (sql) => /^(?:\s|--.*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:crea
 const isAnswered = (job) => job.state === "answered";
 const idsOf = (jobs) => jobs.map(({ id }) => id).join(" ");
 const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
-const termsOf = ({ cost, from, to, errors, price, views_digest: views }) => JSON.stringify([cost, from, to, errors, views, price?.slice, price?.wide]);
+const termsOf = ({ cost, from, to, errors, price, views_digest: views }) => JSON.stringify([cost, from, to, errors, views, price?.slice, price?.wide, price?.project]);
 
 // warnOfAccuracy returns a sentence, unless an earlier job is known to have asked for the same accuracy as a body.
 function warnOfAccuracy({ asked }, body) {
@@ -277,9 +280,9 @@ function choice(id, titles) {
   return el("select", { id }, Object.entries(titles).map(([value, title]) => el("option", { value }, title)));
 }
 
-function request({ sql, from, to, kind, amount, size, patience, daily }) {
+function request({ sql, from, to, kind, amount, size, patience, daily, project }) {
   const least = kind === "error" && size.trim() ? readNumber(size) : undefined;
-  return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience), daily: daily || undefined };
+  return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience), daily: daily || undefined, project: project || undefined };
 }
 
 function firstDraft(dataset) {

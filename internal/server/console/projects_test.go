@@ -1,0 +1,27 @@
+package console_test
+
+import (
+	"testing"
+
+	"ration/client"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
+)
+
+func TestAMemberPaysFromAProjectUntilItEnds(t *testing.T) {
+	chromium := findChromium(t)
+	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster.LoadVisits(synth.Schema(), synth.Spec{From: client.Date(2024, 1, 1), Days: 10, Rows: 100, Seed: 1})
+	cluster.Run("project", "create", "statins", "--dataset", "visits", "--from", "2024-01-01", "--to", "2024-12-31", "--part", "0.5",
+		"--members", "admin", "--approval", "IRB 7", "--ends", "30d")
+	b := openTab(t, chromium, cluster.Node(1).URL)
+	b.signIn(cluster.AdminToken)
+	b.await(`document.querySelector("#project")?.length === 2 && document.querySelector("#project").offsetParent !== null`)
+	b.set("#project", "statins")
+	b.expect("#price", "of the reserve of statins")
+	b.run()
+	b.expect("#result", "of the reserve of statins")
+	cluster.Run("project", "end", "statins")
+	b.set("#amount", "50")
+	b.expect("#price", "The project statins ended")
+}
