@@ -39,7 +39,7 @@ func (c *Client) AddNode(ctx context.Context, node NewNode) (NodeState, error) {
 	return order[NodeState](ctx, c, request{method: http.MethodPost, path: "/v1/nodes", body: node})
 }
 
-// SetNodeState makes a node "active", "draining" or "removed". Removal is
+// SetNodeState makes a node "active", "draining", "spare" or "removed". Removal is
 // refused with the code not_drained while the cluster still needs the node.
 func (c *Client) SetNodeState(ctx context.Context, id uint32, state string) (NodeState, error) {
 	return c.changeNode(ctx, id, apitypes.NodeChange{State: state})
@@ -56,9 +56,18 @@ func (c *Client) changeNode(ctx context.Context, id uint32, change apitypes.Node
 	return order[NodeState](ctx, c, request{method: http.MethodPatch, path: fmt.Sprint("/v1/nodes/", id), body: change})
 }
 
-// RaiseReplicas gives each shard, block and answer more copies, for good. The status is healthy again once they are made.
+// SetReplicas gives each shard, block and answer more copies, or fewer. The status is healthy again once they are in place.
+func (c *Client) SetReplicas(ctx context.Context, replicas int) error {
+	return c.putReplicas(ctx, apitypes.Replicas{Replicas: replicas, MayLower: true})
+}
+
+// RaiseReplicas is SetReplicas, but refuses a lower number than the cluster has.
 func (c *Client) RaiseReplicas(ctx context.Context, replicas int) error {
-	_, err := order[apitypes.Replicas](ctx, c, request{method: http.MethodPut, path: "/v1/replicas", body: apitypes.Replicas{Replicas: replicas}})
+	return c.putReplicas(ctx, apitypes.Replicas{Replicas: replicas})
+}
+
+func (c *Client) putReplicas(ctx context.Context, wanted apitypes.Replicas) error {
+	_, err := order[apitypes.Replicas](ctx, c, request{method: http.MethodPut, path: "/v1/replicas", body: wanted})
 	return err
 }
 

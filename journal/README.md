@@ -170,7 +170,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The Raft log: our own segments, and Pebble only for state](raft-log.md)
 - [Where blocks live, and how a job reaches them](data-placement.md)
 - [Where answers are stored](answer-store.md)
-- [Placing replicas, and knowing when a node can go](membership.md)
+- [Placing replicas, and knowing when a node can go](membership.md), and [spares, fewer replicas and dead nodes](healing.md)
 - [Founding a cluster once](founding.md)
 - [Empty disks, founding, and the list of answers](disks.md)
 - [Lost and old disks](lost-disks.md)

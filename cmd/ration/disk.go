@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ration/internal/cluster/transport"
 	"ration/internal/server/node"
 )
 
@@ -62,27 +63,41 @@ Don't run it at every boot: for disks that don't last, set "disks: temporary" in
 
 func newVouchCommand() *cobra.Command {
 	var dir string
+	var forAll bool
 	command := &cobra.Command{
-		Use:   "vouch --config DIR",
+		Use:   "vouch --config DIR [--all]",
 		Short: "Let a node that has booted vote without waiting for its peers",
 		Long: `A node cannot tell a boot from the restore of a snapshot, so after a boot it does not vote
 until its peers or the vault show that it has forgotten nothing. This command gives your
 word instead: the machine's disks were not put back from a snapshot or a backup.
 If they were, budget can be spent twice. So first try to start the nodes that are down.
 
-Run it on the node's machine while the node runs. It needs no other node, and holds until
-the next boot. Don't run it at every boot: set "never_rolled_back: true" in node.yaml.`,
+Run it on the node's machine while the node runs. After a power cut, --all gives the same word
+for every machine of the cluster that waits now. The word holds until the next boot.
+Don't run it at every boot: set "never_rolled_back: true" in node.yaml.`,
 		Example: "  sudo -u ration ration disk vouch --config /etc/ration",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := node.Vouch(command.Context(), dir); err != nil {
+			outcome, err := node.Vouch(command.Context(), dir, forAll)
+			if err != nil {
 				return err
 			}
-			return printResult(command, map[string]any{"vouched": true}, func(w io.Writer) {
-				fmt.Fprintln(w, `The node has taken your word. "ration status" shows whether any other still waits.`)
+			result := map[string]any{"vouched": true, "nodes": append([]transport.NodeID{}, outcome.Taken...), "missed": append([]transport.NodeID{}, outcome.Missed...)}
+			return printResult(command, result, func(w io.Writer) {
+				for _, id := range outcome.Taken {
+					fmt.Fprintf(w, "Node %d has taken your word.\n", id)
+				}
+				if len(outcome.Taken) == 0 {
+					fmt.Fprintln(w, "No node that was asked waits for your word, so none has taken it.")
+				}
+				for _, id := range outcome.Missed {
+					fmt.Fprintf(w, "Node %d was not asked: it is down, waits for its disk, or is of an earlier release.\n", id)
+				}
+				fmt.Fprintf(w, "\"ration status --config %s\" shows whether any other still waits.\n", shellWord(dir))
 			})
 		},
 	}
+	command.Flags().BoolVar(&forAll, "all", false, "vouch for every machine that waits, and not only for this one")
 	command.Flags().StringVar(&dir, "config", "", "the node's configuration `folder`")
 	command.MarkFlagRequired("config")
 	return command

@@ -34,6 +34,7 @@ func newInitCommand() *cobra.Command {
 	var dir string
 	var shape deploy.Shape
 	var vault vaultFlags
+	var spares []string
 	command := &cobra.Command{
 		Use:   "init --dir DIR (--vault URL | --no-vault) HOST[:PORT][@ZONE]...",
 		Short: "Write the configuration of a new cluster on separate machines",
@@ -45,11 +46,12 @@ Each shard's replicas are spread over the zones.
 		Example: "  ration init --dir cluster --vault s3://bucket/ration a.example.org@east b.example.org@west c.example.org@north",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			sites := make([]deploy.Site, len(args))
-			for i, text := range args {
+			sites := make([]deploy.Site, len(args)+len(spares))
+			for i, text := range slices.Concat(args, spares) {
 				if sites[i], err = deploy.ParseSite(text); err != nil {
 					return err
 				}
+				sites[i].Spare = i >= len(args)
 			}
 			if err := vault.read(&shape); err != nil {
 				return err
@@ -86,7 +88,9 @@ Each shard's replicas are spread over the zones.
 					fmt.Fprint(w, "  ration disk new --found --config FOLDER    # only this once\n")
 				}
 				fmt.Fprint(w, "  ration node --config FOLDER\n")
-				printLayout(w, founded.Replicas, founded.Survives(nil), founded.Warnings())
+				printLayout(w, founded.Replicas, founded.Survives(nil))
+				printHealing(w, len(sites)-founded.Replicas)
+				printWarnings(w, founded.Warnings())
 				if founded.Vault != nil {
 					printVault(w, founded.Vault.URL, founded.Vault.Allowance.String())
 				} else {
@@ -100,6 +104,7 @@ Each shard's replicas are spread over the zones.
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `folder` to write")
+	command.Flags().StringArrayVar(&spares, "spare", nil, "a further `HOST[:PORT][@ZONE]`, which stays empty until it takes a lost node's place; may be repeated")
 	addShapeFlags(command, &shape)
 	vault.add(command)
 	command.Flags().BoolVar(&shape.NoVault, "no-vault", false, "run without a vault, and accept the limits in docs/no-vault.md")

@@ -66,8 +66,12 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-// awaitHealthy returns the first healthy status or refusal, or the first status or error after the deadline.
 func awaitHealthy(ctx context.Context, cluster *client.Client, deadline time.Time) (client.Status, error) {
+	return awaitStatus(ctx, cluster, deadline, func(status client.Status) bool { return status.Healthy })
+}
+
+// awaitStatus returns the first status that is wanted or the first refusal, or else the first status or error after the deadline.
+func awaitStatus(ctx context.Context, cluster *client.Client, deadline time.Time, isWanted func(client.Status) bool) (client.Status, error) {
 	var version uint64
 	for began := time.Now(); ; {
 		status, err := cluster.StatusSince(ctx, began, version)
@@ -75,7 +79,7 @@ func awaitHealthy(ctx context.Context, cluster *client.Client, deadline time.Tim
 			began, version = time.Now(), newestVersion(status)
 		}
 		refusal, replied := errors.AsType[*client.Error](err)
-		if status.Healthy || replied && !refusal.Retryable() || ctx.Err() != nil || time.Now().After(deadline) {
+		if err == nil && isWanted(status) || replied && !refusal.Retryable() || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err
 		}
 		time.Sleep(pauseAfter(status.Problems...))
@@ -111,6 +115,9 @@ func printStatus(w io.Writer, status client.Status) {
 		if node.Up {
 			uptime = time.Since(node.Started).Truncate(time.Second).String()
 		}
+		if node.StandsIn {
+			node.State = "standing in"
+		}
 		rows = append(rows, cells(node.ID, node.URL, cmp.Or(node.Zone, "-"), node.State, uptime, node.Replicas, node.Leaders,
 			node.Version, node.Release))
 	}
@@ -133,7 +140,7 @@ func printStatus(w io.Writer, status client.Status) {
 		fmt.Fprintln(w, "\nHolds in doubt:")
 		printTable(w, []string{"SHARD", "HOME", "DATASET", "FROM", "TO", "RHO", "SINCE"}, rows)
 	}
-	printLayout(w, status.Replicas, status.Survives, status.Warnings)
+	printMargin(w, status)
 	printVaultStatus(w, status)
 	if status.Healthy {
 		fmt.Fprintln(w, "\nHealthy, with no holds in doubt.")
@@ -158,17 +165,44 @@ func printRemedies(w io.Writer, status client.Status) {
 	}
 }
 
+// printMargin says which further failures the cluster would survive and heal.
+func printMargin(w io.Writer, status client.Status) {
+	if status.Survives == status.WhenHealthy || status.Details == nil { // release 0.5.0 describes only the layout
+		printLayout(w, status.Replicas, status.Survives)
+	} else {
+		fmt.Fprintf(w, "\nNow the cluster can spare: %s. Once it is healthy again: %s.\n", describeSurvives(status.Survives), describeSurvives(status.WhenHealthy))
+	}
+	if status.Details != nil {
+		printHealing(w, status.Heals)
+	}
+	printWarnings(w, status.Warnings)
+}
+
 // printLayout says which failures a healthy cluster survives.
-func printLayout(w io.Writer, replicas int, survives client.Survives, warnings []string) {
+func printLayout(w io.Writer, replicas int, survives client.Survives) {
+	fmt.Fprintf(w, "\nWith --replicas %d, this layout can spare at a time: %s.\n", replicas, describeSurvives(survives))
+}
+
+func printHealing(w io.Writer, heals int) {
+	if heals > 0 {
+		fmt.Fprintf(w, "It has room to replace %s by itself.\n", counted(int64(heals), "dead node"))
+	} else {
+		fmt.Fprintln(w, `It has no room to replace a dead node by itself, which "ration cluster add --spare" would give it.`)
+	}
+}
+
+func printWarnings(w io.Writer, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(w, "Warning:", printable(warning))
+	}
+}
+
+func describeSurvives(survives client.Survives) string {
 	zones := 0
 	if survives.Zone {
 		zones = 1
 	}
-	fmt.Fprintf(w, "\nWith --replicas %d, this layout can spare at a time: %s; %s; %s.\n",
-		replicas, anyOf(survives.Nodes, "node"), anyOf(survives.Machines, "machine"), anyOf(zones, "zone"))
-	for _, warning := range warnings {
-		fmt.Fprintln(w, "Warning:", printable(warning))
-	}
+	return fmt.Sprintf("%s; %s; %s", anyOf(survives.Nodes, "node"), anyOf(survives.Machines, "machine"), anyOf(zones, "zone"))
 }
 
 func anyOf(count int, thing string) string {

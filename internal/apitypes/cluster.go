@@ -4,19 +4,21 @@ import "time"
 
 // Status is the cluster as one node sees it, after asking all the others.
 type Status struct {
-	Cluster  string        `json:"cluster" doc:"Names the cluster: its first public key, in hexadecimal."`
-	Healthy  bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
-	Problems []string      `json:"problems" doc:"What is wrong or under way, for people."`
-	Details  []Problem     `json:"problem_details" doc:"The same problems in the same order, each with a code and a remedy."`
-	Warnings []string      `json:"warnings" doc:"Risks in how the cluster is laid out, which leave it healthy."`
-	Replicas int           `json:"replicas" doc:"Replicas wanted for each shard."`
-	Survives Survives      `json:"survives"`
-	Release  uint32        `json:"release" doc:"The oldest release among the nodes, as recorded. Nothing newer is used."`
-	Nodes    []NodeStatus  `json:"nodes" doc:"Every node that has not been removed."`
-	Catalog  GroupStatus   `json:"catalog"`
-	Shards   []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
-	Vault    *VaultStatus  `json:"vault,omitempty" doc:"Absent if the cluster has none."`
-	InDoubt  []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
+	Cluster     string        `json:"cluster" doc:"Names the cluster: its first public key, in hexadecimal."`
+	Healthy     bool          `json:"healthy" doc:"There are no problems, so any one node may be restarted."`
+	Problems    []string      `json:"problems" doc:"What is wrong or under way, for people."`
+	Details     []Problem     `json:"problem_details" doc:"The same problems in the same order, each with a code and a remedy."`
+	Warnings    []string      `json:"warnings" doc:"Risks in how the cluster is laid out, which leave it healthy."`
+	Replicas    int           `json:"replicas" doc:"Replicas wanted for each shard."`
+	Survives    Survives      `json:"survives" doc:"What could fail now, on top of what has failed already."`
+	WhenHealthy Survives      `json:"survives_when_healthy" doc:"The same once every active node is up and has its share."`
+	Heals       int           `json:"heals" doc:"How many more dead nodes the cluster has room to replace by itself."`
+	Release     uint32        `json:"release" doc:"The oldest release among the nodes, as recorded. Nothing newer is used."`
+	Nodes       []NodeStatus  `json:"nodes" doc:"Every node that has not been removed."`
+	Catalog     GroupStatus   `json:"catalog"`
+	Shards      []GroupStatus `json:"shards" doc:"The ledger's shards, from shard 0."`
+	Vault       *VaultStatus  `json:"vault,omitempty" doc:"Absent if the cluster has none."`
+	InDoubt     []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
 }
 
 // A Problem is one reason why the cluster is not healthy.
@@ -35,9 +37,9 @@ type HealthWait struct {
 	Waited       time.Duration
 }
 
-// Survives says which failures a layout outlasts with all its data and majorities.
+// Survives says which failures a cluster outlasts with all its data and majorities.
 type Survives struct {
-	Nodes    int  `json:"nodes" doc:"Any this many nodes or disks may fail at once, while the cluster is healthy."`
+	Nodes    int  `json:"nodes" doc:"Any this many nodes or disks may fail at once."`
 	Machines int  `json:"machines" doc:"The same for machines. Nodes with one host name or address share a machine."`
 	Zone     bool `json:"zone" doc:"Any one zone may fail."`
 }
@@ -48,7 +50,8 @@ type NodeStatus struct {
 	URL         string `json:"url"`
 	PeerAddress string `json:"peer_address"`
 	Zone        string `json:"zone"`
-	State       string `json:"state" enum:"active,draining,lost"`
+	State       string `json:"state" enum:"active,draining,lost,spare"`
+	StandsIn    bool   `json:"stands_in,omitempty" doc:"It is a spare that is active in place of a lost node."`
 	Up          bool   `json:"up" doc:"It answered just now."`
 	Replicas    int    `json:"replicas" doc:"Raft groups that count it as a member."`
 	Leaders     int    `json:"leaders" doc:"Raft groups that it leads."`
@@ -102,11 +105,12 @@ type NewNode struct {
 	PeerAddress string `json:"peer_address" doc:"Host and port at which other nodes will reach it."`
 	Zone        string `json:"zone,omitempty" doc:"Nodes in one zone may fail together."`
 	Replaces    uint32 `json:"replaces,omitempty" doc:"A node to drain in the same step."`
+	Spare       bool   `json:"spare,omitempty" doc:"It holds nothing until another node is lost."`
 }
 
 // NodeChange sets what a node is for.
 type NodeChange struct {
-	State string   `json:"state" enum:"active,draining,removed" doc:"Only a node that has drained can be removed."`
+	State string   `json:"state" enum:"active,draining,spare,removed" doc:"Only a node that has drained can be removed."`
 	Lose  []string `json:"lose,omitempty" doc:"What a removal may lose, if the node has the only copies: any of answers, blocks and replicas. With secrecy, it may keep the vault's key until an upgrade ends."`
 }
 
@@ -124,5 +128,6 @@ type Acknowledged struct {
 
 // Replicas is the number of copies that a cluster keeps of each shard, block and answer.
 type Replicas struct {
-	Replicas int `json:"replicas" doc:"At least the present number, and at most 9 or the number of active nodes that are ready."`
+	Replicas int  `json:"replicas" doc:"At most 9, or the number of active nodes that are ready."`
+	MayLower bool `json:"may_lower,omitempty" doc:"Allows fewer than there are now, down to 3. Active nodes that are not ready are then marked lost."`
 }

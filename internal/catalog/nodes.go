@@ -17,6 +17,7 @@ type Node struct {
 	PeerAddress string // where other nodes reach it
 	Zone        string // nodes in one zone may fail together
 	State       NodeState
+	Spare       bool // it is Draining, or Active in place of a Lost node
 }
 
 // NodeState says whether a node should hold replicas and blocks. Only an Active
@@ -96,7 +97,7 @@ func (v *draft) arrange(change *catalogpb.Arrange) error {
 	}
 	v.Arranged, v.Nodes = v.Version, slices.Clone(v.Nodes)
 	for _, n := range change.Nodes {
-		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State)}
+		node := Node{transport.NodeID(n.Id), n.Url, n.PeerAddress, n.Zone, NodeState(n.State), n.Spare}
 		if node.State == Removed {
 			v.RemovedNodeHasKey, v.lastRemoval = true, v.Version
 		}
@@ -113,7 +114,7 @@ func (v *draft) arrange(change *catalogpb.Arrange) error {
 			v.Placement[group] = append(v.Placement[group], transport.NodeID(id))
 		}
 	}
-	v.Replicas = max(v.Replicas, int(change.Replicas))
+	v.Replicas = cmp.Or(int(change.Replicas), v.Replicas)
 	return nil
 }
 
@@ -130,7 +131,7 @@ func (v *Members) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 			owners[n.PeerAddress] = n.ID
 		}
 		if i >= len(v.Nodes) || n != v.Nodes[i] {
-			change.Nodes = append(change.Nodes, &catalogpb.Node{Id: uint32(n.ID), Url: n.URL, PeerAddress: n.PeerAddress, Zone: n.Zone, State: uint32(n.State)})
+			change.Nodes = append(change.Nodes, &catalogpb.Node{Id: uint32(n.ID), Url: n.URL, PeerAddress: n.PeerAddress, Zone: n.Zone, State: uint32(n.State), Spare: n.Spare})
 		}
 	}
 	current := make([][]transport.NodeID, 1+v.Shards)
@@ -180,7 +181,8 @@ func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID,
 			return nil, removal, err
 		}
 		nodes := slices.Clone(view.Nodes)
-		nodes[id-1].State = Removed
+		nodes[id-1].State, nodes[id-1].Spare = Removed, false
+		keepStandIn(nodes, view.Nodes[id-1])
 		return nodes, removal, nil
 	})
 	return err
@@ -189,6 +191,9 @@ func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID,
 func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) ([]Node, Removal, error)) (*View, error) {
 	err := c.retryConflicts(ctx, func(view *View) error {
 		nodes, removal, err := edit(view)
+		if err == nil && !view.Allows(Release060) && slices.ContainsFunc(nodes, func(n Node) bool { return n.Spare }) {
+			err = errUpgrading
+		}
 		if err != nil {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}

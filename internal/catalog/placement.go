@@ -19,7 +19,7 @@ func place(nodes []Node, current [][]transport.NodeID, replicas int) ([][]transp
 		}
 	}
 	if len(p.active) < replicas {
-		return nil, refuse(CodeTooFewNodes, "that would leave %d active nodes for %d replicas: add a node first", len(p.active), replicas)
+		return nil, refuse(CodeTooFewNodes, "that would leave %d active nodes for %d replicas: add a node first, or lower the replicas", len(p.active), replicas)
 	}
 	for _, members := range current {
 		kept := slices.DeleteFunc(slices.Clone(members), func(id transport.NodeID) bool { return !slices.Contains(p.active, id) })
@@ -29,6 +29,11 @@ func place(nodes []Node, current [][]transport.NodeID, replicas int) ([][]transp
 		}
 	}
 	for group := range p.groups {
+		for len(p.groups[group]) > replicas {
+			i := p.worst(p.groups[group])
+			p.replicas[p.groups[group][i]]--
+			p.groups[group] = slices.Delete(p.groups[group], i, i+1)
+		}
 		for len(p.groups[group]) < replicas {
 			id := p.best(p.groups[group])
 			p.groups[group] = append(p.groups[group], id)
@@ -65,6 +70,16 @@ func (p *placer) best(members []transport.NodeID) transport.NodeID {
 	return slices.MinFunc(outside, func(a, b transport.NodeID) int {
 		return cmp.Or(p.sharing(members, a)-p.sharing(members, b), p.replicas[a]-p.replicas[b])
 	})
+}
+
+// worst returns the place of the member that should leave first. On a tie, that is a follower.
+func (p *placer) worst(members []transport.NodeID) (worst int) {
+	for i, id := range members {
+		if other := members[worst]; cmp.Or(p.sharing(members, id)-p.sharing(members, other), p.replicas[id]-p.replicas[other]) >= 0 {
+			worst = i
+		}
+	}
+	return worst
 }
 
 // moveReplica makes the move that gains most, if any gains. Each one lowers the

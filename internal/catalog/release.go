@@ -58,8 +58,10 @@ func (v *View) checkProposable(entry *catalogpb.Entry) error {
 	if needed := releaseOf(entry); needed <= OldestPeer || v.Allows(needed) {
 		return nil
 	}
-	return refuse(CodeUpgrading, `this change can be made only once every node is upgraded: finish the upgrade, which "ration status" shows`)
+	return errUpgrading
 }
+
+var errUpgrading = refuse(CodeUpgrading, `this change can be made only once every node is upgraded: finish the upgrade, which "ration status" shows`)
 
 // RaiseRelease records that all of a view's nodes have a release. It fails with
 // CodeConflict if the nodes have changed since.

@@ -3,16 +3,25 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
 )
 
-// RaiseReplicas gives every group, block and answer more replicas. Asking for the present number
-// changes nothing. The number never falls, so what was confirmed on a majority of an earlier number
-// keeps at least that many copies. ready counts the active nodes of a View that could take copies now.
-func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int, ready func(*View) int) error {
+// fewestLowered is the least that replicas can be lowered to. Fewer survive no failure.
+const fewestLowered = 3
+
+// SetReplicas gives every group, block and answer another number of replicas. Asking for the present number changes nothing.
+// ready lists the active nodes of a View that could take copies now. A lower number marks the others as lost, so that nothing
+// is left to dead nodes. journal/healing.md says why that loses nothing.
+func (c *Catalog) SetReplicas(ctx context.Context, actor string, wanted apitypes.Replicas, ready func(*View) []transport.NodeID) error {
 	return c.retryConflicts(ctx, func(view *View) error {
-		change, err := view.raising(replicas, ready(view))
+		change, err := view.withReplicas(wanted, ready(view))
+		if err == nil && wanted.Replicas < view.Replicas && !view.Allows(Release060) {
+			err = errUpgrading
+		}
 		if err != nil {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
@@ -21,20 +30,27 @@ func (c *Catalog) RaiseReplicas(ctx context.Context, actor string, replicas int,
 	})
 }
 
-// raising returns the change from v to more replicas, or the reason to refuse it.
-func (v *Members) raising(replicas, readyNodes int) (*catalogpb.Arrange, error) {
+// withReplicas returns the change from v to another number of replicas, or the reason to refuse it.
+func (v *Members) withReplicas(wanted apitypes.Replicas, ready []transport.NodeID) (*catalogpb.Arrange, error) {
+	replicas := wanted.Replicas
 	switch {
 	case replicas == v.Replicas:
 		return v.sameArrangement(), nil
-	case replicas < v.Replicas || replicas > MaxReplicas:
-		return nil, refuse(CodeInvalid, "the cluster has %d replicas, and that can only be raised, up to %d", v.Replicas, MaxReplicas)
-	case replicas > readyNodes:
-		// Writes need a majority of the new number at once, and the change cannot be undone.
-		return nil, refuse(CodeTooFewNodes, "%d replicas need as many active nodes that are ready, and there are %d: add or start nodes first", replicas, readyNodes)
+	case replicas < min(v.Replicas, fewestLowered) || replicas > MaxReplicas:
+		return nil, refuse(CodeInvalid, "the cluster has %d replicas, which can be raised to at most %d, and lowered to no fewer than %d", v.Replicas, MaxReplicas, fewestLowered)
+	case replicas < v.Replicas && !wanted.MayLower:
+		return nil, refuse(CodeInvalid, "the cluster has %d replicas: to have fewer, also give may_lower", v.Replicas)
+	case replicas > len(ready): // writes need a majority of the new number at once
+		return nil, refuse(CodeTooFewNodes, "%d replicas need as many active nodes that are ready, and there are %d: add or start nodes first", replicas, len(ready))
 	}
-	raised := *v
-	raised.Replicas = replicas
-	change, err := raised.arrangement(v.Nodes)
+	changed, nodes := *v, slices.Clone(v.Nodes)
+	changed.Replicas = replicas
+	for i, node := range nodes {
+		if replicas < v.Replicas && node.State == Active && !slices.Contains(ready, node.ID) {
+			nodes[i] = node.OutOfService()
+		}
+	}
+	change, err := changed.arrangement(nodes)
 	if err != nil {
 		return nil, err
 	}

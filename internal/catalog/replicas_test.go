@@ -4,14 +4,16 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/cluster/transport"
 )
 
-func TestReplicasOnlyRiseAndEveryGroupGetsThem(t *testing.T) {
+func TestReplicasRiseAndEveryGroupGetsThem(t *testing.T) {
 	c := catalogtest.New(t, 5, 2, 3).Catalog(1)
 	raise := func(replicas, ready int) error {
-		return c.RaiseReplicas(t.Context(), "admin", replicas, func(*catalog.View) int { return ready })
+		return c.SetReplicas(t.Context(), "admin", apitypes.Replicas{Replicas: replicas}, readyNodes([]transport.NodeID{1, 2, 3, 4, 5}[:ready]...))
 	}
 	must(t, c.RaiseRelease(t.Context(), catalog.ClusterActor, c.View(), catalog.Release040))
 	before := c.View()
@@ -30,4 +32,38 @@ func TestReplicasOnlyRiseAndEveryGroupGetsThem(t *testing.T) {
 	if view.Replicas != 5 || view.Arranged != before.Version+2 {
 		t.Errorf("the cluster has %d replicas since version %d, and had 3 at version %d", view.Replicas, view.Arranged, before.Version)
 	}
+}
+
+func readyNodes(ids ...transport.NodeID) func(*catalog.View) []transport.NodeID {
+	return func(*catalog.View) []transport.NodeID { return ids }
+}
+
+func TestFewerReplicasAreOnlyOnReadyNodes(t *testing.T) {
+	c := catalogtest.New(t, 5, 4, 5).Catalog(1)
+	set := func(replicas int, mayLower bool, ready ...transport.NodeID) error {
+		return c.SetReplicas(t.Context(), "admin", apitypes.Replicas{Replicas: replicas, MayLower: mayLower}, readyNodes(ready...))
+	}
+	wantCode(t, set(3, false, 1, 3, 5), catalog.CodeInvalid)
+	wantCode(t, set(2, true, 1, 3, 5), catalog.CodeInvalid)
+	wantCode(t, set(4, true, 1, 3, 5), catalog.CodeTooFewNodes)
+	must(t, set(3, true, 1, 3, 5))
+	view := c.View()
+	for group, members := range view.Placement {
+		if !slices.Equal(slices.Sorted(slices.Values(members)), []transport.NodeID{1, 3, 5}) {
+			t.Errorf("group %d is placed on %v", group, members)
+		}
+	}
+	if view.Replicas != 3 || len(view.NodesIn(catalog.Lost)) != 2 {
+		t.Errorf("there are %d replicas on %+v", view.Replicas, view.Nodes)
+	}
+}
+
+func TestReplicasFallAndSparesJoinOnlyAfterTheUpgrade(t *testing.T) {
+	c := catalogtest.FoundedBy(t, catalog.Release050, 5, 1, 4).Catalog(1)
+	wantCode(t, c.SetReplicas(t.Context(), "admin", apitypes.Replicas{Replicas: 3, MayLower: true}, readyNodes(1, 2, 3, 4, 5)), catalog.CodeUpgrading)
+	_, err := c.Arrange(t.Context(), "admin", func(nodes []catalog.Node) ([]catalog.Node, error) {
+		nodes[4].State, nodes[4].Spare = catalog.Draining, true
+		return nodes, nil
+	})
+	wantCode(t, err, catalog.CodeUpgrading)
 }

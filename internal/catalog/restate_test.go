@@ -81,7 +81,7 @@ func setters() map[string]setter {
 			return err
 		},
 		"replicas": func(ctx context.Context, c *catalog.Catalog, other bool) error {
-			return c.RaiseReplicas(ctx, "admin", either(other, 1, 2), func(*catalog.View) int { return 2 })
+			return c.SetReplicas(ctx, "admin", apitypes.Replicas{Replicas: either(other, 1, 2)}, readyNodes(1, 2))
 		},
 		"certificate": func(ctx context.Context, c *catalog.Catalog, other bool) error {
 			return c.RenewCertificate(ctx, "admin", &catalogpb.RenewCertificate{Node: 1, Certificate: fmt.Append(nil, other)})

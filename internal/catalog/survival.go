@@ -28,8 +28,7 @@ func (v *Members) Survives(addresses map[transport.NodeID]string) apitypes.Survi
 	// Placement knows nothing of machines, so the fullest ones may hold a replica on each node.
 	onMachine := map[string]int{}
 	for _, node := range v.NodesIn(Active) {
-		host, _, _ := net.SplitHostPort(cmp.Or(addresses[node.ID], node.PeerAddress)) // any that are malformed count as one
-		onMachine[host]++
+		onMachine[v.MachineOf(node.ID, addresses)]++
 	}
 	lost := 0
 	for _, nodes := range slices.Backward(slices.Sorted(maps.Values(onMachine))) {
@@ -39,6 +38,14 @@ func (v *Members) Survives(addresses map[transport.NodeID]string) apitypes.Survi
 		}
 	}
 	return s
+}
+
+// MachineOf names a node's machine. Malformed addresses count as one machine, with any node that is newer than the view.
+func (v *Members) MachineOf(id transport.NodeID, addresses map[transport.NodeID]string) (host string) {
+	if node := v.Node(id); node != nil {
+		host, _, _ = net.SplitHostPort(cmp.Or(addresses[id], node.PeerAddress))
+	}
+	return host
 }
 
 // endangeredByZone lists, for each zone, the groups that its loss would leave without a majority.

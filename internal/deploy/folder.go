@@ -88,14 +88,15 @@ func defaultReplicas(nodes int) int {
 
 func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) {
 	shape.Shards = cmp.Or(shape.Shards, 1)
-	shape.Replicas = cmp.Or(shape.Replicas, defaultReplicas(len(sites)))
+	active := len(slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return site.Spare }))
+	shape.Replicas = cmp.Or(shape.Replicas, defaultReplicas(active))
 	switch {
 	case len(sites) < 1 || len(sites) > maxNodes:
 		return nil, fmt.Errorf("a cluster starts with 1 to %d nodes", maxNodes)
 	case shape.Shards < 1 || shape.Shards > maxShards:
 		return nil, fmt.Errorf("a cluster has 1 to %d shards", maxShards)
-	case shape.Replicas < 1 || shape.Replicas > min(catalog.MaxReplicas, len(sites)):
-		return nil, fmt.Errorf("a shard has 1 to %d replicas, and no more than the %d nodes", catalog.MaxReplicas, len(sites))
+	case shape.Replicas < 1 || shape.Replicas > min(catalog.MaxReplicas, active):
+		return nil, fmt.Errorf("a shard has 1 to %d replicas, and no more than the %d nodes", catalog.MaxReplicas, active)
 	}
 	f := &Folder{Dir: dir, secrets: secrets{Format: secretsFormat, Shape: shape, Local: local}}
 	var founders []catalog.Node
@@ -104,6 +105,9 @@ func create(dir string, sites []Site, shape Shape, local bool) (*Folder, error) 
 			return nil, err
 		}
 		founders = append(founders, catalog.Node{ID: transport.NodeID(i + 1), URL: f.URL(site), PeerAddress: site.PeerAddress(), Zone: site.Zone})
+		if site.Spare {
+			founders[i].State, founders[i].Spare = catalog.Draining, true
+		}
 	}
 	if err := f.secrets.generate(founders); err != nil {
 		return nil, err

@@ -13,7 +13,8 @@ type Site struct {
 	Host           string // loopback, in a local cluster
 	Port, PeerPort int
 	Zone           string
-	postgresPort   int // see postgresAddress
+	Spare          bool // it holds nothing until another node is lost
+	postgresPort   int  // see postgresAddress
 }
 
 // PeerAddress returns where other nodes reach a node at this site.

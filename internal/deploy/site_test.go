@@ -4,10 +4,10 @@ import "testing"
 
 func TestParseSite(t *testing.T) {
 	for text, want := range map[string]Site{
-		"a.example.org":        {"a.example.org", 7400, 7401, "", 0},
-		"192.0.2.1:9000@east":  {"192.0.2.1", 9000, 9001, "east", 0},
-		"[2001:db8::1]:9000":   {"2001:db8::1", 9000, 9001, "", 0},
-		"2001:db8::1@west":     {"2001:db8::1", 7400, 7401, "west", 0},
+		"a.example.org":        {"a.example.org", 7400, 7401, "", false, 0},
+		"192.0.2.1:9000@east":  {"192.0.2.1", 9000, 9001, "east", false, 0},
+		"[2001:db8::1]:9000":   {"2001:db8::1", 9000, 9001, "", false, 0},
+		"2001:db8::1@west":     {"2001:db8::1", 7400, 7401, "west", false, 0},
 		"":                     {},
 		"https://example.org":  {},
 		"example.org:65535":    {},

@@ -3,8 +3,6 @@ package operations
 import (
 	"flag"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -66,13 +64,9 @@ func TestABootedMachineThatItsGroupNeedsVotesOnAnOperatorsWord(t *testing.T) {
 	days := spendOnce(t, cluster)
 	cluster.AwaitHealthy()
 	cluster.Kill(1)
-	config, err := node.ReadConfig(cluster.ConfigDir(2))
-	must(t, err)
 	for range 2 { // a word holds for one boot
 		cluster.Kill(2)
 		cluster.Reboot(2)
-		// A word that a snapshot brings back counts for nothing.
-		must(t, os.WriteFile(filepath.Join(config.Resolved(cluster.ConfigDir(2)).DataDir, "vouched"), nil, 0o600))
 		words := strings.Count(cluster.Log(2), "voting unconfirmed")
 		cluster.Restart(2)
 		awaitProblem(t, cluster.Through(3), "ration disk vouch --config "+cluster.ConfigDir(2))
@@ -80,7 +74,7 @@ func TestABootedMachineThatItsGroupNeedsVotesOnAnOperatorsWord(t *testing.T) {
 			t.Fatal("the node voted before the word was given")
 		}
 		cluster.Run("disk", "vouch", "--config", cluster.ConfigDir(2))
-		_, err = cluster.Through(3).Budget(t.Context(), "visits", days)
+		_, err := cluster.Through(3).Budget(t.Context(), "visits", days)
 		must(t, err)
 	}
 	cluster.Restart(1)

@@ -3785,7 +3785,7 @@ type Arrange struct {
 	LosesAnswers bool `protobuf:"varint,4,opt,name=loses_answers,json=losesAnswers,proto3" json:"loses_answers,omitempty"`
 	// If not 0, the version whose loads were found to need no node that this change removes.
 	Examined uint64 `protobuf:"varint,5,opt,name=examined,proto3" json:"examined,omitempty"`
-	// The new, higher number of replicas. 0 leaves it as it is.
+	// The new number of replicas, which before release 6 can only be higher. 0 leaves it as it is.
 	Replicas      uint32 `protobuf:"varint,69,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4457,12 +4457,14 @@ func (x *RenewCertificate) GetAuthority() []byte {
 }
 
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	PeerAddress   string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         uint32                 `protobuf:"varint,5,opt,name=state,proto3" json:"state,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url         string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	PeerAddress string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Zone        string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	State       uint32                 `protobuf:"varint,5,opt,name=state,proto3" json:"state,omitempty"`
+	// From release 6: the cluster keeps it drained, but for the time that another node is lost.
+	Spare         bool `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4530,6 +4532,13 @@ func (x *Node) GetState() uint32 {
 		return x.State
 	}
 	return 0
+}
+
+func (x *Node) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 type Members struct {
@@ -5173,13 +5182,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x10RenewCertificate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tauthority\x18\x03 \x01(\fR\tauthority\"u\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\"\x8b\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\rR\x05state\"\x1f\n" +
+	"\x05state\x18\x05 \x01(\rR\x05state\x12\x14\n" +
+	"\x05spare\x18\x06 \x01(\bR\x05spare\"\x1f\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"<\n" +
 	"\x05Batch\x123\n" +

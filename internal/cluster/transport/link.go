@@ -69,7 +69,7 @@ func (t *Transport) accept(k *link) error {
 		if _, err = io.ReadFull(k, lane[:]); err != nil {
 			return err
 		}
-		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] > askCluster {
+		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] > vouchForAll {
 			return errors.Join(err, errOtherProtocol)
 		}
 		if lane[0] >= laneCount {

@@ -7,13 +7,25 @@ import (
 	"ration/internal/cluster/pki"
 )
 
-// askOnce, in place of a lane, asks only for the reply to a call of the kind Status. askCluster gives that call the payload WholeCluster.
-const askOnce, askCluster = askInstance + 1, askInstance + 2
+// A command that has a node's credentials sends one of these in place of a lane, and gets only the reply to one call.
+const (
+	askOnce = askInstance + 1 + iota
+	askCluster
+	vouchForNode
+	vouchForAll
+)
 
-// WholeCluster asks a node for the status of its cluster, and not only its own.
+var commandCalls = map[byte]frame{
+	askOnce:      {verb: verbCall, kind: Status},
+	askCluster:   {verb: verbCall, kind: Status, payload: []byte(WholeCluster)},
+	vouchForNode: {verb: verbCall, kind: Vouch},
+	vouchForAll:  {verb: verbCall, kind: Vouch, payload: []byte(WholeCluster)},
+}
+
+// WholeCluster, as the payload of a call of the kind Status or Vouch, makes it one about every node.
 const WholeCluster = "cluster"
 
-// AskStatus makes that call for a command that has a node's credentials. Unlike a Transport, it is not taken for that node.
+// AskStatus makes a call of the kind Status for a command that has a node's credentials. Unlike a Transport, it is not taken for that node.
 func AskStatus(ctx context.Context, credentials pki.Credentials, to NodeID, address string) ([]byte, error) {
 	return askAsCommand(ctx, credentials, to, address, askOnce)
 }
@@ -21,6 +33,14 @@ func AskStatus(ctx context.Context, credentials pki.Credentials, to NodeID, addr
 // AskClusterStatus is AskStatus with the payload WholeCluster.
 func AskClusterStatus(ctx context.Context, credentials pki.Credentials, to NodeID, address string) ([]byte, error) {
 	return askAsCommand(ctx, credentials, to, address, askCluster)
+}
+
+// GiveWord makes a call of the kind Vouch for a command.
+func GiveWord(ctx context.Context, credentials pki.Credentials, to NodeID, address string, forAll bool) ([]byte, error) {
+	if forAll {
+		return askAsCommand(ctx, credentials, to, address, vouchForAll)
+	}
+	return askAsCommand(ctx, credentials, to, address, vouchForNode)
 }
 
 func askAsCommand(ctx context.Context, credentials pki.Credentials, to NodeID, address string, question byte) ([]byte, error) {
@@ -47,11 +67,7 @@ func askAsCommand(ctx context.Context, credentials pki.Credentials, to NodeID, a
 }
 
 func (t *Transport) answerOnce(k *link, from NodeID, question byte) error {
-	call := frame{verb: verbCall, kind: Status}
-	if question == askCluster {
-		call.payload = []byte(WholeCluster)
-	}
 	return t.greet(k, greetTimeout, func() error {
-		return writeFrames(k, []frame{t.answer(t.ctx, from, call)})
+		return writeFrames(k, []frame{t.answer(t.ctx, from, commandCalls[question])})
 	})
 }

@@ -48,6 +48,8 @@ const (
 	VaultKey // for a node that lacks the newest
 	VaultDetour
 	Vocabulary
+	Vouch // an operator's word that a machine was not rolled back
+	SecurityLog
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

@@ -134,15 +134,3 @@ func checkGroup(view *catalog.View, id replica.GroupID, group apitypes.GroupStat
 func isBehind(member apitypes.MemberStatus) bool {
 	return member.Learner || member.Lag > laggingEntries
 }
-
-// needsOneZone reports whether a group's present voters have no majority without some zone, as can happen while it moves.
-func needsOneZone(view *catalog.View, group apitypes.GroupStatus) bool {
-	votes, all, most := map[string]int{}, 0, 0
-	for _, member := range group.Members {
-		if zone := view.ZoneOf(transport.NodeID(member.Node)); !member.Learner {
-			votes[zone]++
-			all, most = all+1, max(most, votes[zone])
-		}
-	}
-	return all > 0 && 2*most >= all
-}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 )
 
@@ -112,25 +111,4 @@ func (p Problems) Details() []apitypes.Problem {
 		details = append(details, apitypes.Problem{Code: each.kind.code, Text: each.text, Remedy: remedy, Node: each.node, Passing: remedy == wait})
 	}
 	return details
-}
-
-// CheckRemoval returns what the removal of a node could lose, and refuses it if that
-// is more than the operator has accepted.
-func (p Problems) CheckRemoval(id uint32, accepted Stakes) (atStake Stakes, err error) {
-	var obstacle string
-	for _, each := range p {
-		if each.needs != nil && !slices.Contains(each.needs, id) {
-			continue
-		}
-		atStake |= each.kind.stakes
-		if obstacle == "" && each.kind.stakes&^accepted != Nothing {
-			obstacle = each.String()
-		}
-	}
-	if obstacle == "" {
-		return atStake, nil
-	}
-	return atStake, apitypes.Errorf(http.StatusConflict, catalog.CodeNotDrained,
-		`node %d may still be needed, because %s. Try again once that has passed. If it never will, "--lose %s" removes the node with whatever of that only it has`,
-		id, obstacle, atStake)
 }

@@ -13,7 +13,8 @@ import (
 
 // Summarize joins the reports, of which reports[i] is from node i+1.
 func Summarize(view *catalog.View, addresses map[transport.NodeID]string, reports []Report) (apitypes.Status, Problems) {
-	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(addresses), Warnings: view.Warnings()}
+	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Warnings: view.Warnings()}
+	status.Survives, status.WhenHealthy, status.Heals = margin(view, addresses, reports), view.Survives(addresses), heals(view, reports)
 	var found Problems
 	for _, loss := range view.Losses {
 		found.Add(lossReported, "%s", loss).Advise(`see docs/recovery.md, then run "ration cluster acknowledge"`)
@@ -32,7 +33,7 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	groups := bestKnown(view, reports)
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
 		s := reports[node.ID-1].Node
-		s.ID, s.PeerAddress, s.Zone, s.State = uint32(node.ID), addresses[node.ID], node.Zone, node.State.String()
+		s.ID, s.PeerAddress, s.Zone, s.State, s.StandsIn = uint32(node.ID), addresses[node.ID], node.Zone, node.StateName(), node.StandsIn()
 		if !s.Up {
 			s.URL = node.URL
 		}
@@ -45,6 +46,9 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			}
 		}
 		status.Nodes = append(status.Nodes, s)
+		if node.IsIdleSpare() && !reports[node.ID-1].IsReady() {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the spare node %d is not ready, so it could take no other's place: start it", node.ID))
+		}
 		if reports[node.ID-1].Outpaced && !s.Slow {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("node %d is slower than its peers, through pauses or its disk, so it lets them lead", node.ID))
 		}
@@ -59,7 +63,6 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		found = append(found, checkGroup(view, replica.GroupID(i), group, reports)...)
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
-	status.Survives.Zone = status.Survives.Zone && !slices.ContainsFunc(groups, func(group apitypes.GroupStatus) bool { return needsOneZone(view, group) })
 	status.Vault, status.Warnings = summarizeVault(view, reports, &found), append(status.Warnings, vaultKeyWarnings(view)...)
 	return status, found
 }

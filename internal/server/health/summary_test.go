@@ -65,8 +65,8 @@ func TestAMovedNodeCountsOnItsNewMachine(t *testing.T) {
 	for moved, want := range map[string]int{"a:2": 0, "d:1": 1} {
 		addresses := view.Peers()
 		addresses[3] = moved
-		if status, _ := Summarize(view, addresses, make([]Report, 3)); status.Survives.Machines != want {
-			t.Errorf("with node 3 at %s: %+v", moved, status.Survives)
+		if status, _ := Summarize(view, addresses, make([]Report, 3)); status.WhenHealthy.Machines != want {
+			t.Errorf("with node 3 at %s: %+v", moved, status.WhenHealthy)
 		}
 	}
 }
@@ -129,20 +129,6 @@ func TestABootedNodeAdvisesARestoreOnlyIfNoMemberHasTheVaultsEntries(t *testing.
 		said := strings.Join(checkConfirmed(catalog.Node{ID: 1}, []Report{member(1, true), c.peer}, []apitypes.GroupStatus{{Leader: c.leader}}).Texts(), "")
 		if (said != "") != c.isNamed || strings.Contains(said, "ration restore") != c.advises {
 			t.Errorf("if %s, the status says %q", why, said)
-		}
-	}
-}
-
-func TestAZoneCanBeSparedOnlyIfThePresentVotersCanSpareIt(t *testing.T) {
-	view := &catalog.View{Members: catalog.Members{Replicas: 3, Placement: replica.Placement{0: {1, 2, 4}}}}
-	for i, zone := range "abcc" {
-		view.Nodes = append(view.Nodes, catalog.Node{ID: replica.NodeID(i + 1), Zone: string(zone)})
-	}
-	for second, want := range map[replica.NodeID]bool{2: true, 3: false} {
-		reports := make([]Report, 4)
-		reports[1].Replicas = []replica.Status{{Members: []replica.Member{{Node: 1}, {Node: second}, {Node: 4}}}}
-		if status, _ := Summarize(view, nil, reports); status.Survives.Zone != want {
-			t.Errorf("with node %d as a voter: %+v", second, status.Survives)
 		}
 	}
 }

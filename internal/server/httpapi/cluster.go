@@ -20,7 +20,7 @@ type Cluster interface {
 	Status(ctx context.Context, wait apitypes.HealthWait) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
 	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
-	RaiseReplicas(ctx context.Context, actor string, replicas int) error
+	SetReplicas(ctx context.Context, actor string, wanted apitypes.Replicas) error
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
 	AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error
 	RebuildVault(ctx context.Context, actor string, order apitypes.Rebuild) error
@@ -69,7 +69,7 @@ func (s *Server) addClusterRoutes() {
 
 	handleChange(s, route{
 		name: "setNodeState", method: http.MethodPatch, path: "/v1/nodes/{id}", roles: catalog.Operator,
-		summary: "Drain, resume or remove a node",
+		summary: "Drain, resume or remove a node, or make it a spare",
 	}, func(c *call, change apitypes.NodeChange) (apitypes.NodeState, error) {
 		id, err := strconv.ParseUint(c.request.PathValue("id"), 10, 32)
 		if err != nil {
@@ -81,9 +81,13 @@ func (s *Server) addClusterRoutes() {
 
 	handleChange(s, route{
 		name: "raiseReplicas", method: http.MethodPut, path: "/v1/replicas", roles: catalog.Operator,
-		summary: "Raise the number of replicas",
+		summary: "Raise or lower the number of replicas",
 	}, func(c *call, wanted apitypes.Replicas) (apitypes.Replicas, error) {
-		return wanted, s.Cluster.RaiseReplicas(c.context(), c.user.Name, wanted.Replicas)
+		ctx := c.context()
+		if wanted.MayLower {
+			ctx = catalog.Setting(ctx, "the number of replicas")
+		}
+		return wanted, s.Cluster.SetReplicas(ctx, c.user.Name, wanted)
 	})
 
 	handleChange(s, route{

@@ -29,7 +29,7 @@ func (idleCluster) SetNodeState(_ context.Context, _ string, id uint32, change a
 	return apitypes.NodeState{ID: id, State: change.State}, nil
 }
 
-func (idleCluster) RaiseReplicas(context.Context, string, int) error { return nil }
+func (idleCluster) SetReplicas(context.Context, string, apitypes.Replicas) error { return nil }
 
 func (idleCluster) RestartShard(context.Context, string, int, bool) (apitypes.Restart, error) {
 	return apitypes.Restart{Forfeits: []apitypes.Forfeit{}}, nil

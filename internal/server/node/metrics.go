@@ -150,8 +150,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	counter("slab_builds_overrun_total", "Those that outlasted the time which hides their work.", blocks.Slabs.Overruns)
 	counter("scan_calls_total", "Calls to other nodes to scan their buckets.", blocks.Calls)
 	counter("scan_hedges_total", "Scan calls that failed, and were repeated elsewhere.", blocks.Failures)
-	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
-		gauge("nodes", "The cluster's nodes.", float64(len(view.NodesIn(state))), prometheus.Labels{"state": state.String()})
+	inState := map[string]float64{"active": 0, "draining": 0, "lost": 0, "spare": 0}
+	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
+		inState[node.StateName()]++
+	}
+	for state, count := range inState {
+		gauge("nodes", "The cluster's nodes.", count, prometheus.Labels{"state": state})
 	}
 	rollbacks := g.host.Rollbacks()
 	for group := range view.Placement {

@@ -261,6 +261,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer n.host.Close()
 	n.transport.Serve(transport.Status, n.serveStatus)
+	n.transport.Serve(transport.Vouch, repair.Voucher{Survey: n.survey}.Serve)
 	n.transport.Serve(transport.Vault, n.serveVaultOffer)
 	n.transport.Serve(transport.VaultKey, n.serveVaultKey)
 	n.transport.Serve(transport.VaultDetour, n.serveDetour)
@@ -283,7 +284,6 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
-	loops.Go(func() { n.followVouchFile(ctx) })
 	loops.Go(func() { n.followCatalogRestarts(ctx) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.answerCheck.Watch(ctx) })

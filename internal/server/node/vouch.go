@@ -2,68 +2,26 @@ package node
 
 import (
 	"context"
-	"errors"
-	"os"
-	"path/filepath"
+	"encoding/json"
+	"fmt"
 	"time"
+
+	"ration/internal/cluster/transport"
+	"ration/internal/server/repair"
 )
 
-// vouchFile is an empty file in data_dir that carries an operator's word to the running node: this machine
-// was not rolled back. The node deletes it at once. It ignores one that it finds when it starts, which
-// a snapshot may have brought back.
-const vouchFile = "vouched"
-
-const vouchInterval, vouchTimeout = 250 * time.Millisecond, 10 * time.Second
-
-var errWordNotTaken = errors.New("the node did not take the word, which counts only while it runs: start it, and try again")
-
 // Vouch lets the running node of a configuration folder vote in the groups where it waits for peers after a boot.
-func Vouch(ctx context.Context, configDir string) error {
-	config, err := ReadConfig(configDir)
+// With forAll, it passes that word on to every node that it can reach.
+func Vouch(ctx context.Context, configDir string, forAll bool) (outcome repair.Vouched, err error) {
+	own, err := findLocalNode(configDir)
 	if err != nil {
-		return err
+		return outcome, err
 	}
-	path := filepath.Join(config.Resolved(configDir).DataDir, vouchFile)
-	if err := handOver(ctx, path); err != nil {
-		return err
+	reply, err := transport.GiveWord(ctx, own.credentials, own.id, own.address, forAll)
+	if err != nil {
+		return outcome, fmt.Errorf("node %d did not take the word, which counts only while it runs on its disk, with this release: start it, and try again (%w)", own.id, err)
 	}
-	return handOver(ctx, path) // a node that was just starting has ignored the first
-}
-
-// handOver makes a file, and waits for the node to delete it.
-func handOver(ctx context.Context, path string) error {
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
-	defer cancel()
-	for exists(path) && ctx.Err() == nil {
-		time.Sleep(vouchInterval)
-	}
-	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
-		return errors.Join(errWordNotTaken, err)
-	}
-	return nil
-}
-
-// followVouchFile takes each word that is given while the replicas run.
-func (n *node) followVouchFile(ctx context.Context) {
-	ticker := time.NewTicker(vouchInterval)
-	defer ticker.Stop()
-	for wasAbsent := false; ; {
-		if n.host.Err() == nil {
-			err := os.Remove(filepath.Join(n.config.DataDir, vouchFile))
-			if err == nil && wasAbsent {
-				n.host.Vouch()
-			}
-			wasAbsent = err == nil || errors.Is(err, os.ErrNotExist)
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-	}
+	return outcome, json.Unmarshal(reply, &outcome)
 }
 
 // confirmWait is that of replica.Config. Even a machine that is never rolled back gives its peers a moment to be heard.

@@ -49,7 +49,10 @@ func (h *Healer) Run(ctx context.Context) {
 		}
 		view := h.Catalog.View()
 		judge := func(nodes []catalog.Node) ([]catalog.Node, error) {
-			return judgeSilence(nodes, silence, h.ReplaceAfter, view.Replicas), nil
+			if len(nodes) != len(reports) { // nothing is known of a node that is newer than the survey
+				return nodes, nil
+			}
+			return judgeSilence(nodes, silence, h.ReplaceAfter, h.Catalog.View().Replicas), nil
 		}
 		if judged, _ := judge(slices.Clone(view.Nodes)); !slices.Equal(judged, view.Nodes) {
 			view, err := h.Catalog.Arrange(ctx, catalog.ClusterActor, judge)
@@ -57,7 +60,7 @@ func (h *Healer) Run(ctx context.Context) {
 				h.Logger.Warn("cannot record which nodes are lost", "error", err)
 				continue
 			}
-			h.Logger.Warn("the set of lost nodes changed", "lost", view.NodesIn(catalog.Lost))
+			h.Logger.Warn("the set of lost nodes changed", "lost", view.NodesIn(catalog.Lost), "standing_in", slices.DeleteFunc(slices.Clone(view.Nodes), func(n catalog.Node) bool { return !n.StandsIn() }))
 		}
 	}
 }
@@ -78,34 +81,4 @@ func oldestRelease(view *catalog.View, reports []health.Report) catalog.Release 
 		oldest = min(oldest, catalog.Release(reports[id-1].Node.Release))
 	}
 	return oldest
-}
-
-// judgeSilence sets the states that follow from how long nodes have been silent.
-// Those not in silence have just answered.
-func judgeSilence(nodes []catalog.Node, silence map[transport.NodeID]time.Duration, limit time.Duration, replicas int) []catalog.Node {
-	active, answering := 0, 0
-	for i, node := range nodes {
-		_, silent := silence[node.ID]
-		if node.State == catalog.Lost && !silent {
-			nodes[i].State = catalog.Active
-		}
-		if nodes[i].State == catalog.Active {
-			active++
-			if !silent {
-				answering++
-			}
-		}
-	}
-	// When half the cluster is silent, the network is the likelier fault, and
-	// packing everything onto the rest could fill their disks. With fewer nodes
-	// than replicas, there is nowhere to move to.
-	if 2*answering <= active || answering < replicas {
-		return nodes
-	}
-	for i, node := range nodes {
-		if node.State == catalog.Active && silence[node.ID] >= limit {
-			nodes[i].State = catalog.Lost
-		}
-	}
-	return nodes
 }

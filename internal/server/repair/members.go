@@ -41,9 +41,12 @@ func (m *Members) AddNode(ctx context.Context, actor string, added apitypes.NewN
 			"give a url like https://HOST:7400 and a peer_address like HOST:7401; these and the zone may have %d bytes each", maxNameBytes)
 	}
 	wanted := catalog.Node{URL: added.URL, PeerAddress: added.PeerAddress, Zone: added.Zone, State: catalog.Active}
+	if added.Spare {
+		wanted.State, wanted.Spare = catalog.Draining, true
+	}
 	_, err := m.Catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
 		if added.Replaces != 0 {
-			if err := setState(nodes, added.Replaces, catalog.Draining); err != nil {
+			if err := setState(nodes, added.Replaces, catalog.Draining.String()); err != nil {
 				return nil, err
 			}
 		}
@@ -53,41 +56,42 @@ func (m *Members) AddNode(ctx context.Context, actor string, added apitypes.NewN
 				return nil, apitypes.Errorf(http.StatusConflict, CodeAddressKept,
 					"node %d has moved to %s, and keeps %s until it is removed: give the new node another port", node.ID, moved, node.PeerAddress)
 			}
-			if wanted.ID = node.ID; node == wanted {
+			if wanted.ID = node.ID; node == wanted || node.StandsIn() && node.OutOfService() == wanted {
 				return nodes, nil
 			}
 		}
 		wanted.ID = transport.NodeID(len(nodes) + 1)
 		return append(nodes, wanted), nil
 	})
-	return apitypes.NodeState{ID: uint32(wanted.ID), State: wanted.State.String()}, err
+	return apitypes.NodeState{ID: uint32(wanted.ID), State: wanted.StateName()}, err
 }
 
-// SetNodeState drains, resumes or removes a node.
+// SetNodeState drains, resumes or removes a node, or makes it a spare.
 func (m *Members) SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error) {
 	var err error
 	switch change.State {
 	case catalog.Removed.String():
 		err = m.remove(ctx, actor, id, change.Lose)
-	case catalog.Active.String(), catalog.Draining.String():
-		state := catalog.Active
-		if change.State == catalog.Draining.String() {
-			state = catalog.Draining
-		}
+	case catalog.Active.String(), catalog.Draining.String(), spare:
 		_, err = m.Catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
-			return nodes, setState(nodes, id, state)
+			return nodes, setState(nodes, id, change.State)
 		})
 	default:
-		err = apitypes.Errorf(http.StatusBadRequest, "bad_node_state", "the state must be active, draining or removed")
+		err = apitypes.Errorf(http.StatusBadRequest, "bad_node_state", "the state must be active, draining, spare or removed")
 	}
 	return apitypes.NodeState{ID: id, State: change.State}, err
 }
 
-func setState(nodes []catalog.Node, id uint32, state catalog.NodeState) error {
+const spare = "spare"
+
+func setState(nodes []catalog.Node, id uint32, state string) error {
 	if id == 0 || int(id) > len(nodes) || nodes[id-1].State == catalog.Removed {
 		return unknownNode(id)
 	}
-	nodes[id-1].State = state
+	node := &nodes[id-1]
+	if node.State, node.Spare = catalog.Draining, state == spare; state == catalog.Active.String() {
+		node.State = catalog.Active
+	}
 	return nil
 }
 
@@ -105,7 +109,7 @@ func (m *Members) remove(ctx context.Context, actor string, id uint32, lose []st
 		case node.State == catalog.Removed:
 			return catalog.Removal{}, nil
 		case node.State == catalog.Active:
-			return catalog.Removal{}, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
+			return catalog.Removal{}, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster replace", or "ration cluster drain %[1]d" first`, id)
 		}
 		return m.examineRemoval(ctx, view, node.ID, accepted)
 	})
@@ -115,12 +119,12 @@ func (m *Members) remove(ctx context.Context, actor string, id uint32, lose []st
 	return m.RetireKeys(ctx, accepted)
 }
 
-// examineRemoval wants the rows from before the last change of nodes on all of their holders, and later ones on enough active nodes.
+// examineRemoval wants the rows from before the last change of nodes on all of their running holders, and every file on enough active nodes.
 func (m *Members) examineRemoval(ctx context.Context, view *catalog.View, id transport.NodeID, accepted health.Stakes) (removal catalog.Removal, err error) {
 	reports := m.Gather(ctx, view)
 	health.OverlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged, Waited: 2 * health.StoringTime})
 	_, found := health.Summarize(view, m.Addresses(view), reports)
-	found = append(found, m.Answers.CheckWithout(ctx, view, reports, id)...)
+	found = append(found.ForRemovalOf(id, view, reports), m.Answers.CheckWithout(ctx, view, reports, id)...)
 	for _, dataset := range view.Datasets() {
 		if dataset.KeepsBlocks() && m.Blocks.NeedsNode(ctx, dataset, id) {
 			found.Add(health.RowsNeedNode, "node %d may have the only copy of some days of %s, which has yet to move to this release's format", id, dataset.Schema.Name)
@@ -144,13 +148,13 @@ func unknownNode(id uint32) error {
 	return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownNode, `there is no node %d; "ration status" lists the nodes`, id)
 }
 
-// RaiseReplicas starts the copying to more replicas. The status shows when it has ended.
-func (m *Members) RaiseReplicas(ctx context.Context, actor string, replicas int) error {
-	return m.Catalog.RaiseReplicas(ctx, actor, replicas, func(view *catalog.View) (ready int) {
+// SetReplicas starts the move to another number of replicas. The status shows when it has ended.
+func (m *Members) SetReplicas(ctx context.Context, actor string, wanted apitypes.Replicas) error {
+	return m.Catalog.SetReplicas(ctx, actor, wanted, func(view *catalog.View) (ready []transport.NodeID) {
 		reports := m.Gather(ctx, view)
 		for _, node := range view.NodesIn(catalog.Active) {
 			if reports[node.ID-1].IsReady() {
-				ready++
+				ready = append(ready, node.ID)
 			}
 		}
 		return ready

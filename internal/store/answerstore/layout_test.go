@@ -19,8 +19,8 @@ func viewOf(nodes, zones, replicas int) *catalog.View {
 
 func TestLayoutIsEvenAndANewNodeMovesLittleElse(t *testing.T) {
 	for _, size := range []struct{ nodes, zones, replicas int }{{3, 1, 3}, {9, 3, 3}, {40, 5, 5}, {200, 5, 5}} {
-		before := newLayout(viewOf(size.nodes, size.zones, size.replicas))
-		after := newLayout(viewOf(size.nodes+1, size.zones, size.replicas))
+		before := Layout(viewOf(size.nodes, size.zones, size.replicas))
+		after := Layout(viewOf(size.nodes+1, size.zones, size.replicas))
 		load, moved := make([]int, size.nodes), 0
 		for stripe := range stripes {
 			zones := map[int]bool{}

@@ -229,7 +229,7 @@ func TestNodesNeverVouchForEachOther(t *testing.T) {
 	store, view := c.stores[1], c.Catalog(1).View()
 	c.isolate(2, true) // so that node 1 can hand nothing over
 	for key, answer := range c.answers {
-		keepers := newLayout(view).Keepers(key.recordKey().stripe())
+		keepers := Layout(view).Keepers(key.recordKey().stripe())
 		must(t, store.withShelf(func(s *shelf) error {
 			must(t, s.write([]record{newRecord(key.recordKey(), answer)}))
 			if _, err := store.vouch(s, []recordKey{key.recordKey()}, view.Version+1); err == nil {

@@ -263,14 +263,14 @@ func (s *Store) Scrubbed() bool { return s.scrubbed.Load() }
 func (s *Store) layoutOf(view *catalog.View) *layout.Layout {
 	l := s.layout.Load()
 	if l == nil || l.Arranged != view.Arranged {
-		l = newLayout(view)
+		l = Layout(view)
 		s.layout.Store(l)
 	}
 	return l
 }
 
-// newLayout lets each node have its mean share of the stripes by hash alone.
-func newLayout(view *catalog.View) *layout.Layout {
+// Layout says which nodes keep the answers. It lets each have its mean share of the stripes by hash alone.
+func Layout(view *catalog.View) *layout.Layout {
 	mean := stripes * view.Replicas / max(1, len(view.NodesIn(catalog.Active)))
 	return layout.New(view, layout.Shape{Stripes: stripes, Quota: mean})
 }

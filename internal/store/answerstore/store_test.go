@@ -237,7 +237,7 @@ func (c *cluster) awaitStragglers() {
 func (c *cluster) settle(except ...transport.NodeID) {
 	c.t.Helper()
 	c.awaitStragglers()
-	l := newLayout(c.Catalog(1).View())
+	l := Layout(c.Catalog(1).View())
 	for node, store := range c.stores {
 		if slices.Contains(except, node) {
 			continue
@@ -414,7 +414,7 @@ func TestALoneNodeSaysThatItsDiskIsFullUntilItIsNot(t *testing.T) {
 func TestAStandInReportsItsCopyOnceItHasConfirmedIt(t *testing.T) {
 	c := newCluster(t, 4, 3)
 	c.settle()
-	l, random := newLayout(c.Catalog(1).View()), rand.New(rand.NewPCG(1, 1))
+	l, random := Layout(c.Catalog(1).View()), rand.New(rand.NewPCG(1, 1))
 	key, answer := testAnswer(random, 100)
 	for slices.Contains(l.Keepers(key.recordKey().stripe()), 4) {
 		key, answer = testAnswer(random, 100)

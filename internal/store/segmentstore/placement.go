@@ -152,6 +152,17 @@ func newPlacement(view *catalog.View, groups int) *placement {
 	return &placement{layout.New(view, layout.Shape{Stripes: groups, Holders: len(view.NodesIn(catalog.Active)) / groups}), groups}
 }
 
+// Layouts returns those that say which nodes keep the rows of a view's datasets.
+func Layouts(view *catalog.View) map[int]*layout.Layout {
+	byGroups := map[int]*layout.Layout{}
+	for _, dataset := range datasetsOf(view) {
+		if groups := groupsOf(view, dataset); groups > 0 && byGroups[groups] == nil {
+			byGroups[groups] = newPlacement(view, groups).Layout
+		}
+	}
+	return byGroups
+}
+
 func (s *Store) placementOf(view *catalog.View, dataset *catalog.Dataset) *placement {
 	return s.placementIn(view, groupsOf(view, dataset))
 }

@@ -161,6 +161,8 @@ type Options struct {
 	CopyOf fs.FS
 	// TLS makes the cluster as "ration init" does, so clients must trust Cluster.Authority.
 	TLS bool
+	// Spares is how many of the last nodes of such a cluster are spares.
+	Spares int
 	// Undecided leaves such a cluster with no choice about a vault, as releases before 0.6.0 did.
 	Undecided bool
 	// Vault, if set, is the URL of a new cluster's vault: "file://" and a folder, or from vaulttest.URL.
@@ -203,7 +205,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	addVault(t, options, &local.Shape)
 	if options.TLS {
 		local.NoVault = options.Vault == "" && !options.Undecided
-		c.initSecure(local)
+		c.initSecure(local, options.Spares)
 	} else {
 		c.folder, err = deploy.OpenLocal(local)
 		Must(t, err)
