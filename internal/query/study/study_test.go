@@ -71,8 +71,8 @@ func TestIntervalsHoldTheTruth(t *testing.T) {
 		{Seed: 7, Cohorts: 10, Patients: 20_000, Population: 200_000, Rho: usual("logistic_regression"), Workers: 2},
 	} {
 		for _, c := range trial.Run() { // so few cohorts can't tell 93% from 95%: bench/coverage does
-			if c.Share() < 0.9 || c.Share() > 0.985 {
-				t.Errorf("%s: %.1f%% of the intervals of %s hold the truth", c.Statistic, 100*c.Share(), c.Column)
+			if c.All().Share() < 0.9 || c.All().Share() > 0.985 {
+				t.Errorf("%s: %.1f%% of the intervals of %s hold the truth", c.Statistic, 100*c.All().Share(), c.Column)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 // A Cohort is new users of two drugs, followed for up to Days. Older and sicker patients get the second more often, and have the outcome
@@ -21,6 +22,8 @@ const (
 	Days        = 1095
 	HazardRatio = 0.75
 	diseases    = 38
+
+	pressureByRisk, pressureUnderDrug = 10, -4
 )
 
 // effectsOf returns the log odds ratio of a covariate for the second drug, and its log hazard ratio for the outcome. That of age is for a year.
@@ -52,22 +55,27 @@ func NewCohort(patients int, random *rand.Rand) Cohort {
 		c.Covariates = append(c.Covariates, Test(fmt.Sprint("disease_", disease), list()))
 		means = append(means, 0.5*math.Pow(0.04, float64(disease)/(diseases-1)))
 	}
+	onArm, onOutcome, odds := make([]float64, len(means)), make([]float64, len(means)), make([]float64, len(means))
+	for i, mean := range means {
+		onArm[i], onOutcome[i] = effectsOf(i)
+		odds[i] = mean / (1 - mean)
+	}
 	draw := func(odds float64) int64 { return truth(random.Float64()*(1+odds) < odds) }
 	for p := range patients {
 		age := min(max(math.Round(meanAge+13*random.NormFloat64()), 20), 100)
 		c.Covariates[0].Values[p], c.Covariates[1].Values[p], c.Band.Values[p] = int64(age), draw(1), truth(age >= 55)+truth(age >= 70)
 		frailty := math.Exp(0.35 * (0.06*(age-meanAge) + random.NormFloat64()))
 		var toArm, toOutcome float64
-		for i, covariate := range c.Covariates {
+		for i, mean := range means {
+			value := &c.Covariates[i].Values[p]
 			if i >= 2 {
-				covariate.Values[p] = draw(frailty * means[i] / (1 - means[i]))
+				*value = draw(frailty * odds[i])
 			}
-			onArm, onOutcome := effectsOf(i)
-			toArm, toOutcome = toArm+onArm*(float64(covariate.Values[p])-means[i]), toOutcome+onOutcome*(float64(covariate.Values[p])-means[i])
+			toArm, toOutcome = toArm+onArm[i]*(float64(*value)-mean), toOutcome+onOutcome[i]*(float64(*value)-mean)
 		}
 		c.Arm.Values[p] = draw(math.Exp(toArm))
-		c.Pressure.Values[p] = int64(min(max(math.Round(135+10*toOutcome-4*float64(c.Arm.Values[p])+14*random.NormFloat64()), 80), 200))
-		outcome := random.ExpFloat64() / (yearlyHazard * math.Exp(toOutcome) * math.Pow(HazardRatio, float64(c.Arm.Values[p])))
+		c.Pressure.Values[p] = int64(min(max(math.Round(135+pressureByRisk*toOutcome+pressureUnderDrug*float64(c.Arm.Values[p])+14*random.NormFloat64()), 80), 200))
+		outcome := random.ExpFloat64() / (yearlyHazard * math.Exp(toOutcome) * []float64{1, HazardRatio}[c.Arm.Values[p]])
 		death, leaving := random.ExpFloat64()/yearlyDeaths, min(Days/365.25, meanYearsFollowed*random.ExpFloat64())
 		end := min(outcome, death, leaving)
 		c.Time.Values[p], c.Event.Values[p], c.Death.Values[p] = min(Days, int64(math.Ceil(end*365.25))), truth(end == outcome), truth(end == death)
@@ -100,4 +108,25 @@ func (c Cohort) Calls() []Call {
 		adjusted("poisson_regression", c.Event.As("outcome"), time, c.Arm.As("covariates")),
 		adjusted("linear_regression", c.Pressure.As("outcome"), c.Arm.As("covariates")),
 	}
+}
+
+// planted returns the true value of a cell that shows an effect of the made-up model, which is found by its row's first text.
+func (c Cohort) planted(statistic, column, term string) (value float64, isPlanted bool) {
+	covariate := slices.IndexFunc(c.Covariates, func(c Column) bool { return c.Name == term })
+	onArm, onOutcome := effectsOf(covariate)
+	switch {
+	case statistic == "adjusted_effect":
+		return HazardRatio, column == "rate_ratio"
+	case column != "coefficient" || covariate < 0 && term != c.Arm.Name:
+		return 0, false
+	case statistic == "logistic_regression":
+		return onArm, true
+	case statistic == "poisson_regression" && covariate < 0:
+		return math.Log(HazardRatio), true
+	case statistic == "poisson_regression":
+		return onOutcome, true
+	case covariate < 0:
+		return pressureUnderDrug, true
+	}
+	return pressureByRisk * onOutcome, true
 }

@@ -5,22 +5,40 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/study"
 )
 
 // Coverage is how one column's intervals did on fresh cohorts.
 type Coverage struct {
 	Statistic, Column string
-	Cells, Held       int
+	// Rows has a count for each row of the result.
+	Rows []Count
 	// widening adds up the logarithm of an interval's width over its width with no noise, for so many that were compared.
 	widening float64
 	compared int
 }
 
+// A Count is of some intervals, and those of them that held the truth.
+type Count struct {
+	Name        string
+	Cells, Held int
+}
+
+// Share returns the part of the intervals that held the truth.
+func (c Count) Share() float64 { return float64(c.Held) / float64(c.Cells) }
+
 // Widening returns how many times wider noise makes an interval, as a geometric mean.
 func (c Coverage) Widening() float64 { return math.Exp(c.widening / float64(c.compared)) }
 
-// Share returns the part of the intervals that held the truth.
-func (c Coverage) Share() float64 { return float64(c.Held) / float64(c.Cells) }
+// All returns the count of all rows.
+func (c Coverage) All() (all Count) {
+	for _, row := range c.Rows {
+		all.Cells, all.Held = all.Cells+row.Cells, all.Held+row.Held
+	}
+	return all
+}
 
 // UsualRho is what a study of 20,000 patients spends on each statistic.
 var UsualRho = map[string]float64{
@@ -28,71 +46,105 @@ var UsualRho = map[string]float64{
 	"logistic_regression": 0.05, "poisson_regression": 0.3, "linear_regression": 0.5,
 }
 
-// Trial describes a test of intervals.
+// Trial describes a test of intervals. The truth of a cell is the effect that was planted, or if there is none its value in a population.
 type Trial struct {
 	Seed              uint64
 	Cohorts, Patients int
-	// Population is the size of the cohort whose exact statistics are taken for the truth.
-	Population int
-	Rho        map[string]float64 // of each statistic that is tried
-	Workers    int
+	Population        int
+	Rho               map[string]float64 // of each statistic that is tried
+	Workers           int
 }
 
 // ofTheCohort names the columns that describe the patients at hand, and no population.
 var ofTheCohort = []string{"events", "person_years", "at_risk"}
 
-// Run returns the coverage of each column with an interval.
-func (t Trial) Run() (all []Coverage) {
-	exactly := func(c Call) Result { return c.Run(math.Inf(1), rand.New(rand.NewPCG(0, 0)), nil) }
-	callsOf := func(c Cohort) []Call {
-		return slices.DeleteFunc(c.Calls(), func(call Call) bool { return t.Rho[call.Name] == 0 })
-	}
-	var truths []Result
-	for _, call := range callsOf(NewCohort(t.Population, rand.New(rand.NewPCG(t.Seed, 0)))) {
-		truths = append(truths, exactly(call))
-	}
-	var mutex sync.Mutex
+func (t Trial) callsOf(c Cohort) []Call {
+	return slices.DeleteFunc(c.Calls(), func(call Call) bool { return t.Rho[call.Name] == 0 })
+}
+
+// inParallel does some pieces of work, each with a random source of its own.
+func (t Trial) inParallel(pieces int, firstStream uint64, do func(piece int, random *rand.Rand)) {
 	var workers sync.WaitGroup
 	for worker := range t.Workers {
 		workers.Go(func() {
-			for cohort := worker; cohort < t.Cohorts; cohort += t.Workers {
-				random := rand.New(rand.NewPCG(t.Seed, uint64(1+cohort)))
-				for i, call := range callsOf(NewCohort(t.Patients, random)) {
-					const eachCompared = 10 // since a fit is slow
-					noisy, exact := call.Run(t.Rho[call.Name], random, nil), Result{}
-					if cohort%eachCompared == 0 || len(call.Method().Passes()) == 1 {
-						exact = exactly(call)
-					}
-					mutex.Lock()
-					all = tally(all, call.Name, noisy, exact, truths[i])
-					mutex.Unlock()
-				}
+			for piece := worker; piece < pieces; piece += t.Workers {
+				do(piece, rand.New(rand.NewPCG(t.Seed, firstStream+uint64(piece))))
 			}
 		})
 	}
 	workers.Wait()
+}
+
+// truthOf returns a call's result for the population, which is drawn again for each pass, in parts that fit in memory.
+func (t Trial) truthOf(call int) Result {
+	const partSize, firstStream = 50_000, 1 << 32
+	random := rand.New(rand.NewPCG(0, 0))
+	sample := NewCohort(1, random)
+	own := t.callsOf(sample)[call]
+	result := own.RunOn(math.Inf(1), random, func(pass study.Pass, row study.Row) []float64 {
+		parts := make([][]float64, (t.Population+partSize-1)/partSize)
+		t.inParallel(len(parts), firstStream, func(part int, random *rand.Rand) {
+			parts[part] = Vector(pass, row, t.callsOf(NewCohort(partSize, random))[call].Columns)
+		})
+		for _, part := range parts[1:] {
+			for i, x := range part {
+				parts[0][i] += x
+			}
+		}
+		return parts[0]
+	})
+	for _, row := range result.Rows {
+		for c, column := range result.Columns {
+			if value, isPlanted := sample.planted(own.Name, column.Name, row[0].Value.Text()); isPlanted {
+				row[c].Value = expr.Real(value)
+			}
+		}
+	}
+	return result
+}
+
+// Run returns the coverage of each column with an interval. A ratio that is a coefficient's exponential is left out.
+func (t Trial) Run() (all []Coverage) {
+	var truths []Result
+	for call := range len(t.Rho) {
+		truths = append(truths, t.truthOf(call))
+	}
+	var mutex sync.Mutex
+	t.inParallel(t.Cohorts, 1, func(cohort int, random *rand.Rand) {
+		for i, call := range t.callsOf(NewCohort(t.Patients, random)) {
+			const eachCompared = 20 // since a fit is slow
+			noisy, exact := call.Run(t.Rho[call.Name], random, nil), Result{}
+			if cohort%eachCompared == 0 || len(call.Method().Passes()) == 1 {
+				exact = call.Run(math.Inf(1), random, nil)
+			}
+			mutex.Lock()
+			all = tally(all, call.Name, noisy, exact, truths[i])
+			mutex.Unlock()
+		}
+	})
 	return all
 }
 
 func tally(all []Coverage, statistic string, noisy, exact, population Result) []Coverage {
 	for c, column := range noisy.Columns {
-		if !column.HasInterval {
+		if !column.HasInterval || c > 0 && noisy.Columns[c-1].Name == "coefficient" {
 			continue
 		}
 		at := slices.IndexFunc(all, func(known Coverage) bool { return known.Statistic == statistic && known.Column == column.Name })
 		if at < 0 {
-			at, all = len(all), append(all, Coverage{Statistic: statistic, Column: column.Name})
+			at, all = len(all), append(all, Coverage{Statistic: statistic, Column: column.Name, Rows: make([]Count, len(noisy.Rows))})
 		}
 		for r, row := range noisy.Rows {
-			truth := population.Rows[r][c].Value
+			truth, count := population.Rows[r][c].Value, &all[at].Rows[r]
 			if slices.Contains(ofTheCohort, column.Name) || row[0].Value.Text() == "patients" {
 				truth = exact.Rows[r][c].Value
 			}
 			if truth.IsNull() {
 				continue
 			}
-			if all[at].Cells++; row[c].Low <= truth.Float() && truth.Float() <= row[c].High {
-				all[at].Held++
+			count.Name = row[0].Value.Text()
+			if count.Cells++; row[c].Low <= truth.Float() && truth.Float() <= row[c].High {
+				count.Held++
 			}
 			if exact.Rows == nil {
 				continue
