@@ -104,7 +104,7 @@ const usualRiskSpread = 0.8
 func (e *effect) Result(passes []Noisy) (table Table) {
 	const per = 1000
 	f, last := e.fitTo(passes[:len(e.passes)]), passes[len(e.passes)]
-	imbalance := f.noise * square(f.length*usualRiskSpread/max(f.curvature.total, f.curvature.edge))
+	imbalance := f.noise * square(f.length*usualRiskSpread/f.curvature.total)
 	var tally noiseTally
 	for i, o := range e.outcomes {
 		row, arms := []Cell{text(o.event.Name)}, make([]incidence, e.last.Cells)

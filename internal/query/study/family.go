@@ -24,8 +24,9 @@ type family struct {
 	// skewAt returns the slope of the curvature's logarithm.
 	skewAt func(predictor float64) float64
 	// fit returns a patient's residual and its curvature, which is the slope of the mean in the predictor.
-	// A residual may reach room times the outcome's range. units returns the integers that stand for 1 in each.
-	fit   func(predictor *cohort.Expr, room int64, s *steps) (residual, curvature *cohort.Expr)
+	// A residual may reach room times the outcome's range. units returns the integers that stand for 1 in each, before the curvature is magnified.
+	// If that would then pass its bound at the full exposure, both are scaled down alike. That follows from the covariates alone, so it biases nothing.
+	fit   func(predictor *cohort.Expr, room, magnified int64, s *steps) (residual, curvature *cohort.Expr)
 	units func(room int64) (residual, curvature float64)
 
 	// The result's coefficient is that of the predictor times scale, and its intercept also has offset.
@@ -48,11 +49,12 @@ func logisticOf(outcome *Input) *family {
 		},
 		skewAt: func(x float64) float64 { return logistic(-x) - logistic(x) },
 		units:  func(int64) (float64, float64) { return mostResidual, 4 * mostCurvature },
-		fit: func(predictor *cohort.Expr, _ int64, s *steps) (*cohort.Expr, *cohort.Expr) {
+		fit: func(predictor *cohort.Expr, _, magnified int64, s *steps) (*cohort.Expr, *cohort.Expr) {
 			l := lookupOf(predictor, s)
-			mean := l.of(func(x float64) float64 { return mostResidual * logistic(x) })
-			return apply(cohort.Subtract, choose(outcome.value, number(mostResidual), number(0)), mean),
-				l.of(func(x float64) float64 { return 4 * mostCurvature * logistic(x) * logistic(-x) })
+			curvature := func(x float64) float64 { return 4 * float64(magnified) * logistic(x) * logistic(-x) }
+			scale := func(x float64) float64 { return mostResidual / max(1, curvature(x)) }
+			return apply(cohort.Subtract, choose(outcome.value, l.of(scale), number(0)), l.of(func(x float64) float64 { return scale(x) * logistic(x) })),
+				l.of(func(x float64) float64 { return mostCurvature * min(1, curvature(x)) })
 		},
 	}
 }
@@ -85,13 +87,12 @@ func newPoisson(c *call) *family {
 		unit := float64(mostResidual / (room * f.most))
 		return unit, unit * mostCurvature / mostResidual
 	}
-	// A patient whose mean at the full exposure would pass the bound has both it and their outcome scaled down. That too follows from their covariates alone.
-	f.fit = func(predictor *cohort.Expr, room int64, s *steps) (*cohort.Expr, *cohort.Expr) {
+	f.fit = func(predictor *cohort.Expr, room, magnified int64, s *steps) (*cohort.Expr, *cohort.Expr) {
 		l := lookupOf(predictor, s)
 		unit, _ := f.units(room)
-		scale := func(x float64) float64 { return min(unit, mostResidual*portable.Exp(-x)) }
+		scale := func(x float64) float64 { return min(unit, mostResidual/float64(magnified)*portable.Exp(-x)) }
 		mean := s.let(over(times(f.exposure, l.of(func(x float64) float64 { return scale(x) * portable.Exp(x) })), f.mostExposure))[0]
-		return apply(cohort.Subtract, times(f.outcome, l.of(scale)), mean), over(mean, mostResidual/mostCurvature)
+		return apply(cohort.Subtract, times(f.outcome, l.of(scale)), mean), over(times(mean, number(magnified)), mostResidual/mostCurvature)
 	}
 	return f
 }
@@ -110,7 +111,7 @@ func newLinear(c *call) *family {
 		start:  func(mean float64) (float64, float64, float64) { return mean, mean * (1 - mean) / 16, 1 }, // as if its deviation were a quarter of the most
 		skewAt: func(float64) float64 { return 0 },
 		units:  func(room int64) (float64, float64) { return mostResidual / float64(room), mostCurvature },
-		fit: func(predictor *cohort.Expr, room int64, _ *steps) (*cohort.Expr, *cohort.Expr) {
+		fit: func(predictor *cohort.Expr, room, _ int64, _ *steps) (*cohort.Expr, *cohort.Expr) {
 			return over(apply(cohort.Subtract, times(r.count(outcome), number(perStep)), predictor), room*linkUnit/mostResidual), number(mostCurvature)
 		},
 	}

@@ -1,9 +1,6 @@
 package study
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // A fit is what a model's passes so far have told. Its vectors are of the scaled terms, in units of the radius.
 type fit struct {
@@ -18,7 +15,8 @@ type fit struct {
 	patients estimate
 
 	coefficients, lastStep []float64
-	// noise is the variance of each coordinate of the true score at the coefficients.
+	// score is the one that is expected at the coefficients, and noise is the variance of each coordinate of the true one about it.
+	score []float64
 	noise float64
 	// isMoving says that the last score was more than noise can explain.
 	isMoving bool
@@ -28,23 +26,12 @@ type fit struct {
 	spread estimate
 }
 
-// A curvature is the matrix of a model's second derivatives.
-type curvature struct {
-	axes []axis
-	// noise is the variance of an entry, and an axis whose value is below edge may be flat.
-	noise, edge float64
-	// reach is that of the noise's own eigenvalues. A step that trusted a lower curvature could overshoot.
-	reach float64
-	// total is the entry of the constant alone, before its scaling.
-	total float64
-}
-
 // fitTo replays some passes, the first of which is the survey.
 func (m *model) fitTo(passes []Noisy) *fit {
 	f := m.surveyFit(passes[0])
 	for i, pass := range passes[1:] {
 		if pass.Vector != nil {
-			m.step(f, pass, float64(m.scoreWeights[i]))
+			m.step(f, pass, i)
 		}
 	}
 	return f
@@ -81,7 +68,7 @@ func (m *model) surveyFit(survey Noisy) *fit {
 	length, last := m.usualLength(), m.passes[len(m.passes)-1]
 	lastNoise := square(length*survey.Deviation/m.passes[0].Bound) * m.passes[0].Share / last.Share
 	widening := math.Sqrt(math.Sqrt(max(1, smallPart*patients*variance*min(max(exposure, doubt), 1)/lastNoise)))
-	f := &fit{patients: estimate{value: sums[0], noise: noise}, noise: math.Inf(1)}
+	f := &fit{patients: estimate{value: sums[0], noise: noise}, score: make([]float64, len(m.terms)), noise: math.Inf(1)}
 	// That raises the curvature's noise faster than a higher cost lowers it, so they widen only while that noise stays a small part too.
 	paying := m.passes[curvaturePass]
 	deviation := survey.Deviation / m.passes[0].Bound * paying.Bound * math.Sqrt(m.passes[0].Share/paying.Share)
@@ -93,7 +80,7 @@ func (m *model) surveyFit(survey Noisy) *fit {
 		}
 	}
 	f.scaling, f.coefficients = m.scalingOf(means, deviations, f.length), make([]float64, len(m.terms))
-	f.skew = m.skewAt(start)
+	f.skew, f.curvature.constant = m.skewAt(start), float64(f.slopes[0])/radius
 	f.coefficients[0] = start * radius / float64(f.slopes[0])
 	return f
 }
@@ -112,19 +99,20 @@ func (m *model) widen(f *fit, widening, usualCurvature float64) (unit float64) {
 }
 
 // step moves the coefficients by one pass's score.
-func (m *model) step(f *fit, pass Noisy, scoreWeight float64) {
+func (m *model) step(f *fit, pass Noisy, number int) {
+	scoreWeight, c := float64(m.scoreWeights[number]), &f.curvature
 	residualUnit, curvatureUnit := m.units(f.room)
 	scoreUnit, spreadUnit := scoreWeight*residualUnit*radius, scoreWeight*spreadWeight*square(residualUnit)/mostResidual
 	f.spread = estimate{value: pass.Vector[0] / spreadUnit, noise: square(pass.Deviation / spreadUnit)}
-	f.takeCurvature(pass.Vector[1+len(m.terms):], curvatureUnit*float64(f.magnified)*radius*radius, pass.Deviation)
-	score, noise := make([]float64, len(m.terms)), square(pass.Deviation/scoreUnit)
-	for j := range score {
-		score[j] = pass.Vector[1+j] / scoreUnit
+	c.update(m.reading(pass, scoreWeight, curvatureUnit*float64(f.magnified)), m.drift(f))
+	surprise, noise := make([]float64, len(m.terms)), square(pass.Deviation/scoreUnit)
+	for j := range surprise {
+		surprise[j] = pass.Vector[firstScore+j]/scoreUnit - f.score[j]
 	}
 
-	// The step averages this pass with the earlier ones, unless the score shows that those had not yet arrived.
-	terms := float64(len(score))
-	seen := dot(score, score) / terms
+	// This pass's score is averaged with the one that the earlier passes expect, unless it shows that those were wrong.
+	terms := float64(len(surprise))
+	seen := dot(surprise, surprise) / terms
 	if f.isMoving = seen > (f.noise+noise)*(1+float64(3*math.Sqrt(2/terms))); f.isMoving {
 		f.noise = seen - noise
 	}
@@ -132,115 +120,66 @@ func (m *model) step(f *fit, pass Noisy, scoreWeight float64) {
 	if math.IsNaN(part) {
 		part = 1
 	}
-	f.lastStep = f.stepFor(score)
+	for j := range f.score {
+		f.score[j] += float64(part * surprise[j])
+	}
+
+	// A step is short along an axis whose curvature is lost in the noise, and leaves the rest to later ones. The last is whole, or it would shrink every effect.
+	least := max(c.edge, c.reach)
+	if number == len(m.scoreWeights)-1 {
+		least = c.edge
+	}
+	step := c.inverse(f.score, least)
+	isWhole := !f.shorten(step, surprise)
 	const mostStep = 2 // in the predictor, for a test or for a number's deviation
 	for j, t := range m.terms {
 		if reach := min(float64(f.slopes[j])/radius*float64(t.steps), 4/f.length); m.ratio != "" {
-			f.lastStep[j] = limit(f.lastStep[j], mostStep/max(reach, 1/f.length))
+			step[j] = limit(step[j], mostStep/max(reach, 1/f.length))
 		}
-		f.lastStep[j] = limit(part*f.lastStep[j], math.MaxFloat32)
-		f.coefficients[j] += f.lastStep[j]
+		step[j] = limit(step[j], math.MaxFloat32)
+		f.coefficients[j] += step[j]
+	}
+	for j, taken := range c.times(step) {
+		if f.score[j] -= taken; !isWhole {
+			f.score[j] = 0
+		}
 	}
 	// A step spreads the patients' predictors, which raises the mean of a rare outcome. The constant makes up for that at once.
-	back := float64(f.skew * f.spreadOf(f.lastStep) / 2 * radius / float64(f.slopes[0]))
-	f.coefficients[0], f.lastStep[0] = f.coefficients[0]-back, f.lastStep[0]-back
-	f.noise = float64(part*noise) + float64(f.curvature.noise*dot(f.lastStep, f.lastStep))
+	back := float64(f.skew * c.spreadOf(step) / 2 / c.constant)
+	f.coefficients[0], step[0] = f.coefficients[0]-back, step[0]-back
+	f.lastStep, f.noise = step, float64(part*noise)+float64((c.noise+square(c.drift))*dot(step, step))
 }
 
-// stepFor returns Newton's step. If the score says that the last one went too far, the true curvature is greater that way, and the step is shorter.
-func (f *fit) stepFor(score []float64) []float64 {
-	step := f.curvature.solve(score)
+// drift returns about how far the last step has moved an entry of the curvature, for a total of 1.
+func (m *model) drift(f *fit) float64 {
+	if m.ratio == "" || f.lastStep == nil {
+		return 0
+	}
+	spread := f.curvature.spreadOf(f.lastStep)
+	return 2 * (float64(math.Abs(f.skew)*math.Sqrt(spread)) + spread/2) / (square(f.length) * float64(len(m.terms)))
+}
+
+// shorten cuts a step back if the last one went too far, since the true curvature is then greater that way. It reports whether it did.
+func (f *fit) shorten(step, surprise []float64) bool {
 	if !f.isMoving || f.lastStep == nil {
-		return step
+		return false
 	}
-	var expected float64
-	for _, a := range f.curvature.axes {
-		expected += float64(max(a.value, f.curvature.edge, f.curvature.reach) * square(dot(a.direction, f.lastStep)))
+	overshoot := -dot(surprise, f.lastStep) / dot(f.lastStep, f.curvature.times(f.lastStep))
+	for j := 0; overshoot > 0 && j < len(step); j++ {
+		step[j] += float64(square(overshoot) / (1 + overshoot) * f.lastStep[j])
 	}
-	if overshoot := -dot(score, f.lastStep) / expected; overshoot > 0 {
-		for j := range step {
-			step[j] += float64(square(overshoot) / (1 + overshoot) * f.lastStep[j])
-		}
-	}
-	return step
-}
-
-// spreadOf returns the variance of a step in the predictor, among the patients as the curvature weighs them.
-func (f *fit) spreadOf(step []float64) float64 {
-	const most = 4
-	var squares, mean float64
-	for _, a := range f.curvature.axes {
-		along := dot(a.direction, step)
-		squares, mean = squares+float64(a.value*square(along)), mean+float64(a.value*along*a.direction[0])
-	}
-	total := max(f.curvature.total, f.curvature.edge)
-	return max(0, limit(squares/total-square(mean*radius/float64(f.slopes[0])/total), most))
-}
-
-// takeCurvature replaces the fit's with a newer one, unless that has more noise and enough to matter.
-func (f *fit) takeCurvature(entries []float64, unit, deviation float64) {
-	matrix, trace := make([][]float64, len(f.slopes)), 0.0
-	for k := range matrix {
-		matrix[k] = make([]float64, len(matrix))
-	}
-	for k := range matrix {
-		for j := range k {
-			matrix[j][k], matrix[k][j] = entries[j]/(offDiagonal*unit), entries[j]/(offDiagonal*unit)
-		}
-		matrix[k][k], entries = entries[k]/(onDiagonal*unit), entries[k+1:]
-		trace += matrix[k][k]
-	}
-	const negligible = 0.02
-	size := float64(len(matrix))
-	next := curvature{noise: square(deviation / (offDiagonal * unit)), total: matrix[0][0] / square(float64(f.slopes[0])/radius)}
-	next.reach = 2 * math.Sqrt(size*next.noise)
-	if f.curvature.axes == nil || next.noise <= f.curvature.noise || next.reach < negligible*trace/size {
-		const rounding, flatPart, flatDeviations = 1e-7, 0.3, 5
-		next.axes = drawnTogether(axesOf(matrix), next.noise, flatPart*next.reach)
-		next.edge = max(flatPart*next.reach, flatDeviations*math.Sqrt(next.noise), rounding*math.Abs(trace), math.SmallestNonzeroFloat32)
-		f.curvature = next
-	}
-}
-
-// drawnTogether undoes the way in which noise drives a matrix's eigenvalues apart. Those within a width of each other count as one band.
-func drawnTogether(axes []axis, noise, width float64) []axis {
-	drawn := slices.Clone(axes)
-	for i := range drawn {
-		for _, other := range axes {
-			if gap := axes[i].value - other.value; gap != 0 {
-				drawn[i].value -= 2 * noise * gap / (square(gap) + square(width))
-			}
-		}
-	}
-	return drawn
-}
-
-// solve returns the step that a score asks for. It is short along an axis whose curvature is lost in the noise.
-func (c curvature) solve(score []float64) []float64 {
-	step := make([]float64, len(score))
-	for _, a := range c.axes {
-		along := dot(a.direction, score) / max(a.value, c.edge, c.reach)
-		for j := range step {
-			step[j] += float64(along * a.direction[j])
-		}
-	}
-	return step
+	return overshoot > 0
 }
 
 // estimateOf returns a combination of the coefficients.
 func (f *fit) estimateOf(combination []float64) estimate {
 	// Along an axis that may be flat, the predictor could still move by about this much for each deviation.
 	const unseenEffect = 0.5
-	c := f.curvature
-	e := estimate{value: dot(combination, f.coefficients)}
-	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / max(c.total, c.edge)
-	for _, a := range c.axes {
-		weight, value := square(dot(combination, a.direction)), max(a.value, c.edge)
-		e.sampling, e.noise = e.sampling+weight*dispersion/value, e.noise+weight*f.noise/square(value)
-		if a.value < c.edge {
-			e.noise += float64(weight * square(unseenEffect*f.length))
-		}
-	}
+	c := &f.curvature
+	moved := c.inverse(combination, c.edge)
+	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total
+	e := estimate{dot(combination, f.coefficients), dispersion * dot(combination, moved), f.noise * dot(moved, moved)}
+	e.noise += float64(c.onFlatAxes(combination) * square(unseenEffect*f.length))
 	if f.isMoving {
 		e.sampling += square(dot(combination, f.lastStep) / 2)
 	}
@@ -260,16 +199,8 @@ func (f *fit) notes() []string {
 // isAliased reports whether a combination rests mostly on axes that are flat beyond doubt, as for a level that nobody has.
 func (f *fit) isAliased(combination []float64) bool {
 	const flat = 1e-4
-	var onFlat, steepest float64
-	for _, a := range f.curvature.axes {
-		steepest = max(steepest, a.value)
-	}
-	for _, a := range f.curvature.axes {
-		if a.value < f.curvature.edge && f.curvature.edge < flat*steepest {
-			onFlat += square(dot(combination, a.direction))
-		}
-	}
-	return onFlat > dot(combination, combination)/100
+	c := &f.curvature
+	return c.edge < flat*c.total*square(c.constant) && c.onFlatAxes(combination) > dot(combination, combination)/100
 }
 
 // usualLength is the radius in deviations, if the noise matters. Few patients' terms are longer.

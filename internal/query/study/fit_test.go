@@ -22,7 +22,7 @@ func TestAHighCostLeavesAFitNearWhatItIsWithNoNoise(t *testing.T) {
 		want := call.Run(math.Inf(1), random, nil).At(1, "coefficient")
 		for rho := 100.0; rho < 1e9; rho *= 2 {
 			got, width := call.Run(rho, random, nil).At(1, "coefficient"), want.High-want.Low
-			if !(math.Abs((got.High-got.Low)/width-1) < 0.15 && math.Abs(got.Value.Float()-want.Value.Float()) < 0.15*width) {
+			if wider := (got.High - got.Low) / width; !(0.97 < wider && wider < 1.05 && math.Abs(got.Value.Float()-want.Value.Float()) < 0.15*width) {
 				t.Errorf("%s at a rho of %g gives %.3f to %.3f, and with no noise %.3f to %.3f", name, rho, got.Low, got.High, want.Low, want.High)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 // There z is a patient's scaled terms. fit.go turns those into coefficients.
 //
 // The bound on a later pass follows from design.weight, since weight·|z|² is at most radius² and the weight is at most 1:
-// a patient adds at most mostResidual·radius to the score, and mostCurvature·radius² to the curvature.
+// a patient adds at most mostResidual·radius to the score, mostCurvature·radius to the curvature's moments, and mostCurvature·radius² to its entries.
 type model struct {
 	design
 	*family
@@ -46,18 +46,25 @@ type passShare struct{ score, curvature float64 }
 // surveyShare and passShares add up to 1. Two passes pay for the curvature. The others' serve only if there is next to no noise.
 const surveyShare = 0.06
 
-var passShares = []passShare{{0.02, 0.06}, {0.04, 0.003}, {0.08, 0.25}, {0.18, 0.003}, {0.301, 0.003}}
+var passShares = []passShare{{0.02, 0.06}, {0.04, 0.003}, {0.08, 0.1}, {0.18, 0.15}, {0.304, 0.003}}
 
 // curvaturePass is the one that pays most for the curvature, where the survey is 0.
-const curvaturePass = 3
+const curvaturePass = 4
 
 // The weights in a later pass. Entries off the diagonal stand for two, and 2·5² is over 7².
 const (
 	onDiagonal, offDiagonal = 5, 7
 	curvatureBound          = onDiagonal * mostCurvature * radius * radius
-	// spreadWeight is that of the squared residuals, over the score's.
-	spreadWeight = radius / 4
+	// These are over the score's: the weight of the squared residuals, that of the patients' own curvatures, and that of their products with z.
+	spreadWeight, totalWeight, momentWeight = radius / 4, radius, 2
 )
+
+// A later pass's vector has the squared residuals, the total curvature, the score, the curvature's moments, and its entries by rows up to the diagonal.
+// The last two leave out the constant.
+const firstScore = 2
+
+func (m *model) firstMoment() int { return firstScore + len(m.terms) }
+func (m *model) firstEntry() int  { return m.firstMoment() + len(m.terms) - 1 }
 
 // newModel returns one that takes a part of the cost.
 func newModel(d design, f *family, part float64) *model {
@@ -67,7 +74,8 @@ func newModel(d design, f *family, part float64) *model {
 	for _, share := range passShares {
 		weight := int64(math.Sqrt(share.score/share.curvature) * curvatureBound / (mostResidual * radius))
 		scoreBound := float64(weight) * mostResidual
-		later.Bound = math.Sqrt(square(curvatureBound) + square(scoreBound*radius) + square(scoreBound*spreadWeight))
+		later.Bound = math.Sqrt(square(curvatureBound) + square(scoreBound*radius) + square(scoreBound*spreadWeight) +
+			square(float64(weight)*mostCurvature*totalWeight) + square(float64(weight)*mostCurvature*momentWeight*radius))
 		later.Share = part * (share.score + share.curvature)
 		m.passes, m.scoreWeights = append(m.passes, later), append(m.scoreWeights, weight)
 	}
@@ -76,7 +84,7 @@ func newModel(d design, f *family, part float64) *model {
 
 // layOut returns a later pass's totals. Numbers are multiplied in, and tests choose the patients of a partial sum.
 func (m *model) layOut() Pass {
-	pass := Pass{Cells: 1, Released: 1 + len(m.terms) + len(m.terms)*(len(m.terms)+1)/2}
+	pass := Pass{Cells: 1, Released: m.firstEntry() + len(m.terms)*(len(m.terms)-1)/2}
 	var all []product
 	for k, t := range m.terms {
 		pass.Sizes, all = append(pass.Sizes, uint32(t.steps+1)), append(all, product{amount: gains, second: k}, product{amount: losses, second: k})
@@ -172,8 +180,8 @@ func (m *model) Row(earlier []Noisy) Row {
 	}
 	f := m.fitTo(earlier)
 	s, values, weight, predictor := m.predicted(f)
-	residual, curvature := m.fit(predictor, f.room, s)
-	weighted := s.let(over(times(weight, clamp(residual, -mostResidual, mostResidual)), wholeWeight), over(times(weight, clamp(times(curvature, number(f.magnified)), 0, mostCurvature)), wholeWeight))
+	residual, curvature := m.fit(predictor, f.room, f.magnified, s)
+	weighted := s.let(over(times(weight, clamp(residual, -mostResidual, mostResidual)), wholeWeight), over(times(weight, clamp(curvature, 0, mostCurvature)), wholeWeight))
 	amounts := s.let(clamp(weighted[0], 0, mostResidual), clamp(times(weighted[0], number(-1)), 0, mostResidual), weighted[1], over(times(weighted[0], weighted[0]), mostResidual))
 
 	row := Row{Steps: s.list, Cell: m.cell(), Values: slices.Clone(values)}
@@ -197,7 +205,7 @@ func (m *model) Row(earlier []Noisy) Row {
 	return row
 }
 
-// weigh turns the totals of the terms' values into those of the scaled terms: the squared residuals, the score, and the curvature by rows up to the diagonal.
+// weigh turns the totals of the terms' values into those of the scaled terms.
 func (m *model) weigh(s scaling, scoreWeight int64, add func(released, total int, weight int64)) {
 	released := 0
 	addProduct := func(amount, j, k int, weight int64) {
@@ -208,6 +216,8 @@ func (m *model) weigh(s scaling, scoreWeight int64, add func(released, total int
 		}
 	}
 	addProduct(squaredResiduals, 0, 0, scoreWeight*spreadWeight)
+	released++
+	addProduct(curvatures, 0, 0, scoreWeight*totalWeight)
 	for j := range m.terms {
 		released++
 		for amount, sign := range []int64{gains: scoreWeight, losses: -scoreWeight} {
@@ -215,8 +225,13 @@ func (m *model) weigh(s scaling, scoreWeight int64, add func(released, total int
 			addProduct(amount, 0, 0, -sign*s.shifts[j])
 		}
 	}
-	for k := range m.terms {
-		for j := range k + 1 {
+	for j := 1; j < len(m.terms); j++ {
+		released++
+		addProduct(curvatures, 0, j, scoreWeight*momentWeight*s.slopes[j])
+		addProduct(curvatures, 0, 0, -scoreWeight*momentWeight*s.shifts[j])
+	}
+	for k := 1; k < len(m.terms); k++ {
+		for j := 1; j <= k; j++ {
 			released++
 			weight := int64(offDiagonal)
 			if j == k {

@@ -68,7 +68,7 @@ func TestIntervalsHoldTheTruth(t *testing.T) {
 	}
 	for _, trial := range []studytest.Trial{
 		{Seed: 7, Cohorts: 120, Patients: 20_000, Population: 600_000, Rho: usual("table_one", "incidence_rate", "kaplan_meier"), Workers: 2},
-		{Seed: 7, Cohorts: 10, Patients: 20_000, Population: 200_000, Rho: usual("logistic_regression"), Workers: 2},
+		{Seed: 7, Cohorts: 16, Patients: 20_000, Rho: usual("logistic_regression", "poisson_regression", "linear_regression"), Workers: 2},
 	} {
 		for _, c := range trial.Run() { // so few cohorts can't tell 93% from 95%: bench/coverage does
 			if c.All().Share() < 0.9 || c.All().Share() > 0.985 {

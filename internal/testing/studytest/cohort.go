@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 )
 
 // A Cohort is new users of two drugs, followed for up to Days. Older and sicker patients get the second more often, and have the outcome
@@ -23,7 +22,8 @@ const (
 	HazardRatio = 0.75
 	diseases    = 38
 
-	pressureByRisk, pressureUnderDrug = 10, -4
+	meanAge, yearlyHazard                            = 60, 0.024
+	usualPressure, pressureByRisk, pressureUnderDrug = 135, 10, -4
 )
 
 // effectsOf returns the log odds ratio of a covariate for the second drug, and its log hazard ratio for the outcome. That of age is for a year.
@@ -43,22 +43,20 @@ func effectsOf(covariate int) (onArm, onOutcome float64) {
 
 // NewCohort draws some patients.
 func NewCohort(patients int, random *rand.Rand) Cohort {
-	const meanAge, yearlyHazard, yearlyDeaths, meanYearsFollowed = 60, 0.024, 0.02, 8
+	const yearlyDeaths, meanYearsFollowed = 0.02, 8
 	list := func() []int64 { return make([]int64, patients) }
 	c := Cohort{
 		Covariates: []Column{Number("age", 20, 100, list()), Test("male", list())},
 		Arm:        Test("arm", list()), Band: Text("band", []string{"1 young", "2 middle", "3 old"}, list()),
 		Time: Number("days", 0, Days, list()), Event: Test("event", list()), Death: Test("death", list()), Pressure: Number("pressure", 80, 200, list()),
 	}
-	means := []float64{meanAge, 0.5}
 	for disease := range diseases {
 		c.Covariates = append(c.Covariates, Test(fmt.Sprint("disease_", disease), list()))
-		means = append(means, 0.5*math.Pow(0.04, float64(disease)/(diseases-1)))
 	}
-	onArm, onOutcome, odds := make([]float64, len(means)), make([]float64, len(means)), make([]float64, len(means))
-	for i, mean := range means {
+	var means, onArm, onOutcome, odds [2 + diseases]float64
+	for i := range means {
 		onArm[i], onOutcome[i] = effectsOf(i)
-		odds[i] = mean / (1 - mean)
+		means[i], odds[i] = meanOf(i), meanOf(i)/(1-meanOf(i))
 	}
 	draw := func(odds float64) int64 { return truth(random.Float64()*(1+odds) < odds) }
 	for p := range patients {
@@ -74,7 +72,7 @@ func NewCohort(patients int, random *rand.Rand) Cohort {
 			toArm, toOutcome = toArm+onArm[i]*(float64(*value)-mean), toOutcome+onOutcome[i]*(float64(*value)-mean)
 		}
 		c.Arm.Values[p] = draw(math.Exp(toArm))
-		c.Pressure.Values[p] = int64(min(max(math.Round(135+pressureByRisk*toOutcome+pressureUnderDrug*float64(c.Arm.Values[p])+14*random.NormFloat64()), 80), 200))
+		c.Pressure.Values[p] = int64(min(max(math.Round(usualPressure+pressureByRisk*toOutcome+pressureUnderDrug*float64(c.Arm.Values[p])+14*random.NormFloat64()), 80), 200))
 		outcome := random.ExpFloat64() / (yearlyHazard * math.Exp(toOutcome) * []float64{1, HazardRatio}[c.Arm.Values[p]])
 		death, leaving := random.ExpFloat64()/yearlyDeaths, min(Days/365.25, meanYearsFollowed*random.ExpFloat64())
 		end := min(outcome, death, leaving)
@@ -110,23 +108,30 @@ func (c Cohort) Calls() []Call {
 	}
 }
 
-// planted returns the true value of a cell that shows an effect of the made-up model, which is found by its row's first text.
-func (c Cohort) planted(statistic, column, term string) (value float64, isPlanted bool) {
-	covariate := slices.IndexFunc(c.Covariates, func(c Column) bool { return c.Name == term })
-	onArm, onOutcome := effectsOf(covariate)
-	switch {
-	case statistic == "adjusted_effect":
-		return HazardRatio, column == "rate_ratio"
-	case column != "coefficient" || covariate < 0 && term != c.Arm.Name:
-		return 0, false
-	case statistic == "logistic_regression":
-		return onArm, true
-	case statistic == "poisson_regression" && covariate < 0:
-		return math.Log(HazardRatio), true
-	case statistic == "poisson_regression":
-		return onOutcome, true
-	case covariate < 0:
-		return pressureUnderDrug, true
+// meanOf returns the value of a covariate at which it adds nothing to a patient's risks. It is near the mean.
+func meanOf(covariate int) float64 {
+	if covariate == 0 {
+		return meanAge
 	}
-	return pressureByRisk * onOutcome, true
+	return 0.5 * math.Pow(0.04, float64(max(0, covariate-2))/(diseases-1))
+}
+
+// planted returns the true value of a cell that shows a part of the made-up model. A row's term is its first text.
+func (c Cohort) planted(statistic, column, term string) (value float64, isPlanted bool) {
+	if column != "coefficient" {
+		return HazardRatio, statistic == "adjusted_effect" && column == "rate_ratio"
+	}
+	var onArm, onOutcome float64
+	for i, covariate := range c.Covariates {
+		times := float64(truth(term == covariate.Name)) - float64(truth(term == "intercept"))*meanOf(i)
+		toArm, toOutcome := effectsOf(i)
+		onArm, onOutcome = onArm+times*toArm, onOutcome+times*toOutcome
+	}
+	switch statistic {
+	case "logistic_regression":
+		return onArm, true
+	case "poisson_regression":
+		return onOutcome + map[string]float64{"intercept": math.Log(yearlyHazard), c.Arm.Name: math.Log(HazardRatio)}[term], true
+	}
+	return pressureByRisk*onOutcome + map[string]float64{"intercept": usualPressure, c.Arm.Name: pressureUnderDrug}[term], true
 }

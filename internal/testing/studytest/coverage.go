@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 
 	"ration/internal/query/expr"
@@ -46,7 +47,8 @@ var UsualRho = map[string]float64{
 	"logistic_regression": 0.05, "poisson_regression": 0.3, "linear_regression": 0.5,
 }
 
-// Trial describes a test of intervals. The truth of a cell is the effect that was planted, or if there is none its value in a population.
+// Trial describes a test of intervals. A cell's truth is the effect that was planted, or its value in a population. An adjusted ratio has both,
+// and they differ a little, since the ratio of two whole arms is nearer 1 than each patient's own.
 type Trial struct {
 	Seed              uint64
 	Cohorts, Patients int
@@ -75,14 +77,18 @@ func (t Trial) inParallel(pieces int, firstStream uint64, do func(piece int, ran
 	workers.Wait()
 }
 
-// truthOf returns a call's result for the population, which is drawn again for each pass, in parts that fit in memory.
-func (t Trial) truthOf(call int) Result {
+// truthsOf returns the planted values of a call's cells, and its result for the population. That is drawn again for each pass, in parts that fit in memory.
+func (t Trial) truthsOf(call int) []Result {
 	const partSize, firstStream = 50_000, 1 << 32
 	random := rand.New(rand.NewPCG(0, 0))
 	sample := NewCohort(1, random)
 	own := t.callsOf(sample)[call]
-	result := own.RunOn(math.Inf(1), random, func(pass study.Pass, row study.Row) []float64 {
-		parts := make([][]float64, (t.Population+partSize-1)/partSize)
+	size := t.Population
+	if strings.HasSuffix(own.Name, "_regression") { // every coefficient is planted
+		size = 1
+	}
+	population := own.RunOn(math.Inf(1), random, func(pass study.Pass, row study.Row) []float64 {
+		parts := make([][]float64, (size+partSize-1)/partSize)
 		t.inParallel(len(parts), firstStream, func(part int, random *rand.Rand) {
 			parts[part] = Vector(pass, row, t.callsOf(NewCohort(partSize, random))[call].Columns)
 		})
@@ -93,21 +99,26 @@ func (t Trial) truthOf(call int) Result {
 		}
 		return parts[0]
 	})
-	for _, row := range result.Rows {
-		for c, column := range result.Columns {
+	planted := Result{Columns: slices.Clone(population.Columns)}
+	for r, row := range population.Rows {
+		planted.Rows = append(planted.Rows, slices.Repeat([]study.Cell{{Value: expr.Null}}, len(row)))
+		for c, column := range population.Columns {
 			if value, isPlanted := sample.planted(own.Name, column.Name, row[0].Value.Text()); isPlanted {
-				row[c].Value = expr.Real(value)
+				planted.Rows[r][c].Value, planted.Columns[c].Name = expr.Real(value), "planted "+column.Name
 			}
 		}
 	}
-	return result
+	if size == 1 {
+		return []Result{planted}
+	}
+	return []Result{population, planted}
 }
 
-// Run returns the coverage of each column with an interval. A ratio that is a coefficient's exponential is left out.
+// Run returns the coverage of each column with an interval.
 func (t Trial) Run() (all []Coverage) {
-	var truths []Result
+	var truths [][]Result
 	for call := range len(t.Rho) {
-		truths = append(truths, t.truthOf(call))
+		truths = append(truths, t.truthsOf(call))
 	}
 	var mutex sync.Mutex
 	t.inParallel(t.Cohorts, 1, func(cohort int, random *rand.Rand) {
@@ -118,7 +129,9 @@ func (t Trial) Run() (all []Coverage) {
 				exact = call.Run(math.Inf(1), random, nil)
 			}
 			mutex.Lock()
-			all = tally(all, call.Name, noisy, exact, truths[i])
+			for _, truth := range truths[i] {
+				all = tally(all, call.Name, noisy, exact, truth)
+			}
 			mutex.Unlock()
 		}
 	})
@@ -126,8 +139,8 @@ func (t Trial) Run() (all []Coverage) {
 }
 
 func tally(all []Coverage, statistic string, noisy, exact, population Result) []Coverage {
-	for c, column := range noisy.Columns {
-		if !column.HasInterval || c > 0 && noisy.Columns[c-1].Name == "coefficient" {
+	for c, column := range population.Columns {
+		if !column.HasInterval || !slices.ContainsFunc(population.Rows, func(row []study.Cell) bool { return !row[c].Value.IsNull() }) {
 			continue
 		}
 		at := slices.IndexFunc(all, func(known Coverage) bool { return known.Statistic == statistic && known.Column == column.Name })

@@ -1,0 +1,165 @@
+package study
+
+import (
+	"math"
+	"slices"
+)
+
+// A reading is a model's curvature at some coefficients. It takes the patients' own curvatures for weights, and leaves out the constant.
+type reading struct {
+	total float64
+	means []float64 // of the scaled terms
+	// entries are the sums of the products of two terms, each less its mean. noise is the variance of one.
+	entries [][]float64
+	noise   float64
+}
+
+// reading decodes a later pass, in which a patient's curvature of 1 counts as unit.
+func (m *model) reading(pass Noisy, scoreWeight, unit float64) reading {
+	entryUnit, size := unit*radius*radius, len(m.terms)-1
+	r := reading{
+		total: max(pass.Vector[1], pass.Deviation, 1) / (scoreWeight * totalWeight * unit),
+		means: make([]float64, size), entries: make([][]float64, size), noise: square(pass.Deviation / (offDiagonal * entryUnit)),
+	}
+	released := pass.Vector[m.firstEntry():]
+	for k := range size {
+		r.means[k], r.entries[k] = limit(pass.Vector[m.firstMoment()+k]/(scoreWeight*momentWeight*unit*radius*r.total), 1), make([]float64, size)
+		for j := range k + 1 {
+			weight := float64(offDiagonal)
+			if j == k {
+				weight = onDiagonal
+			}
+			r.entries[k][j] = released[j]/(weight*entryUnit) - float64(r.total*r.means[j]*r.means[k])
+			r.entries[j][k] = r.entries[k][j]
+		}
+		released = released[k+1:]
+	}
+	return r
+}
+
+// A curvature is the matrix of a model's second derivatives, as far as the passes so far have shown it.
+//
+// The total and the means change most from step to step, and are cheap, so they are the last pass's. The entries are dear, so they are
+// averaged over the passes, and scaled to that total.
+type curvature struct {
+	reading
+	// constant is the scaled constant term.
+	constant float64
+	// drift is about how far the fit's steps have moved an entry since it was read.
+	drift float64
+
+	axes []axis // of the entries
+	// An axis whose value is below edge may be flat.
+	edge float64
+	// reach is that of the noise's own eigenvalues. A step that trusted a lower curvature could overshoot.
+	reach float64
+}
+
+// update takes in a pass's reading. The drift since the last pass is for a total of 1.
+func (c *curvature) update(next reading, drift float64) {
+	const worthwhile = 0.05 // a part of the average
+	part := 1.0
+	if c.entries != nil && next.noise > 0 {
+		c.scale(next.total / c.total)
+		c.drift += float64(drift * next.total)
+		part = 1 - next.noise/(c.noise+square(c.drift)+next.noise)
+	}
+	if c.total, c.means = next.total, next.means; part < worthwhile {
+		return
+	}
+	trace := c.total * square(c.constant)
+	for j, row := range next.entries {
+		for k := 0; part < 1 && k < len(row); k++ {
+			row[k] = float64(part*row[k]) + float64((1-part)*c.entries[j][k])
+		}
+		trace += row[j]
+	}
+	c.entries, c.noise, c.drift = next.entries, float64(square(part)*next.noise)+float64(square(1-part)*c.noise), (1-part)*c.drift
+
+	const rounding, flatPart, flatDeviations = 1e-7, 0.3, 5
+	c.reach = 2 * math.Sqrt(float64(len(c.entries))*c.noise)
+	c.axes = drawnTogether(axesOf(c.entries), c.noise, flatPart*c.reach)
+	c.edge = max(flatPart*c.reach, flatDeviations*math.Sqrt(c.noise), rounding*math.Abs(trace), math.SmallestNonzeroFloat32)
+}
+
+func (c *curvature) scale(by float64) {
+	for j, row := range c.entries {
+		for k := range row {
+			row[k] *= by
+		}
+		c.axes[j].value *= by
+	}
+	c.noise, c.drift, c.edge, c.reach = c.noise*square(by), c.drift*by, c.edge*by, c.reach*by
+}
+
+// drawnTogether undoes the way in which noise drives a matrix's eigenvalues apart. Those within a width of each other count as one band.
+func drawnTogether(axes []axis, noise, width float64) []axis {
+	drawn := slices.Clone(axes)
+	for i := range drawn {
+		for _, other := range axes {
+			if gap := axes[i].value - other.value; gap != 0 {
+				drawn[i].value -= 2 * noise * gap / (square(gap) + square(width))
+			}
+		}
+	}
+	return drawn
+}
+
+// centred returns a score, or a combination of the coefficients, for terms that are less their means.
+func (c *curvature) centred(score []float64) []float64 {
+	centred := slices.Clone(score[1:])
+	for j, mean := range c.means {
+		centred[j] -= mean * score[0] / c.constant
+	}
+	return centred
+}
+
+// inverse multiplies a vector by the curvature's inverse, taking no axis to be flatter than least.
+func (c *curvature) inverse(vector []float64, least float64) []float64 {
+	centred, product := c.centred(vector), make([]float64, len(vector))
+	for _, a := range c.axes {
+		along := dot(a.direction, centred) / max(a.value, least)
+		for j, part := range a.direction {
+			product[1+j] += float64(along * part)
+		}
+	}
+	product[0] = (vector[0]/(c.constant*c.total) - dot(c.means, product[1:])) / c.constant
+	return product
+}
+
+// times returns how much a step is expected to take off the score.
+func (c *curvature) times(step []float64) []float64 {
+	shift := float64(c.total * (float64(c.constant*step[0]) + dot(c.means, step[1:])))
+	product := []float64{c.constant * shift}
+	for _, mean := range c.means {
+		product = append(product, mean*shift)
+	}
+	for _, a := range c.axes {
+		along := float64(max(a.value, c.edge) * dot(a.direction, step[1:]))
+		for j, part := range a.direction {
+			product[1+j] += float64(along * part)
+		}
+	}
+	return product
+}
+
+// spreadOf returns the variance of a step in the predictor, among the patients as the curvature weighs them.
+func (c *curvature) spreadOf(step []float64) float64 {
+	const most = 4
+	var squares float64
+	for _, a := range c.axes {
+		squares += float64(a.value * square(dot(a.direction, step[1:])))
+	}
+	return max(0, limit(squares/c.total, most))
+}
+
+// onFlatAxes returns the squared length of a combination's part on the axes that may be flat.
+func (c *curvature) onFlatAxes(combination []float64) (squares float64) {
+	centred := c.centred(combination)
+	for _, a := range c.axes {
+		if a.value < c.edge {
+			squares += square(dot(centred, a.direction))
+		}
+	}
+	return squares
+}
