@@ -41,20 +41,22 @@ func (d *Dataset) CheckUnchangedSince(seen uint64) error {
 
 // DeleteDataset closes a dataset, calls check with the closed one, and then frees its name. If any of that fails, it opens the dataset again.
 // check must wait until the ledger knows of the closing, and then find that nothing was charged. journal/erasure.md has the argument.
-func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset, check func(closed *Dataset) error) error {
+func (c *Closings) DeleteDataset(ctx context.Context, actor string, d *Dataset, check func(closed *Dataset) error) error {
+	c.running.Add(1)
+	defer c.running.Add(-1)
 	take := func(ctx context.Context, step catalogpb.DeleteDataset_Step) error {
-		return c.takeStep(ctx, actor, d, step)
+		return c.Catalog.takeStep(ctx, actor, d, step)
 	}
 	lasting := context.WithoutCancel(ctx) // a caller who leaves should not leave the dataset closed
 	if err := take(lasting, catalogpb.DeleteDataset_CLOSE); err != nil {
 		return err
 	}
-	d = c.View().DatasetByID(d.ID)
+	d = c.Catalog.View().DatasetByID(d.ID)
 	err := check(d)
 	if err == nil {
 		err = take(ctx, catalogpb.DeleteDataset_DELETE)
 	}
-	if err == nil || c.View().DatasetByID(d.ID).IsDeleted() {
+	if err == nil || c.Catalog.View().DatasetByID(d.ID).IsDeleted() {
 		return nil
 	}
 	return cmp.Or(take(lasting, catalogpb.DeleteDataset_REOPEN), err)

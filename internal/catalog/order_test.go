@@ -83,7 +83,7 @@ func TestALateChangeNeverReachesPastADeletion(t *testing.T) {
 	creation := orderNow(t, c, "create")
 	must(t, create(t.Context()))
 	unlock, policy := orderNow(t, c, "unlock"), orderNow(t, c, "policy")
-	must(t, c.DeleteDataset(t.Context(), "admin", c.View().Dataset("visits"), func(*catalog.Dataset) error { return nil }))
+	must(t, (&catalog.Closings{Catalog: c}).DeleteDataset(t.Context(), "admin", c.View().Dataset("visits"), func(*catalog.Dataset) error { return nil }))
 	wantCode(t, create(creation), catalog.CodeConflict)
 
 	must(t, create(orderNow(t, c, "anew")))

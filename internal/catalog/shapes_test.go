@@ -31,7 +31,7 @@ func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
 		return err
 	}
 	pay := func(pay func() error) error {
-		return (&catalog.Payments{Catalog: c}).Make(ctx, "admin", dataset(), pay)
+		return (&catalog.Closings{Catalog: c}).Pay(ctx, "admin", dataset(), pay)
 	}
 
 	wantCode(t, commit(c.View()), catalog.CodeConflict)

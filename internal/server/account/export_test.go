@@ -26,7 +26,7 @@ day: {column: day, zone: UTC}, columns: {sex: {type: category, values: [F, M]}}}
 	_, err = c.CreateDataset(t.Context(), "admin", schema.Of(table), &budget.Settings{})
 	must(err)
 	dataset := c.View().Dataset("visits")
-	must(c.DeleteDataset(t.Context(), "admin", dataset, func(*catalog.Dataset) error { return nil }))
+	must((&catalog.Closings{Catalog: c}).DeleteDataset(t.Context(), "admin", dataset, func(*catalog.Dataset) error { return nil }))
 	service := New(c, clienttest.New(t, c.View, 1).Client(1))
 	if err := service.Export(t.Context(), dataset, false, io.Discard); !apitypes.HasCode(err, catalog.CodeUnknownDataset) {
 		t.Errorf("got %v", err)

@@ -37,7 +37,7 @@ type Report struct {
 	OnlyLate      bool   // it is slow, but no disk of rows hangs
 	Scrubbing     bool   // it has just started, and not yet read all of its replicas' state
 	Outpaced      bool   // it leaves the leading to quicker nodes, which a plainer disk can cause for good
-	IsPaying      bool   // for some dataset's lanes
+	IsPaying      bool   // for some dataset's lanes, or deleting a dataset
 	HiddenFolder  bool   // it works in another folder than data_dir now names
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID

@@ -59,7 +59,7 @@ func (p lanesPayment) make(isDryRun bool) (price apitypes.LanesPrice, _ error) {
 			return price, err
 		}
 	}
-	err = p.Payments.Make(ctx, p.call.user.Name, dataset, func() error { return p.loads.TakeCensus(ctx, p.call.user, dataset, check) })
+	err = p.Closings.Pay(ctx, p.call.user.Name, dataset, func() error { return p.loads.TakeCensus(ctx, p.call.user, dataset, check) })
 	if now := p.Catalog.View().DatasetByID(dataset.ID); err != nil && now.ShapesFrom != 0 { // as by another copy of this request
 		return p.confirm(now)
 	}

@@ -75,7 +75,7 @@ type Config struct {
 	Vocabularies *vocabularystore.Store
 	LoadQueue    *upload.Queue
 	Migrator     Migrator
-	Payments     *catalog.Payments
+	Closings     *catalog.Closings
 	Jobs         Jobs
 	Accounts     Accounts
 	Projects     account.Projects

@@ -78,7 +78,7 @@ func (s *Server) deleteDataset(c *call) error {
 			return err
 		}
 	}
-	return s.Catalog.DeleteDataset(c.context(), c.user.Name, dataset, func(closed *catalog.Dataset) error {
+	return s.Closings.DeleteDataset(c.context(), c.user.Name, dataset, func(closed *catalog.Dataset) error {
 		if err := closed.CheckUnchangedSince(seen); err != nil { // this node may have been behind, and the catalog refuses for any later load
 			return err
 		}

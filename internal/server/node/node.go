@@ -64,7 +64,7 @@ type node struct {
 	segments     *segmentstore.Store
 	vocabularies *vocabularystore.Store
 	migrator     *migration.Migrator
-	payments     *catalog.Payments
+	closings     *catalog.Closings
 	answers      *answerstore.Store
 	ledger       *client.Client
 	accounts     *account.Service
@@ -225,7 +225,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.survey.FrozenShards, n.shardIsFenced, size.MemoryBytes
-	n.accounts, n.payments = account.New(n.catalog, n.ledger), &catalog.Payments{Catalog: n.catalog}
+	n.accounts, n.closings = account.New(n.catalog, n.ledger), &catalog.Closings{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)
 	if n.segments, err = n.openSegments(memory); err != nil {
@@ -277,7 +277,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.tendKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
 	loops.Go(func() { n.migration.Run(ctx) })
-	loops.Go(func() { repair.EndAbandonedPayments(ctx, n.survey, n.payments, n.logger) })
+	loops.Go(func() { repair.EndAbandonedClosings(ctx, n.survey, n.closings, n.logger) })
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.accounts.Projects().Tend(ctx, n.survey.LeadsCatalog, n.logger) })
@@ -297,7 +297,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	members := &repair.Members{Survey: n.survey, Answers: n.answerCheck, Blocks: n.blocks, Segments: n.segments, Moved: n.config.Peers, RetireKeys: n.finishRemoval}
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Vocabularies: n.vocabularies, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
-		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Projects: n.accounts.Projects(), Payments: n.payments, Cluster: cluster{n, n.examiner, members},
+		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Projects: n.accounts.Projects(), Closings: n.closings, Cluster: cluster{n, n.examiner, members},
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

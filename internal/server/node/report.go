@@ -48,7 +48,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byt
 	}
 	r.MostCells = scanning.MostCells(n.admission)
 	r.Node.AnswersMissing = r.Answers.Missing
-	r.OutOfTouch, r.IsPaying = !n.catalog.IsRecent(), n.payments.AreRunning()
+	r.OutOfTouch, r.IsPaying = !n.catalog.IsRecent(), n.closings.AreRunning()
 	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
 	r.Vault.RefusesMerge = blocks.VaultRefusesMerge
 	if _, err := n.Readiness(); cmp.Or(err, wasUnready) != nil {

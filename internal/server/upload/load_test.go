@@ -104,7 +104,8 @@ func (c *cluster) start() {
 		c.check(err)
 		c.Cleanup(func() { store.Close() })
 		queue := upload.NewQueue(node, c.catalogs.Transport(node), c.catalogs.Catalog(node))
-		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Segments: store, LoadQueue: queue, Accounts: openLedger{}, Logger: logger})
+		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Segments: store, LoadQueue: queue, Accounts: openLedger{}, Logger: logger,
+			Closings: &catalog.Closings{Catalog: c.catalogs.Catalog(node)}})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := c.intercept.Load(); intercept != nil {
 				(*intercept)(r, func() { handler.ServeHTTP(w, r) })

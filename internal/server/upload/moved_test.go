@@ -188,7 +188,7 @@ func TestALoadLandsInNoNewDatasetOfTheSameName(t *testing.T) {
 	c.intercept.Store(new(func(r *http.Request, serve func()) {
 		if strings.HasSuffix(r.URL.Path, "/loads") && tickets.Add(1) == 2 {
 			old := c.dataset()
-			c.check(c.catalogs.Catalog(1).DeleteDataset(t.Context(), "admin", old, func(*catalog.Dataset) error { return nil }))
+			c.check((&catalog.Closings{Catalog: c.catalogs.Catalog(1)}).DeleteDataset(t.Context(), "admin", old, func(*catalog.Dataset) error { return nil }))
 			_, err := c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", old.Schema, budget.DefaultSettings())
 			c.check(err)
 		}
