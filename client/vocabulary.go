@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 
 	"ration/internal/schema"
@@ -37,10 +38,11 @@ func (c *Client) SpreadVocabulary(ctx context.Context, dataset string, uploaded 
 	return err
 }
 
-// ConceptIDs returns the IDs of one of a dataset's vocabularies.
-func (c *Client) ConceptIDs(ctx context.Context, dataset string, of *Vocabulary) (*vocabulary.IDSet, error) {
+// ConceptIDs returns the IDs of one of a dataset's vocabularies, or of one domain_id of it.
+func (c *Client) ConceptIDs(ctx context.Context, dataset string, of *Vocabulary, domain string) (*vocabulary.IDSet, error) {
 	hash := of.Hash()
-	reply, err := c.send(ctx, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids", timeout: longSilence})
+	reply, err := c.send(ctx, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids",
+		query: url.Values{"domain": {domain}}, timeout: longSilence})
 	if err == nil {
 		err = reply.Err()
 	}
@@ -52,29 +54,45 @@ func (c *Client) ConceptIDs(ctx context.Context, dataset string, of *Vocabulary)
 
 // knownIDs are those of a vocabulary, by its hash.
 type knownIDs struct {
-	hash [sha256.Size]byte
-	ids  *vocabulary.IDSet
+	hash     [sha256.Size]byte
+	byDomain sync.Map // of *vocabulary.IDSet, where the empty domain has all
 }
 
 // lastKnown spares the tables of a folder a download each.
 var lastKnown atomic.Pointer[knownIDs]
 
-// giveConcepts tells each of a ticket's columns of concepts which IDs the vocabulary has.
-func (c *Client) giveConcepts(ctx context.Context, dataset string, ticket LoadTicket) error {
-	for i := 0; ticket.Vocabulary != nil && i < len(ticket.Schema.Columns); i++ {
-		if ticket.Schema.Columns[i].Type != schema.Concept {
+func (k *knownIDs) of(domain string, fetch func(domain string) (*vocabulary.IDSet, error)) (*vocabulary.IDSet, error) {
+	if ids, has := k.byDomain.Load(domain); has {
+		return ids.(*vocabulary.IDSet), nil
+	}
+	ids, err := fetch(domain)
+	if err == nil {
+		k.byDomain.Store(domain, ids)
+	}
+	return ids, err
+}
+
+// giveConcepts tells each of a ticket's columns of concepts which IDs the vocabulary has, and which its domain.
+func (c *Client) giveConcepts(ctx context.Context, dataset string, ticket LoadTicket) (err error) {
+	if ticket.Vocabulary == nil {
+		return nil
+	}
+	known := lastKnown.Load()
+	if known == nil || known.hash != ticket.Vocabulary.Hash() {
+		known = &knownIDs{hash: ticket.Vocabulary.Hash()}
+		lastKnown.Store(known)
+	}
+	fetch := func(domain string) (*vocabulary.IDSet, error) {
+		return c.ConceptIDs(ctx, dataset, ticket.Vocabulary, domain)
+	}
+	for i := 0; err == nil && i < len(ticket.Schema.Columns); i++ {
+		column := &ticket.Schema.Columns[i]
+		if column.Type != schema.Concept {
 			continue
 		}
-		known := lastKnown.Load()
-		if known == nil || known.hash != ticket.Vocabulary.Hash() {
-			ids, err := c.ConceptIDs(ctx, dataset, ticket.Vocabulary)
-			if err != nil {
-				return err
-			}
-			known = &knownIDs{ticket.Vocabulary.Hash(), ids}
-			lastKnown.Store(known)
+		if column.Known, err = known.of("", fetch); err == nil && column.Domain != "" {
+			column.OfDomain, err = known.of(column.Domain, fetch)
 		}
-		ticket.Schema.Columns[i].Known = known.ids
 	}
-	return nil
+	return err
 }

@@ -36,6 +36,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Shorter delays at the same price](steady-scatters.md)
 - [A join to the span that holds a date](one-row-for-each-patient.md)
 - [Statistics of a study](statistics.md)
+- [Half a folder](half-a-folder.md)
 
 ## The ledger and the scheduler
 

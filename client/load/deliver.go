@@ -179,6 +179,9 @@ func (l *loader) try(ctx context.Context, ticket apitypes.LoadTicket, request ap
 }
 
 func (l *loader) finish(ctx context.Context, ticket apitypes.LoadTicket, request apitypes.CommitRequest) (*Report, error) {
+	if ticket.TakesLaterTables {
+		request.LaterTables = l.laterTables
+	}
 	committed, err := l.commit(ctx, ticket.ID, request)
 	if isRefusal(err) {
 		defer l.abandon(ctx, ticket.ID)

@@ -68,6 +68,7 @@ func IsFolderOfTables(ctx context.Context, cluster *client.Client, dataset, path
 //
 // Every table is read, checked and uploaded before the first is committed, so a fault in any file changes nothing. The commits
 // are separate, and a failure among them leaves the earlier ones in force. Loading the folder again then adds no row twice.
+// Until then no job joins a table that has changed to one that is still to change.
 // Once the tables are found, the report comes with any error.
 func Folder(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*FolderReport, error) {
 	f, err := planFolder(ctx, cluster, dataset, path, options)
@@ -98,6 +99,8 @@ type tableLoad struct {
 	ticket     apitypes.LoadTicket
 	commitment apitypes.CommitRequest
 	isUploaded bool // in part at least, and no commit has been sent
+	hasSpans   bool
+	opensYear  bool // it replaces spans, though the folder appends or corrects
 }
 
 func planFolder(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*folderLoad, error) {
@@ -135,7 +138,7 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 		}
 		outcome.State = NotLoaded
 		l := newLoader(cluster, dataset, filepath.Join(path, outcome.File), own)
-		l.isInFolder, f.tables = true, append(f.tables, &tableLoad{loader: l, outcome: outcome})
+		l.isInFolder, f.tables = true, append(f.tables, &tableLoad{loader: l, outcome: outcome, hasSpans: declared.HasSpans()})
 	}
 	return f, nil
 }
@@ -208,6 +211,9 @@ func (t *tableLoad) note(err error) error {
 		return nil
 	}
 	t.outcome.State = Stopped
+	if t.opensYear && apitypes.HasCode(err, apitypes.CodeFewerRows) {
+		err = errors.New("a year's first load needs every span, and this file lacks some that are stored; export the whole table into the folder this once")
+	}
 	if unknown, ok := errors.AsType[*UnknownOutcome](err); ok {
 		t.outcome.State, err = Unknown, unknown.Cause
 	} else if apitypes.HasCode(err, apitypes.CodeNotInForce) {
@@ -221,7 +227,12 @@ func (t *tableLoad) note(err error) error {
 func (f *folderLoad) read(ctx context.Context) error {
 	var form []byte
 	read := func(t *tableLoad) (err error) {
-		if t.coded, err = t.begin(ctx); err != nil {
+		if t.coded, err = t.begin(ctx); apitypes.HasCode(err, "bad_range") && t.hasSpans && (t.options.Append || t.options.Correct) {
+			// The year's first load of spans must bring them all. If the file lacks any, this stops as a load that would remove rows.
+			t.options.Append, t.options.Correct, t.options.AllowFewer, t.opensYear = false, false, false, true
+			t.coded, err = t.begin(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		if len(t.coded.IDForm) == 0 {
@@ -295,6 +306,11 @@ func (f *folderLoad) commit(ctx context.Context) error {
 	for i, t := range f.tables {
 		if f.options.DryRun || ctx.Err() != nil {
 			break
+		}
+		for _, later := range f.tables[i+1:] {
+			if later.ticket.LoadedDays > 0 { // jobs can't read its new days anyway
+				t.laterTables = append(t.laterTables, apitypes.LaterTable{Table: later.outcome.Table, From: later.days.First, To: later.days.Last})
+			}
 		}
 		var report *Report
 		var err error

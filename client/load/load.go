@@ -313,7 +313,8 @@ type loader struct {
 	hashKey   []byte   // which no other dataset has
 	resumes   string   // the ID of the ticket in Options.Resume
 
-	isInFolder bool // the file is one of the tables of a Folder
+	isInFolder  bool // the file is one of the tables of a Folder
+	laterTables []apitypes.LaterTable
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

@@ -88,6 +88,8 @@ type LoadTicket struct {
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
 
+	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false for a source's own token, and during an upgrade from 0.5.0."`
+
 	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A load reports the concepts' IDs that this lacks."`
 
 	EarlierReadings []schema.DayReading `json:"earlier_readings,omitempty" doc:"Other ways in which stored rows may have got their days."`
@@ -125,6 +127,14 @@ type CommitRequest struct {
 	Restore        string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
 	MaxLoss        trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
+	LaterTables    []LaterTable    `json:"later_tables,omitempty" doc:"Loaded days that the next loads of the same folder will change. Until the source's next load, no job joins them to other tables."`
+}
+
+// A LaterTable is a load that is to follow another.
+type LaterTable struct {
+	Table string  `json:"table"`
+	From  day.Day `json:"from"`
+	To    day.Day `json:"to"`
 }
 
 // LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.

@@ -43,6 +43,8 @@ type Dataset struct {
 	Closed uint64
 	// IsPaying says that the last closing was not for a deletion, but to pay for shapes.
 	IsPaying bool
+	// Folders has, by source, what is left of each folder that a steward is loading.
+	Folders map[uint32]LaterTables
 	// Forfeits are those of every restart of a shard.
 	Forfeits []Forfeit
 

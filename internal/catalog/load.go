@@ -204,6 +204,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 		d.noteWithdrawal(load)
 	} else {
 		d.recordFeedDays(load, sender, tallies)
+		d.noteFolder(load)
 	}
 	d.add(load, isMeasured)
 }

@@ -25,6 +25,8 @@ type Delivery struct {
 	Parcels []Parcel
 	// Counts say what the load did, for a client that asks again. They come from the rows, so they are secret.
 	Counts apitypes.LoadCounts
+	// Later is empty unless the load is one of a folder's.
+	Later LaterTables
 }
 
 // A Parcel names a file with one load's rows for one bucket and some days.
@@ -45,6 +47,7 @@ func countFields(c *apitypes.LoadCounts) [8]*int64 {
 func encodeDelivery(d Delivery) *catalogpb.Delivery {
 	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Rules: uint32(d.Rules), Seed: d.Seed[:], Restore: string(d.Restore)}
 	encoded.Order, encoded.ShortDays = flattenRanges(d.Order), flattenRanges(d.ShortDays)
+	encoded.LaterTables = d.Later.encode()
 	for _, count := range countFields(&d.Counts) {
 		encoded.Counts = append(encoded.Counts, *count)
 	}
@@ -64,6 +67,7 @@ func decodeDelivery(encoded *catalogpb.Delivery) Delivery {
 		}
 	}
 	d.Order, d.ShortDays = pairUpRanges(encoded.GetOrder()), pairUpRanges(encoded.GetShortDays())
+	d.Later = decodeLaterTables(encoded.GetLaterTables())
 	copy(d.Seed[:], encoded.GetSeed())
 	for _, p := range encoded.GetParcels() {
 		parcel := Parcel{FirstHash: p.FirstHash, LastHash: p.LastHash, Days: day.Range{First: day.Day(p.FirstDay), Last: day.Day(p.LastDay)}, SizeBytes: p.SizeBytes}

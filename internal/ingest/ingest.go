@@ -164,6 +164,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			d.report.EmptyDays++
 		}
 	}
+	if err := d.findOverlaps(file); err != nil {
+		return err
+	}
 	if d.plan.schema.HasKey() && !d.plan.options.OnlyKeys {
 		if err := d.checkKeysAreDistinct(ctx); err != nil {
 			return err

@@ -64,6 +64,8 @@ const (
 	Backward
 	UnknownPatient
 	UnknownConcept
+	OutsideDomain
+	Overlapping
 	NoConcept
 	NoColumn
 	OverLimit
@@ -93,6 +95,8 @@ var problems = [problemCount]struct{ code, outcome string }{
 	Backward:       {"ends_before_start", "the span ends before it starts: stored so, in the year of its start"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
 	UnknownConcept: {"unknown_concept", "not in the vocabulary: kept, but in no concept set"},
+	OutsideDomain:  {"outside_domain", "not of the column's domain: kept, but grouped as NULL unless a query names it"},
+	Overlapping:    {"overlapping", "overlaps an earlier span, against overlap: false: kept, but a join takes the earlier on their common days"},
 	NoConcept:      {"no_concept", "a number that no concept can have: stored as NULL"},
 	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},

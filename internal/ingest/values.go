@@ -194,6 +194,8 @@ func (r *numberReader) code(f *field, text []byte, line int64) (uint32, Problem)
 			return c.Null(), NoConcept
 		case c.Known != nil && !c.Known.Has(uint32(value)):
 			return uint32(value), UnknownConcept
+		case c.OfDomain != nil && value != 0 && !c.OfDomain.Has(uint32(value)):
+			return uint32(value), OutsideDomain
 		}
 		return uint32(value), 0
 	}

@@ -30,6 +30,8 @@ func TestADomainGivesTheGroupsOfAQueryThatNamesNone(t *testing.T) {
 		plan, err := Prepare(must(Parse(withIDs(sql))), dataset, conceptDays, hugeRho)
 		if (err != nil) != (want == 0) || err == nil && plan.Scan.Groups() != want {
 			t.Errorf("want %d groups, and got %v or another number: %s", want, err, sql)
+		} else if err == nil && strings.Count(fmt.Sprint(plan.Notes), "outside the domain") != min(1, want/1000) {
+			t.Errorf("%s has the notes %q", sql, plan.Notes)
 		}
 	}
 }
@@ -47,6 +49,9 @@ func TestAStatisticTakesAConceptAsACategory(t *testing.T) {
 		"table_one(c, by => drug, covariates => drug = #1 AS is_first)": {"[patients <nil> #1]": 3, "[patients <nil> #4]": 1, "[patients <nil> <nil>]": 1},
 	} {
 		plan := must(Prepare(must(Parse(withIDs(patients+"SELECT * FROM "+call))), dataset, conceptDays, privacy.Ask{Rho: "100000"}))
+		if !slices.Contains(plan.Notes, "Any drug outside the domain Drug counts as NULL here. To tell such concepts apart, name them in the query.") {
+			t.Errorf("%s has the notes %q", call, plan.Notes)
+		}
 		got, answer := map[string]any{}, runStudyOn(plan, dataset, rows)
 		for _, row := range answer.Rows {
 			value := slices.Index(answer.Columns, "value")

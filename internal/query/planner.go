@@ -8,6 +8,7 @@ import (
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/scan"
+	"slices"
 )
 
 // planner takes a Plan through its stages, most of which have a type of their own. All of them report faults through syntax.Refuse.
@@ -30,7 +31,7 @@ type planner struct {
 // newPlanner returns the planner of an aggregate whose Input is a Table.
 func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner {
 	table := a.Input.Table
-	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days}
+	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days, Notes: slices.Clone(a.Notes)}
 	plan.result = &answer.Select{
 		Heading: answer.Heading{Unit: &table.Unit, UnitText: describeLimitedUnit(table), Rules: &plan.rules}, Variables: domain.Variables{Schema: table, TableDays: days},
 		Limit: a.Select.Limit, Skip: a.Select.Skip,

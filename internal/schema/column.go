@@ -50,8 +50,8 @@ type Column struct {
 	// Domain is the domain_id of the concepts that a Concept is expected to hold. It only chooses the groups of a query that names none.
 	Domain string `json:"domain,omitempty"`
 
-	// Known has the vocabulary's IDs, so that a load can report a Concept's others. Only the client of a load sets it.
-	Known *vocabulary.IDSet `json:"-"`
+	// Known has the vocabulary's IDs, and OfDomain those of the Domain, so that a load can report a Concept's others. Only the client of a load sets them.
+	Known, OfDomain *vocabulary.IDSet `json:"-"`
 
 	// Nullable gives the column a NULL group in GROUP BY.
 	Nullable bool `json:"nullable,omitempty"`

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/apitypes"
 	"ration/internal/testing/clustertest"
 )
 
@@ -187,6 +189,77 @@ func TestAFolderLoadIsFinishedByRunningItAgainAndTakesNightlyExtracts(t *testing
 	c.mustCount(0, "drug_exposure WHERE quantity = 1", "2026-12-02")
 	c.mustCount(1, "drug_exposure JOIN person USING (person_id) JOIN death USING (person_id) JOIN observation_period USING (person_id) "+
 		"WHERE year_of_birth = 1981 AND observation_period_start_date = '2025-01-01'", "2026-12-02")
+}
+
+func TestNoJobJoinsTheTablesOfAFolderThatIsHalfLoadedAgain(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	c.mustLoad(wholeExport, c.AdminToken, folder, wholeRange...)
+	// The next export gives three patients another year of birth and another quantity, so that only a mixture of the two has anybody who passes this test.
+	const mixture = "drug_exposure JOIN person USING (person_id) WHERE (year_of_birth = 1971) = (quantity < 7)"
+	files := export()
+	files["PERSON.csv"], files["drug_exposure.tsv"] = strings.Replace(files["PERSON.csv"], ",1970", ",1971", 3), strings.Replace(files["drug_exposure.tsv"], "\t6.", "\t8.", 3)
+	next := writeFolder(t, files)
+	job := client.JobRequest{SQL: "SELECT COUNT(DISTINCT person_id) FROM " + mixture, From: client.Date(2023, 3, 1), To: client.Date(2026, 11, 30), Rho: "400"}
+	c.Run("dataset", "policy", "omop", "--unlock", "paced")
+	night := []string{"--from", "2026-12-01", "--to", "2026-12-01"}
+	c.Run(append([]string{"load", "omop", writeFolder(t, map[string]string{"drug_exposure.csv": drugHeader + "900\t7000000000000000001\t2026-12-01\t\t\t\t\n"})}, night...)...)
+	large := job
+	large.To, large.Rho = client.Date(2026, 12, 1), "300000"
+	if waiting, err := c.Admin.Submit(t.Context(), "waits", large, 0); err != nil || waiting.State != apitypes.Waiting {
+		t.Fatalf("the job is %+v, with %v", waiting, err)
+	}
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	if _, err := load.Folder(ctx, c.Admin, "omop", next, load.Options{From: job.From, To: job.To, Progress: func(stage load.Stage, _, _ int64) {
+		if stage == load.Committing {
+			interrupt()
+		}
+	}}); err == nil || !strings.Contains(err.Error(), "1 of the folder's 4 tables") {
+		t.Fatal(err)
+	}
+	c.Kill(1)
+	c.Restart(1)
+	c.AwaitServing(1)
+	hasty, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: c.AdminToken, RetryFor: -1})
+	clustertest.Must(t, err)
+	defer hasty.Close()
+	if _, err := hasty.Query(t.Context(), job); !strings.Contains(fmt.Sprint(err), "has not reached drug_exposure") {
+		t.Errorf("a new job got %v", err)
+	}
+	c.mustCount(300, "drug_exposure WHERE quantity < 7", "2026-11-30")
+	c.Run(append([]string{"dataset", "unlock", "omop", "--fraction", "1"}, night...)...)
+	clustertest.Await(t, func() error {
+		if waiting, err := c.Admin.Submit(t.Context(), "waits", large, 0); err != nil || waiting.State == apitypes.Waiting && waiting.Reason.Code != "data_unavailable" {
+			return fmt.Errorf("the job is %+v, with %w", waiting, err)
+		}
+		return nil
+	})
+
+	c.mustLoad(wholeExport, c.AdminToken, next, wholeRange...)
+	c.mustCount(0, mixture, "2026-11-30")
+	if answer, err := c.Admin.Run(t.Context(), "waits", large, nil); err != nil || fmt.Sprint(answer.Rows) != "[[0]]" {
+		t.Errorf("the job that waited got %+v, with %v", answer, err)
+	}
+}
+
+func TestANightlyFolderOpensANewYearAndReportsSpansThatOverlap(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	c.mustLoad(wholeExport, c.AdminToken, folder, "--from", "2023-03-01", "--to", "2026-12-31")
+	night := []string{"--from", "2027-01-01", "--to", "2027-01-01", "--append"}
+	const periods = "900,17,2025-06-01,2027-01-01\n901,17,2025-01-01,2025-05-31\n902,17,2026-12-31,\n"
+	files := map[string]string{"person.csv": personHeader + "17,1980\n", "observation_period.csv": periodHeader + periods, "drug_exposure.csv": drugHeader + "900\t17\t2027-01-01\t\t1\t\t\n"}
+	if _, complaint := c.load(c.AdminToken, writeFolder(t, files), night...); !strings.Contains(complaint, "nothing was loaded: observation_period: a year's first load needs every span") {
+		t.Errorf("with only the new spans: %s", complaint)
+	}
+	files["observation_period.csv"] = export()["observation_period.csv"] + periods
+	report := c.Run(append([]string{"load", "omop", writeFolder(t, files)}, night...)...)
+	if !regexp.MustCompile(`observation_period +\(row\) +1 +overlaps an earlier span.* 304\n`).MatchString(report) {
+		t.Errorf("the report is %s", report)
+	}
+	c.mustCount(301, "observation_period JOIN person USING (person_id)", "2027-01-01")
 }
 
 func TestASourcesTokenLoadsAFolderAndLearnsNothingOfAHeldOne(t *testing.T) {

@@ -32,7 +32,7 @@ unlock: immediate
 unit: {column: person_id, protect: day, rows_per_day: 1}
 day: {column: seen}
 vocabulary: {concept: concept.csv, concept_ancestor: concept_ancestor.csv, concept_relationship: concept_relationship.csv}
-columns: {code: {type: concept}}
+columns: {code: {type: concept, domain: Drug}}
 `
 
 // The rows have each of the first 40 concepts once. The first vocabulary has 30 of them.
@@ -52,8 +52,8 @@ func startWithConcepts(t *testing.T, hasVault bool) *cdm {
 	}
 	c.write("rows.csv", rows)
 	c.Run("dataset", "create", c.declare(firstConcepts))
-	if report := c.load(); !strings.Contains(report, "not in the vocabulary") {
-		t.Errorf("the report hides the unknown IDs:\n%s", report)
+	if report := c.load(); !strings.Contains(report, "not in the vocabulary") || !strings.Contains(report, "not of the column's domain") {
+		t.Errorf("the report hides the unknown IDs, or those of other domains:\n%s", report)
 	}
 	c.AwaitHealthy()
 	return c

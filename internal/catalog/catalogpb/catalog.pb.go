@@ -3235,8 +3235,10 @@ type Delivery struct {
 	// See bucket.Rules. They are 0 until every node has release 5.
 	Rules uint32 `protobuf:"varint,9,opt,name=rules,proto3" json:"rules,omitempty"`
 	// See bucket.Load. Each has the first and the last day of its ranges in turn, and is empty until every node has release 5.
-	Order         []int32 `protobuf:"zigzag32,10,rep,packed,name=order,proto3" json:"order,omitempty"`
-	ShortDays     []int32 `protobuf:"zigzag32,11,rep,packed,name=short_days,json=shortDays,proto3" json:"short_days,omitempty"`
+	Order     []int32 `protobuf:"zigzag32,10,rep,packed,name=order,proto3" json:"order,omitempty"`
+	ShortDays []int32 `protobuf:"zigzag32,11,rep,packed,name=short_days,json=shortDays,proto3" json:"short_days,omitempty"`
+	// See catalog.LaterTables. It has each one's table, first day and last day in turn.
+	LaterTables   []int32 `protobuf:"zigzag32,40,rep,packed,name=later_tables,json=laterTables,proto3" json:"later_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3344,6 +3346,13 @@ func (x *Delivery) GetOrder() []int32 {
 func (x *Delivery) GetShortDays() []int32 {
 	if x != nil {
 		return x.ShortDays
+	}
+	return nil
+}
+
+func (x *Delivery) GetLaterTables() []int32 {
+	if x != nil {
+		return x.LaterTables
 	}
 	return nil
 }
@@ -5080,7 +5089,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOf\x12\x19\n" +
 	"\aaccepts\x18\x8d\x01 \x01(\bR\aacceptsB\x0f\n" +
-	"\r_base_version\"\xb0\x02\n" +
+	"\r_base_version\"\xd3\x02\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
@@ -5095,7 +5104,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x05order\x18\n" +
 	" \x03(\x11R\x05order\x12\x1d\n" +
 	"\n" +
-	"short_days\x18\v \x03(\x11R\tshortDays\"\xbf\x01\n" +
+	"short_days\x18\v \x03(\x11R\tshortDays\x12!\n" +
+	"\flater_tables\x18( \x03(\x11R\vlaterTables\"\xbf\x01\n" +
 	"\rExpectSources\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\rR\x05table\x12\x18\n" +

@@ -140,6 +140,9 @@ func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 	if worker := e.client.worker(); err != nil || worker == nil || !worker.CanScan(dataset, claim.Days()) {
 		return nil
 	}
+	if e.client.host.View().DatasetByID(claim.Dataset).IsAmidFolder(claim.Days(), version) {
+		return nil
+	}
 	return &pb.Pin{Version: version, History: dataset.History(version)}
 }
 

@@ -150,7 +150,7 @@ func (l *lowering) translate(request Request) *Derived {
 	if !l.widensEnds {
 		l.checkSeries(request)
 	}
-	derived.Days, derived.Notes, derived.Undeclared = days, l.notes, l.undeclared
+	derived.Days, derived.Notes, derived.Undeclared = days, append(l.notes, request.Aggregate.Notes...), l.undeclared
 	if l.undeclared.Notes != nil {
 		derived.Undeclared.FindEmpty = func() *tree.Expr { return l.emptyAggregate(root) }
 	}

@@ -46,6 +46,9 @@ type Aggregate struct {
 	// Its expressions read the columns of Input, and no term names an item by its alias or position.
 	Select *syntax.Select
 
+	// Notes say which concepts count as NULL in its groups.
+	Notes []string
+
 	keys  int    // how many of the Items are keys, until the query is complete
 	query *Query // that it is a part of
 	// conceptInputs are the calls that stand for those inputs of a statistic that hold concepts.

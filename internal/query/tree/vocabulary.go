@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ration/internal/query/expr"
 	"ration/internal/query/memo"
@@ -163,13 +164,14 @@ func (sim *simplifier) listConcepts(rows *Result, a *Aggregate) {
 			rows.Items[i].Expr, a.conceptInputs = &least, append(a.conceptInputs, &least)
 		}
 	}
-	rows.Input = sim.filter(rows.Input, list.conditions...)
+	rows.Input, a.Notes = sim.filter(rows.Input, list.conditions...), list.notes
 }
 
 // conceptList makes sure that no group's ID comes from a patient's row.
 type conceptList struct {
 	*resolver
 	conditions []*Expr // which list some keys' IDs, and drop no row
+	notes      []string
 }
 
 // listed returns a key with its list of groups. If the query leaves it few IDs, a condition lists those.
@@ -185,6 +187,7 @@ func (l *conceptList) listed(key *Expr) *Expr {
 		if l.query.Vocabulary = l.vocabulary.declared; widthOfSpans(possible) <= MostConceptGroups {
 			l.conditions = append(l.conditions, operator("or", setOfSpans(possible).Of(part.Offset, part), operator("is null", part)))
 		} else if ids, areFew := l.knownAmong(intersectionOfSpans(possible, l.ofDomains(domains))); areFew {
+			l.noteOthers(ColumnOf(part), domains)
 			known := onlyAmong(setOfSpans(unionOfSpans(ids, others)), part)
 			listed = listed.Rewrite(func(e *Expr) *Expr { return map[*Expr]*Expr{part: known}[e] })
 		} else if part == key {
@@ -194,6 +197,17 @@ func (l *conceptList) listed(key *Expr) *Expr {
 		}
 	}
 	return listed
+}
+
+func (l *conceptList) noteOthers(column *Column, domains []string) {
+	outside := "that the vocabulary lacks"
+	if !slices.Equal(l.ofDomains(domains), vocabulary.Everything) {
+		outside = "outside the domain " + strings.Join(slices.Compact(slices.Sorted(slices.Values(domains))), " or ")
+	}
+	note := fmt.Sprintf("Any %s %s counts as NULL here. To tell such concepts apart, name them in the query.", column.Name, outside)
+	if !slices.Contains(l.notes, note) {
+		l.notes = append(l.notes, note)
+	}
 }
 
 var conceptDomains = memo.Of(func(*vocabulary.File) *memo.Recent[[]vocabulary.Span] {

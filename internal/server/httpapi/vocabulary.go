@@ -53,7 +53,7 @@ func (s *Server) addVocabularyRoutes() {
 	s.handle(route{
 		name: "getConceptIDs", method: http.MethodGet, path: "/v1/datasets/{name}/vocabularies/{hash}/ids", roles: catalog.Steward | catalog.Source,
 		summary: "Get a vocabulary's concept IDs, as the ration command and the Go client do for a load.", response: mediaType("application/octet-stream"),
-		wait: bulkWait, timeout: uploadTimeout,
+		wait: bulkWait, timeout: uploadTimeout, query: []parameter{{"domain", "Only those of this domain_id, unless it has none.", ""}},
 	}, s.getConceptIDs)
 }
 
@@ -73,7 +73,15 @@ func (s *Server) getConceptIDs(c *call) error {
 		var ids []byte
 		file, err := revision.Vocabulary.File()
 		if err == nil {
-			err = file.Use(func() { ids = vocabulary.EncodeIDs(file.Known(vocabulary.Everything)) })
+			err = file.Use(func() {
+				among := vocabulary.Everything
+				if domain := c.request.URL.Query().Get("domain"); domain != "" {
+					if own := file.OfDomain(domain); len(own) > 0 {
+						among = own
+					}
+				}
+				ids = vocabulary.EncodeIDs(file.Known(among))
+			})
 		}
 		if err != nil {
 			return err

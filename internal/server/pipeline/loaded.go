@@ -29,7 +29,7 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 	}
 	if dataset.Closed != 0 {
 		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
-			"%s is being deleted. If that was cut off, a steward can repeat the command, or keep the dataset by loading any day.", dataset.Schema.Name)
+			"%s is being deleted.", dataset.Schema.Name)
 	}
 	if dataset.IsRetired(plan.Days.First) {
 		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded, "The days up to %s are retired. Ask for later days only.", dataset.Retired)
@@ -43,7 +43,7 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 		}
 	}
 	if unloaded == nil {
-		return checkSpans(dataset, reads)
+		return cmp.Or(checkSpans(dataset, reads), checkFolders(dataset, reads))
 	}
 	name, place := dataset.Schema.Tables[table].Name, ""
 	if *unloaded == day.Undated {
@@ -57,6 +57,18 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 		loaded = fmt.Sprintf("The first loaded day is %s and the last is %s.", runs[0].First, runs[len(runs)-1].Last)
 	}
 	return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded, "No data is loaded for %s%s. %s Ask for loaded days only.", unloaded, place, loaded)
+}
+
+// checkFolders refuses a plan that would join the rows of a folder's first tables to those that its other tables are about to replace.
+func checkFolders(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Error {
+	for _, later := range dataset.Folders {
+		stale := slices.IndexFunc(reads, func(read query.TableDays) bool { return later.Change(read.Table, read.Days) })
+		if stale >= 0 && slices.ContainsFunc(reads, func(read query.TableDays) bool { return !later.Has(read.Table) }) {
+			return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, "A folder is being loaded into %s, and has not reached %s yet. "+
+				"Retry with the same ID. If that load has stopped, a steward must run it again.", dataset.Schema.Name, dataset.Schema.Tables[reads[stale].Table].Name)
+		}
+	}
+	return nil
 }
 
 // checkSpans refuses a read whose first year lacks some source's spans. Later years don't matter, since a span counts in the first year that it shares with the range.

@@ -242,6 +242,9 @@ func (s *Service) assemble(c *candidate) (err error) {
 		return err
 	}
 	dataset := knownTo(c.user, s.catalog.View().DatasetByID(c.Dataset))
+	if !isToken(c.user) { // or one source could hold up everybody's jobs
+		c.load.Later = dataset.LaterTablesOf(c.request.LaterTables)
+	}
 	return cmp.Or(c.checkAhead(dataset), c.checkRequest(dataset))
 }
 
