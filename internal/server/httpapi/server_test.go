@@ -156,7 +156,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, catalogs: cluster, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
 	f.Server = New(Config{
 		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Accounts: f.jobs, Cluster: idleCluster{},
-		SignOn: &signon.Service{Catalog: cluster.Catalog(1)}, Logger: slog.New(slog.DiscardHandler),
+		SignOn: &signon.Service{Catalog: cluster.Catalog(1)}, Closings: &catalog.Closings{Catalog: cluster.Catalog(1)}, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.Catalog.Watch(f.Admission.Follow)
 	for _, name := range catalog.AllRoles.Names() {
