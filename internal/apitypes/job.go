@@ -61,8 +61,8 @@ const FromWhere day.Day = math.MinInt32
 // requests whose range is present and in order and whose patience is in bounds.
 type JobRequest struct {
 	SQL           string      `json:"sql" doc:"One aggregate SELECT over one dataset. Or a CREATE VIEW or DROP VIEW, which needs no other field, is free and leaves no job."`
-	From          day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows."`
-	To            day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows."`
+	From          day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows, or else the first that is loaded."`
+	To            day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows, or else the last that is loaded."`
 	Rho           json.Number `json:"rho,omitempty" doc:"Cost as ρ, for Gaussian noise. Give exactly one of rho, epsilon and error."`
 	Epsilon       json.Number `json:"epsilon,omitempty" doc:"Cost as ε, for Laplace noise."`
 	Error         json.Number `json:"error,omitempty" doc:"Largest 95% half-width of any cell. For counts and sums, or with min_group_size for means and rates."`
@@ -77,6 +77,8 @@ type JobRequest struct {
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
 	// Views has the definitions of the views that SQL reads. No client sends them: a node adds them, and the job keeps them.
 	Views []syntax.View `json:"-"`
+	// Today is what CURRENT_DATE is to stand for, or 0 for the node's date in UTC. If the query reads it, its definition is among the Views.
+	Today day.Day `json:"-"`
 	// MaxCost, if above 0, has a new job refused that would cost more. It travels as the parameter max_cost.
 	MaxCost privacy.Rho `json:"-"`
 	// Mark, if above 0, lets the sender cancel the job only if its own copy got the ID. It travels as the parameter mark.

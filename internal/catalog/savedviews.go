@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"regexp"
 	"slices"
+	"sync/atomic"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/query/syntax"
@@ -53,7 +55,27 @@ type savedViewList struct {
 }
 
 // SavedViewsOf returns a user's views.
-func (l *savedViewList) SavedViewsOf(user *User) *SavedViews { return l.savedViews[user.ID] }
+func (l *savedViewList) SavedViewsOf(user *User) *SavedViews {
+	return cmp.Or(user.draft, l.savedViews[user.ID])
+}
+
+// drafts numbers them downwards from the top, so that none has the version of another, or of any saved views.
+var drafts atomic.Uint64
+
+// DraftViews returns a user's views as they would be after a change. It saves nothing.
+func (v *View) DraftViews(user *User, change *catalogpb.ChangeViews) (*SavedViews, error) {
+	return v.SavedViewsOf(user).after(change, v.DatasetByID(change.GetSave().GetDataset()), -drafts.Add(1))
+}
+
+// WithDraft returns a copy of the user who has some views from DraftViews, or with nil their saved ones.
+func (u *User) WithDraft(views *SavedViews) *User {
+	own := *u
+	own.draft = views
+	return &own
+}
+
+// Len returns their number.
+func (s *SavedViews) Len() int { return s.count }
 
 // Version returns that of the last change, or 0.
 func (s *SavedViews) Version() uint64 {
@@ -107,24 +129,26 @@ func (c *Catalog) ChangeViews(ctx context.Context, user *User, change *catalogpb
 }
 
 func (v *draft) changeViews(change *catalogpb.ChangeViews) error {
-	next := new(SavedViews)
-	if own := v.savedViews[change.User]; own != nil {
-		*next = *own
-	}
-	next.version, next.byName = v.Version, cloned(next.byName)
-	next.logBytes += max(leastViewLogBytes, len(change.GetSave().GetSql()))
-
-	var err error
-	if change.Save != nil {
-		err = next.save(v.DatasetByID(change.Save.Dataset), change.Save)
-	} else {
-		err = next.drop(change.Drop)
-	}
+	next, err := v.savedViews[change.User].after(change, v.DatasetByID(change.GetSave().GetDataset()), v.Version)
 	if err == nil {
 		v.savedViews = cloned(v.savedViews)
 		v.savedViews[change.User] = next
 	}
 	return err
+}
+
+// after returns a changed copy. The dataset is that of a view to be saved.
+func (s *SavedViews) after(change *catalogpb.ChangeViews, dataset *Dataset, version uint64) (*SavedViews, error) {
+	next := new(SavedViews)
+	if s != nil {
+		*next = *s
+	}
+	next.version, next.byName = version, cloned(next.byName)
+	next.logBytes += max(leastViewLogBytes, len(change.GetSave().GetSql()))
+	if change.Save != nil {
+		return next, next.save(dataset, change.Save)
+	}
+	return next, next.drop(change.Drop)
 }
 
 func cloned[K comparable, V any](m map[K]V) map[K]V {

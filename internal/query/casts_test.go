@@ -10,6 +10,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/testing/clinic"
+	"ration/internal/testing/postgrestest"
 )
 
 // Each expression is a key over one declared text and one day, so its plan has the value that a row would get.
@@ -40,7 +41,7 @@ func TestEveryCastGivesPostgreSQLsValueOrIsRefused(t *testing.T) {
 	for _, p := range probes {
 		fmt.Fprintf(&script, "SELECT %s AS v FROM (SELECT '%s'::text AS tag, DATE '%v' AS visit_date) visits;\n\\echo ====\n", p.sql, p.text, clinic.Days.First)
 	}
-	outputs, compared := strings.Split(startPostgres(t)(script.String()), "====\n"), 0
+	outputs, compared := strings.Split(postgrestest.Start(t, 0).Run(script.String()), "====\n"), 0
 	for i, p := range probes {
 		table := *clinic.Visits
 		table.Columns = []schema.Column{{Name: "tag", Type: schema.Category, Values: []string{p.text}}}

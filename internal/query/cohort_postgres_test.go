@@ -21,6 +21,7 @@ import (
 	"ration/internal/query/tree"
 	"ration/internal/schema"
 	"ration/internal/testing/clinic"
+	"ration/internal/testing/postgrestest"
 )
 
 var postgresTypes = map[schema.Type]string{
@@ -79,7 +80,7 @@ func scriptToLoad(dataset *schema.Dataset, days day.Range, rows cohort.Memory) s
 // compareWithPostgres answers queries both without noise and in PostgreSQL. It returns Ration's refusal of each, or nil.
 // Ration lists every group that the schema allows, so a row that PostgreSQL lacks must have only zeros and NULL.
 func compareWithPostgres(t *testing.T, dataset *schema.Dataset, days day.Range, rows cohort.Memory, queries []string) []*Error {
-	outputs := strings.Split(startPostgres(t)(scriptToLoad(dataset, days, rows)+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
+	outputs := strings.Split(postgrestest.Start(t, 0).Run(scriptToLoad(dataset, days, rows)+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	refusals := make([]*Error, len(queries))
 	for i, sql := range queries {
 		if err := compareAnswers(dataset, days, rows, sql, outputs[i]); err != nil && !errors.As(err, &refusals[i]) {

@@ -110,3 +110,13 @@ func isNeverTrue(condition *syntax.Expr) bool {
 	a, b := sides[0], sides[1]
 	return map[string]bool{"=": a != b, "<>": a == b, "<": a >= b, "<=": a > b, ">": a <= b, ">=": a < b}[condition.Text]
 }
+
+// ShowsNoRow is DropsEveryRow for any query, also one that selects from a table.
+func ShowsNoRow(q *syntax.Select) bool {
+	if q.From != nil && q.From.Query == nil && q.From.Common == nil {
+		wrapped := *q
+		wrapped.From = &syntax.FromItem{Query: &syntax.Select{Limit: syntax.NoLimit}}
+		q = &wrapped
+	}
+	return q.Limit == 0 || DropsEveryRow(q)
+}

@@ -19,6 +19,7 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/schema"
 	"ration/internal/testing/clinic"
+	"ration/internal/testing/postgrestest"
 )
 
 // Each of rows has a start s, two dates e and f that may be open ends, and a number n. A term is a date.
@@ -139,7 +140,7 @@ func compareOpenSpans(t *testing.T, dataset *schema.Dataset, dates *strings.Repl
 	slices.SortStableFunc(queries, func(a, b string) int { return len(a) - len(b) }) // so that the simplest failure comes first
 	rows, compared := membersWithOpenSpans(dataset, year, *postgresSeed), 0
 	script := strings.ReplaceAll(scriptToLoad(dataset, year, rows), "9999-12-31", top)
-	outputs := strings.Split(startPostgres(t)(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
+	outputs := strings.Split(postgrestest.Start(t, 0).Run(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	for i, sql := range queries {
 		err := compareAnswers(dataset, year, rows, sql, outputs[i])
 		if _, refused := errors.AsType[*Error](err); err == nil {
@@ -385,7 +386,7 @@ func checkSpanOutcomes(t *testing.T, dataset *schema.Dataset, dates *strings.Rep
 	}
 	rows := membersWithOpenEnds(dataset)
 	script := scriptToLoad(dataset, memberDays, rows)
-	outputs := strings.Split(startPostgres(t)(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
+	outputs := strings.Split(postgrestest.Start(t, 0).Run(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	for i, sql := range queries {
 		want, statement := outcomes[tails[i]], must(Parse(sql))
 		_, err := Prepare(statement, dataset, memberDays, hugeRho)
@@ -420,7 +421,7 @@ func TestAPercentileOfSpansHasFineBins(t *testing.T) {
 		}
 	}
 	script := scriptToLoad(members, memberDays, rows)
-	outputs := strings.Split(startPostgres(t)(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
+	outputs := strings.Split(postgrestest.Start(t, 0).Run(script+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	for i, sql := range queries {
 		got := runExactly(must(Prepare(must(Parse(sql)), members, memberDays, hugeRho)), members, rows)
 		want, slack := must(strconv.ParseFloat(strings.Fields(outputs[i])[1], 64)), 12.0

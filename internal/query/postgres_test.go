@@ -7,73 +7,20 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"ration/internal/query/syntax"
 	"ration/internal/testing/clinic"
+	"ration/internal/testing/postgrestest"
 )
 
 var (
 	postgresQueries = flag.Uint64("postgres.queries", 1500, "random queries to compare with PostgreSQL")
 	postgresSeed    = flag.Uint64("postgres.seed", 0, "seed of the first of them")
 )
-
-// startPostgres starts a server of the test's own on loopback, and returns a
-// function that runs a psql script on it.
-func startPostgres(t *testing.T) (psql func(script string) string) {
-	for _, program := range []string{"initdb", "postgres", "psql"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not on PATH", program)
-		}
-	}
-	dir := must(os.MkdirTemp("", "ration-postgres")) // t.TempDir's parent is closed to other users
-	t.Cleanup(func() { os.RemoveAll(dir) })
-	var user *syscall.Credential
-	if os.Getuid() == 0 { // PostgreSQL does not run as root
-		const nobody = 65534
-		user = &syscall.Credential{Uid: nobody, Gid: nobody}
-		if err := os.Chown(dir, nobody, nobody); err != nil {
-			t.Fatal(err)
-		}
-	}
-	command := func(name string, args ...string) *exec.Cmd {
-		c := exec.Command(name, args...)
-		c.Dir, c.SysProcAttr = dir, &syscall.SysProcAttr{Credential: user}
-		return c
-	}
-	data := filepath.Join(dir, "data")
-	if output, err := command("initdb", "--no-sync", "--auth=trust", "--username=test", "--locale=C", "--encoding=UTF8", data).CombinedOutput(); err != nil {
-		t.Fatalf("initdb: %v\n%s", err, output)
-	}
-	server := command("postgres", "-D", data, "-h", "", "-k", dir, "-F", "-c", "timezone=UTC", "-c", "jit=off")
-	if err := server.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = server.Process.Signal(os.Interrupt)
-		_ = server.Wait()
-	})
-	psql = func(script string) string {
-		c := command("psql", "-Xq", "--csv", "--pset=null=NULL", "-h", dir, "-U", "test", "dbname=postgres client_encoding=UTF8")
-		c.Stdin = strings.NewReader(script)
-		output, _ := c.Output() // a failure shows as missing output
-		return string(output)
-	}
-	for deadline := time.Now().Add(time.Minute); psql("SELECT 1") == ""; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("PostgreSQL did not start")
-		}
-	}
-	return psql
-}
 
 func (d *dataset) loadScript() string {
 	var script strings.Builder
@@ -128,7 +75,7 @@ func TestRandomLookupsAndOuterQueriesAgreeWithPostgreSQL(t *testing.T) {
 
 func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 	t.Parallel()
-	psql, data := startPostgres(t), clinicData(2, 8)
+	psql, data := postgrestest.Start(t, 0).Run, clinicData(2, 8)
 	script := []string{data.loadScript()}
 	for i := range *postgresQueries {
 		script = append(script, randomQuery(*postgresSeed+i)+";\n\\echo ====\n")

@@ -15,6 +15,7 @@ import (
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/postgrestest"
 )
 
 // groupsSeen returns how many groups an outer query sees of an aggregate, whatever the rows are.
@@ -66,7 +67,7 @@ func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *t
 		queries = append(queries, phraseOf(ruledOutPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 15)), "inner", 1+int(i%2)))
 		script += "SELECT COUNT(*) FROM (" + queries[i] + ") t;\n\\echo ====\n"
 	}
-	outputs, outcomes := strings.Split(startPostgres(t)(script), "====\n"), map[string]int{}
+	outputs, outcomes := strings.Split(postgrestest.Start(t, 0).Run(script), "====\n"), map[string]int{}
 	for i, sql := range queries {
 		got, _, err := groupsSeen(dataset, days, sql, Sampler)
 		if refusal, refused := errors.AsType[*Error](err); refused {

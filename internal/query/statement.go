@@ -130,6 +130,9 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 	if bound.statistic != nil && !bound.rules.Mends(expr.Sampler060) {
 		syntax.Refuse(syntax.Unsupported, bound.statistic.Offset, "statistics need release 0.6.0 on every node")
 	}
+	if s.tree.IsNew && !bound.rules.Has(expr.Sampler060) {
+		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "this query needs release 0.6.0 on every node")
+	}
 	if table := s.onlyTable(dataset); table != nil {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound

@@ -14,6 +14,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/query/syntax"
+	"ration/internal/testing/postgrestest"
 )
 
 // In these phrases, [x] is a value that is about to meet a threshold, and # follows a dividend. Ration sees neither mark. PostgreSQL rounds
@@ -130,7 +131,7 @@ func compareThresholds(t *testing.T, grammar map[string][]string, deepest uint64
 	rows, outcomes := patientsOnThresholds(*postgresSeed), map[string]int{}
 	const nullAt = "CREATE FUNCTION null_at(x numeric, y numeric) RETURNS numeric IMMUTABLE RETURN CASE WHEN ROUND(x, 50) <> y THEN x END;"
 	script := scriptToLoad(ward, wardDays, rows) + nullAt + forPostgres.Replace(strings.Join(append(queries, ""), ";\n\\echo ====\n"))
-	outputs := strings.Split(startPostgres(t)(script), "====\n")
+	outputs := strings.Split(postgrestest.Start(t, 0).Run(script), "====\n")
 	for i, marked := range queries {
 		sql := forRation.Replace(marked)
 		err := compareAnswers(ward, wardDays, rows, sql, outputs[i])

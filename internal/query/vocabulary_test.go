@@ -18,6 +18,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/testing/postgrestest"
 	"ration/internal/testing/vocabularytest"
 	"ration/internal/vocabulary"
 )
@@ -82,7 +83,7 @@ func inPostgres(t *testing.T, dataset *schema.Dataset, rows cohort.Memory, queri
 	for i := range queries {
 		queries[i] = withIDs(queries[i])
 	}
-	return strings.Split(startPostgres(t)(scriptToLoad(&plain, conceptDays, rows)+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
+	return strings.Split(postgrestest.Start(t, 0).Run(scriptToLoad(&plain, conceptDays, rows)+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 }
 
 // conceptSets each give a column named concept_id.

@@ -145,7 +145,7 @@ func TestWithNoCostOnlyFreeAnswersAreGiven(t *testing.T) {
 	f.expect(c, "SET ration.roh = 1", "42704")
 	f.expect(c, "SET ration.rho = 'NaN'", "22023")
 	f.expect(c, "SELECT * FROM visits LIMIT 10", "42501")
-	f.expect(c, "SELECT * FROM pg_catalog.pg_proc", "0A000")
+	f.expect(c, "SELECT * FROM pg_catalog.pg_proc", "")
 	f.expect(c, `SELECT * FROM "visits" AS "q01" WHERE (0 = 1)`, "")
 	f.expectSpent("0")
 	if paid := f.number(f.connect(1, "SET ration.rho = 0.001"), count); f.number(c, count) != paid {

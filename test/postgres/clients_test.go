@@ -1,10 +1,7 @@
 package postgres
 
 import (
-	"bytes"
 	"fmt"
-	"net"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -22,25 +19,11 @@ import (
 func TestClients(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
-	host, port, _ := net.SplitHostPort(f.address(1))
 	run := func(t *testing.T, probe *exec.Cmd, args ...string) string {
 		if err := probe.Run(); err != nil {
 			t.Skipf("%v: %v", probe, err)
 		}
-		var output []byte
-		var err error
-		clustertest.Await(t, func() error {
-			command := exec.Command(probe.Path, args...)
-			command.Env = append(os.Environ(), "PGHOST="+host, "PGPORT="+port, "PGUSER=ada", "PGPASSWORD="+f.token, "LC_ALL=C.UTF-8")
-			if output, err = command.CombinedOutput(); bytes.Contains(output, []byte("Send the same query at the same cost again")) {
-				return err // the machine has stalled
-			}
-			return nil
-		})
-		if err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
-		return strings.Join(strings.Fields(string(output)), " ")
+		return strings.Join(strings.Fields(string(f.runClient(t, f.address(1), append([]string{probe.Path}, args...)...))), " ")
 	}
 	t.Run("psql", func(t *testing.T) {
 		output := run(t, exec.Command("psql", "--version"), "-X", "-v", "ON_ERROR_STOP=1", "-c", `\d`, "-c", `\dt public.v*`, "-c", `\d visits`,

@@ -32,6 +32,9 @@ func TestOnlyAnAnalystWithALiveTokenIsServedUnderTLS(t *testing.T) {
 	for _, role := range []string{"steward", "auditor", "operator"} {
 		refused(role, f.addUser(role, role), "28000")
 	}
+	direct, err := f.dial(url+"&sslnegotiation=direct", "ada", f.token)
+	clustertest.Must(t, err)
+	f.expect(direct, "SELECT 1 AS one", "")
 	c, err := f.dial(url+"&ration.rho=1", "ada", f.token)
 	clustertest.Must(t, err)
 	f.expect(c, count, "")

@@ -26,11 +26,11 @@ func TestAllLevelsOfARollupAreOneCharge(t *testing.T) {
 func TestASessionCanSetTheRange(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
-	c := f.connect(1, "SET ration.rho = 100; SET ration.from = '2024-01-01'")
+	c := f.connect(1, "SET ration.rho = 100")
 	const patients = "SELECT COUNT(DISTINCT patient_id) FROM visits"
 	f.expect(c, patients, "42000")
 	f.expect(c, "SET ration.to = 'soon'", "22023")
-	f.expect(c, "SET ration.to TO '2024-01-02'", "")
+	f.expect(c, "SET ration.from = '2024-01-01'; SET ration.to TO '2024-01-02'", "")
 	if got, want := f.number(c, patients), f.number(f.connect(1, "SET ration.rho = 100"), patients+" WHERE visit_date IN ('2024-01-01', '2024-01-02')"); got != want {
 		t.Errorf("got %d patients, want %d", got, want)
 	}

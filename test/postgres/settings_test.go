@@ -75,7 +75,7 @@ func TestAnInstantIsReadInTheSessionsZone(t *testing.T) {
 		oid         uint32
 		isRefused   bool
 	}{
-		{"America/New_York", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},
+		{"America/New_York", "2024-01-03 00:00:00+00", pgtype.TimestamptzOID, false},
 		{"America/New_York", "2024-01-02 05:00:00+00", pgtype.TimestamptzOID, false},
 		{"CET", "2024-01-01 23:00:00+00", pgtype.TimestamptzOID, false},
 		{"localtime", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},

@@ -39,3 +39,35 @@ func TestAViewThatIsReplacedMakesAnotherJob(t *testing.T) {
 	f.expect(first, "DROP VIEW chosen", "42P01")
 	f.expect(first, "CREATE TABLE kept AS SELECT age"+week, "0A000")
 }
+
+func TestAChangeOfViewsIsPartOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	own, other := f.connect(1, "SET ration.rho = 100"), f.connect(1, "")
+	create := func(name, sex string) string {
+		return "CREATE OR REPLACE VIEW " + name + " AS SELECT age" + week + "AND sex = '" + sex + "';"
+	}
+	const listed = "SELECT viewname FROM pg_views ORDER BY 1"
+	for _, step := range []struct{ sql, state, own, other string }{
+		{"BEGIN;" + create("a", "F"), "", "a", ""},
+		{"ROLLBACK", "", "", ""},
+		{"BEGIN;" + create("a", "F") + "SAVEPOINT s; CREATE VIEW b AS SELECT * FROM a", "", "a b", ""},
+		{"ROLLBACK TO s; COMMIT", "", "a", "a"},
+		{"BEGIN; DROP VIEW a", "", "", "a"},
+		{"ROLLBACK", "", "a", "a"},
+		{create("c", "M") + "SELECT * FROM absent", "42P01", "a", "a"},
+		{"BEGIN;" + create("c", "M") + "SELECT * FROM absent", "42P01", "-", "a"},
+		{"COMMIT", "", "a", "a"},
+		{create("c", "M") + "DROP VIEW a", "", "c", "c"},
+	} {
+		if f.expect(own, step.sql, step.state); step.own != "-" && f.texts(own, listed) != step.own || f.texts(other, listed) != step.other {
+			t.Errorf("after %s, want the views %q, and elsewhere %q", step.sql, step.own, step.other)
+		}
+	}
+	men, women := f.number(own, "SELECT COUNT(*) FROM c"), f.number(own, count+"AND sex = 'F'")
+	f.expect(own, "BEGIN;"+create("c", "F"), "")
+	inside := f.number(own, "SELECT COUNT(*) FROM c")
+	if f.expect(own, "ROLLBACK", ""); inside != women || f.number(own, "SELECT COUNT(*) FROM c") != men || men == women {
+		t.Errorf("in its transaction, a view of %d women has %d rows", women, inside)
+	}
+}

@@ -63,6 +63,7 @@ var builtins040 = map[string]builtin{
 	"replace":     {3, 3, replace},
 	"make_date":   {3, 3, makeDate},
 	"to_date":     {2, 2, toDate},
+	"like_escape": {2, 2, likeEscape},
 }
 
 func (b Binder) call(e *syntax.Expr) *Node {

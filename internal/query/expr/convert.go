@@ -88,7 +88,7 @@ func fromText(n *Node, to Type) *Node {
 	case Boolean:
 		parse, example = textToBoolean, "TRUE or FALSE"
 	case Date:
-		parse, example = textToDate, "'2026-12-01'; rows have no time of day"
+		parse, example = textToDate, "'2026-12-01', or cast it to date or timestamp if it has a time of day"
 	case Integer, Bigint:
 		parse, example = textToWhole, "12"
 	}
@@ -148,6 +148,8 @@ func (b Binder) cast(e *syntax.Expr) *Node {
 		to = Date
 	case "interval":
 		syntax.Refuse(syntax.Unsupported, e.Offset, "an interval can only be added to a date or taken from one, as in visit_date - INTERVAL '1 month'")
+	case syntax.Moment:
+		syntax.Refuse(syntax.Unsupported, e.Offset, "rows have no time of day, so this can only be compared with a day, or be moved by whole days: cast it to date")
 	default:
 		syntax.Refuse(syntax.Unsupported, e.Offset, "casts go to int, bigint, numeric, float, text, boolean or date, not to %s", e.Text)
 	}

@@ -175,6 +175,14 @@ func changeCase(first, last rune) *Function {
 	}, nil)
 }
 
+// IsLike is LIKE, or with ignoreCase ILIKE, for a pattern that need not be a constant.
+func IsLike(text, pattern Value, ignoreCase bool) bool {
+	if ignoreCase {
+		text, pattern = lowerCase.apply(text, Null), lowerCase.apply(pattern, Null)
+	}
+	return like(text.text, pattern.text)
+}
+
 // like matches a LIKE pattern. Only the latest % ever needs to be retried.
 func like(text, pattern string) bool {
 	retryText, retryPattern, canRetry := "", "", false

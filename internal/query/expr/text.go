@@ -55,6 +55,33 @@ func replace(args []*Node) *Node {
 	return apply(f, Text, Coerce(args[0], Text))
 }
 
+// likeEscape rewrites a pattern of LIKE that has an ESCAPE, as one whose escape is the backslash.
+func likeEscape(args []*Node) *Node {
+	written, escape := pattern(args[0]), pattern(args[1])
+	if written.Value.IsNull() || escape.Value.IsNull() {
+		return NewConstant(Null, Text, written.Offset)
+	} else if utf8.RuneCountInString(escape.Value.text) > 1 {
+		syntax.Refuse(syntax.WrongType, escape.Offset, "ESCAPE takes one character, or '' for none")
+	}
+	var plain strings.Builder
+	isEscaped := false
+	for _, c := range written.Value.text {
+		if !isEscaped && string(c) == escape.Value.text {
+			isEscaped = true
+			continue
+		}
+		if c == '\\' || isEscaped && (c == '%' || c == '_') {
+			plain.WriteByte('\\')
+		}
+		plain.WriteRune(c)
+		isEscaped = false
+	}
+	if isEscaped {
+		syntax.Refuse(syntax.WrongType, written.Offset, "a pattern cannot end with its escape character: write that twice")
+	}
+	return NewConstant(String(plain.String()), Text, written.Offset)
+}
+
 // commonPattern matches only regular expressions that mean the same to Go and to PostgreSQL.
 var commonPattern = regexp.MustCompile(`^(?:[(|^$]|(?:[\w .,/:)-]|\\[-.+*?()|d]|\[\^?[\w .,-]+\])(?:[*+?]|\{\d(?:,\d?)?\})?)*$`)
 

@@ -64,7 +64,7 @@ func Refuse(code string, offset int, format string, args ...any) {
 	panic(refusal{code, offset, fmt.Sprintf(format, args...)})
 }
 
-// RefuseClock refuses such as CURRENT_DATE.
+// RefuseClock refuses such as CURRENT_TIME, and CURRENT_DATE where no date is defined.
 func RefuseClock(offset int) {
 	Refuse(Unsupported, offset, "a query must mean the same whenever it is retried: write the date out, as '2026-12-01'")
 }

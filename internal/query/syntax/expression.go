@@ -1,6 +1,9 @@
 package syntax
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // PostgreSQL's precedences, loosest first.
 const (
@@ -51,6 +54,14 @@ func (p *parser) precedence() int {
 		return exponentiation
 	case "::":
 		return conversion
+	case "[", ".":
+		if p.ofCatalog {
+			return conversion
+		}
+	case "&", "|":
+		if p.ofCatalog {
+			return concatenation
+		}
 	}
 	return none
 }
@@ -109,6 +120,9 @@ func (p *parser) infix(left *Expr, level int) *Expr {
 	t := p.take()
 	switch level {
 	case conversion:
+		if !t.is("::") {
+			return p.partOf(left, t)
+		}
 		return p.castTo(left)
 	case test:
 		return p.test(left, t)
@@ -127,7 +141,7 @@ func (p *parser) infix(left *Expr, level int) *Expr {
 	if level == comparison && p.atQuantifier() {
 		return p.quantified(left, t, false)
 	}
-	e := p.node(Operator, t.offset, t.text, left, p.expr(level+1))
+	e := p.binary(t.offset, t.text, left, p.expr(level+1))
 	for level <= conjunction && p.accept(t.text) {
 		e.Args = append(e.Args, p.expr(level+1))
 	}
@@ -161,18 +175,22 @@ func (p *parser) membership(left *Expr, t token) *Expr {
 	case "between":
 		low := p.expr(membership + 1)
 		p.expect("and")
-		e.Text, e.Args = "and", []*Expr{p.node(Operator, t.offset, ">=", left, low), p.node(Operator, t.offset, "<=", left, p.expr(membership+1))}
+		e.Text, e.Args = "and", []*Expr{p.binary(t.offset, ">=", left, low), p.binary(t.offset, "<=", left, p.expr(membership+1))}
 	case "similar":
 		return p.similar(left, t.offset)
 	default:
 		if e.Args = append(e.Args, p.expr(membership+1)); p.peek().is("escape") {
-			Refuse(Unsupported, p.peek().offset, `ESCAPE is not supported: put a backslash before %% or _, as in 'urgent\_%%'`)
+			p.isNew = true
+			e.Args[1] = p.node(Call, p.take().offset, "like_escape", e.Args[1], p.expr(membership+1))
 		}
 	}
 	return e
 }
 
 func (p *parser) prefix() *Expr {
+	if now := p.clock(); now != nil {
+		return now
+	}
 	t := p.peek()
 	switch {
 	case t.kind == number:
@@ -183,13 +201,15 @@ func (p *parser) prefix() *Expr {
 		return p.nested(p.take().offset, "exists")
 	case t.is("(") && p.atSubquery():
 		return p.nested(t.offset, "")
-	case t.kind == word && p.second().kind == text && (t.text == "date" || t.text == "timestamp" || t.text == "interval"):
+	case p.atTypedLiteral():
 		return p.typedLiteral()
+	case p.ofCatalog && p.accept("array"):
+		return p.arrayValue(t.offset)
 	case p.second().is("(") && (t.isName() || t.is("left") || t.is("right")):
-		return p.call()
+		return p.callOfTime(p.call())
 	case t.isName():
 		return p.column()
-	case t.is("(") && p.second().is("array_agg"):
+	case t.is("(") && p.second().is("array_agg") && !p.ofCatalog:
 		return p.firstOfGroup()
 	case p.accept("("):
 		e := p.expr(lowest)
@@ -251,7 +271,9 @@ func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
 		}
 		return p.notIf(all, p.nested(operator.offset, operator.text, left))
 	}
-	p.expect("(")
+	if p.expect("("); p.ofCatalog {
+		return p.amongElements(left, operator, all, negated)
+	}
 	e := p.node(Operator, operator.offset, "or")
 	if all {
 		e.Text = "and"
@@ -267,21 +289,32 @@ func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
 func (p *parser) column() *Expr {
 	t := p.take()
 	e := p.node(Column, t.offset, t.text)
-	for parts := 1; parts < 3 && e.Kind == Column && p.accept("."); parts++ {
+	for parts := 1; parts < 4 && e.Kind == Column && p.accept("."); parts++ {
 		if p.peek().is("*") {
 			e.Kind, p.flat = Star, false
 		} else if p.peek().kind != word && p.peek().kind != quotedName {
 			p.expected("the name of a column")
 		}
-		e.Table, e.Text = e.Text, p.take().text
+		e.Table, e.Text, p.isNew = e.Text, p.take().text, p.isNew || parts == 3
 	}
 	return e
 }
 
+func (p *parser) atTypedLiteral() bool {
+	t, next := p.peek(), p.second()
+	return t.kind == word && (next.kind == text && (t.text == "date" || t.text == "timestamp" || t.text == "timestamptz" || t.text == "interval") ||
+		t.text == "timestamp" && (next.is("with") || next.is("without")))
+}
+
 // typedLiteral reads such as DATE '2026-12-01' and INTERVAL '3' MONTH.
 func (p *parser) typedLiteral() *Expr {
-	kind, literal := p.take(), p.take()
-	cast := p.node(Cast, kind.offset, kind.text, p.node(String, literal.offset, literal.text))
+	p.isNew = p.isNew || p.peek().is("timestamptz") || p.second().kind != text
+	kind, name := p.peek(), p.typeName()
+	if p.peek().kind != text {
+		p.expected("a time in quotes")
+	}
+	literal := p.take()
+	cast := p.node(Cast, kind.offset, name, p.node(String, literal.offset, literal.text))
 	if kind.is("interval") && (p.peek().is("day") || p.peek().is("month") || p.peek().is("year")) {
 		unit := p.take()
 		if len(strings.Fields(literal.text)) > 1 { // then the unit is also a modifier, which drops the smaller ones
@@ -289,7 +322,7 @@ func (p *parser) typedLiteral() *Expr {
 		}
 		cast.Args[0].Text += " " + unit.text
 	}
-	return cast
+	return p.castOfTime(cast)
 }
 
 // typeNames gives PostgreSQL's own name for each type that has several.
@@ -298,27 +331,37 @@ var typeNames = map[string]string{
 	"float": "float8", "double": "float8", "real": "float4", "boolean": "bool",
 }
 
-func (p *parser) castTo(value *Expr) *Expr {
-	e := p.node(Cast, p.peek().offset, "", value)
-	if e.Text = p.name("a type, such as integer, numeric, text or date"); e.Text == "double" {
+// typeName reads the name of a type, which may have several words.
+func (p *parser) typeName() string {
+	name := p.name("a type, such as integer, numeric, text or date")
+	if name == "double" {
 		p.expect("precision")
-	} else if e.Text == "character" && p.accept("varying") {
-		e.Text = "varchar"
-	} else if e.Text == "timestamp" && p.second().is("time") && p.accept("without") {
+	} else if name == "character" && p.accept("varying") {
+		name = "varchar"
+	} else if name == "timestamp" && p.second().is("time") && (p.peek().is("with") || p.peek().is("without")) {
+		if p.take().is("with") {
+			name, p.isNew = "timestamptz", true
+		}
 		p.expect("time")
 		p.expect("zone")
 	}
-	if name, ok := typeNames[e.Text]; ok {
-		e.Text = name
-	}
-	if p.accept("(") {
+	return cmp.Or(typeNames[name], name)
+}
+
+func (p *parser) castTo(value *Expr) *Expr {
+	e := p.node(Cast, p.peek().offset, "", value)
+	if e.Text = p.typeName(); p.accept("(") {
 		e.Args = p.list(e.Args)
 		p.expect(")")
+	}
+	if p.ofCatalog && p.second().is("]") && p.accept("[") {
+		p.take()
+		e.Text = "_" + e.Text
 	}
 	if e.Text == "interval" {
 		return p.interval(e)
 	}
-	return e
+	return p.castOfTime(e)
 }
 
 func (p *parser) cases(offset int) *Expr {
@@ -349,6 +392,7 @@ func (p *parser) call() *Expr {
 	t := p.take()
 	p.expect("(")
 	e := p.node(Call, t.offset, t.text)
+	p.isNew = p.isNew || t.text == "like_escape"
 	var clauses Clauses
 	switch {
 	case t.is("extract"):
@@ -361,7 +405,9 @@ func (p *parser) call() *Expr {
 		sought := p.expr(membership + 1)
 		p.expect("in")
 		e.Args = []*Expr{p.expr(lowest), sought}
-	case t.is("array_agg") || t.is("string_agg"):
+	case p.ofCatalog && t.is("trim") && p.peek().kind == word && trimmedSides[p.peek().text] != "":
+		p.trimOfSide(e)
+	case !p.ofCatalog && (t.is("array_agg") || t.is("string_agg")):
 		refuseList(t.offset)
 	case p.accept("*"):
 		clauses.Star = true
@@ -372,6 +418,9 @@ func (p *parser) call() *Expr {
 		}
 		if t.is("substring") && len(e.Args) == 1 {
 			p.substring(e)
+		}
+		if p.ofCatalog && p.accept("order") {
+			clauses.Over = &Window{Order: p.orderBy(), OfGroup: true}
 		}
 	}
 	if !p.accept(")") {

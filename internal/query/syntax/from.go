@@ -57,7 +57,9 @@ func (p *parser) source() *FromItem {
 		return p.unnest()
 	case p.peek().isName() && p.second().is("("):
 		source.Call, p.flat = p.call(), false
-		source.Alias = source.Call.Text
+		if source.Alias = source.Call.Text; p.ofCatalog && p.second().is("ordinality") && p.accept("with") {
+			source.Ordinality = p.accept("ordinality")
+		}
 	default:
 		p.table(source)
 	}
@@ -71,14 +73,20 @@ func (p *parser) alias(source *FromItem) {
 	}
 }
 
+// Database is the name of the only one that PostgreSQL's tools see.
+const Database = "ration"
+
 // publicSchema is where PostgreSQL's tools see the tables of all datasets.
 const publicSchema = "public"
 
 // table reads the name of a table, a lookup, a view or a WITH query.
 func (p *parser) table(source *FromItem) {
 	if source.Alias = p.name("the name of a table"); p.accept(".") {
-		source.Dataset = source.Alias
-		source.Alias = p.name("the name of a table")
+		source.Dataset, source.Alias = source.Alias, p.name("the name of a table")
+	}
+	if source.Dataset == Database && p.accept(".") {
+		p.isNew = true
+		source.Dataset, source.Alias = source.Alias, p.name("the name of a table")
 	}
 	for _, common := range slices.Backward(p.commons) {
 		if common.Name == source.Alias && source.Dataset == "" {

@@ -2,6 +2,8 @@ package syntax
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -161,7 +163,7 @@ func endOfSymbol(sql string, at int) int {
 		return at + 2
 	}
 	switch sql[at] {
-	case '(', ')', ',', '.', ';', '+', '-', '*', '/', '%', '^', '<', '>', '=', '[', ']':
+	case '(', ')', ',', '.', ';', '+', '-', '*', '/', '%', '^', '<', '>', '=', '[', ']', '&', '|':
 	case '`':
 		Refuse(BadSyntax, at, "quote names with double quotes, and text with single quotes")
 	default:
@@ -187,15 +189,17 @@ func unquote(sql string, start int) (content string, after int) {
 	}
 }
 
-// reserved reports whether a word needs quotes to serve as a name.
-func reserved(word string) bool {
-	switch word {
-	case "all", "and", "any", "array", "as", "asc", "between", "case", "cast", "collate", "cross", "desc", "distinct",
-		"else", "end", "except", "false", "fetch", "for", "from", "full", "group", "having", "ilike", "in", "inner",
-		"intersect", "into", "is", "isnull", "join", "lateral", "left", "like", "limit", "natural", "not", "notnull", "null",
-		"offset", "on", "or", "order", "right", "select", "similar", "some", "tablesample", "then", "true", "union",
-		"using", "when", "where", "window", "with":
-		return true
+// ReservedWords returns those that need quotes to serve as names, in order.
+func ReservedWords() []string { return slices.Sorted(maps.Keys(reserved)) }
+
+// IsReserved reports whether a word is one of them.
+func IsReserved(word string) bool { return reserved[word] }
+
+var reserved = func() map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(`all and any array as asc between case cast collate cross desc distinct else end except false fetch for from full group
+		having ilike in inner intersect into is isnull join lateral left like limit natural not notnull null offset on or order right select similar some tablesample then true union using when where window with`) {
+		set[word] = true
 	}
-	return false
-}
+	return set
+}()

@@ -121,7 +121,7 @@ func (p *parser) array() []*Expr {
 	return elements
 }
 
-func (p *parser) atUnnest() bool { return p.peek().is("unnest") && p.second().is("(") }
+func (p *parser) atUnnest() bool { return !p.ofCatalog && p.peek().is("unnest") && p.second().is("(") }
 
 // unnest reads unnest(ARRAY[...]) and its alias, as VALUES.
 func (p *parser) unnest() *FromItem {

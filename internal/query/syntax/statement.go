@@ -11,13 +11,16 @@ import (
 func Parse(sql string) (*Select, error) { return ParseWith(sql, nil) }
 
 // ParseWith is Parse for a query that may read views. Each becomes one of its WITH queries.
-func ParseWith(sql string, views Views) (statement *Select, err error) {
-	p := parser{flat: true, expansion: expansion{find: views, text: sql}}
+func ParseWith(sql string, views Views) (*Select, error) { return parse(sql, views, false) }
+
+func parse(sql string, views Views, ofCatalog bool) (statement *Select, err error) {
+	p := parser{flat: true, ofCatalog: ofCatalog, expansion: expansion{find: views, text: sql}}
 	defer func() { report(recover(), p.expansion.text, &err) }()
 	p.tokens = lex(sql)
 	statement = p.wholeQuery()
 	statement.Digest, statement.Overlaps = digestOf(p.tokens), p.periodEnds
 	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
+	statement.ReadsClock, statement.IsNew = p.readsClock, p.isNew || p.readsClock
 	if statement.Statistic = p.statistic; p.statistic != nil {
 		p.statistic.checkAlone(statement, p.described)
 	}
@@ -61,21 +64,23 @@ type parser struct {
 	depth     int
 	spare     []Expr // allocated in batches
 	expansion expansion
+	ofCatalog bool // see ParseCatalog
 	// statistic is the one that the statement calls, and described is the relation that it takes.
 	statistic *Statistic
 	described *FromItem
 
 	// See the fields of Select.
-	tables     []*FromItem
-	counted    []*Expr
-	periodEnds map[*Expr][]*Expr
-	flat       bool
+	tables            []*FromItem
+	counted           []*Expr
+	periodEnds        map[*Expr][]*Expr
+	flat              bool
+	readsClock, isNew bool
 }
 
 // is reports whether t is the given keyword or symbol.
 func (t token) is(text string) bool { return t.text == text && (t.kind == word || t.kind == symbol) }
 
-func (t token) isName() bool { return t.kind == quotedName || t.kind == word && !reserved(t.text) }
+func (t token) isName() bool { return t.kind == quotedName || t.kind == word && !reserved[t.text] }
 
 func (p *parser) peek() token { return p.tokens[p.next] }
 

@@ -1,6 +1,9 @@
 package syntax
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 // TokenKind says what a Token is.
 type TokenKind uint8
@@ -42,6 +45,11 @@ func (t Token) String() string {
 	return t.Text
 }
 
+var (
+	knownEscapes = regexp.MustCompile(`^(?:[^\\]|\\[\\nrt])*$`)
+	unescape     = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+)
+
 // Tokens splits what a PostgreSQL client sends. Its error is an *Error.
 func Tokens(sql string) (tokens []Token, err error) {
 	defer Catch(sql, &err)
@@ -54,10 +62,10 @@ func Tokens(sql string) (tokens []Token, err error) {
 		case strings.HasPrefix(lower[start:], "e'"):
 			next.Kind = TextToken
 			next.Text, at = unquote(sql, at)
-			if strings.Contains(strings.ReplaceAll(next.Text, `\\`, ""), `\`) {
-				Refuse(Unsupported, start, `the only escape in E'...' is \\: write the character itself, in plain quotes`)
+			if !knownEscapes.MatchString(next.Text) {
+				Refuse(Unsupported, start, `the escapes in E'...' are \\, \n, \r and \t: write any other character itself, in plain quotes`)
 			}
-			next.Text = strings.ReplaceAll(next.Text, `\\`, `\`)
+			next.Text = unescape.Replace(next.Text)
 		case c == '\'':
 			next.Kind = TextToken
 			next.Text, at = unquote(sql, start)
@@ -82,4 +90,33 @@ func Tokens(sql string) (tokens []Token, err error) {
 		tokens = append(tokens, next)
 	}
 	return tokens, nil
+}
+
+var (
+	arrayElement = regexp.MustCompile(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s][^"\\{},]*?))\s*,`)
+	escaped      = regexp.MustCompile(`(?s)\\(.)`)
+)
+
+// ArrayElements reads an array such as '{F,"M",NULL}'. To ANY and ALL, a NULL array is the same as an array of one NULL.
+func ArrayElements(array Token) (elements []Token, ok bool) {
+	text := strings.TrimSpace(array.Text)
+	if array.Kind != TextToken || !strings.HasPrefix(text, "{") || !strings.HasSuffix(text, "}") {
+		return []Token{array}, array.Is("null")
+	}
+	if text == "{}" {
+		return nil, true
+	}
+	for text = text[1:len(text)-1] + ","; text != ""; {
+		match := arrayElement.FindStringSubmatch(text)
+		switch {
+		case match == nil:
+			return nil, false
+		case strings.EqualFold(match[2], "null"):
+			elements = append(elements, Token{WordToken, true, "null"})
+		default:
+			elements = append(elements, Token{TextToken, true, escaped.ReplaceAllString(match[1], "$1") + match[2]})
+		}
+		text = text[len(match[0]):]
+	}
+	return elements, true
 }

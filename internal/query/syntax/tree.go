@@ -28,6 +28,8 @@ type Select struct {
 	Tables []*FromItem
 	// Flat says that the statement is one SELECT from one table, with no subquery, window, star, DISTINCT, grouping set or list in parentheses.
 	Flat bool
+	// ReadsClock says that it has CURRENT_DATE or the like, and IsNew that it has a form which release 0.5.0 cannot parse or plan.
+	ReadsClock, IsNew bool
 	// Overlaps has the four ends of each OVERLAPS as they were written, by the CASE that spells it.
 	Overlaps map[*Expr][]*Expr
 	// Statistic is set if the statement is SELECT * FROM a statistic. From is then the relation that it takes.
@@ -78,6 +80,7 @@ type FromItem struct {
 	Query          *Select
 	Lateral        bool
 	Call           *Expr
+	Ordinality     bool // of a Call, in a query of the catalog
 
 	Join        string // "inner", "left", "right" or "full"; a comma or CROSS JOIN is "inner" with no condition
 	Left, Right *FromItem
@@ -131,6 +134,9 @@ type Expr struct {
 	// Bound is what a later step found a Column or a Computed part to be. The parser leaves it nil.
 	Bound any
 
+	isToday bool   // see ReadsClock
+	heading string // of its column, if the parser has respelled it
+
 	*Clauses // nil unless it has any
 }
 
@@ -165,8 +171,18 @@ const Unbounded = 1 << 40
 // name returns the heading of e, and whether it is strong enough to survive a
 // cast or a CASE around it.
 func (e *Expr) name() (name string, strong bool) {
+	if e.heading != "" {
+		return e.heading, true
+	}
 	switch e.Kind {
 	case Column, Call:
+		if e.Kind == Call && e.Text == "[]" {
+			return e.Args[0].name()
+		} else if e.Kind == Call && e.Text == "." {
+			return e.Args[1].Text, true
+		} else if e.Kind == Call && (e.Text == "any" || e.Text == "all") {
+			break
+		}
 		if e.Kind == Call && e.Text == "trim" {
 			return "btrim", true
 		}
@@ -176,7 +192,7 @@ func (e *Expr) name() (name string, strong bool) {
 		for first.Combination != nil {
 			first = first.Combination.Left
 		}
-		if e.Text == "exists" {
+		if e.Text == "exists" || e.Text == "array" {
 			return e.Text, true
 		} else if e.Text == "" && first.Items != nil {
 			return first.Items[0].Name, true

@@ -30,7 +30,9 @@ func (v Views) Find(dataset, name string) []View {
 // Within returns those of a dataset.
 func (v Views) Within(only string) Views {
 	return func(dataset, name string) []View {
-		if dataset != "" && dataset != only {
+		if name == todayName {
+			return v.Find(dataset, name)
+		} else if dataset != "" && dataset != only {
 			return nil
 		}
 		return v.Find(only, name)
@@ -84,7 +86,7 @@ func (p *parser) view(source *FromItem) *Common {
 	x := &p.expansion
 	found := x.find.Find(source.Dataset, source.Alias)
 	switch {
-	case len(found) == 0:
+	case len(found) == 0 || found[0].IsToday():
 		return nil
 	case len(found) > 1:
 		Refuse(AmbiguousName, source.Offset, "you have views of this name in %s and %s: name one, as in FROM %[1]s.%[3]s", found[0].Dataset, found[1].Dataset, source.Alias)

@@ -17,33 +17,19 @@ import (
 	"ration/internal/server/pipeline"
 )
 
+var errNoAccess = apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
+
 // Define runs a CREATE VIEW or a DROP VIEW of the caller's. It charges nothing, and its outcome has no days and no rows.
 // Statements with the same ID and text apply once. It changes nothing unless isWanted says that its caller is still there.
 func (c Checks) Define(ctx context.Context, id, sql string, isWanted func() bool) (pipeline.Outcome, error) {
-	user := catalog.ActorOf(ctx)
-	definition, err := syntax.ParseDefinition(sql)
-	if err == nil {
-		err = c.Admission.MayStore(ctx)
-	}
-	if err == nil {
-		err = c.Catalog.Confirm(ctx)
-	}
+	view, change, err := c.changeOf(ctx, sql)
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
-
-	view, change, note := c.Catalog.View(), new(catalogpb.ChangeViews), "You no longer have any view that this statement names."
-	if definition.Query == "" {
-		change.Drop = &catalogpb.DropViews{IfExists: definition.IfExists, Cascade: definition.Cascade}
-		for _, name := range definition.Names {
-			change.Drop.Names = append(change.Drop.Names, &catalogpb.ViewName{Dataset: name.Dataset, Name: name.Name})
-		}
-	} else if change.Save, err = c.checkView(ctx, view, user, definition); err != nil {
-		return pipeline.Outcome{}, err
-	} else {
+	user, note := catalog.ActorOf(ctx), "You no longer have any view that this statement names."
+	if change.Save != nil {
 		note = "Saved the view " + change.Save.Name + "."
 	}
-
 	if !isWanted() { // its caller may since have made a later change, which the view has
 		return pipeline.Outcome{}, context.Canceled
 	}
@@ -57,9 +43,47 @@ func (c Checks) Define(ctx context.Context, id, sql string, isWanted func() bool
 	return pipeline.Outcome{Job: apitypes.Job{ID: id, State: apitypes.Answered}, Answer: answer}, c.Witness.AwaitViews(ctx, version)
 }
 
+// Draft returns the caller's views as Define would leave them. It saves nothing.
+func (c Checks) Draft(ctx context.Context, sql string) (*catalog.SavedViews, error) {
+	view, change, err := c.changeOf(ctx, sql)
+	if err != nil {
+		return nil, err
+	}
+	return view.DraftViews(catalog.ActorOf(ctx), change)
+}
+
+// changeOf checks a CREATE VIEW or a DROP VIEW against a current view of the catalog.
+func (c Checks) changeOf(ctx context.Context, sql string) (*catalog.View, *catalogpb.ChangeViews, error) {
+	definition, err := syntax.ParseDefinition(sql)
+	if err == nil {
+		err = c.Admission.MayStore(ctx)
+	}
+	if err == nil {
+		err = c.Catalog.Confirm(ctx)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	view, change := c.Catalog.View(), new(catalogpb.ChangeViews)
+	if definition.Query != "" {
+		change.Save, err = c.checkView(ctx, view, catalog.ActorOf(ctx), definition)
+		return view, change, err
+	}
+	change.Drop = &catalogpb.DropViews{IfExists: definition.IfExists, Cascade: definition.Cascade}
+	for _, name := range definition.Names {
+		change.Drop.Names = append(change.Drop.Names, &catalogpb.ViewName{Dataset: name.Dataset, Name: name.Name})
+	}
+	return view, change, nil
+}
+
+// viewsOf returns a user's views for a query that is only checked or described, where any date can be today's.
+func viewsOf(view *catalog.View, user *catalog.User) syntax.Views {
+	return view.SavedViewsOf(user).Finder().On(pipeline.Today().String())
+}
+
 // checkView returns what to save of a CREATE VIEW, if its query makes sense in what the user may see of its dataset.
 func (c Checks) checkView(ctx context.Context, view *catalog.View, user *catalog.User, d *syntax.Definition) (save *catalogpb.SaveView, err error) {
-	name, own := d.Names[0], view.SavedViewsOf(user)
+	name := d.Names[0]
 	if slices.ContainsFunc(view.DatasetsWith(name.Name), func(other *catalog.Dataset) bool { return !other.HiddenFrom(user).Covers(name.Name, "") }) {
 		return nil, apitypes.Errorf(http.StatusConflict, catalog.CodeViewExists, "%s is the name of a table: choose another for the view", name.Name)
 	}
@@ -70,10 +94,10 @@ func (c Checks) checkView(ctx context.Context, view *catalog.View, user *catalog
 		}
 		visible := dataset.VisibleTo(user)
 		if visible == nil {
-			return apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
+			return errNoAccess
 		}
 		// The first pass points at a fault in the statement itself, and the second meets what only a reader would.
-		find, saved := own.Finder().Within(dataset.Schema.Name), syntax.View{Dataset: dataset.Schema.Name, Name: name.Name, SQL: d.Query}
+		find, saved := viewsOf(view, user).Within(dataset.Schema.Name), syntax.View{Dataset: dataset.Schema.Name, Name: name.Name, SQL: d.Query}
 		statement, err := query.ParseSharing(d.Located, find, planning)
 		if err == nil {
 			_, err = statement.DescribeRows(visible)
@@ -96,7 +120,7 @@ func datasetOfView(view *catalog.View, user *catalog.User, d *syntax.Definition,
 		}
 		return nil, unknownDataset(name)
 	}
-	statement, err := query.ParseSharing(d.Located, view.SavedViewsOf(user).Finder(), planning)
+	statement, err := query.ParseSharing(d.Located, viewsOf(view, user), planning)
 	if err != nil {
 		return nil, err
 	}
@@ -118,10 +142,34 @@ func (c Checks) DescribeView(ctx context.Context, view *catalog.View, saved synt
 	user := catalog.ActorOf(ctx)
 	visible := view.Dataset(saved.Dataset).VisibleTo(user)
 	if visible == nil {
-		return nil, apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
+		return nil, errNoAccess
 	}
 	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		columns, err = query.DescribeView(saved, view.SavedViewsOf(user).Finder(), visible, planning)
+		columns, err = query.DescribeView(saved, viewsOf(view, user), visible, planning)
+		return err
+	})
+	return columns, err
+}
+
+// DescribeRows is Describe for a query that shows no row. So it may select patients' own, and a star stands for the columns that the caller may see.
+func (c Checks) DescribeRows(ctx context.Context, sql string) (columns []query.Column, err error) {
+	user := catalog.ActorOf(ctx)
+	if err := c.Catalog.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	view := c.Catalog.View()
+	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(sql, viewsOf(view, user), planning)
+		if err != nil {
+			return err
+		}
+		dataset, refusal := pipeline.DatasetWith(view, user, statement.Tables()...)
+		if refusal != nil {
+			return refusal
+		} else if dataset.VisibleTo(user) == nil {
+			return errNoAccess
+		}
+		columns, err = statement.DescribeRows(dataset.VisibleTo(user))
 		return err
 	})
 	return columns, err

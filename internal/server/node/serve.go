@@ -53,7 +53,7 @@ func (n *node) clientTLS(protocol string) *tls.Config {
 	return &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate(), nil },
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			hello.Conn.(*admission.Connection).BeginHandshake()
+			hello.Conn.(interface{ BeginHandshake() }).BeginHandshake() // an admission.Connection, perhaps wrapped
 			return nil, nil // which keeps this configuration
 		},
 		NextProtos: []string{protocol},

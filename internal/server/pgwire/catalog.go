@@ -2,131 +2,138 @@ package pgwire
 
 import (
 	"cmp"
-	_ "embed"
-	"maps"
-	"regexp"
+	"encoding/binary"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/query/syntax"
+	"ration/internal/server/pgwire/pgcatalog"
 )
 
-// Clients learn of tables through long queries of PostgreSQL's own catalog. Ration does not evaluate
-// those. It knows each by its shape, which is its text without its values, and refuses any other.
-
-//go:embed catalog.sql
-var catalogFile string
-
-// catalogQuery is an entry of catalog.sql, whose opening explains the fields.
-type catalogQuery struct {
-	subject string
-	columns []column
-	cells   []string
-}
-
-var catalogQueries = sync.OnceValue(func() map[string]catalogQuery {
-	queries, types := map[string]catalogQuery{}, pgtype.NewMap()
-	for _, entry := range strings.Split(catalogFile, "\n-- rows: ")[1:] {
-		heading, sql, _ := strings.Cut(entry, "\n")
-		fields := strings.Split(heading, " | ")
-		known := catalogQuery{subject: fields[0]}
-		for _, field := range fields[1:] {
-			parts := strings.SplitN(field, ":", 3)
-			kind, _ := types.TypeForName(parts[1])
-			known.columns, known.cells = append(known.columns, column{parts[0], kind.OID}), append(known.cells, parts[2])
+// namesCatalog reports whether a query has one of the catalog's tables, or its schema, where a table can stand.
+func namesCatalog(sql tokens) bool {
+	for i, token := range sql {
+		before := sql.at(i - 1)
+		if !isName(token) || !strings.HasPrefix(token.Text, "pg_") && token.Text != pgcatalog.InformationSchema {
+			continue
 		}
-		statements, _ := split(sql) // a test reads the file
-		queries[shapeOf(withoutDecoration(statements[0]))] = known
-	}
-	return queries
-})
-
-// isAboutServer reports whether a SELECT reads PostgreSQL's catalog, or no table at all.
-func isAboutServer(sql tokens) bool {
-	hasFrom, tableIsNext := false, false
-	for _, token := range sql {
-		if tableIsNext && isName(token) && (strings.HasPrefix(token.Text, "pg_") || token.Text == "information_schema") {
+		if isSchema := token.Text == pgcatalog.CatalogSchema || token.Text == pgcatalog.InformationSchema; isSchema && sql.at(i+1).Is(".") {
+			if pgcatalog.ColumnsOf(token.Text, sql.at(i+2).Text) != nil || before.Is("from") && !sql.at(i+3).Is("(") || before.Is("join") {
+				return true
+			}
+		} else if pgcatalog.ColumnsOf("", token.Text) != nil && slices.ContainsFunc([]string{"from", "join", "(", ","}, before.Is) {
 			return true
 		}
-		hasFrom = hasFrom || token.Is("from")
-		tableIsNext = token.Is("from") || token.Is("join") || tableIsNext && token.Is("(")
 	}
-	return !hasFrom && sql[0].Is("select")
+	return false
 }
 
-func isValue(token syntax.Token) bool {
-	return token.Kind == syntax.TextToken || token.Kind == syntax.NumberToken || token.Is("true") || token.Is("false") || token.Is("null")
-}
-
-// withoutDecoration drops what drivers differ in: "pg_catalog." and the casts of values.
+// withoutDecoration drops what means nothing here: the catalog's schema before a function or a type, OPERATOR() around an operator, and COLLATE.
 func withoutDecoration(sql tokens) (plain tokens) {
 	for len(sql) > 0 {
-		if rest, ok := sql.cut("pg_catalog", "."); ok {
-			sql = rest
-		} else if plain, sql = append(plain, sql[0]), sql[1:]; isValue(plain[len(plain)-1]) {
-			sql = sql.afterCasts()
+		if rest, ok := sql.cut("operator", "(", pgcatalog.CatalogSchema, "."); ok && rest.at(1).Is(")") {
+			plain, sql = append(plain, word(rest[0].Text), syntax.Token{Spaced: true}), rest[2:]
+		} else if rest, ok := sql.cut("collate"); ok && len(rest) > 0 { // the catalog's names sort as under C
+			rest, _ = rest.cut(pgcatalog.CatalogSchema, ".")
+			plain, sql = append(plain, syntax.Token{Spaced: true}), rest[min(1, len(rest)):]
+		} else if name := sql.at(2); isName(sql[0]) && sql.at(1).Is(".") && isName(name) &&
+			(sql[0].Text == pgcatalog.CatalogSchema || sql[0].Text == pgcatalog.InformationSchema && sql.at(3).Is("(")) {
+			name.Spaced = true
+			plain, sql = append(plain, name), sql[3:]
+		} else {
+			plain, sql = append(plain, sql[0]), sql[1:]
 		}
 	}
 	return plain
 }
 
-// shapeOf writes a value, or a list of values, as one question mark.
-func shapeOf(sql tokens) string {
-	var shape strings.Builder
-	for _, token := range sql {
-		if isValue(token) {
-			token = symbol("?")
-		}
-		shape.WriteString(token.String() + " ")
+// catalogQuery parses a query that reads the catalog, or no table at all. It returns nil for any other statement.
+func (s *session) catalogQuery(sql tokens) (tree *syntax.Select, err error) {
+	isOfCatalog := namesCatalog(sql)
+	if !isOfCatalog && (!isQuery(sql) || namesTable(sql)) {
+		return nil, nil
 	}
-	return valueList.ReplaceAllString(shape.String(), "$1")
+	ended := s.compute(sql, func() {
+		tree, err = syntax.ParseCatalog(forPlanner(withoutDecoration(sql)).String(), syntax.Views(nil).On(s.today().String()))
+	})
+	if !isOfCatalog && ended == nil && (err != nil || tree.Tables != nil || tree.Statistic != nil) {
+		return nil, nil
+	}
+	return tree, cmp.Or(ended, err)
 }
 
-var valueList = regexp.MustCompile(`([(\[] \? )(?:, \? )+`)
+// namesTable spares most jobs a second parse. It is true only if the outermost query has FROM and then a name that no WITH can have defined.
+func namesTable(sql tokens) bool {
+	depth := 0
+	for i, token := range sql {
+		if token.Is("(") {
+			depth++
+		} else if token.Is(")") {
+			depth--
+		} else if depth == 0 && token.Is("from") && !sql.at(i-1).Is("distinct") {
+			return sql[0].Is("select") && isName(sql.at(i+1)) && sql.at(i+1).Text != pgcatalog.CatalogSchema && !sql.at(i+2).Is("(")
+		}
+	}
+	return false
+}
 
-func (s *session) catalogCommand(sql tokens) (command, error) {
-	if _, err := strconv.ParseInt(sql.at(1).String(), 10, 32); err == nil && len(sql) == 2 { // SELECT 1, by which pools test a connection
-		return command{selectTag, []column{{"?column?", pgtype.Int4OID}}, func() ([]row, error) { return []row{{[]byte(sql[1].Text)}}, nil }}, nil
-	}
-	plain := withoutDecoration(sql)
-	known, ok := catalogQueries()[shapeOf(plain)]
-	if !ok {
-		return command{}, refuse(stateUnsupported, `Ration does not answer this query about the server or its catalog. `+
-			`List tables with \dt in psql, or with "ration dataset list", and columns with SELECT * FROM name WHERE 0 = 1`)
-	}
-	return command{selectTag, known.columns, func() (rows []row, err error) {
-		found, err := s.factsOf(known.subject, plain)
-		if err == nil {
-			found, err = matching(found, plain)
+// paced runs work on the catalog in its turn at the cores, and counts its memory against the request.
+func (s *session) paced(work func(pgcatalog.Pace) error) error {
+	const step = 1 << 20
+	return s.Admission.Plan(s.request.ctx, func(planning *admission.Planning) error {
+		uncounted := 0
+		return work(func(bytes int) error {
+			if uncounted += bytes; uncounted >= step {
+				if err := s.Admission.Grow(s.request.ctx, int64(uncounted)); err != nil {
+					return err
+				}
+				uncounted = 0
+			}
+			return planning.Pause()
+		})
+	})
+}
+
+func (s *session) catalogCommand(tree *syntax.Select) (command, error) {
+	var described pgcatalog.Description
+	err := s.paced(func(pace pgcatalog.Pace) (err error) {
+		described, err = pgcatalog.Describe(tree, pace)
+		return err
+	})
+	c := command{tag: selectTag, run: func() (rows []row, err error) {
+		facts, err := s.facts(described.Need)
+		if err != nil {
+			return nil, err
 		}
-		if known.subject == "exists" {
-			found = []facts{{"exists": strconv.FormatBool(len(found) > 0)[:1]}}
-		}
-		for _, facts := range found {
-			rows = append(rows, known.rowOf(facts))
-		}
+		err = s.paced(func(pace pgcatalog.Pace) (err error) {
+			rows, err = pgcatalog.Run(tree, facts, pace)
+			return err
+		})
 		return rows, err
-	}}, nil
+	}}
+	for _, own := range described.Columns {
+		c.columns = append(c.columns, column{own.Name, own.Type})
+	}
+	return c, err
 }
 
-// facts describe one thing, such as a table, mostly under the names of PostgreSQL's own columns.
-type facts map[string]string
-
-func (q catalogQuery) rowOf(thing facts) row {
-	cells := make(row, len(q.cells))
-	for i, text := range q.cells {
-		if name, ok := strings.CutPrefix(text, "$"); ok {
-			cells[i] = []byte(thing[name])
-		} else if text != "NULL" {
-			cells[i] = []byte(text)
-		}
+// facts returns what the session's user may learn of the server.
+func (s *session) facts(need pgcatalog.Need) (facts *pgcatalog.Facts, err error) {
+	view := s.Catalog.View()
+	facts = &pgcatalog.Facts{
+		User: s.user.Name, Version: "PostgreSQL " + serverVersion + " (Ration)", ProcessID: binary.BigEndian.Uint32(s.key[:]), Now: s.now(),
+		Settings: s.settings.all, Set: s.settings.set,
 	}
-	return cells
+	if need != pgcatalog.NoRelations {
+		if view, err = s.confirmedView(); err != nil {
+			return nil, err
+		}
+		facts.Relations, err = s.relations(view, need == pgcatalog.Columns)
+	}
+	facts.Path = s.namespacesOnPath(view)
+	return facts, err
 }
 
 // confirmedView returns the catalog with every change that was confirmed before the call, as HTTP's list of datasets has it.
@@ -134,114 +141,4 @@ func (s *session) confirmedView() (*catalog.View, error) {
 	doubt := s.Catalog.Confirm(s.request.ctx)
 	view := s.Catalog.View()
 	return view, cmp.Or(s.request.Revoked(view), doubt)
-}
-
-func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
-	switch subject {
-	case "none":
-		return nil, nil
-	case "hstore":
-		if !slices.ContainsFunc(sql, func(token syntax.Token) bool { return token.Text == "hstore" }) {
-			err = refuse(stateUnsupported, "Ration has no catalog of types")
-		}
-		return nil, err
-	case "types":
-		for _, oid := range slices.Compact(slices.Sorted(maps.Values(oids))) {
-			all = append(all, typeFacts(oid))
-		}
-		return all, nil
-	case "server":
-		return []facts{{"nspname": s.currentNamespace(), "user": s.user.Name, "version": "PostgreSQL " + serverVersion + " (Ration)"}}, nil
-	}
-	view, err := s.confirmedView()
-	if err != nil {
-		return nil, err
-	}
-	relations := relationsOf(view, s.user)
-	if subject == "namespaces" {
-		names := []string{publicNamespace}
-		for _, r := range relations {
-			names = append(names, r.namespace)
-		}
-		slices.Sort(names)
-		for _, name := range slices.Compact(names) {
-			all = append(all, facts{"nspname": name})
-		}
-		return all, nil
-	}
-	onlyOnPath := slices.ContainsFunc(sql, func(token syntax.Token) bool { return token.Is("pg_table_is_visible") || token.Is("current_schemas") })
-	for _, r := range relations {
-		if onlyOnPath && !s.isOnPath(view, r) {
-			continue
-		}
-		oid := strconv.Itoa(r.oid)
-		table := facts{"nspname": r.namespace, "relname": r.name, "relkind": "r", "relpersistence": "p", "oid": oid, "attrelid": oid}
-		table["schemaname"], table["tablename"], table["table_name"] = table["nspname"], table["relname"], table["relname"]
-		if subject == "tables" {
-			all = append(all, table)
-			continue
-		}
-		for i, c := range r.columns {
-			kind := typeFacts(oids[c.Type])
-			table["attname"], table["attnum"], table["type"] = c.Name, strconv.Itoa(i+1), c.Type.String()
-			table["atttypid"], table["typname"] = kind["oid"], kind["typname"]
-			all = append(all, maps.Clone(table))
-		}
-	}
-	return all, nil
-}
-
-// typeFacts describes a type that a result's column can have.
-func typeFacts(oid uint32) facts {
-	types := codecs.Get().(*pgtype.Map)
-	defer codecs.Put(types)
-	known, _ := types.TypeForOID(oid)
-	return facts{"oid": strconv.Itoa(int(oid)), "typname": known.Name}
-}
-
-// matching applies a known query's comparisons of a fact with values, such as relname = 'visits'.
-// In catalog.sql, all such comparisons are joined by AND.
-func matching(all []facts, sql tokens) ([]facts, error) {
-	for i, token := range sql {
-		if len(all) == 0 || token.Kind != syntax.WordToken || all[0][token.Text] == "" {
-			continue
-		}
-		passes, err := comparison(sql[i+1:])
-		if err != nil {
-			return nil, err
-		}
-		all = slices.DeleteFunc(all, func(thing facts) bool { return !passes(thing[token.Text]) })
-	}
-	return all, nil
-}
-
-// likeWildcards turns a pattern of LIKE into a regular expression, once regexp.QuoteMeta has doubled its backslashes.
-var likeWildcards = strings.NewReplacer(`\\\\`, `\\`, `\\%`, "%", `\\_`, "_", `\\`, "", "%", ".*", "_", ".")
-
-// comparison reads an operator and its values. If sql starts with anything else, every fact passes.
-func comparison(sql tokens) (func(fact string) bool, error) {
-	const maxPatternBytes = 256
-	for _, operator := range []string{"= any ( array [", "in (", "=", "<>", "!~", "operator ( ~ )", "like"} {
-		rest, ok := sql.cut(strings.Fields(operator)...)
-		if !ok || !isValue(rest.at(0)) {
-			continue
-		}
-		if operator == "like" || strings.Contains(operator, "~") {
-			text := rest[0].Text[:min(len(rest[0].Text), maxPatternBytes)]
-			if operator == "like" {
-				text = "^" + likeWildcards.Replace(regexp.QuoteMeta(text)) + "$"
-			}
-			pattern, err := regexp.Compile(text)
-			if err != nil || len(rest[0].Text) > maxPatternBytes {
-				return nil, refuse(stateBadValue, "the pattern %.80q is malformed or too long", rest[0].Text)
-			}
-			return func(fact string) bool { return pattern.MatchString(fact) != (operator == "!~") }, nil
-		}
-		listed := map[string]bool{rest[0].Text: true}
-		for ; rest.at(1).Is(",") && isValue(rest.at(2)); rest = rest[2:] {
-			listed[rest[2].Text] = true
-		}
-		return func(fact string) bool { return listed[fact] != (operator == "<>") }, nil
-	}
-	return anything, nil
 }

@@ -1,12 +1,5 @@
 package pgwire
 
-import (
-	"regexp"
-	"strings"
-
-	"ration/internal/query"
-)
-
 // command is a statement whose columns are known. Making one is free.
 type command struct {
 	tag     string
@@ -68,52 +61,16 @@ func (s *session) commandOf(sql tokens) (command, error) {
 		if rest.at(0).Is("all") {
 			return action("DISCARD ALL", func() { dropAll(s.statements); _ = s.settings.reset("all", false) }), nil
 		}
+		return action("DISCARD", func() {}), nil // of plans, sequences or temporary tables
 	}
-	if isAboutServer(sql) {
-		return s.catalogCommand(sql)
-	}
-	if match := columnsProbe.FindStringSubmatch(forPlanner(sql).String()); match != nil {
-		return s.probeCommand(match[1], match[2])
+	if tree, err := s.catalogQuery(sql); err != nil {
+		return command{}, err
+	} else if tree != nil {
+		return s.catalogCommand(tree)
 	}
 	q, err := s.questionIn(sql)
 	if err != nil {
 		return command{}, err
 	}
 	return s.jobCommand(q)
-}
-
-// columnsProbe matches a query for no rows, by which tools such as dbplyr learn a table's columns.
-var columnsProbe = regexp.MustCompile(`^select (?:"?\w+"?\.)?\* from (?:"?(\w+)"? ?\. ?)?"?(\w+)"?(?: (?:as )?"?\w+"?)? (?:where ?\(?(?:0 ?= ?1|1 ?= ?0|false)\)?|limit 0)$`)
-
-func (s *session) probeCommand(namespace, name string) (command, error) {
-	view, err := s.confirmedView()
-	if err != nil {
-		return command{}, err
-	}
-	if found := view.SavedViewsOf(s.user).Finder().Find(datasetIn(namespace), name); len(found) == 1 {
-		columns, err := s.DescribeView(s.request.ctx, view, found[0])
-		return probeOf(columns), err
-	}
-	if namespace == "" {
-		namespace, err = s.namespaceOf(view, strings.ToLower(name))
-	}
-	if err != nil {
-		return command{}, err
-	}
-	dataset, err := s.DatasetWith(s.request.ctx, strings.ToLower(qualified(namespace, name)))
-	if err != nil {
-		return command{}, err
-	}
-	if dataset.HiddenFrom(s.user).Covers(name, "") || dataset.VisibleTo(s.user) == nil {
-		return command{}, refuse(stateDenied, "you may not query %.80q: ask a steward for access", name)
-	}
-	return probeOf(query.ColumnsOf(dataset.VisibleTo(s.user), name)), nil
-}
-
-func probeOf(columns []query.Column) command {
-	probe := action(selectTag, func() {})
-	for _, c := range columns {
-		probe.columns = append(probe.columns, column{c.Name, oids[c.Type]})
-	}
-	return probe
 }

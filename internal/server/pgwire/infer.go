@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/query"
 	"ration/internal/query/syntax"
+	"ration/internal/server/pgwire/pgcatalog"
 	"ration/internal/server/pgwire/typing"
 )
 
@@ -18,7 +19,7 @@ import (
 
 var arrayTypes = map[uint32]uint32{
 	pgtype.TextOID: pgtype.TextArrayOID, pgtype.VarcharOID: pgtype.VarcharArrayOID, pgtype.BoolOID: pgtype.BoolArrayOID,
-	pgtype.Int2OID: pgtype.Int2ArrayOID, pgtype.Int4OID: pgtype.Int4ArrayOID, pgtype.Int8OID: pgtype.Int8ArrayOID,
+	pgtype.Int2OID: pgtype.Int2ArrayOID, pgtype.Int4OID: pgtype.Int4ArrayOID, pgtype.Int8OID: pgtype.Int8ArrayOID, pgtype.OIDOID: pgtype.OIDArrayOID,
 	pgtype.NumericOID: pgtype.NumericArrayOID, pgtype.Float8OID: pgtype.Float8ArrayOID,
 	pgtype.DateOID: pgtype.DateArrayOID, pgtype.TimestampOID: pgtype.TimestampArrayOID, pgtype.TimestamptzOID: pgtype.TimestamptzArrayOID,
 }
@@ -43,7 +44,7 @@ func (s *session) typed(prepared parameters) (parameters, error) {
 	}
 	sql := prepared.withStandIns(uses)
 	if sql, _ = sql.cut("explain"); isQuery(sql) {
-		if err := s.findPlaces(forPlanner(sql), types, uses); err != nil {
+		if err := s.findPlaces(sql, types, uses); err != nil {
 			return prepared, err
 		}
 	}
@@ -97,7 +98,7 @@ func (p parameters) withStandIns(uses map[int]use) (sql tokens) {
 
 // findPlaces fills in the open types and the places of a query's uses.
 func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error {
-	usesAt := map[int]int{}
+	sql, usesAt := forPlanner(withoutDecoration(sql)), map[int]int{}
 	for i, token := range sql {
 		if token.Kind == syntax.ParameterToken {
 			usesAt[i], _ = strconv.Atoi(token.Text)
@@ -106,21 +107,42 @@ func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error
 			}
 		}
 	}
-	parsed, err := s.parseQuery(sql)
-	if err != nil {
-		return err
-	}
-	offsets, byOffset := parsed.offsets(), map[int]*uint32{}
+	offsets, byOffset := sql.offsets(), map[int]*uint32{}
 	for i, at := range usesAt {
 		byOffset[offsets[i]] = &types[uses[at].number]
 	}
-	found, err := s.typesOf(parsed, byOffset)
+	found, err := s.typesOfAny(sql, byOffset)
 	for i, at := range usesAt {
 		u := uses[at]
 		u.Place = found.Places[offsets[i]]
 		uses[at] = u
 	}
 	return err
+}
+
+// typesOfAny is typesOf for a query that may be about the catalog.
+func (s *session) typesOfAny(sql tokens, parameters map[int]*uint32) (found typing.Types, err error) {
+	tree, err := s.catalogQuery(sql)
+	if err != nil {
+		return found, err
+	} else if tree == nil {
+		parsed, err := s.parseQuery(sql)
+		if err != nil {
+			return found, err
+		}
+		return s.typesOf(parsed, parameters)
+	}
+	columnsOf := func(table string) (columns []typing.Column) {
+		for _, c := range slices.Concat(pgcatalog.ColumnsOf("", table), pgcatalog.ColumnsOf(pgcatalog.InformationSchema, table)) {
+			if _, canBeSent := casts[c.Type]; !canBeSent {
+				c.Type = pgtype.TextOID
+			}
+			columns = append(columns, typing.Column{Name: c.Name, Type: c.Type})
+		}
+		return columns
+	}
+	err = s.compute(sql, func() { found = typing.Of(tree, columnsOf, parameters) })
+	return found, err
 }
 
 // typesOf types a query by the columns that its user may see.
@@ -133,7 +155,7 @@ func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typi
 	columnsOf := func(table string) []typing.Column {
 		if known[table] == nil && holds(visible, table) {
 			for _, c := range query.ColumnsOf(visible, table) {
-				known[table] = append(known[table], typing.Column{Name: c.Name, Type: oids[c.Type], Dates: datesOf(visible, table, c)})
+				known[table] = append(known[table], typing.Column{Name: c.Name, Type: pgcatalog.TypeOf(c.Type), Dates: datesOf(visible, table, c)})
 			}
 		}
 		return known[table]
@@ -145,7 +167,7 @@ func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typi
 // Values of each type with which a statement is described. The first of two integers is the
 // largest, so that a result that it can push past 32 bits is described as a bigint. The second of two texts suits a daterange.
 var samples = map[uint32][2]string{
-	pgtype.Int2OID: {"32767", "1"}, pgtype.Int4OID: {"2147483647", "1"}, pgtype.Int8OID: {"1", "1"},
+	pgtype.Int2OID: {"32767", "1"}, pgtype.Int4OID: {"2147483647", "1"}, pgtype.Int8OID: {"1", "1"}, pgtype.OIDOID: {"1", "1"},
 	pgtype.NumericOID: {"1", "1"}, pgtype.Float4OID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
 	pgtype.TextOID: {"x", "[]"}, pgtype.VarcharOID: {"x", "[]"},
 	pgtype.DateOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestampOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestamptzOID: {"2000-01-01", "2000-01-01"},

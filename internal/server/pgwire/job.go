@@ -16,19 +16,25 @@ import (
 	"ration/internal/query"
 	"ration/internal/query/expr"
 	"ration/internal/server/door"
+	"ration/internal/server/pgwire/pgcatalog"
 	"ration/internal/server/pipeline"
 )
 
 func (s *session) jobCommand(q question) (command, error) {
 	meanings := s.meanings(s.Catalog.View())
 	described, err := s.Describe(s.request.ctx, q.sql)
+	if q.limit == 0 && err != nil { // by such a query tools learn the columns of a table, whose rows no job may show
+		if columns, refusal := s.DescribeRows(s.request.ctx, q.sql); refusal == nil {
+			described, err = columns, nil
+		}
+	}
 	if err != nil {
 		return command{}, err
 	}
 	job := command{tag: selectTag}
 	q.withIntervals = isOn(s.settings.get("ration.intervals"))
 	for _, c := range described {
-		job.columns = append(job.columns, column{c.Name, oids[c.Type]})
+		job.columns = append(job.columns, column{c.Name, pgcatalog.TypeOf(c.Type)})
 		if q.withIntervals && c.HasInterval {
 			job.columns = append(job.columns, column{c.Name + "_low", pgtype.NumericOID}, column{c.Name + "_high", pgtype.NumericOID})
 		}
@@ -100,7 +106,7 @@ func (s *session) answer(q question, columns []query.Column, meanings uint64) ([
 func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	get := s.settings.get
 	request := apitypes.JobRequest{
-		SQL: sql, From: endOfRange(get("ration.from")), To: endOfRange(get("ration.to")),
+		SQL: sql, Today: s.today(), From: endOfRange(get("ration.from")), To: endOfRange(get("ration.to")),
 		Rho: json.Number(get("ration.rho")), Epsilon: json.Number(get("ration.epsilon")), Error: json.Number(get("ration.error")),
 	}
 	if request.Error != "" {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"ration/internal/apitypes"
+	"ration/internal/day"
 	"ration/internal/query"
 	"ration/internal/query/free"
 	"ration/internal/query/syntax"
@@ -132,7 +133,8 @@ func (s *session) topRows(c cut, q question, outcome pipeline.Outcome) (_ pipeli
 	if c.top == nil {
 		return outcome, true, nil
 	}
-	if !outcome.Reused { // so it has the noise that was planned
+	isOfSameDays := outcome.From != nil && c.whole.Days == day.Range{First: *outcome.From, Last: *outcome.To} // a load can move an open end
+	if !outcome.Reused && isOfSameDays {                                                                      // so it has the noise that was planned
 		var paid struct{ Notes []string }
 		_ = json.Unmarshal(outcome.Answer, &paid) // a node wrote it
 		ofData := slices.DeleteFunc(paid.Notes, func(note string) bool { return slices.Contains(c.whole.Notes, note) })

@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"encoding/binary"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -161,7 +160,7 @@ func recode(types *pgtype.Map, oid uint32, format int16, value []byte) (string, 
 
 // widenedArray writes the text of an array of reals with the digits that they have as doubles.
 func widenedArray(types *pgtype.Map, text string) (string, bool) {
-	elements, ok := arrayElements(literal(text))
+	elements, ok := syntax.ArrayElements(literal(text))
 	wide := make([]string, len(elements))
 	for i, element := range elements {
 		if wide[i] = element.Text; ok && element.Kind == syntax.TextToken {
@@ -207,33 +206,4 @@ func arrayText(types *pgtype.Map, oid uint32, value []byte) (string, bool) {
 		elements, rest = append(elements, `"`+arrayEscapes.Replace(text)+`"`), rest[size:]
 	}
 	return "{" + strings.Join(elements, ",") + "}", len(rest) == 0 && uint32(len(elements)) == binary.BigEndian.Uint32(value[emptyBytes:])
-}
-
-var (
-	arrayElement = regexp.MustCompile(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s][^"\\{},]*?))\s*,`)
-	escaped      = regexp.MustCompile(`(?s)\\(.)`)
-)
-
-// arrayElements reads an array such as '{F,"M",NULL}'. To ANY and ALL, a NULL array is the same as an array of one NULL.
-func arrayElements(array syntax.Token) (elements tokens, ok bool) {
-	text := strings.TrimSpace(array.Text)
-	if array.Kind != syntax.TextToken || !strings.HasPrefix(text, "{") || !strings.HasSuffix(text, "}") {
-		return tokens{array}, array.Is("null")
-	}
-	if text == "{}" {
-		return nil, true
-	}
-	for text = text[1:len(text)-1] + ","; text != ""; {
-		match := arrayElement.FindStringSubmatch(text)
-		switch {
-		case match == nil:
-			return nil, false
-		case strings.EqualFold(match[2], "null"):
-			elements = append(elements, word("null"))
-		default:
-			elements = append(elements, literal(escaped.ReplaceAllString(match[1], "$1")+match[2]))
-		}
-		text = text[len(match[0]):]
-	}
-	return elements, true
 }

@@ -80,19 +80,12 @@ func (s *session) namespaceOf(view *catalog.View, table string) (string, error) 
 	return "", refuse(stateNoTable, "no schema of the search_path has a table %.80q: add public or its dataset to the path, or write DATASET.%.80[1]s", table)
 }
 
-func (s *session) isOnPath(view *catalog.View, r relation) bool {
-	namespace, _ := s.namespaceOf(view, r.name)
-	return namespace == r.namespace || namespace == r.dataset
-}
-
-// currentNamespace returns the first schema of the path that exists.
-func (s *session) currentNamespace() string {
-	for _, name := range s.path() {
-		if dataset := s.Catalog.View().Dataset(name); name == publicNamespace || dataset != nil && dataset.VisibleTo(s.user) != nil {
-			return name
-		}
-	}
-	return ""
+// namespacesOnPath returns the schemas of the path that exist for the user.
+func (s *session) namespacesOnPath(view *catalog.View) []string {
+	return slices.DeleteFunc(s.path(), func(name string) bool {
+		dataset := view.Dataset(name)
+		return name != publicNamespace && (dataset == nil || dataset.VisibleTo(s.user) == nil)
+	})
 }
 
 // findTables looks for a query's tables on the path. It notes namespaces only if the names alone would

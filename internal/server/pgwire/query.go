@@ -20,9 +20,9 @@ type parsedQuery struct {
 	implied    implied
 }
 
-// isQuery reports whether a statement is for the planner.
+// isQuery reports whether a statement is a SELECT.
 func isQuery(sql tokens) bool {
-	return slices.ContainsFunc([]string{"select", "with", "values", "("}, sql.at(0).Is) && !isAboutServer(sql)
+	return slices.ContainsFunc([]string{"select", "with", "values", "("}, sql.at(0).Is)
 }
 
 // compute does work that is in proportion to a statement's length.
@@ -34,10 +34,15 @@ func (s *session) compute(sql tokens, work func()) error {
 func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
 	var fault error
 	q := parsedQuery{tokens: sql}
-	views := s.Catalog.View().SavedViewsOf(s.user).Finder()
+	views := s.Catalog.View().SavedViewsOf(s.user).Finder().On(s.today().String())
 	ended := s.compute(sql, func() { q.tree, fault = syntax.ParseWith(sql.String(), views) })
 	if err := cmp.Or(ended, fault); err != nil {
 		return q, err
+	}
+	if q.tree.ReadsClock {
+		if _, err := zoneOf(s.settings.get("timezone")); err != nil {
+			return q, err
+		}
 	}
 	for _, source := range q.tree.Tables {
 		q.tables = append(q.tables, qualified(source.Dataset, source.Table))
@@ -68,7 +73,7 @@ func (s *session) questionIn(sql tokens) (question, error) {
 	}
 	q.implied, q.moves = parsed.implied, moved
 	err = s.compute(sql, func() {
-		if parsed.tree.Limit == 0 || query.DropsEveryRow(parsed.tree) {
+		if query.ShowsNoRow(parsed.tree) {
 			q.limit = 0
 		}
 	})

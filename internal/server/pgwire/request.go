@@ -44,6 +44,9 @@ func (s *session) enter() error {
 		return refusal
 	}
 	s.request = &request{Request: admitted, ctx: catalog.WithActor(ctx, user)}
+	if s.drafts != nil {
+		s.showDrafts()
+	}
 	return nil
 }
 

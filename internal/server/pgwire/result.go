@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"ration/internal/query/expr"
+	"ration/internal/server/pgwire/pgcatalog"
 )
 
 type column struct {
@@ -14,13 +14,7 @@ type column struct {
 	oid  uint32 // PostgreSQL's number for its type
 }
 
-// row holds cells in the text format. A nil cell is NULL.
-type row [][]byte
-
-var oids = map[expr.Type]uint32{
-	expr.Untyped: pgtype.TextOID, expr.Text: pgtype.TextOID, expr.Boolean: pgtype.BoolOID, expr.Date: pgtype.DateOID,
-	expr.Integer: pgtype.Int4OID, expr.Bigint: pgtype.Int8OID, expr.Numeric: pgtype.NumericOID, expr.Float: pgtype.Float8OID,
-}
+type row = pgcatalog.Row
 
 func sizeOf(rows []row) (bytes int) {
 	const sliceBytes = 24
@@ -57,12 +51,14 @@ func (s *session) sendColumns(columns []column, formats []int16) {
 	s.send(&pgproto3.RowDescription{Fields: fields})
 }
 
+var sameInBinary = []uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.NameOID, pgtype.JSONOID}
+
 // encodeRow converts, in place, the cells that the client wants in the binary format.
 func encodeRow(cells row, columns []column, formats []int16) error {
 	types := codecs.Get().(*pgtype.Map)
 	defer codecs.Put(types)
 	for i, c := range columns {
-		if cells[i] == nil || c.oid == pgtype.TextOID || !isBinary(formats, i) {
+		if cells[i] == nil || slices.Contains(sameInBinary, c.oid) || !isBinary(formats, i) {
 			continue
 		}
 		known, _ := types.TypeForOID(c.oid)

@@ -38,6 +38,8 @@ type session struct {
 	wanted    context.Context // ended by interrupt; nil from ReadyForQuery until the next message
 
 	settings   settings
+	zoneName   string         // as now last found the setting
+	zone       *time.Location // nil if that is unknown
 	statements map[string]*statement
 	portals    map[string]*portal
 	reported   [len(reportedSettings)]*string // as the client was last told
@@ -232,4 +234,5 @@ func (s *session) close() {
 	dropAll(s.portals)
 	dropAll(s.statements)
 	s.keepSavepoints(0)
+	s.keepDrafts(0)
 }

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"encoding/json"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,34 +65,32 @@ func timeoutOf(value string) (time.Duration, error) {
 	return time.ParseDuration(strings.TrimSuffix(strings.ReplaceAll(value, " ", ""), "in"))
 }
 
+func isTimeout(value string) bool {
+	timeout, err := timeoutOf(value)
+	return err == nil && timeout >= 0
+}
+
 var (
 	isOn  = oneOf("on", "true", "yes", "1")
 	isOff = oneOf("off", "false", "no", "0")
 
 	costSettings  = []string{"ration.rho", "ration.epsilon", "ration.error"}
-	knownSettings = map[string]setting{
+	knownSettings = withPostgresSettings(map[string]setting{
 		"ration.rho": {"", isAmount}, "ration.epsilon": {"", isAmount}, "ration.error": {"", isAmount}, "ration.patience": {"", isAmount},
 		"ration.min_group_size": {"0", isCount}, "ration.max_rows_per_day": {"0", isCount}, "ration.max_days": {"0", isCount}, "ration.max_groups": {"0", isCount},
 		"ration.from": {"", isDate}, "ration.to": {"", isDate}, "ration.project": {"", anything},
 		"ration.intervals":  {"off", func(value string) bool { return isOn(value) || isOff(value) }},
 		"ration.daily":      {"off", func(value string) bool { return isOn(value) || isOff(value) }},
 		"ration.reuse":      {"on", func(value string) bool { return isOn(value) || isOff(value) }},
-		"statement_timeout": {"0", func(value string) bool { timeout, err := timeoutOf(value); return err == nil && timeout >= 0 }},
+		"statement_timeout": {"0", isTimeout},
 
 		"client_encoding":             {"UTF8", oneOf("utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii")},
-		"datestyle":                   {"ISO, MDY", oneOf("iso", "iso, mdy", "iso,mdy", "iso, ymd")},
+		"datestyle":                   {"ISO, MDY", oneOf("iso, mdy", "iso, dmy", "iso, ymd")},
 		"standard_conforming_strings": {"on", isOn},
-		"server_version":              {serverVersion, nil}, "server_version_num": {"180000", nil}, "server_encoding": {"UTF8", nil},
-		"integer_datetimes": {"on", nil}, "transaction_isolation": {"read committed", nil}, "transaction_read_only": {"on", nil},
-		"max_identifier_length": {strconv.Itoa(maxNameBytes), nil},
 
 		"timezone":    {"UTC", anything}, // see zone.go
 		"search_path": {publicNamespace, func(value string) bool { _, ok := pathOf(value); return ok }},
-
-		// Drivers set these, and no answer depends on them.
-		"application_name": {"", anything}, "extra_float_digits": {"1", anything},
-		"intervalstyle": {"postgres", anything}, "client_min_messages": {"notice", anything},
-	}
+	})
 	reportedSettings = [...]string{"server_version", "server_encoding", "client_encoding", "DateStyle", "TimeZone", "integer_datetimes", "standard_conforming_strings"}
 )
 
@@ -128,6 +127,14 @@ func (s *settings) current() values {
 
 func (s *settings) get(name string) string { return s.current().get(name) }
 
+func (s *settings) all() map[string]string {
+	all := map[string]string{}
+	for name := range knownSettings {
+		all[name] = s.get(name)
+	}
+	return all
+}
+
 func (s *settings) put(name, value string, local bool) {
 	if local || s.local != nil {
 		s.local = s.current().with(name, value)
@@ -141,6 +148,8 @@ func (s *settings) set(name, value string, local bool) error {
 	known, ok := knownSettings[name]
 	if name == "application_name" {
 		value = strings.ToValidUTF8(value[:min(len(value), maxNameBytes)], "")
+	} else if name == "datestyle" {
+		value = dateStyleOf(value, s.get(name))
 	} else if strings.HasPrefix(value, ".") {
 		value = "0" + value
 	}
@@ -177,15 +186,18 @@ func (s *session) reportSettings() {
 }
 
 func errNoSetting(name string) error {
-	return refuse(stateNoObject, "there is no setting %.80q: a cost is ration.rho, ration.epsilon or ration.error", name)
+	return refuse(stateNoObject, "there is no setting %.80q: SHOW ALL lists them, and a cost is ration.rho, ration.epsilon or ration.error", name)
 }
+
+// startOption matches one word of the options, in which a backslash keeps a space.
+var startOption = regexp.MustCompile(`(?:\\.|\S)+`)
 
 // start takes the settings of a startup message, and those in its options, such as "-c ration.rho=0.001".
 func (s *settings) start(parameters map[string]string) error {
-	for option := range strings.FieldsSeq(parameters["options"]) {
+	for _, option := range startOption.FindAllString(parameters["options"], -1) {
 		if option != "-c" {
 			name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "--"), "-c"), "=")
-			parameters[name] = value
+			parameters[strings.ReplaceAll(name, "-", "_")] = strings.NewReplacer(`\\`, `\`, `\`, "").Replace(value)
 		}
 	}
 	costs := 0
@@ -209,6 +221,8 @@ func (s *settings) start(parameters map[string]string) error {
 func settingName(name tokens) string {
 	if _, ok := name.cut("transaction", "isolation", "level"); ok {
 		return "transaction_isolation"
+	} else if _, ok := name.cut("session", "authorization"); ok {
+		return "session_authorization"
 	}
 	var joined strings.Builder
 	for _, token := range name {
@@ -217,16 +231,19 @@ func settingName(name tokens) string {
 	return joined.String()
 }
 
+// phrases are the settings that SET takes with no equals sign.
+var phrases = map[string]string{"time zone": "timezone", "schema": "search_path", "names": "client_encoding", "role": "role", "authorization": "session_authorization"}
+
 func (s *session) setCommand(sql tokens) (command, error) {
 	sql, _ = sql.cut("session")
 	sql, local := sql.cut("local")
-	if sql.at(0).Is("transaction") || sql.at(0).Is("characteristics") {
+	if sql.at(0).Is("transaction") || sql.at(0).Is("characteristics") || sql.at(0).Is("constraints") {
 		return action("SET", func() {}), nil
 	}
-	if zone, ok := sql.cut("time", "zone"); ok {
-		sql = append(tokens{word("timezone"), word("to")}, zone...)
-	} else if name, ok := sql.cut("schema"); ok {
-		sql = append(tokens{word("search_path"), word("to")}, name...)
+	for words, name := range phrases {
+		if value, ok := sql.cut(strings.Fields(words)...); ok && !value.at(0).Is("=") && !value.at(0).Is("to") {
+			sql = append(tokens{word(name), word("to")}, value...)
+		}
 	}
 	at := 1
 	for sql.at(at).Is(".") {
@@ -255,7 +272,10 @@ func (s *session) resetCommand(tag, name string, local bool) command {
 
 func (s *session) showCommand(sql tokens) (command, error) {
 	name := settingName(sql)
-	if _, ok := knownSettings[name]; !ok {
+	if name == "all" {
+		all, _ := syntax.Tokens("SELECT name, setting, short_desc AS description FROM pg_settings") // which is well formed
+		return s.commandOf(all)
+	} else if _, ok := knownSettings[name]; !ok {
 		return command{}, errNoSetting(name)
 	}
 	show := func() ([]row, error) { return []row{{[]byte(s.settings.get(name))}}, nil }

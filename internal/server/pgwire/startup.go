@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
@@ -63,9 +64,45 @@ func (s *session) start() error {
 	return nil
 }
 
+// replayed is a connection whose first byte has been looked at.
+type replayed struct {
+	net.Conn
+	input   io.Reader
+	counted *admission.Connection
+}
+
+// BeginHandshake is for the node's configuration of TLS.
+func (r *replayed) BeginHandshake() { r.counted.BeginHandshake() }
+
+func (r *replayed) Read(buffer []byte) (int, error) { return r.input.Read(buffer) }
+
+// takeDirectTLS serves a client with sslnegotiation=direct, which opens with a handshake. No packet's length starts with that byte.
+func (s *session) takeDirectTLS() error {
+	const handshake = 0x16
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(s.socket, first); err != nil {
+		return errGone
+	}
+	if s.socket = (&replayed{s.socket, io.MultiReader(bytes.NewReader(first), s.socket), s.counted}); first[0] != handshake {
+		return nil
+	} else if s.TLS == nil {
+		return errGone
+	}
+	secured := tls.Server(s.socket, s.TLS)
+	if s.socket = secured; secured.Handshake() != nil {
+		return errGone
+	} else if secured.ConnectionState().NegotiatedProtocol == "" { // so that no other protocol's client can be led here
+		return refuse(stateProtocol, "a direct TLS connection must name the protocol postgresql, with ALPN")
+	}
+	return nil
+}
+
 // negotiate answers what may come before the startup message. It reads no byte beyond
 // each packet, so nothing that was sent in the clear can pass for a message under TLS.
 func (s *session) negotiate() (*pgproto3.StartupMessage, error) {
+	if err := s.takeDirectTLS(); err != nil {
+		return nil, err
+	}
 	for range 3 { // a client may ask for Kerberos, and then for TLS
 		size, err := readSize(s.socket, maxStartupBytes)
 		if err != nil || size < 4 {

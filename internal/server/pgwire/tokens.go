@@ -150,8 +150,8 @@ func rowCount(clause, count syntax.Token, after tokens) (syntax.Token, bool) {
 func cutArray(sql tokens) (elements []tokens, rest tokens, ok bool) {
 	inside, ok := sql.cut("array", "[")
 	if !ok {
-		literals, ok := arrayElements(sql.at(0))
-		return slices.Collect(slices.Chunk(literals, 1)), sql[min(1, len(sql)):], ok
+		literals, ok := syntax.ArrayElements(sql.at(0))
+		return slices.Collect(slices.Chunk(tokens(literals), 1)), sql[min(1, len(sql)):], ok
 	}
 	for i, start, depth := 0, 0, 0; i < len(inside) && !inside[i].Is("["); i++ {
 		switch token := inside[i]; {

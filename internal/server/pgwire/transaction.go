@@ -4,25 +4,30 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
-// A charge is final, so all that a transaction can undo is a change of settings.
+// A charge is final, so all that a transaction can undo is a change of settings or of views.
 
 // transaction is a session's. Outside BEGIN and COMMIT it is implicit, and lasts until the session is next ready for a query.
 type transaction struct {
 	inTransaction bool
-	// hasFailed is set by an error once settings have changed, and bars all but the transaction's end. PostgreSQL sets it after
+	// hasFailed is set by an error once those have changed, and bars all but the transaction's end. PostgreSQL sets it after
 	// any error, but a transaction that has nothing to undo may as well go on.
-	hasFailed       bool
-	hasChangedViews bool
-	atBegin         settings
-	savepoints      []*savepoint
+	hasFailed bool
+	// hasMoreStatements says that the message which is being answered has some after this one.
+	hasMoreStatements bool
+	began             time.Time // see now
+	drafts            []*draft
+	atBegin           settings
+	savepoints        []*savepoint
 }
 
 type savepoint struct {
 	kept
 	name     string
 	settings settings
+	drafts   int // that came before it
 	// repeats counts the equal ones that followed it. Some drivers make one for each statement, and release none.
 	repeats int
 }
@@ -42,14 +47,16 @@ func (s *session) begin() { s.inTransaction = true }
 func (s *session) fail(told *refusal) {
 	if !s.inTransaction {
 		s.settings = s.atBegin
+		s.keepDrafts(0)
 	} else if told.state != stateBusy && told.state != stateOutOfReach {
-		s.hasFailed = !s.settings.equal(s.atBegin)
+		s.hasFailed = !s.settings.equal(s.atBegin) || s.drafts != nil
 	}
 }
 
-// commit also starts the next implicit transaction.
+// commit drops any drafts that have not been saved, and starts the next implicit transaction.
 func (s *session) commit() {
 	s.keepSavepoints(0)
+	s.keepDrafts(0)
 	s.settings.local = nil
 	s.transaction = transaction{atBegin: s.settings}
 }
@@ -58,21 +65,26 @@ func (s *session) endTransaction(tag string, rest tokens) command {
 	rest, _ = rest.cut("work")
 	rest, _ = rest.cut("transaction")
 	if name, isPartial := rest.cut("to"); isPartial {
-		return s.toSavepoint(tag, name, func(point *savepoint) { s.settings, s.hasFailed = point.settings, false })
+		return s.toSavepoint(tag, name, func(point *savepoint) {
+			s.settings, s.hasFailed = point.settings, false
+			s.keepDrafts(point.drafts)
+		})
 	}
 	_, chained := rest.cut("and", "chain")
 	if s.hasFailed {
 		tag = "ROLLBACK"
 	}
-	return action(tag, func() {
+	return command{tag: tag, run: func() (_ []row, err error) {
 		goesOn := s.inTransaction && chained
 		if s.hasFailed || tag == "ROLLBACK" {
 			s.settings = s.atBegin
-			s.warnOfLastingViews()
+		} else if err = s.saveDrafts(); err != nil {
+			s.settings, goesOn = s.atBegin, false
 		}
 		s.commit()
 		s.inTransaction = goesOn
-	})
+		return nil, err
+	}}
 }
 
 // savepointName returns a statement's last word, which PostgreSQL also cuts short.
@@ -87,10 +99,10 @@ func (s *session) savepointCommand(rest tokens) command {
 		if !s.inTransaction {
 			return nil, nil
 		}
-		point, bytes := &savepoint{name: name, settings: s.settings}, 0
+		point, bytes := &savepoint{name: name, settings: s.settings, drafts: len(s.drafts)}, 0
 		if last := len(s.savepoints) - 1; last < 0 || !s.settings.equal(s.savepoints[last].settings) {
 			bytes = (len(s.settings.lasting) + len(s.settings.local)) * maxValueBytes
-		} else if s.savepoints[last].name == name {
+		} else if s.savepoints[last].name == name && s.savepoints[last].drafts == point.drafts {
 			s.savepoints[last].repeats++
 			return nil, nil
 		}

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"crypto/rand"
+	"fmt"
 	"slices"
 
 	"ration/internal/catalog"
@@ -27,20 +28,79 @@ func (s *session) definitionCommand(sql tokens) (command, error) {
 		tag, text = "CREATE VIEW", sql[:start].String()+" "+q.sql
 	}
 	return command{tag: tag, run: func() ([]row, error) {
-		_, err := s.Define(s.request.ctx, rand.Text(), text, func() bool { return s.wanted.Err() == nil && !s.counted.HasHungUp() })
-		s.hasChangedViews = s.hasChangedViews || err == nil && s.inTransaction
-		return nil, err
+		if s.inTransaction || s.hasMoreStatements || s.drafts != nil {
+			return nil, s.draft(text)
+		}
+		return nil, s.define(text)
 	}}, nil
+}
+
+func (s *session) define(sql string) error {
+	_, err := s.Define(s.request.ctx, rand.Text(), sql, func() bool { return s.wanted.Err() == nil && !s.counted.HasHungUp() })
+	return err
+}
+
+// A draft is a change of views that waits for its transaction to commit. Until then only its own session sees it.
+type draft struct {
+	kept
+	sql   string
+	views *catalog.SavedViews // with this change and the earlier ones
+}
+
+func (s *session) draft(sql string) (err error) {
+	d := &draft{sql: sql}
+	if d.views, err = s.Draft(s.request.ctx, sql); err != nil {
+		return err
+	}
+	const bytesPerView = 64
+	if err := d.add(s, len(sql)+bytesPerView*d.views.Len()); err != nil {
+		return err
+	}
+	s.drafts = append(s.drafts, d)
+	s.showDrafts()
+	return nil
+}
+
+// showDrafts gives the session's user the views that its transaction has made.
+func (s *session) showDrafts() {
+	var views *catalog.SavedViews
+	if len(s.drafts) > 0 {
+		views = s.drafts[len(s.drafts)-1].views
+	}
+	if s.user = s.user.WithDraft(views); s.request != nil {
+		s.request.ctx = catalog.WithActor(s.request.ctx, s.user)
+	}
+}
+
+// keepDrafts forgets all but the first few.
+func (s *session) keepDrafts(count int) {
+	if count == len(s.drafts) {
+		return
+	}
+	for _, d := range s.drafts[count:] {
+		d.release()
+	}
+	s.drafts = append([]*draft(nil), s.drafts[:count]...)
+	s.showDrafts()
+}
+
+// saveDrafts makes the transaction's changes for good, one by one.
+func (s *session) saveDrafts() error {
+	drafts := s.drafts
+	s.keepDrafts(0)
+	for i, d := range drafts {
+		if err := s.define(d.sql); err != nil {
+			told := *s.explain(err)
+			if i > 0 {
+				told.message += fmt.Sprintf(" (the transaction's first %d changes of views are saved, and the rest may not be)", i)
+			}
+			return &told
+		}
+	}
+	return nil
 }
 
 // meanings changes whenever one of the session's queries may come to mean something else.
 func (s *session) meanings(view *catalog.View) uint64 {
-	return max(view.Meanings(), view.SavedViewsOf(s.user).Version())
-}
-
-// warnOfLastingViews is for a rollback, which undoes no change of a view.
-func (s *session) warnOfLastingViews() {
-	if s.hasChangedViews {
-		s.notice("The views that this transaction has created or dropped stay so: a rollback undoes only settings.")
-	}
+	return view.Meanings() + view.SavedViewsOf(s.user).Version()
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"ration/internal/day"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema/zones"
 )
@@ -17,12 +19,8 @@ import (
 // The planner's only instants are the starts of days, in no zone. Those are the midnights of the session's zone.
 // Drivers set a zone on every connection, so an unknown one is refused only by a query that depends on it.
 
-var (
-	// zonedTime matches a date with a zone, and perhaps a time between them.
-	zonedTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d:\d\d(?:\.\d{1,9})?) ?| )(?:Z|([+-]\d\d(?::\d\d){0,2}))$`)
-	// posixZone matches such as GMT-01:00, which is east of Greenwich.
-	posixZone = regexp.MustCompile(`^(?:GMT|UTC)([+-]\d\d?(?::\d\d)?)$`)
-)
+// posixZone matches such as GMT-01:00, which is east of Greenwich.
+var posixZone = regexp.MustCompile(`^(?:GMT|UTC)([+-]\d\d?(?::\d\d)?)$`)
 
 // secondsOf reads such as -05:30. Nothing is 0.
 func secondsOf(offset string) (seconds int) {
@@ -61,11 +59,31 @@ func zoneOf(name string) (*time.Location, error) {
 	return zone, nil
 }
 
-// inLocalTime writes each time with a zone as the local one that PostgreSQL takes it for. The planner refuses any but a midnight.
+// now is when the transaction first asked for the time, in the session's zone. parseQuery refuses a job that needs an unknown one.
+func (s *session) now() time.Time {
+	if s.began.IsZero() {
+		s.began = time.Now()
+	}
+	if name := s.settings.get("timezone"); name != s.zoneName {
+		s.zoneName = name
+		s.zone, _ = zoneOf(name)
+	}
+	return s.began.In(cmp.Or(s.zone, time.UTC))
+}
+
+func (s *session) today() day.Day { return day.Of(s.now()) }
+
+// inLocalTime writes each time with a zone as the local one that PostgreSQL takes it for. It drops the time of day where PostgreSQL
+// takes a date. Elsewhere such a text gets the cast that PostgreSQL implies, since the planner does not tell dates from timestamps.
 func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 	name := s.settings.get("timezone")
-	isZoned := func(token syntax.Token) bool {
-		return token.Kind == syntax.TextToken && zonedTime.MatchString(token.Text)
+	hasTime := func(token syntax.Token) bool {
+		if token.Kind != syntax.TextToken || len(token.Text) <= len(time.DateOnly) {
+			return false
+		}
+		_, _, isTime := syntax.ParseTime(token.Text)
+		_, isMidnight := expr.ParseDay(token.Text) // and has no zone
+		return isTime && !isMidnight
 	}
 	takesPart := func(token syntax.Token) bool { return token.Text == "extract" || token.Text == "date_part" }
 	makesInstant := func(token syntax.Token) bool {
@@ -73,7 +91,7 @@ func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 	}
 	hasShifts := fixedZone(name) == nil
 	if !slices.ContainsFunc(q.tokens, func(token syntax.Token) bool {
-		return isZoned(token) || hasShifts && (takesPart(token) || makesInstant(token))
+		return hasTime(token) || hasShifts && (takesPart(token) || makesInstant(token))
 	}) {
 		return q.tokens, m, nil
 	}
@@ -87,25 +105,31 @@ func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 	sql := slices.Clone(q.tokens)
 	for i, offset := range q.offsets() {
 		kind := found.Places[offset].Type
-		if !isZoned(sql[i]) || kind != pgtype.DateOID && kind != pgtype.TimestampOID && kind != pgtype.TimestamptzOID {
+		if !hasTime(sql[i]) || kind != pgtype.DateOID && kind != pgtype.TimestampOID && kind != pgtype.TimestamptzOID {
 			continue
 		}
-		match := zonedTime.FindStringSubmatch(sql[i].Text)
-		moment, err := time.ParseInLocation(time.DateTime, match[1]+" "+cmp.Or(match[2], "00:00:00"), time.FixedZone("", secondsOf(match[3])))
-		if err != nil {
-			continue
-		}
-		if hasTwoTypes := found.Places[offset].HasTwoTypes; kind == pgtype.TimestamptzOID || hasTwoTypes { // the other types ignore a zone
+		moment, hasZone, _ := syntax.ParseTime(sql[i].Text)
+		hasTwoTypes := found.Places[offset].HasTwoTypes
+		errTwoTypes := refuse(stateUnsupported, "'%s' would be a date in one comparison and an instant in another: cast it to date or to timestamptz", sql[i].Text)
+		if hasZone && (kind == pgtype.TimestamptzOID || hasTwoTypes) { // the other types ignore a zone
 			zone, err := zoneOf(name)
 			if err != nil {
 				return nil, m, err
 			}
 			if hasTwoTypes && moment.In(zone).Format(time.DateTime) != moment.Format(time.DateTime) {
-				return nil, m, refuse(stateUnsupported, "'%s' would be a date in one comparison and an instant in another: cast it to date or to timestamptz", sql[i].Text)
+				return nil, m, errTwoTypes
 			}
 			moment = moment.In(zone)
 		}
-		sql[i].Text = strings.TrimSuffix(moment.Format(time.DateTime+".999999999"), " 00:00:00")
+		switch sql[i].Text = strings.TrimSuffix(moment.Format(time.DateTime+".999999999"), " 00:00:00"); {
+		case len(sql[i].Text) == len(time.DateOnly):
+		case hasTwoTypes:
+			return nil, m, errTwoTypes
+		case kind == pgtype.DateOID:
+			sql[i].Text = moment.Format(time.DateOnly)
+		case !found.Places[offset].IsCast:
+			sql[i] = syntax.Token{Spaced: true, Text: "timestamp " + sql[i].String()} // one token, so that the others keep their places
+		}
 	}
 	m, err = movesIn(name, q.tokens, found)
 	return sql, m, err

@@ -22,10 +22,10 @@ import (
 // mostEarlierPlans bounds the work of finding those homes. Beyond it, every shard of the request's range counts as one.
 const mostEarlierPlans = 64
 
-// mayHaveMoved reports whether an update, or a change of a view, may have given a request another home.
+// mayHaveMoved reports whether an update, a change of a view, a load or a new day may have given a request another home.
 func (s *Service) mayHaveMoved(user *catalog.User, r resolved) bool {
 	return s.Ledger.Shards() > 1 &&
-		(r.dataset.Revision != 0 && len(lookupsNamedIn(r.asked, r.dataset.Schema)) > 0 || viewsMayHaveChanged(s.Catalog.View(), user, r.asked))
+		(r.followsTime() || r.dataset.Revision != 0 && len(lookupsNamedIn(r.asked, r.dataset.Schema)) > 0 || viewsMayHaveChanged(s.Catalog.View(), user, r.asked))
 }
 
 // ruleOutEarlierHomes returns nil only if no other shard has the job, or can still take it, under an earlier meaning.
@@ -43,7 +43,7 @@ func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, s
 	if len(unsure) == 0 {
 		return err
 	}
-	if viewsMayHaveChanged(s.Catalog.View(), user, p.asked) { // no earlier definition is kept
+	if p.followsTime() || viewsMayHaveChanged(s.Catalog.View(), user, p.asked) { // no earlier definition is kept
 		return s.Ledger.MustRuleOut(ctx, user, job, unsure)
 	}
 	homes, err := s.earlierHomes(ctx, sent, p.dataset, unsure)
@@ -71,7 +71,7 @@ func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, da
 				return err
 			}
 			earlier := dataset.Under(revision)
-			asked, err := withRange(sent, statement, earlier)
+			asked, _, err := withRange(sent, statement, earlier, nil)
 			if err != nil {
 				return err
 			}

@@ -109,7 +109,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 		return errMissesRows
 	}
 	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
-	today := resolved{plan, request, dataset}
+	today := resolved{Plan: plan, asked: request, dataset: dataset}
 	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprintIn(view.Release), today.searches()
 	if priced.Sampler < expr.Sampler040 { // it has no scales, and is filed as its release would file it
 		job.Fingerprint = plan.Fingerprint[:]
@@ -134,5 +134,5 @@ func (r resolved) asksTheSameOf(later *catalog.Dataset) *resolved {
 	if plan == nil {
 		return nil
 	}
-	return &resolved{plan, r.asked, later}
+	return &resolved{Plan: plan, asked: r.asked, dataset: later}
 }

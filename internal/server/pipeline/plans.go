@@ -34,6 +34,7 @@ type planKey struct {
 	// viewsOf and viewsVersion name the views of a user who has had any, unless the definitions are given.
 	viewsOf      uint32
 	viewsVersion uint64
+	today        day.Day
 	definitions  string
 }
 
@@ -76,13 +77,13 @@ func (p *plans) find(view *catalog.View, key planKey) *resolved {
 	if dataset == nil || dataset.Schema != kept.schema || daysOfSlabs(dataset) != kept.slabs || !sharesPlans(dataset) {
 		return nil
 	}
-	return &resolved{kept.plan, apitypes.JobRequest{From: kept.days.First, To: kept.days.Last, Views: kept.views}, dataset}
+	return &resolved{Plan: kept.plan, asked: apitypes.JobRequest{From: kept.days.First, To: kept.days.Last, Views: kept.views}, dataset: dataset}
 }
 
 // as gives a kept plan to a request with its key.
 func (r resolved) as(request apitypes.JobRequest) resolved {
 	request.From, request.To, request.Views = r.asked.From, r.asked.To, r.asked.Views
-	return resolved{r.Plan, request, r.dataset}
+	return resolved{Plan: r.Plan, asked: request, dataset: r.dataset}
 }
 
 func (p *plans) keep(key planKey, r resolved) {

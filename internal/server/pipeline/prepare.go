@@ -133,7 +133,7 @@ func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.Job
 	if err != nil {
 		return prepared{}, err
 	}
-	return s.checkRunnable(view, resolved{plan, request, dataset})
+	return s.checkRunnable(view, resolved{Plan: plan, asked: request, dataset: dataset})
 }
 
 func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {

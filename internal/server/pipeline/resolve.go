@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
@@ -29,13 +28,18 @@ type resolved struct {
 	// asked has the ends of its range that the request left to its query, unless it was refused before those were found.
 	asked   apitypes.JobRequest
 	dataset *catalog.Dataset
+	// followsLoads says that a load can change an end of that range.
+	followsLoads bool
 }
 
 // resolve plans a request under a view of the catalog, if the user may query all that it reads there.
 // A refusal may be wrong if the view is old: see prepare.
 func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (resolved, error) {
-	request.Views = nil
+	if request.Views = nil; request.Today == 0 {
+		request.Today = Today()
+	}
 	key, r := keyOfPlan(view, request), resolved{asked: request}
+	key.today = request.Today
 	if own := view.SavedViewsOf(user); own != nil {
 		key.viewsOf, key.viewsVersion = user.ID, own.Version()
 	}
@@ -43,7 +47,7 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 		return kept.as(request), nil
 	}
 	err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, views, err := parseFor(view, user, request.SQL, planning)
+		statement, views, err := parseFor(view, user, request.SQL, request.Today, planning)
 		if request.Views, r.asked.Views = views, views; err != nil {
 			return err
 		}
@@ -54,16 +58,18 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 			r = kept.as(request)
 			return nil
 		}
-		if r.asked, err = withRange(request, statement, r.dataset); err != nil {
+		if r.asked, r.followsLoads, err = withRange(request, statement, r.dataset, nil); err != nil {
 			return err
 		}
 		r.Plan, err = planStatement(view, statement, r.dataset, r.asked)
 		return err
 	})
 	if err != nil {
-		return resolved{asked: r.asked}, refusal(err)
+		return resolved{asked: r.asked, followsLoads: r.followsLoads}, refusal(err)
 	}
-	s.plans.keep(key, r)
+	if !r.followsLoads {
+		s.plans.keep(key, r)
+	}
 	return r, nil
 }
 
@@ -85,7 +91,7 @@ func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request 
 	if err != nil {
 		return nil, refusal(err)
 	}
-	s.plans.keep(key, resolved{plan, request, dataset})
+	s.plans.keep(key, resolved{Plan: plan, asked: request, dataset: dataset})
 	return plan, nil
 }
 
@@ -125,7 +131,7 @@ func Permitted(
 	ctx context.Context, from *catalog.Catalog, user *catalog.User, sql string, sharer query.Sharer,
 ) (statement *query.Statement, dataset *catalog.Dataset, err error) {
 	try := func(view *catalog.View) (err error) {
-		if statement, _, err = parseFor(view, user, sql, sharer); err == nil {
+		if statement, _, err = parseFor(view, user, sql, Today(), sharer); err == nil {
 			dataset, err = permitted(view, user, statement)
 		}
 		return err
@@ -159,40 +165,6 @@ func DatasetWith(view *catalog.View, user *catalog.User, names ...string) (*cata
 		first, second := datasets[0].Schema.Name, datasets[1].Schema.Name
 		return nil, apitypes.Errorf(http.StatusBadRequest, syntax.AmbiguousName, "the datasets %s and %s both have these tables: name one, as in FROM %[1]s.%.80[3]s", first, second, names[0])
 	}
-}
-
-func lacksRange(request apitypes.JobRequest) bool {
-	return request.From == apitypes.FromWhere || request.To == apitypes.FromWhere
-}
-
-// withRange fills in the missing ends of a request's range. They depend on the query and the
-// schema alone, never on which days are loaded. After an error, the request is as it was.
-func withRange(request apitypes.JobRequest, statement *query.Statement, dataset *catalog.Dataset) (apitypes.JobRequest, error) {
-	if !lacksRange(request) {
-		return request, nil
-	}
-	first, last, err := statement.Days(dataset.Schema)
-	if err != nil {
-		return request, err
-	}
-	whole := request
-	if whole.From == apitypes.FromWhere && first != nil {
-		whole.From = *first
-	}
-	if whole.To == apitypes.FromWhere && last != nil {
-		whole.To = *last
-	}
-	if lacksRange(whole) {
-		advice := "give from and to"
-		if columns := statement.DayColumns(dataset.Schema); columns != nil {
-			advice += ", or bound " + strings.Join(columns, " and ") + " on both sides in WHERE"
-		}
-		return request, apitypes.Errorf(http.StatusBadRequest, CodeNoRange, "say which days to read: %s", advice)
-	}
-	if err := CheckOrder(whole.Days()); err != nil {
-		return request, err
-	}
-	return whole, nil
 }
 
 // CheckOrder refuses a range that ends before it starts.

@@ -24,7 +24,9 @@ func TestTheRangeComesFromWhere(t *testing.T) {
 		{"visits WHERE day BETWEEN '1970-01-03' AND '1970-01-05'", day.Range{First: open, Last: open}, day.Range{First: 2, Last: 4}, ""},
 		{"visits WHERE day > '1970-01-03'", day.Range{First: open, Last: 8}, day.Range{First: 3, Last: 8}, ""},
 		{"visits WHERE day = '1970-01-03'", day.Range{First: 0, Last: open}, day.Range{First: 0, Last: 2}, ""},
-		{"visits WHERE day > '1970-01-03'", day.Range{First: open, Last: open}, day.Range{}, CodeNoRange},
+		{"visits WHERE day > '1970-01-03'", day.Range{First: open, Last: open}, day.Range{First: 3, Last: 99}, ""},
+		{"visits WHERE day < '1970-01-03'", day.Range{First: open, Last: open}, day.Range{First: 0, Last: 1}, ""},
+		{"visits", day.Range{First: open, Last: open}, day.Range{}, CodeNoRange},
 		{"visits WHERE day > '1970-01-03'", day.Range{First: open, Last: 1}, day.Range{}, "bad_range"},
 		{"nowhere", day.Range{First: open, Last: open}, day.Range{}, catalog.CodeUnknownDataset},
 	} {

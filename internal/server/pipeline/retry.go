@@ -12,6 +12,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
+	"ration/internal/query/syntax"
 )
 
 // A retry is found by its ID, whatever its text would mean now. So no request is refused before the ledger
@@ -49,14 +50,15 @@ func (s *Service) retryOfRefused(
 // when it meant something else. That job may have another range, another home and another dataset.
 func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error) (*client.Job, error) {
 	isConflict, isDenied := errors.Is(refusal, client.ErrConflict), apitypes.HasCode(refusal, apitypes.CodeAccessDenied)
+	mayFollowTime := (lacksRange(request) || syntax.MayReadClock(request.SQL)) && !apitypes.HasCode(refusal, CodeNoRange) && !apitypes.HasCode(refusal, syntax.BadSyntax)
 	// Given a range, retryOfRefused has asked all of its shards, but only for a job with today's views.
-	if !isConflict && !isDenied && (!isRefusal(refusal) || !lacksRange(request) && s.Catalog.View().SavedViewsOf(user) == nil) {
+	if !isConflict && !isDenied && (!isRefusal(refusal) || !mayFollowTime && !lacksRange(request) && s.Catalog.View().SavedViewsOf(user) == nil) {
 		return nil, refusal
 	}
 	if isConflict { // the job may have come through a node with a newer catalog
 		s.Catalog.Refresh(ctx)
 	}
-	if view := s.Catalog.View(); !view.MeaningsHaveChanged() && view.SavedViewsOf(user) == nil {
+	if view := s.Catalog.View(); !mayFollowTime && !view.MeaningsHaveChanged() && view.SavedViewsOf(user) == nil {
 		return nil, refusal
 	}
 	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
@@ -86,7 +88,7 @@ func (s *Service) isRetryOf(ctx context.Context, stored *client.Job, request api
 		err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
 			statement, err := parse(request, planning)
 			if err == nil {
-				request, err = withRange(request, statement, dataset)
+				request, _, err = withRange(request, statement, dataset, new(asked.Days()))
 			}
 			return err
 		})

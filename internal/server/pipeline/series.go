@@ -156,7 +156,7 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 		return obsoleteIfRefused(err, err == nil && now.dataset.ID != planned.ID)
 	}
 	plan, err := s.planOn(ctx, planned, now.asked)
-	return obsoleteIfRefused(err, err == nil && !bytes.Equal(resolved{plan, now.asked, planned}.fingerprint(), now.fingerprint()))
+	return obsoleteIfRefused(err, err == nil && !bytes.Equal(resolved{Plan: plan, asked: now.asked, dataset: planned}.fingerprint(), now.fingerprint()))
 }
 
 // hasOtherSchema reports whether a job's tables now name another dataset, or another revision, than it was planned under.

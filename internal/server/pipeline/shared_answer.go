@@ -238,7 +238,7 @@ func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later r
 		return later
 	}
 	plan, err := s.planOn(ctx, dataset, later.asked)
-	if first := (resolved{plan, later.asked, dataset}); err == nil && first.asksTheSameOf(later.dataset) != nil {
+	if first := (resolved{Plan: plan, asked: later.asked, dataset: dataset}); err == nil && first.asksTheSameOf(later.dataset) != nil {
 		return first
 	}
 	return later

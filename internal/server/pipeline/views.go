@@ -22,13 +22,14 @@ func parse(request apitypes.JobRequest, sharer query.Sharer) (*query.Statement, 
 	return query.ParseSharing(request.SQL, syntax.Among(request.Views), sharer)
 }
 
-// parseFor reads a user's query with their views as they are. It returns those that it has met, even with an error.
-func parseFor(view *catalog.View, user *catalog.User, sql string, sharer query.Sharer) (_ *query.Statement, met []syntax.View, _ error) {
+// parseFor reads a user's query with their views as they are, and with a date for CURRENT_DATE. It returns the definitions that it has met, even with an error.
+func parseFor(view *catalog.View, user *catalog.User, sql string, today day.Day, sharer query.Sharer) (_ *query.Statement, met []syntax.View, _ error) {
 	find := view.SavedViewsOf(user).Finder()
-	if find == nil {
+	if find == nil && !syntax.MayReadClock(sql) {
 		statement, err := query.ParseSharing(sql, nil, sharer)
 		return statement, nil, err
 	}
+	find = find.On(today.String())
 	statement, err := query.ParseSharing(sql, func(dataset, name string) []syntax.View {
 		found := find(dataset, name)
 		for _, saved := range found {
@@ -74,10 +75,10 @@ func digestOfViews(views []syntax.View) string {
 	return fmt.Sprintf("%x", sha256.Sum256(appendViews(nil, views)))
 }
 
-// prepareCurrent is prepareWith, under views that no confirmed change has replaced.
+// prepareCurrent is prepareWith, under views that no confirmed change has replaced, and with an open end at the last day whose load was confirmed.
 func (s *Service) prepareCurrent(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
 	p, err := s.prepareWith(ctx, view, user, request)
-	if p.asked.Views == nil {
+	if !p.followsLoads && !slices.ContainsFunc(p.asked.Views, isSaved) {
 		return p, err
 	}
 	var days day.Range // a change waits for every shard, so that of any day can vouch for it
@@ -87,16 +88,19 @@ func (s *Service) prepareCurrent(ctx context.Context, view *catalog.View, user *
 	if doubt := s.Accounts.ConfirmDays(ctx, user, days); doubt != nil {
 		return prepared{resolved: resolved{asked: p.asked}}, doubt
 	}
-	if now := s.Catalog.View(); now.SavedViewsOf(user).Version() != view.SavedViewsOf(user).Version() {
+	now := s.Catalog.View()
+	if now.SavedViewsOf(user).Version() != view.SavedViewsOf(user).Version() || p.followsLoads && now.Version != view.Version {
 		return s.prepareWith(ctx, now, user, request)
 	}
 	return p, err
 }
 
+func isSaved(v syntax.View) bool { return !v.IsToday() }
+
 // viewsMayHaveChanged reports whether a resolved request may have been sent before with other definitions.
 func viewsMayHaveChanged(view *catalog.View, user *catalog.User, asked apitypes.JobRequest) bool {
 	return slices.ContainsFunc(asked.Views, func(read syntax.View) bool {
 		saved := view.SavedViewsOf(user).Named(read.Dataset, read.Name)
-		return saved == nil || saved.MayHaveChanged
+		return isSaved(read) && (saved == nil || saved.MayHaveChanged)
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 var typesByName = map[string]uint32{
 	"bool": boolean, "text": text, "varchar": pgtype.VarcharOID, "int2": int2, "int4": int4, "int8": int8, "numeric": numeric, "float4": float4, "float8": float8,
-	"date": date, "timestamp": timestamp, "timestamptz": timestamptz, "interval": interval,
+	"date": date, "timestamp": timestamp, "timestamptz": timestamptz, "interval": interval, "oid": pgtype.OIDOID, syntax.Moment: timestamptz,
 }
 
 func (t *typer) values(list []*syntax.Expr, in *scope) []value {
@@ -54,6 +54,7 @@ func (t *typer) typeOf(e *syntax.Expr, in *scope) uint32 {
 	case syntax.Cast:
 		cast := t.values(e.Args[:1], in)
 		t.noteReals(e.Text == "float8", cast...)
+		t.note(cast[0], func(p *Place) { p.IsCast = true })
 		return t.settleAll(cast, typesByName[e.Text])
 	case syntax.Case:
 		if ends := t.values(t.overlaps[e], in); len(ends) > 0 {

@@ -51,6 +51,8 @@ type Place struct {
 	Type uint32
 	// HasTwoTypes says that the literal stands in several tests, as before BETWEEN, which call for different types.
 	HasTwoTypes bool
+	// IsCast says that the statement gives that type itself.
+	IsCast bool
 	// Sample is a valid value, for a place that takes only some of its type's.
 	Sample string
 	// Multiplies says that the value multiplies an interval.
