@@ -54,7 +54,7 @@ func (n *node) clientTLS(protocol string) *tls.Config {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate(), nil },
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			hello.Conn.(interface{ BeginHandshake() }).BeginHandshake() // an admission.Connection, perhaps wrapped
-			return nil, nil // which keeps this configuration
+			return nil, nil                                             // which keeps this configuration
 		},
 		NextProtos: []string{protocol},
 		// Otherwise a young connection's answers leave in packets of 1 to 4 KB, each of which costs as much as a whole one.

@@ -148,10 +148,10 @@ func (d *database) nameOf(oid, kind uint32) string {
 // oidOf is the reverse of nameOf. It returns NULL for an unknown name.
 func (d *database) oidOf(written string, kind uint32) expr.Value {
 	tokens, _ := syntax.Tokens(written) // a malformed name is an unknown one
-	namespace, name := "", ""
+	namespace, name := "", strings.ToLower(written)
 	if len(tokens) == 3 && tokens[1].Is(".") {
 		namespace, name = tokens[0].Text, tokens[2].Text
-	} else if name = strings.ToLower(written); len(tokens) == 1 {
+	} else if len(tokens) == 1 {
 		name = tokens[0].Text
 	}
 	oid := d.names(kind)[name]
