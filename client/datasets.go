@@ -32,7 +32,7 @@ type (
 // ReadSchema reads a YAML schema file, and the code lists that it names. A lookup's file must be
 // plain CSV, with its columns' names in lower case. load.ReadSchema reads any file that a load does.
 func ReadSchema(path string) (*Schema, error) {
-	return schema.ReadFile(path, func(path string, _ []string, _ int) ([]byte, error) { return os.ReadFile(path) })
+	return schema.ReadFile(path, func(path string, _ schema.LookupFile, _ int) ([]byte, error) { return os.ReadFile(path) })
 }
 
 // CreateDataset creates an empty dataset. Send any vocabulary first, with load.SendVocabulary.

@@ -16,7 +16,7 @@ import (
 	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/deploy"
-	"ration/internal/ingest/table"
+	"ration/internal/ingest"
 	"ration/internal/lab/synth"
 	"ration/internal/schema"
 )
@@ -114,7 +114,7 @@ func loadDemoVisits(ctx context.Context, cluster *client.Client, dir string) (da
 	if err := errors.Join(generator.WriteFile(rows, nil), os.WriteFile(declared, synth.SchemaFile(synth.DaysPerYear), 0o600)); err != nil {
 		return days, err
 	}
-	visits, err := schema.ReadFile(declared, table.PlainCSV)
+	visits, err := schema.ReadFile(declared, ingest.ReadLookup)
 	if err != nil {
 		return days, err
 	}

@@ -93,16 +93,23 @@ func (r *numberReader) read(text []byte, f *field, line int64) (value int64, ok 
 	return value, true
 }
 
-func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int64, ok bool) {
+// A scanned number has its digits in the reader's buffer.
+type scanned struct {
+	wholeDigits, exponent int
+	isNegative            bool
+}
+
+func (r *numberReader) scan(text []byte, header string, line int64) (n scanned, ok bool) {
 	body, negative := cutSign(text)
 	if negative && len(body) == 0 && bytes.ContainsAny(text, currencies) {
-		return 0, true // the accounting format of spreadsheets writes zero as $ -
+		r.buffer = r.buffer[:0]
+		return n, true // the accounting format of spreadsheets writes zero as $ -
 	}
 	exponent := 0
 	if at := bytes.IndexAny(body, "eE"); at >= 0 {
 		parsed, err := strconv.ParseInt(string(body[at+1:]), 10, 16)
 		if err != nil {
-			return 0, false
+			return n, false
 		}
 		body, exponent = body[:at], int(parsed)
 	}
@@ -115,23 +122,31 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 	}
 	whole, fraction, hasFraction := bytes.Cut(body, []byte{mark})
 	if r.buffer, ok = appendWhole(r.buffer[:0], whole); !ok || !allDigits(fraction) || len(whole)+len(fraction) == 0 {
-		return 0, false
+		return n, false
 	}
 	switch {
 	case doubtful:
-		r.doubtful.note(line, f.header, text)
+		r.doubtful.note(line, header, text)
 		r.commaInDoubt = r.commaInDoubt || bytes.IndexByte(body, ',') >= 0
 	case hasFraction || bytes.ContainsAny(whole, ".,"):
 		r.sawPoint, r.sawComma = r.sawPoint || mark == '.', r.sawComma || mark == ','
 	}
-	wholeDigits := len(r.buffer)
+	n = scanned{len(r.buffer), exponent, negative}
 	r.buffer = append(r.buffer, fraction...)
-	if kept := wholeDigits + exponent + f.column.Places; f.column.Literal {
+	return n, true
+}
+
+func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int64, ok bool) {
+	n, ok := r.scan(text, f.header, line)
+	if !ok {
+		return 0, false
+	}
+	if kept := n.wholeDigits + n.exponent + f.column.Places; f.column.Literal {
 		value, r.isRounded = roundToOdd(r.buffer, kept)
 	} else {
 		value = round(r.buffer, kept)
 	}
-	if negative {
+	if n.isNegative {
 		value = -value
 	}
 	return value, true

@@ -29,6 +29,7 @@ func (s *Statement) CheckAccess(dataset *schema.Dataset, hidden schema.Hidden) (
 	}
 	switch {
 	case !hasHiddenColumns:
+	case s.asValueList(dataset.Without(hidden)) != nil: // which reads one visible column
 	case s.tree.Flat:
 		s.refuseHiddenNames(hidden)
 	default:

@@ -33,8 +33,6 @@ func lookUpAggregate(call *syntax.Expr) (answer.Function, bool) {
 		syntax.Refuse(syntax.RawRows, call.Offset, "this would show rows' own values: GROUP BY the column and ORDER BY COUNT(*) DESC")
 	case "bool_or", "bool_and", "every":
 		syntax.Refuse(syntax.Unsupported, call.Offset, "one row can decide this: count the rows instead, with COUNT(*) FILTER (WHERE ...)")
-	case "corr", "covar_samp", "covar_pop", "regr_slope":
-		syntax.Refuse(syntax.Unsupported, call.Offset, "statistics of two columns are not supported: take the AVG of one, grouped by bands of the other")
 	case "now":
 		syntax.RefuseClock(call.Offset)
 	}

@@ -19,7 +19,7 @@ func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err err
 	// If it is not, Prepare refuses it.
 	for _, sampler := range []uint32{Sampler, expr.Sampler050, expr.Sampler040, expr.Sampler010} {
 		first, last, err = s.Under(sampler).days(dataset)
-		if _, refused := errors.AsType[*Error](err); !refused {
+		if _, refused := errors.AsType[*Error](err); !refused || s.tree.IsNew {
 			break
 		}
 	}

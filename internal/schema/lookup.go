@@ -36,6 +36,13 @@ type LookupColumn struct {
 	Values []string `json:"values"`
 }
 
+// LookupFile says how to read a lookup's file. Its settings mean what a load's flags do, and no dataset stores them.
+type LookupFile struct {
+	Columns                               []LookupColumn // with no values
+	Quotes, Encoding, DecimalMark, Format string
+	Multiline                             bool
+}
+
 // Len returns the number of rows.
 func (l *Lookup) Len() int { return len(l.WithRows().Columns[0].Values) }
 
@@ -85,6 +92,12 @@ func (c *LookupColumn) errValue(value string) error {
 
 var plainDecimal = regexp.MustCompile(`^-?[0-9]{1,18}(\.[0-9]{1,18})?$`)
 
+// Takes reports whether a value is spelled plainly enough for the column.
+func (c *LookupColumn) Takes(value string) bool {
+	_, ok := c.spell(value)
+	return ok
+}
+
 // spell returns a file's value as Values has it.
 func (c *LookupColumn) spell(value string) (spelled string, ok bool) {
 	switch value = strings.TrimSpace(value); {
@@ -124,7 +137,7 @@ func (l *Lookup) readCSV(file io.Reader) error {
 	for {
 		row, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return l.refuseTotals()
 		} else if err != nil {
 			return err
 		} else if strings.TrimSpace(strings.Join(row, "")) == "" {
@@ -139,4 +152,26 @@ func (l *Lookup) readCSV(file io.Reader) error {
 			column.Values = append(column.Values, value)
 		}
 	}
+}
+
+// totalLabel matches what a spreadsheet writes beside a sum. Its first group is empty for a word that could also be a code.
+var totalLabel = regexp.MustCompile(`(?i)^(grand |sub[ -]?)?totals?:?$`)
+
+// refuseTotals looks for a row that sums up the others: one whose only text is such a label. A bare "Total" counts only as the last.
+func (l *Lookup) refuseTotals() error {
+	for row := range l.Len() {
+		var texts []string
+		for _, column := range l.Columns {
+			if column.Type == Text && column.Values[row] != "" {
+				texts = append(texts, column.Values[row])
+			}
+		}
+		if len(texts) != 1 {
+			continue
+		}
+		if match := totalLabel.FindStringSubmatch(texts[0]); match != nil && (match[1] != "" || row > 0 && row == l.Len()-1) {
+			return fmt.Errorf("row %d is %q, and seems to sum up the others; delete it, or if Total is a code move it above the last row", row+1, texts[0])
+		}
+	}
+	return nil
 }

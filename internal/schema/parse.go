@@ -21,7 +21,7 @@ import (
 )
 
 // A TableReader returns some columns of a table's file, whatever its format, as plain CSV with a header.
-type TableReader func(path string, columns []string, mostBytes int) ([]byte, error)
+type TableReader func(path string, file LookupFile, mostBytes int) ([]byte, error)
 
 // ReadFile reads and validates a schema file. The files that it names are looked for beside it.
 func ReadFile(path string, readTable TableReader) (*Dataset, error) {
@@ -38,8 +38,8 @@ func ReadFile(path string, readTable TableReader) (*Dataset, error) {
 	p := &parser{
 		beside:   beside,
 		readFile: func(name string) ([]byte, error) { return os.ReadFile(beside(name)) },
-		readLookup: func(name string, columns []string) ([]byte, error) {
-			return readTable(beside(name), columns, maxPackedBytes)
+		readLookup: func(name string, file LookupFile) ([]byte, error) {
+			return readTable(beside(name), file, maxPackedBytes)
 		},
 	}
 	schema, err := p.parse(text)
@@ -72,13 +72,13 @@ func ParseDataset(text []byte) (*Dataset, error) {
 type parser struct {
 	beside     func(name string) string // the path of a file that the schema names; nil if the schema is no file
 	readFile   func(name string) ([]byte, error)
-	readLookup func(name string, columns []string) ([]byte, error)
+	readLookup func(name string, file LookupFile) ([]byte, error)
 	err        error
 }
 
 // ParseWith is ParseDataset with a source for the files that the text names. A lookup's must be plain CSV.
 func ParseWith(text []byte, readFile func(string) ([]byte, error)) (*Dataset, error) {
-	p := &parser{readFile: readFile, readLookup: func(name string, _ []string) ([]byte, error) { return readFile(name) }}
+	p := &parser{readFile: readFile, readLookup: func(name string, _ LookupFile) ([]byte, error) { return readFile(name) }}
 	return p.parse(text)
 }
 

@@ -107,7 +107,7 @@ func (p *parser) table(fields map[string]*yaml.Node) PackedTable {
 }
 
 func (p *parser) lookup(name, node *yaml.Node) *Lookup {
-	fields := p.fields(node, "lookup "+name.Value, "file columns", "")
+	fields := p.fields(node, "lookup "+name.Value, "file columns", "quotes multiline encoding decimal_mark format")
 	lookup := &Lookup{Name: p.name(name)}
 	for pair := range slices.Chunk(p.content(fields["columns"], yaml.MappingNode, "a name and a type for each column, such as {code: text}"), 2) {
 		lookup.Columns = append(lookup.Columns, LookupColumn{Name: p.name(pair[0]), Type: Type(p.text(pair[1])), Values: []string{}})
@@ -119,11 +119,14 @@ func (p *parser) lookup(name, node *yaml.Node) *Lookup {
 		p.fail(name, "lookup %s: %v", name.Value, err)
 		return lookup
 	}
-	var names []string
-	for _, column := range lookup.Columns {
-		names = append(names, column.Name)
+	file := LookupFile{
+		Columns: lookup.Columns, Quotes: p.text(fields["quotes"]), Multiline: p.boolean(fields["multiline"], "multiline"),
+		Encoding: p.text(fields["encoding"]), DecimalMark: p.text(fields["decimal_mark"]), Format: p.text(fields["format"]),
 	}
-	text, err := p.readLookup(p.text(fields["file"]), names)
+	if !slices.Contains([]string{"", "backslash", "none"}, file.Quotes) || !slices.Contains([]string{"", "point", "comma"}, file.DecimalMark) {
+		p.fail(name, "lookup %s: quotes is backslash or none, and decimal_mark is point or comma", name.Value)
+	}
+	text, err := p.readLookup(p.text(fields["file"]), file)
 	if err == nil {
 		err = lookup.readCSV(bytes.NewReader(text))
 	}

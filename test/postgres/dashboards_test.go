@@ -121,3 +121,29 @@ func TestHarmlessSettingsAreTaken(t *testing.T) {
 		f.expect(c, sql, "22023")
 	}
 }
+
+func TestAFiltersMenuHasTheDeclaredValues(t *testing.T) {
+	t.Parallel()
+	f := startClinic(t) // which has no rows
+	c := f.connect(1, "")
+	f.Run("dataset", "access", "clinic", "--table", "visits", "--column", "age", "--nobody")
+	for sql, want := range map[string]string{
+		"SELECT DISTINCT sex AS column_values FROM public.visits LIMIT 10000":                                              "F M",
+		`SELECT "public"."visits"."sex" AS "sex" FROM "public"."visits" GROUP BY "public"."visits"."sex" ORDER BY 1 DESC`:  "M F",
+		"SELECT sex AS s FROM visits WHERE visit_date >= CURRENT_DATE - 7 AND LOWER(sex) LIKE '%m%' GROUP BY s ORDER BY s": "M",
+		"SELECT DISTINCT insured::text FROM patients ORDER BY 1":                                                           "false true",
+		"SELECT DISTINCT LENGTH(sex)::text FROM visits":                                                                    "1",
+	} {
+		if got := f.texts(c, sql); got != want {
+			t.Errorf("%s: got %q, want %q", sql, got, want)
+		}
+	}
+	f.awaitNotice("declared values")
+	if output := f.Run("query", "SELECT DISTINCT paid FROM claims"); !strings.Contains(output, "true") {
+		t.Errorf("over HTTP, the values are %s", output)
+	}
+	f.Run("dataset", "access", "clinic", "--table", "visits", "--column", "sex", "--nobody")
+	for _, sql := range []string{"SELECT DISTINCT sex FROM visits", "SELECT sex FROM visits GROUP BY sex", "SELECT DISTINCT claim_id FROM claims", "SELECT DISTINCT paid FROM claims WHERE patient_id = '1'"} {
+		f.expect(c, sql, "42501")
+	}
+}

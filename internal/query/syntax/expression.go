@@ -409,6 +409,9 @@ func (p *parser) call() *Expr {
 		p.trimOfSide(e)
 	case !p.ofCatalog && (t.is("array_agg") || t.is("string_agg")):
 		refuseList(t.offset)
+	case t.is("corr") || t.is("covar_samp") || t.is("covar_pop") || t.kind == word && strings.HasPrefix(t.text, "regr_"):
+		Refuse(Unsupported, t.offset, "%s is not among the aggregates: for a slope with its interval, write "+
+			"SELECT * FROM linear_regression(cohort, outcome => y, covariates => (x)), where the cohort has one row for each patient", t.text)
 	case p.accept("*"):
 		clauses.Star = true
 	case !p.peek().is(")"):

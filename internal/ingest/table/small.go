@@ -1,24 +1,22 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/csv"
 	"fmt"
 	"slices"
 	"sync"
 )
 
-// PlainCSV returns some columns of a small table as CSV in its plainest form, with their names as the header.
-func PlainCSV(path string, columns []string, mostBytes int) ([]byte, error) {
-	file, err := Open(path, Options{Wanted: columns})
+// ReadAll returns the wanted columns of a small table, in the order of its rows.
+func ReadAll(path string, options Options, mostBytes int) ([]Row, error) {
+	file, err := Open(path, options)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	var mutex sync.Mutex
-	rows, size := []Row{{Fields: columns}}, 0
+	rows, size := []Row{}, 0
 	add := func(batch *Batch) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -38,11 +36,5 @@ func PlainCSV(path string, columns []string, mostBytes int) ([]byte, error) {
 		return nil, err
 	}
 	slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(a.Line, b.Line) })
-	records := make([][]string, len(rows))
-	for i, row := range rows {
-		records[i] = row.Fields
-	}
-	var text bytes.Buffer
-	err = csv.NewWriter(&text).WriteAll(records)
-	return text.Bytes(), err
+	return rows, nil
 }
