@@ -55,6 +55,7 @@ var dialer = &net.Dialer{Timeout: 3 * time.Second}
 // Client is safe for concurrent use.
 type Client struct {
 	nodes         *nodes
+	copies        *copyBudget
 	transport     *http.Transport
 	authorization []string
 	retryFor      time.Duration
@@ -73,6 +74,7 @@ func New(config Config) (*Client, error) {
 	}
 	client := &Client{
 		nodes:    nodes,
+		copies:   new(copyBudget),
 		retryFor: config.RetryFor,
 		transport: &http.Transport{
 			DialContext:         dialer.DialContext,

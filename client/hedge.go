@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"ration/internal/apitypes"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	hedgeAfter = 700 * time.Millisecond
 	// silentAfter is how long a node must have served nobody for that.
 	silentAfter = 500 * time.Millisecond
+	// probeLead is how long before either of those a node is asked whether it is only at work.
+	probeLead = 200 * time.Millisecond
 	// balancedAfter is how much longer a job waits if there is no other URL. The one
 	// may be a load balancer's, which gives a new connection to another node.
 	balancedAfter = 5 * time.Second
@@ -23,10 +27,8 @@ const (
 )
 
 // hedgedAttempt is attempt, helped by the other nodes if the first has fallen
-// silent, as a paused or cut-off one does. An overloaded node still replies to
-// some requests, so hedging adds nothing to an overload. The others are asked as
-// a cluster of their own, so they retry and hedge too. While no node serves, as in
-// an election, a copy may only add to the backlog, so each waits twice as long as the last.
+// silent, as a paused or cut-off one does. The others are asked as a cluster
+// of their own, so they retry and hedge too.
 func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Reply, error) {
 	first = c.inPlaceOf(ctx, first)
 	ctx, cancel := context.WithCancel(ctx)
@@ -35,12 +37,14 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 	if c.nodes.count() == 1 {
 		delay += balancedAfter
 	}
-	blindAt := time.Now().Add(delay << r.hedges)
-	won := make(chan Reply, 1)
+	if r.hedges == 0 {
+		c.copies.earn()
+	}
+	began, won := time.Now(), make(chan Reply, 1)
 	r.arrival = new(arrival)
-	timer := time.AfterFunc(delay, func() {
-		for !first.isSilent() || r.arrival.isUnderWay() || time.Now().Before(blindAt) && len(c.nodes.serving()) == 0 {
-			if sleep(ctx, silentAfter/5) != nil {
+	timer := time.AfterFunc(delay-probeLead, func() {
+		for !c.needsCopy(ctx, first, r, delay, began) {
+			if sleep(ctx, probeLead/2) != nil {
 				return
 			}
 		}
@@ -68,6 +72,33 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 	return reply, err
 }
 
+// needsCopy reports whether a request that began at some time should now go to another node too. While no node
+// serves, as in an election, a copy may only add to the backlog, so each waits twice as long as the last.
+func (c *Client) needsCopy(ctx context.Context, asked *node, r request, delay time.Duration, began time.Time) bool {
+	if r.arrival.isUnderWay() {
+		return false
+	}
+	if c.nodes.count() > 1 && asked.quietFor() >= silentAfter-probeLead && asked.isProbed.CompareAndSwap(false, true) {
+		go c.probe(ctx, asked)
+	}
+	waited := time.Since(began)
+	return waited >= delay && asked.isSilent() && (waited >= delay<<r.hedges || len(c.nodes.serving()) > 0) && c.copies.take()
+}
+
+// probe tells a node that is at work from one that is lost. Among many nodes, or with long jobs, most have served nobody lately.
+func (c *Client) probe(ctx context.Context, asked *node) {
+	defer asked.isProbed.Store(false)
+	var readiness apitypes.Readiness
+	reply, err := c.exchange(ctx, asked, readinessRequest)
+	if err == nil && reply.Status == http.StatusOK && decode(reply.Body, &readiness) == nil && readiness.InTouch {
+		asked.servedAt.Store(time.Now().UnixNano())
+	} else {
+		_ = sleep(ctx, silentAfter)
+	}
+}
+
+var readinessRequest = request{method: http.MethodGet, path: "/readyz", timeout: defaultTimeout}
+
 // inPlaceOf returns a node that serves, in place of a shunned one whose turn has come. That is asked whether it is
 // ready, and if so gets the request of its next turn. Otherwise each lost node would hold a job up every few seconds.
 func (c *Client) inPlaceOf(ctx context.Context, picked *node) *node {
@@ -79,7 +110,7 @@ func (c *Client) inPlaceOf(ctx context.Context, picked *node) *node {
 		return picked
 	}
 	go func() {
-		reply, err := c.exchange(context.WithoutCancel(ctx), picked, request{method: http.MethodGet, path: "/readyz", timeout: defaultTimeout})
+		reply, err := c.exchange(context.WithoutCancel(ctx), picked, readinessRequest)
 		picked.wasReady.Store(err == nil && reply.Status < http.StatusInternalServerError)
 	}()
 	return other

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,7 +20,9 @@ func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 		asked := make(chan string, 10)
 		paused := func(_ http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)
-			asked <- r.URL.Path
+			if r.URL.Path != "/readyz" {
+				asked <- r.URL.Path
+			}
 			<-r.Context().Done()
 		}
 		well := scriptOf(answered)
@@ -133,5 +136,56 @@ func TestAReplyThatIsArrivingIsNotHedged(t *testing.T) {
 				t.Error("the answer was fetched twice")
 			}
 		}
+	})
+}
+
+func TestALongJobOnANodeThatIsInTouchIsSentOnce(t *testing.T) {
+	for body, want := range map[string]int64{`{"in_touch":true}`: 1, `{}`: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var copies atomic.Int64
+			node := func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/readyz" {
+					_, _ = io.WriteString(w, body)
+					return
+				}
+				if copies.Add(1) == 1 {
+					time.Sleep(8 * time.Second)
+				}
+				_, _ = w.Write(bodyFor(r, answered))
+			}
+			if _, err := connectByPipes(t, Config{}, node, node).Query(t.Context(), countJob); err != nil || copies.Load() != want {
+				t.Errorf("with %s, the job was sent %d times: %v", body, copies.Load(), err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestAStalledClusterGetsFewCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobs = 200
+		var copies atomic.Int64
+		recovery := time.Now().Add(8 * time.Second)
+		node := func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/readyz" {
+				copies.Add(1)
+			}
+			time.Sleep(time.Until(recovery))
+			_, _ = w.Write(bodyFor(r, answered))
+		}
+		c := connectByPipes(t, Config{}, slices.Repeat([]http.HandlerFunc{node}, 10)...)
+		var all sync.WaitGroup
+		for range jobs {
+			all.Go(func() {
+				if _, err := c.Query(t.Context(), countJob); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
+		if extra := copies.Load() - jobs; extra < spareCopies || extra > jobs/2 {
+			t.Errorf("%d jobs had %d further copies", jobs, extra)
+		}
+		time.Sleep(time.Minute)
 	})
 }

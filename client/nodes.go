@@ -35,6 +35,7 @@ type node struct {
 	servedAt        atomic.Int64 // in Unix nanoseconds
 	open            atomic.Int64 // requests under way
 	wasReady        atomic.Bool  // it has said so since it was shunned
+	isProbed        atomic.Bool  // see Client.probe
 }
 
 // avoidance is until when a node is passed over, in Unix nanoseconds, or 0.
@@ -165,4 +166,6 @@ func (n *node) heed(reply http.Header) {
 	}
 }
 
-func (n *node) isSilent() bool { return time.Since(time.Unix(0, n.servedAt.Load())) >= silentAfter }
+func (n *node) quietFor() time.Duration { return time.Since(time.Unix(0, n.servedAt.Load())) }
+
+func (n *node) isSilent() bool { return n.quietFor() >= silentAfter }

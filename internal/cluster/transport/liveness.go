@@ -158,6 +158,7 @@ func (p *peer) report(watchers []func(NodeID, bool), silenceWatchers []func(Node
 		}
 	}
 	if silent && !p.reportedSilent {
+		p.transport.lastSilence.Store(new(time.Now()))
 		for _, watcher := range silenceWatchers {
 			watcher(p.node)
 		}

@@ -1,10 +1,21 @@
 package transport
 
+import "time"
+
 // A node that loses power, pauses or is cut off resets no connection. If each part of each node
 // found that out for itself, a job would wait once for every part and every lost node that it
 // meets. So the first to miss a node warns all the others, and each part asks Silent.
 
 const warningBeats = 20
+
+// A node that is cut off has noticed it long before doubtTime is over, and fails its jobs at once.
+const doubtTime = 10 * time.Second
+
+// IsInTouch is false while a peer has lately fallen silent, since the fault may be in this node's own links.
+func (t *Transport) IsInTouch() bool {
+	last := t.lastSilence.Load()
+	return last == nil || time.Since(*last) > doubtTime
+}
 
 // Silent is true from when a node has owed a sign of life for half a second, or is not Up, until it
 // is heard again. Work that another node can do should then move there. Only a fault makes a node silent.

@@ -80,19 +80,20 @@ type Config struct {
 // use. A payload passed to it must not be changed afterwards, and a payload
 // that it hands over may be kept but not changed.
 type Transport struct {
-	config   Config
-	self     NodeID
-	instance uint64
-	tls      *tls.Config
-	ctx      context.Context // ends at Close
-	cancel   context.CancelFunc
-	tasks    sync.WaitGroup
-	counts   counts
-	clocks   clocks
-	handlers [256]atomic.Pointer[func(NodeID, []byte)]
-	onQuiet  atomic.Pointer[func(NodeID)]
-	excluded atomic.Pointer[[]NodeID]
-	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
+	config      Config
+	self        NodeID
+	instance    uint64
+	tls         *tls.Config
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+	tasks       sync.WaitGroup
+	counts      counts
+	clocks      clocks
+	handlers    [256]atomic.Pointer[func(NodeID, []byte)]
+	onQuiet     atomic.Pointer[func(NodeID)]
+	lastSilence atomic.Pointer[time.Time] // when a peer last became Silent
+	excluded    atomic.Pointer[[]NodeID]
+	servers     [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
 	// lateness is this node's, and usualLateness the median of all nodes'. Both are nanoseconds.
 	lateness, usualLateness atomic.Int64
 	// Only the monitor uses these.

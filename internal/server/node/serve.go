@@ -141,7 +141,7 @@ func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
 	if host.Hangs() {
 		return apitypes.Readiness{}, replicasStopped(stall.ErrHung)
 	}
-	readiness := apitypes.Readiness{Node: uint32(n.transport.Self())}
+	readiness := apitypes.Readiness{Node: uint32(n.transport.Self()), InTouch: n.transport.IsInTouch()}
 	for group, members := range n.catalog.View().Placement {
 		for _, member := range members {
 			if member == n.transport.Self() && host.Leader(group) == 0 {
