@@ -206,9 +206,9 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 	var giveUp time.Time
 	var hopeless error // that no retry can mend
 	var tried []*node
-	pause := firstPause
+	pause, began := firstPause, time.Now()
 	for attempts := 1; ; attempts++ {
-		node := c.nodes.pickUntried(tried)
+		node, attemptedAt := c.nodes.pickUntried(tried), time.Now()
 		reply, err := attempt(ctx, node, r)
 		switch {
 		case err == nil && r.isDefinite(reply):
@@ -225,7 +225,7 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		}
 		if err == nil && isFinishing(reply) && time.Now().Before(r.finishBy) {
 			giveUp = time.Time{} // the cluster is well, and the answer is paid for
-		} else if giveUp.IsZero() {
+		} else if giveUp.IsZero() || err == nil && r.wasAtWork(began, attemptedAt) {
 			giveUp = time.Now().Add(c.retryFor)
 		}
 		if remedy := remedyFor(err); remedy != "" {

@@ -40,6 +40,12 @@ func (c *Client) watchLong(ctx context.Context, node *node, path string, outgoin
 	return stop
 }
 
+// wasAtWork reports whether a node's refusal has come after long work on a request. The cluster was then not unavailable
+// meanwhile, so the time for retries starts again. Otherwise two short stalls, minutes apart, would end a large load.
+func (r request) wasAtWork(firstAttempt, lastAttempt time.Time) bool {
+	return r.watch != "" && time.Since(lastAttempt) > longSilence && time.Since(firstAttempt) < longestRequest
+}
+
 type watchedBody struct {
 	io.ReadCloser
 	taken func()

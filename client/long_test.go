@@ -103,3 +103,25 @@ func TestAWithdrawalPassesAHungNodeAndAwaitsABusyOne(t *testing.T) {
 		})
 	}
 }
+
+func TestALongCommitOutlivesStallsThatAreMinutesApart(t *testing.T) {
+	for work, succeeds := range map[time.Duration]bool{2 * time.Minute: true, 12 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var commits atomic.Int64
+			c := connectByPipes(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				if r.Method == http.MethodGet {
+					_, _ = io.WriteString(w, `{"steps": 1}`)
+					return
+				}
+				if time.Sleep(work); commits.Add(1) < 6 {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+				_, _ = io.WriteString(w, "{}")
+			})
+			if _, err := c.CommitLoad(t.Context(), "visits", "id", CommitRequest{}); (err == nil) != succeeds {
+				t.Errorf("refusals after %v each gave %v", work, err)
+			}
+		})
+	}
+}
