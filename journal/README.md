@@ -64,6 +64,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Doubt never ends in a charge](doubt-never-charges.md)
 - [Storing large free answers](large-free-answers.md)
 - [The wide charge in the ledger](wide-charge.md)
+- [Projects](projects.md)
 
 ## The vault
 

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import model
 import plant
+import projects
 import studies
 from analysts import UNDECIDED
 from cluster import SHARDS
@@ -121,7 +122,8 @@ class Checker:
             final, is_resolved, waits_again_from, nonces = None, False, None, set()
             for reply in replies:
                 body = json.loads(reply["text"] or "{}")
-                if reply["status"] in UNDECIDED or reply["status"] in (401, 403):
+                is_shut_out = reply["status"] in (401, 403) and "not_in_project" not in reply["text"]
+                if reply["status"] in UNDECIDED or is_shut_out:
                     if reply["status"] in (202, 503) and not body.get("reason", {}).get("message"):
                         self.broken("no_reason", reply)
                     continue
@@ -175,6 +177,12 @@ class Checker:
         )
         # An answer over PostgreSQL's protocol is read again with a GET.
         forgotten = code == "unknown_job" and self.may_be_forgotten(reply | {"sent": reply["began"]})
+        project = reply["request"].get("project")
+        closed = any(
+            e["name"] == project and e["time"] < reply["time"] for e in self.events["project_closed"]
+        )
+        if code == "not_in_project":
+            ran_out = closed
         if not (asked or retired or ran_out or forgotten or self.would_miss_rows(reply)):
             self.broken("wrong_refusal", reply)
 
@@ -360,8 +368,14 @@ class Checker:
     def check_study(self, export: Events) -> None:
         answers = [reply["answer"] for reply in self.answers if reply["dataset"] == studies.NAME]
         self.tally["wide charges"] = sum("wide" in answer["receipt"]["release"] for answer in answers)
-        for rule, what in studies.faults_in(answers, export, not self.events["founded"][0]["allowance"]):
+        self.tally["jobs that projects paid for"] = sum("project" in a["receipt"]["request"] for a in answers)
+        self.tally.update(f"changes, {e['kind']}" for e in export if e["type"] == "change" and "project" in e)
+        is_lossless = not self.events["founded"][0]["allowance"]
+        for rule, what in studies.faults_in(answers, export, is_lossless):
             self.broken(rule, what)
+        for shown in self.events["projects"]:
+            for rule, what in projects.faults_in(shown, export, is_lossless):
+                self.broken(rule, what)
 
     def check_reclaims(self, dataset: str, answers: Events, log: Events) -> None:
         reclaims = [entry for entry in log if entry["kind"] == "reclaim" and entry["dataset"] == dataset]

@@ -37,6 +37,8 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
     # Wide charges pass the share on a day that is not loaded.
     block = max((line for line in exports["study"] if line["type"] == "block"), key=lambda line: line["day"])
     block["wide"] = block["cap"]
+    # One shard has lost a reserve.
+    del first("projects")["projects"][0]["left"][-1]
     record.append({"event": "shut_out", "by": "rule", "job": "in", "status": 200})
     record.append(
         {
@@ -60,4 +62,5 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
             "released_uncharged",
         ),
         *("over_cap", "over_share", "withdrawn_served", "postgres_differs", "unresolved", "no_reason"),
+        "split_reservation",
     }

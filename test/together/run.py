@@ -25,15 +25,14 @@ import studies
 from analysts import Analyst
 from cluster import Cluster
 from faults import MAJOR, MINOR, Faults
+from projects import Projects
 from session import Session
 from stewards import Backfiller, Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry, TokenFeed
 
 VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 
 
-def start_traffic(
-    session: Session, chance: random.Random
-) -> tuple[list[Dataset], list[Analyst], studies.Study]:
+def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset], list[Analyst], Projects]:
     datasets = [Dataset(session, name, chance.choice([2000, 3000000])) for name in model.CAPS]
     feeds = [
         Feed(session, dataset, *place)
@@ -65,10 +64,14 @@ def start_traffic(
         for client in clients:
             session.repeat(client.step, pause * chance.uniform(0.7, 1.3))
     study = studies.Study(session)
+    projects = Projects(session, study)
     session.repeat(study.change, 2)
     for analyst in study.analysts:
         session.repeat(functools.partial(study.ask, analyst), 0.2)
-    return datasets, analysts, study
+    session.repeat(projects.change, 1.5)
+    for member in projects.members:
+        session.repeat(functools.partial(projects.ask, member), 0.4)
+    return datasets, analysts, projects
 
 
 def audit(session: Session, dataset: str) -> None:
@@ -105,7 +108,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
         cluster.found(options.power_cuts, has_vault, options.allowance)
         session = Session(cluster, folder)
         session.note("founded", allowance=options.allowance)
-        datasets, analysts, study = start_traffic(session, chance)
+        datasets, analysts, projects = start_traffic(session, chance)
         faults, end = Faults(session, chance, options.longest), time.time() + options.seconds
         session.repeat(faults.watch, 0.3)
         names = options.faults.split(",") if options.faults else []
@@ -119,8 +122,9 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
             session.end()
             faults.await_health(excused=())
             settle(session, datasets, analysts)
-            for analyst in study.analysts:
+            for analyst in projects.study.analysts:
                 analyst.retry_all()
+            projects.settle()
             audit(session, studies.NAME)
             if has_vault:  # it fails unless the vault has all rows and answers
                 faults.await_health(excused=())

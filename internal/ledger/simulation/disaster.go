@@ -232,7 +232,8 @@ func (p *process) foundEpoch(group core.GroupID, state kv.Memory, index, term ui
 }
 
 func (w *world) recordRestore(group core.GroupID, next shipping.Epoch) {
-	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Restore{Restore: &catalogpb.Restore{Group: uint32(group), Epoch: uint64(next)}}})
+	restore := &catalogpb.Restore{Group: uint32(group), Epoch: uint64(next), Forfeits: w.projects != nil && w.latest().Vault == nil}
+	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_Restore{Restore: restore}})
 }
 
 func must[T any](value T, err error) T {

@@ -48,6 +48,7 @@ type block struct {
 
 	unlocked, held, spent, wide int64 // the ledger's word; wide is held or spent
 	isLoaded                    bool  // likewise
+	reserved, wideReserved      int64 // likewise
 
 	// Versions of the day's loads: all of them, the newest that has been confirmed,
 	// and the oldest whose block is not dropped.
@@ -127,6 +128,7 @@ func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []
 	log.observer.machine.Apply(term, index, data)
 	m.observe(shard, batch)
 	m.checkBlocks()
+	m.projects.check()
 }
 
 func (w *world) readAll(freshness pb.Freshness) *pb.Request {
@@ -189,6 +191,7 @@ func (m *model) noteBalance(shard int, balance *pb.Reply) {
 			}
 		}
 	}
+	m.projects.noteBalance(shard, balance.Snapshot)
 	m.holds = slices.DeleteFunc(m.holds, func(h *hold) bool {
 		same := func(open *pb.Hold) bool { return sameAttempt(open, h.Hold) }
 		ended := h.shard == shard && !slices.ContainsFunc(balance.Holds, same)

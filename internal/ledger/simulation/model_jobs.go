@@ -150,6 +150,10 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 			m.count("job: refused for want of its free answer")
 			break
 		}
+		if j.claim.Project != 0 {
+			justified = justified && m.projects.mayRefuse(j)
+			break
+		}
 		limit, _ := m.limitsSince(sent.boundSettings, j.claim.Analyst)
 		justified = justified && m.anyPayer(j.claim, func(b *block, part *pb.Claim) bool {
 			isShort := func(load uint64) bool {
@@ -197,11 +201,16 @@ func (m *model) addAnswer(j *job, pinned, boundSettings uint64) {
 	if j.claim.IsWide() {
 		m.count("job: wide charge")
 	}
+	if j.claim.Project != 0 {
+		m.projects.addAnswer(j)
+	}
 	for b, part := range m.payers(j.claim) {
 		own, fold := &b.answeredBy[slotOf(j.claim.Analyst)], b.foldAsOf(pinned)
-		b.answered, *own = b.answered.plus(part, fold, 1), own.plus(part, fold, 1)
-		if spent := own.spend(); spent > limit {
-			failf("%v takes its analyst to %d, past a confirmed limit of %d", j, spent, limit)
+		if b.answered = b.answered.plus(part, fold, 1); j.claim.Project != 0 {
+			continue
+		}
+		if *own = own.plus(part, fold, 1); own.spend() > limit {
+			failf("%v takes its analyst to %d, past a confirmed limit of %d", j, own.spend(), limit)
 		}
 	}
 }

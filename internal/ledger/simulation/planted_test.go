@@ -248,6 +248,15 @@ var plantedWideBugs = map[string][]patch{
 	"a restart leaves the days to come their share": {{"budget/writeoff.go", "restart.Total = max(r.used[i], restart.Wide)", "continue"}},
 }
 
+// plantedProjectBugs show only in runs with projects.
+var plantedProjectBugs = map[string][]patch{
+	"a project opens though one shard lacks its reserve": {{"ledger/client/projects.go", "!slices.ContainsFunc(replies, lacksIt)", "!lacksIt(replies[0])"}},
+	"a project opens before the vault has its reserve":   {{"ledger/client/projects.go", "Shipped: view.Vault != nil", "Shipped: false"}},
+	"a refund misses the reserve":                        {{"budget/reserves.go", "if !how.isWrittenOff {", "if how.used > 0 {"}},
+	"a restore writes the reserves off":                  {{"budget/writeoff.go", "max(r.unreserved(i, total), min(total, r.used[i]))", "max(total, 0)"}},
+	"a removed member spends":                            {{"budget/reserves.go", " && slices.Contains(project.Members, uint32(portion.Analyst))", ""}},
+}
+
 // overlayFor writes the patched files, and returns the path of an overlay with them.
 func overlayFor(t *testing.T, patches []patch) string {
 	folder, replacements := t.TempDir(), map[string]string{}
@@ -288,6 +297,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	maps.Copy(bugs, plantedVaultBugs)
 	maps.Copy(bugs, plantedSliceBugs)
 	maps.Copy(bugs, plantedWideBugs)
+	maps.Copy(bugs, plantedProjectBugs)
 	maps.Copy(bugs, plantedSiteBugs)
 	maps.Copy(bugs, plantedAimedBugs)
 	maps.Copy(bugs, plantedCheckBugs)
@@ -313,13 +323,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestPaymentSeeds$"
 			case plantedSiteBugs[name] != nil:
 				run = "-run=^TestLostSiteSeeds$"
+			case plantedProjectBugs[name] != nil:
+				run = "-run=^TestProjectSeeds$"
 			case plantedWideBugs[name] != nil:
 				run = "-run=^TestWideSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-project-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

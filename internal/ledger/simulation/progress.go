@@ -109,9 +109,12 @@ func (m *model) isOwedAnswer(j *job) bool {
 	return j.final.GetDraw() != nil && !j.stored && !j.abandoned && !m.mayRest(j)
 }
 
-// fits reports whether a claim is within the unlocked budget and its analyst's newest limit. A wide one must
+// fits reports whether a claim is within the budget that is unlocked and not reserved, and its analyst's newest limit. A wide one must
 // also leave a quarter of the share, times the part of the cap that is locked, and the vault must be in reach.
 func (m *model) fits(claim *pb.Claim) bool {
+	if claim.Project != 0 {
+		return m.projects.fits(claim)
+	}
 	limit, _ := m.limitsSince(m.dataset().SettingsVersion, claim.Analyst)
 	if claim.IsWide() && m.vault != nil && m.vault.outages > 0 {
 		return false
@@ -122,8 +125,8 @@ func (m *model) fits(claim *pb.Claim) bool {
 			open = blockCap
 		}
 		kept := float64(m.wideLimit()) / 4 * float64(blockCap-open) / blockCap
-		return b.spent+b.held+rise > open || b.spendWith(b.answeredBy[claim.Analyst], part, m.latest().Version)+b.held > limit ||
-			claim.IsWide() && b.wide+claim.WideCost+int64(kept) > m.wideLimit()
+		return b.spent+b.held+rise > min(open, blockCap-b.reserved) || b.spendWith(b.answeredBy[claim.Analyst], part, m.latest().Version)+b.held > limit ||
+			claim.IsWide() && b.wide+b.wideReserved+claim.WideCost+int64(kept) > m.wideLimit()
 	})
 }
 

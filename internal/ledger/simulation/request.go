@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 )
@@ -63,6 +65,12 @@ func (r *request) submit(j *job) (*client.Job, error) {
 		Sampler: uint32(r.model.noteSubmission(r.token, j)), Plan: j.text,
 		Data: client.Pin{Version: version, History: dataset.History(version)}, Patience: j.patience,
 		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost),
+	}
+	if id := j.claim.Project; id != 0 {
+		if planned.Project = r.view.ProjectByID(id); planned.Project == nil || planned.Project.State == apitypes.ProjectPending {
+			return nil, client.ErrBehind
+		}
+		j.projectVersion = min(cmp.Or(j.projectVersion, planned.Project.Changed), planned.Project.Changed)
 	}
 	if r.sharing != nil && j.reuse && r.chance(0.5) {
 		planned.Derived = derive(planned, dataset)

@@ -109,8 +109,9 @@ type world struct {
 	network
 	nemesis
 	workload
-	model *model
-	vault *vault // nil in a run without one
+	model    *model
+	vault    *vault    // nil in a run without one
+	projects *projects // likewise
 }
 
 // shape is what stays the same through a run.

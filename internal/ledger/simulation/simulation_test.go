@@ -27,6 +27,7 @@ var (
 	aimedSeedCount   = flag.Uint64("aimed-seeds", 12, "how many seeds to run that aim at rare moments")
 	checkedSeedCount = flag.Uint64("checked-seeds", 40, "how many seeds to run with connections, and with waiting jobs that need checks")
 	paymentSeedCount = flag.Uint64("payment-seeds", 30, "how many seeds to run in which the dataset pays for shapes")
+	projectSeedCount = flag.Uint64("project-seeds", 24, "how many seeds to run with projects")
 	failures         = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced           = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
 )
@@ -73,6 +74,8 @@ func TestAimedSeeds(t *testing.T) { runSeeds(t, RunAimed, *aimedSeedCount) }
 func TestCheckedSeeds(t *testing.T) { runSeeds(t, RunWithChecks, *checkedSeedCount) }
 
 func TestPaymentSeeds(t *testing.T) { runSeeds(t, RunWithPayment, *paymentSeedCount) }
+
+func TestProjectSeeds(t *testing.T) { runSeeds(t, RunWithProjects, *projectSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

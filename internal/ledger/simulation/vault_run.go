@@ -92,7 +92,7 @@ func (w *world) longVaultOutage() {
 	}
 	advanced := func(b block) bool { return b.spent > b.unlocked }
 	for _, j := range w.jobs {
-		if w.model.isOwedAnswer(j) && !j.claim.IsWide() && !slices.ContainsFunc(w.model.blocksOf(j.claim), advanced) {
+		if w.model.isOwedAnswer(j) && !j.claim.IsWide() && j.claim.Project == 0 && !slices.ContainsFunc(w.model.blocksOf(j.claim), advanced) {
 			failf("the outage keeps back the answer of %v, which took only unlocked budget", j)
 		}
 	}

@@ -51,6 +51,8 @@ type job struct {
 	shards   []int
 	// reachesFirst means that it misuses an ID, and its home can reach that of the ID's first request.
 	reachesFirst bool
+	// projectVersion is the oldest version of its project that it has been sent with.
+	projectVersion uint64
 	hazards
 
 	// The model's knowledge.
@@ -120,6 +122,7 @@ func (w *world) work(duration time.Duration) {
 }
 
 func (w *world) act() {
+	w.projects.act()
 	if w.sliced && w.chance(w.commandChance/2) {
 		w.plotFoldBehindHold()
 	}
@@ -183,6 +186,7 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 	}
 	w.drawSlice(j.claim)
 	w.drawWide(j)
+	w.projects.draw(j)
 	w.drawHazards(j)
 	w.jobs, id.jobs = append(w.jobs, j), append(id.jobs, j)
 	return j
