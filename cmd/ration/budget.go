@@ -72,22 +72,30 @@ func printBudget(w io.Writer, balances client.Budget) {
 		return
 	}
 	var rows [][]string
-	var writtenOff, reserved client.Rho
+	var writtenOff client.Rho
+	hasReserves := slices.ContainsFunc(blocks, func(block client.Block) bool { return block.Reserved > 0 })
 	headers := []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}
 	if balances.PatientShare > 0 {
 		headers = append(headers, "WIDE")
+	}
+	if hasReserves {
+		headers = append(headers, "RESERVED FOR PROJECTS")
 	}
 	for first, end := 0, 0; first < len(blocks); first = end {
 		block := blocks[first]
 		for next := block; end < len(blocks) && blocks[end] == next; next.Day++ {
 			end++
 		}
-		writtenOff, reserved = max(writtenOff, block.WrittenOff), max(reserved, block.Reserved)
-		rows = append(rows, []string{
+		writtenOff = max(writtenOff, block.WrittenOff)
+		row := []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
 			block.Available.String(), max(0, block.Unlocked-block.Held-block.Spent).String(),
-			block.Spent.String(), block.Held.String(), (block.Cap - block.Unlocked).String(), block.Mine.String(), block.Wide.String(),
-		}[:len(headers)])
+			block.Spent.String(), block.Held.String(), (block.Cap - block.Reserved - block.Unlocked).String(), block.Mine.String(),
+		}
+		if balances.PatientShare > 0 {
+			row = append(row, block.Wide.String())
+		}
+		rows = append(rows, append(row, block.Reserved.String())[:len(headers)])
 	}
 	printTable(w, headers, rows)
 	most := slices.MaxFunc(blocks, func(a, b client.Block) int { return cmp.Or(cmp.Compare(a.Mine, b.Mine), cmp.Compare(a.Share, b.Share)) })
@@ -96,9 +104,6 @@ func printBudget(w io.Writer, balances client.Budget) {
 	if balances.PatientShare > 0 {
 		fmt.Fprintf(w, "WIDE is the part of SPENT that went on questions about whole patients. They may spend up to %s of each day.\n", balances.PatientShare)
 		printNeighbours(w, balances)
-	}
-	if reserved > 0 {
-		fmt.Fprintf(w, "Up to %s of what a day has LOCKED is reserved for projects.\n", reserved)
 	}
 	if writtenOff > 0 {
 		fmt.Fprintf(w, "Up to %s of a day's spend was written off, to pay for lanes or by a restore. A restore's part counts against every analyst's limit.\n", writtenOff)

@@ -59,6 +59,7 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&options.DaySeconds, "day-seconds", 0, "contended: shorten the days, for a live replay")
 	flags.BoolVar(&options.SQL, "sql", false, "contended: give each job a query, for a live replay")
 	flags.BoolVar(&options.Calm, "calm", false, "contended: leave the flooder or splitter out")
+	flags.Float64Var(&options.Reserve, "reserve", 0, "research: give the studies a project with this `fraction` of the cap")
 	flags.StringVar(&options.Intruder, "intruder", "", "from reporting on: add an analyst who will flood, split, or fill one value of each column")
 	return command
 }

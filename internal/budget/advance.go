@@ -39,7 +39,7 @@ func (b *Book) ShareOn(analyst Analyst, days day.Range) privacy.Rho {
 	whole := b.Share(analyst)
 	least, accounts := whole, b.accountsOf(analyst)
 	for r, i := range b.loadedDays(days) {
-		common := max(0, r.unreserved(i, b.cap)-r.projectSpent[i])
+		common := r.common(i, b.cap, b.cap)
 		shared := min(common, max(r.shared[i], b.settings.SharedDue(common, r.day(i), b.newest)))
 		least = min(least, b.Beside(b.cap-common+shared, whole), r.unreserved(i, b.cap)-r.used[i]+accounts.on(r).used[i])
 	}
@@ -110,7 +110,7 @@ func (b *Book) termsFor(claim Claim) terms {
 // What is unlocked and unused is anyone's. Beyond that, an analyst may draw in
 // advance:
 //
-//   - up to an equal share, or half of one once they have asked the block for more
+//   - up to an equal share of what projects leave, or half of one once they have asked the block for more
 //     than that (which counts the claim itself, if it has waited over a step);
 //   - within the bounds on the block's advance and on their part of it, what its level entitles them to.
 //
@@ -126,28 +126,29 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	if t.isPurchase {
 		room = t.cap // it unlocks what it spends
 	} else if t.advances {
-		room = max(room, t.modest(own.asked[i])-mine)
+		room = max(room, modest(r.common(i, t.share, t.cap), own.asked[i])-mine)
 		if room < t.cost {
 			lent := min(mine, used-unlocked) // at most this much of the block's advance is the analyst's
-			room = max(room, min(t.entitlement(r, i, r.levels[i], mine, own.asked[i]), t.ceiling(unlocked, open)-used, t.loan-lent))
+			room = max(room, min(t.entitlement(r, i, r.levels[i], mine, own.asked[i]), t.ceiling(r, i)-used, t.loan-lent))
 		}
 	}
 	return r.inOutage(i, min(room, open-used, t.limit-r.againstLimits[i]-mine), t.saved)
 }
 
 // modest returns what an analyst may have of a block whatever its level, given what they have asked of it.
-func (t *terms) modest(asked privacy.Rho) privacy.Rho {
-	if asked > t.share {
-		return t.share / 2
+func modest(share, asked privacy.Rho) privacy.Rho {
+	if asked > share {
+		return share / 2
 	}
-	return t.share
+	return share
 }
 
 // ceiling returns how much of a block may be in use once the level has let a
 // claim draw on it. Half of what is locked and not reserved stays for modest claims, whatever
 // the scheduler has said.
-func (t *terms) ceiling(unlocked, unreserved privacy.Rho) privacy.Rho {
-	return unlocked + min(t.MaxAdvance(), (unreserved-unlocked)/2)
+func (t *terms) ceiling(r *run, i int) privacy.Rho {
+	unlocked := r.unreserved(i, r.unlocked[i])
+	return unlocked + min(r.common(i, t.MaxAdvance(), t.cap), (r.unreserved(i, t.cap)-unlocked)/2)
 }
 
 // entitlement returns the largest cost that one of a block's levels allows an analyst

@@ -79,9 +79,9 @@ func (r *run) spare(i int) privacy.Rho {
 // mostTaken on every day. It reads no account, and is several times as quick.
 func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool {
 	from, to := offsets(r.number, days)
-	modest := t.advances && !r.outage && t.cost <= t.share/2-mostTaken
+	isModest := t.advances && !r.outage && !r.hasProjects() && t.cost <= t.share/2-mostTaken
 	for i := from; i < to; i++ {
-		if t.cost > r.spare(i) && (!modest || t.cost > r.unreserved(i, t.cap)-r.used[i]-r.proposed[i]) {
+		if t.cost > r.spare(i) && (!isModest || t.cost > t.cap-r.used[i]-r.proposed[i]) {
 			return false
 		}
 	}

@@ -69,7 +69,7 @@ type run struct {
 	vaulted
 
 	reserves     *reserves // nil if there are none
-	projectSpent amounts   // the part of used that projects have spent
+	projectSpent *amounts  // the part of used that projects have spent; nil is none
 
 	changed         bool // its blocks, since the last savepoint
 	changedAccounts []Analyst
@@ -225,7 +225,7 @@ func (r *run) block(i int, cap privacy.Rho) Block {
 	return Block{
 		Day: r.day(i), Version: r.versions[i], Cap: cap,
 		Unlocked: max(unlocked, r.used[i]), Advanced: max(0, r.used[i]-unlocked),
-		Reserved: min(reserved, cap-r.used[i]), WideReserved: wideReserved, Projects: r.projectSpent[i],
+		Reserved: min(reserved, cap-r.used[i]), WideReserved: wideReserved, Projects: r.spentByProjects(i),
 		Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Shared: r.shared[i],
 		Wide: r.wide.spent(i), WideHeld: r.wide.held[i], Steps: r.steps[i],
 	}

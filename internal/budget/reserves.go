@@ -70,6 +70,23 @@ func (r *run) reservedWide(i int) privacy.Rho {
 	return wide
 }
 
+func (r *run) hasProjects() bool { return r.reserves != nil || r.projectSpent != nil }
+
+func (r *run) spentByProjects(i int) privacy.Rho {
+	if r.projectSpent == nil {
+		return 0
+	}
+	return r.projectSpent[i]
+}
+
+// common returns what projects leave of a share of a block, or of its whole cap.
+func (r *run) common(i int, share, cap privacy.Rho) privacy.Rho {
+	if !r.hasProjects() {
+		return share
+	}
+	return scale(share, int64(max(0, r.unreserved(i, cap)-r.spentByProjects(i))), int64(cap))
+}
+
 // reserveOf returns nil if the project has none on the run.
 func (r *run) reserveOf(project uint64) *reserve {
 	if r.reserves == nil {
@@ -285,6 +302,9 @@ func (p Projects) bar(portion Claim, isAdvice bool) *Verdict {
 func (p Projects) move(portion Claim, how movement) {
 	for _, r := range p.book.overlapping(portion.Days) {
 		own := r.reserveOf(portion.Project)
+		if r.projectSpent == nil {
+			r.projectSpent = new(amounts)
+		}
 		for i, end := offsets(r.number, portion.Days); i < end; i++ {
 			if own != nil {
 				r.reserves.total[i] -= own.all.move(i, portion.Cost, how)
@@ -369,9 +389,12 @@ func (s *reserves) states() (states []*ReserveState) {
 	return states
 }
 
-func (r *run) absorbReserves(states []*ReserveState, cap privacy.Rho) {
-	r.reserves = nil
-	for _, state := range states {
+func (r *run) absorbProjects(from *RunState, cap privacy.Rho) {
+	r.reserves, r.projectSpent = nil, nil
+	if from.ProjectSpent != nil {
+		r.projectSpent = new(toAmounts(from.ProjectSpent))
+	}
+	for _, state := range from.Reserves {
 		r.addReserve(&reserve{
 			project: state.Project,
 			all:     reserveAmounts{left: fromChanges(state.Left), held: fromChanges(state.Held)},

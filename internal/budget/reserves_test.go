@@ -202,6 +202,18 @@ func TestNoPolicyAndNoPurchaseTakesAReserve(t *testing.T) {
 	}
 }
 
+func TestAnalystsShareWhatProjectsLeaveEqually(t *testing.T) {
+	b := shareBook(&Settings{Analysts: 4})
+	b.Projects().Follow([]*Project{projectOn(1, 0, 59, shareCap*6/10, 0)}, 0)
+	b.Charge(Claim{Analyst: 1, Days: shareLoaded, Cost: shareCap / 10, Project: 1})
+	for analyst := Analyst(1); analyst <= 4; analyst++ {
+		share, open := b.ShareOn(analyst, shareLoaded), b.Available(analyst, shareLoaded)[0]
+		if verdict := b.Grant(Claim{Analyst: analyst, Days: shareLoaded, Cost: open}); share != shareCap/10 || open != share || verdict != nil {
+			t.Errorf("analyst %d has a share of %d, and %d open, and gets %v", analyst, share, open, verdict)
+		}
+	}
+}
+
 // The old epoch goes on in an outage, and releases all that its ceilings cover. The new one starts at the head.
 func TestARestoreKeepsTheReservesAndCountsAllThatHasLeft(t *testing.T) {
 	var released int

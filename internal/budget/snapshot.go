@@ -199,8 +199,8 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld)
-		r.wide.levels, r.projectSpent = toAmounts(state.WideLevels), toAmounts(state.ProjectSpent)
-		r.absorbReserves(state.Reserves, b.cap)
+		r.wide.levels = toAmounts(state.WideLevels)
+		r.absorbProjects(state, b.cap)
 		for i, version := range r.versions {
 			if version != 0 {
 				r.loaded |= 1 << i
@@ -260,9 +260,9 @@ func (a *amounts) list() []int64 {
 	return list
 }
 
-// listIfAny returns nil if every amount is zero.
+// listIfAny returns nil for nil, and if every amount is zero.
 func (a *amounts) listIfAny() []int64 {
-	if *a == (amounts{}) {
+	if a == nil || *a == (amounts{}) {
 		return nil
 	}
 	return a.list()

@@ -207,7 +207,7 @@ func (t *wideTerms) roomInShare(r *run, i int, own *account, used privacy.Rho) p
 	if level := r.wide.levels[i]; level > 0 && t.cost > r.spare(i) {
 		room = min(room, t.entitlement(r, i, level, mine, own.asked[i]))
 	}
-	return max(room, min(left, t.settings.WideLimit(t.share)-mine))
+	return max(room, min(left, t.settings.WideLimit(r.common(i, t.share, t.cap))-mine))
 }
 
 func (w *wideAmounts) taken(i int) privacy.Rho { return w.used[i] + w.proposed[i] }

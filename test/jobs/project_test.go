@@ -45,8 +45,13 @@ func TestOnlyAProjectsMembersSpendItsReserveAndTheRestReturns(t *testing.T) {
 	c := startStudy(t, "0.5")
 	ada, bob := c.addAnalyst("ada"), c.addAnalyst("bob")
 	c.Run("dataset", "policy", "clinic", "--limit", "admin=0")
-	c.Run("project", "create", "statins", "--dataset", "clinic", "--from", "2023-01-01", "--to", "2025-12-31", "--part", "0.25",
-		"--members", "admin,ada", "--approval", "IRB 7", "--ends", "30d")
+	create := []string{
+		"project", "create", "statins", "--dataset", "clinic", "--from", "2023-01-01", "--to", "2025-12-31", "--part", "0.25",
+		"--members", "admin,ada", "--approval", "IRB 7", "--ends", "30d",
+	}
+	c.Run(create...)
+	c.Run(create...)
+	c.fails("there is or was a project named statins", append(create, "--ends", "31d")...)
 	block := c.balance(studyYears).Blocks[0]
 	if block.Reserved != block.Cap/4 || block.Unlocked != block.Cap-block.Reserved {
 		t.Fatalf("a day has %+v", block)
@@ -87,8 +92,7 @@ func TestOnlyAProjectsMembersSpendItsReserveAndTheRestReturns(t *testing.T) {
 	if reply, err := bob.SubmitRaw(t.Context(), "more", daily(block.Cap/100), time.Minute); err != nil || reply.Status != http.StatusOK {
 		t.Errorf("the job that waited for the reserve gets %s, %v", reply.Body, err)
 	}
-	c.fails("there is or was a project named statins", "project", "create", "statins", "--dataset", "clinic", "--from", "2026-01-01", "--to", "2026-01-01",
-		"--rho", "1e-9", "--members", "ada", "--approval", "IRB 8", "--ends", "30d")
+	c.fails("there is or was a project named statins", create...)
 	c.passesAudit(jobNamed("wide"), jobNamed("daily"))
 }
 

@@ -54,7 +54,7 @@ class Projects:
         return {"sql": sql, "from": first, "to": last, "reuse": False}
 
     def settle(self) -> None:
-        """A stranger takes all that a day has open, and then a member must get all that the reserve has left."""
+        """A stranger takes all that a day has open. A member must then get all that is left for them."""
         day = studies.LAST_DAY
         stranger, request = self.study.analysts[0], self.request("*", day, day) | {"patience": SETTLE_SECONDS}
         if available := stranger.available(request, if_refused=0):

@@ -29,7 +29,7 @@ type replay struct {
 	// waiting and indexes list the same jobs.
 	waiting []scheduler.Job
 	indexes []int
-	watch   *watch // in their place under DPF-N, unless jobs may be wide
+	watch   *watch // in their place under DPF-N, unless jobs may be wide or a project's
 
 	newest      int
 	steps       int
@@ -53,7 +53,9 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	}
 	r.book.Configure(settings)
 	r.book.Open(day.Range{Last: day.Day(r.newest)}, 1, day.Day(r.newest))
-	if settings.Policy == budget.PolicyDPFN && settings.PatientPercent == 0 {
+	if w.Header.Reserve > 0 {
+		r.book.Projects().Follow([]*budget.Project{w.project(settings)}, 0)
+	} else if settings.Policy == budget.PolicyDPFN && settings.PatientPercent == 0 {
 		r.watch = &watch{}
 	}
 	end := 0.0

@@ -22,6 +22,14 @@ func TestStudiesBesideReportingGetTheirSharesAndLeaveTheSharedTables(t *testing.
 	}
 }
 
+func TestAProjectAnswersItsStudiesBesideReporting(t *testing.T) {
+	t.Parallel()
+	score := scoreSharing(generate(t, "research", workload.Options{Seed: 7, Days: 4, JobsPerDay: 1500, Blocks: 400, Reserve: 0.25}), budget.MaxSharedPercent)
+	if score.Wide.Percent() < 100 || score.ModestPrompt.Percent() < 100 || score.SharedSpend > 0.75*budget.MaxSharedPercent {
+		t.Errorf("got %+v", score)
+	}
+}
+
 func TestAFloodOfWideJobsLeavesModestOnesTheirPartOfTheShare(t *testing.T) {
 	t.Parallel()
 	const days, flooders, floodPerDay, secondsPerDay = 40, 20, 100, 24 * 60 * 60

@@ -36,7 +36,7 @@ type Job struct {
 	ID           string
 	At, Deadline float64
 	// Modest means that with this job its analyst has asked none of its blocks
-	// for more than an equal share of the cap, nor a wide job for more than one of the patient share.
+	// for more than an equal share of what is not reserved, nor a wide job for more than one of the patient share.
 	Modest bool
 	// question numbers the job's SQL and kind of noise. Zero means no SQL.
 	question uint32
@@ -76,7 +76,9 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 		if job.SQL != "" && questions[job.SQL] == 0 {
 			questions[job.SQL] = uint32(len(questions) + 1)
 		}
-		price.Analyst = analyst
+		if price.Analyst = analyst; job.InProject {
+			price.Claim, price.Project = price.Whole(), projectID
+		}
 		w.Jobs = append(w.Jobs, Job{
 			Claim: price.Claim, timeCost: price.timeCost, request: price.request,
 			ID: job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
@@ -104,7 +106,26 @@ func (w *Workload) scored(job *Job) bool { return job.At >= w.Header.Warmup }
 // accounts returns how many analysts share the cap.
 func (w *Workload) accounts() int { return cmp.Or(w.Header.Accounts, len(w.Analysts), 1) }
 
-func (w *Workload) share() privacy.Rho { return w.Cap / privacy.Rho(w.accounts()) }
+func (w *Workload) share() privacy.Rho { return (w.Cap - w.reserve()) / privacy.Rho(w.accounts()) }
+
+// projectID is that of a trace's one project.
+const projectID = 1
+
+func (w *Workload) reserve() privacy.Rho { return privacy.Rho(w.Header.Reserve * float64(w.Cap)) }
+
+// project returns it, with every analyst as a member.
+func (w *Workload) project(settings *budget.Settings) *budget.Project {
+	days := day.Range{Last: day.Day(w.blocks())}
+	wide := schema.WideDays(days, true)
+	project := &budget.Project{
+		Id: projectID, Last: int32(days.Last), Cost: int64(w.reserve()), Open: true,
+		WideFirst: int32(wide.First), WideLast: int32(wide.Last), WideCost: int64(min(w.reserve(), settings.WideLimit(w.Cap))),
+	}
+	for analyst := range w.Analysts {
+		project.Members = append(project.Members, uint32(analyst))
+	}
+	return project
+}
 
 func (w *Workload) markModest() {
 	asked, share := make([][]privacy.Rho, len(w.Analysts)), w.share()
@@ -114,7 +135,7 @@ func (w *Workload) markModest() {
 	}
 	for i := range w.Jobs {
 		job := &w.Jobs[i]
-		if !w.possible(job) {
+		if !w.possible(job) || job.Project != 0 {
 			continue
 		}
 		own := asked[job.Analyst]

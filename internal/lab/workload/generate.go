@@ -30,6 +30,7 @@ type Options struct {
 	DaySeconds float64 // shortens the days, and patience with them, for a live replay
 	SQL        bool    // gives each job a query, which the simulator does not need
 	Calm       bool    // leaves the flooder or splitter out, and changes no other job
+	Reserve    float64 // gives the studies of research a project with this part of the cap, and changes no other job
 	Intruder   string  // adds one of intruders to a workload under a patient's cap, and changes no other job
 }
 
@@ -51,7 +52,7 @@ func Workloads() []Workload {
 // same jobs, each time that they are ranged over.
 func Generate(name string, options Options) (Header, iter.Seq[Job], error) {
 	o := options
-	for _, size := range []float64{float64(o.Blocks), float64(o.Analysts), o.Rate, o.Seconds, o.Warmup, o.Rho, float64(o.Days), o.JobsPerDay, o.Load, o.DaySeconds} {
+	for _, size := range []float64{float64(o.Blocks), float64(o.Analysts), o.Rate, o.Seconds, o.Warmup, o.Rho, float64(o.Days), o.JobsPerDay, o.Load, o.DaySeconds, o.Reserve} {
 		if !(size >= 0 && size <= 1e6) {
 			return Header{}, nil, fmt.Errorf("a trace's sizes must be from 0 to a million, not %v", size)
 		}

@@ -169,6 +169,9 @@ func (reporting) feasibilityQuestion(random *rand.Rand) question {
 	return question{sql: sql, window: 365 * (1 + random.IntN(3)), err: pick(random, []int{10, 20, 50, 100, 200})}
 }
 
+// researcher begins the name of each analyst who runs a study.
+const researcher = "researcher"
+
 // A studyJob is one count of a study.
 type studyJob struct {
 	question
@@ -186,7 +189,7 @@ func (r reporting) studies(o Options, days, daySeconds float64) (jobs []studyJob
 		for range counts {
 			q := question{window: window, err: pick(random, []int{50, 100, 200, 500}), sql: fmt.Sprintf(
 				"SELECT COUNT(DISTINCT patient_id) FROM visits WHERE diagnosis = '%s' OR cost > %d", diagnoses[commonDiseases.draw(random)], random.IntN(20_000))}
-			jobs = append(jobs, studyJob{q, (begins + lastsDays*random.Float64()) * daySeconds, fmt.Sprint("researcher", study)})
+			jobs = append(jobs, studyJob{q, (begins + lastsDays*random.Float64()) * daySeconds, fmt.Sprint(researcher, study)})
 		}
 	}
 	slices.SortFunc(jobs, func(a, b studyJob) int { return cmp.Compare(a.at, b.at) })
@@ -201,7 +204,7 @@ func (r reporting) generate(o Options) (Header, iter.Seq[Job]) {
 		Warmup: float64(min(warmupDays, days/2)) * daySeconds,
 	}
 	if r.studiesPerDay > 0 {
-		header.PatientShare = 0.5
+		header.PatientShare, header.Reserve = 0.5, o.Reserve
 	}
 	return header, func(yield func(Job) bool) {
 		studies := r.studies(o, float64(days), daySeconds)
@@ -218,6 +221,7 @@ func (r reporting) generate(o Options) (Header, iter.Seq[Job]) {
 			return yield(Job{
 				At: at, ID: ids.id(analyst), Analyst: analyst, First: max(0, last-q.window+1), Last: last,
 				Error: json.Number(strconv.Itoa(q.err)), Patience: daySeconds / 24, SQL: q.sql,
+				InProject: header.Reserve > 0 && strings.HasPrefix(analyst, researcher),
 			})
 		}
 		jobsPerDay, intrude := cmp.Or(o.JobsPerDay, 30_000), intruders[cmp.Or(o.Intruder, r.intruder)]

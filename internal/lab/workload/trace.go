@@ -43,6 +43,8 @@ type Header struct {
 	DaysPerYear int `json:"days_per_year,omitempty"`
 	// PatientShare is the schema's patient_share, which lets counts of patients pay wide charges.
 	PatientShare float64 `json:"patient_share,omitempty"`
+	// Reserve is the part of every block's cap that one project has. All of it may be wide, up to the patient share.
+	Reserve float64 `json:"reserve,omitempty"`
 }
 
 // Newest returns the newest block at a time in seconds.
@@ -77,6 +79,8 @@ type Job struct {
 	Error    json.Number `json:"error,omitempty"`
 	Patience float64     `json:"patience"` // seconds
 	SQL      string      `json:"sql,omitempty"`
+	// InProject has the job pay from Header.Reserve.
+	InProject bool `json:"in_project,omitempty"`
 }
 
 // Read returns a trace's header, and its jobs to be ranged over once. The
@@ -132,6 +136,8 @@ func (j Job) check(header Header, latest float64) error {
 		return errors.New(`a job needs one of "rho" and "epsilon"`)
 	case j.Error != "" && (header.DaysPerYear == 0 || j.Rho != "" || j.Epsilon != ""):
 		return errors.New(`"error" takes the place of "rho" or "epsilon", in a trace with "days_per_year"`)
+	case j.InProject && !(header.Reserve > 0 && header.Reserve <= 1):
+		return errors.New(`"in_project" needs a trace with a "reserve" above 0 and at most 1`)
 	case j.Patience < 0:
 		return errors.New(`"patience" cannot be negative`)
 	case (j.At+j.Patience)/header.DaySeconds > maxBlocks:

@@ -55,7 +55,11 @@ func settingsOf(view *catalog.View, dataset *catalog.Dataset) *budget.Settings {
 // EqualShare returns a claim's analyst's equal share of its last day, without asking a shard.
 func EqualShare(view *catalog.View, dataset *catalog.Dataset, claim budget.Claim) privacy.Rho {
 	book := budget.Assemble(&budget.Snapshot{Cap: int64(dataset.Schema.DayCap()), Settings: settingsOf(view, dataset)})
-	return book.Beside(dataset.Settings.SharedDue(book.Cap(), claim.Days.Last, dataset.Newest), book.Share(claim.Analyst))
+	common := book.Cap()
+	for _, project := range view.LiveProjects(dataset.ID) {
+		common = max(0, common-project.Reserve.CostOn(claim.Days.Last))
+	}
+	return book.Beside(book.Cap()-common+dataset.Settings.SharedDue(common, claim.Days.Last, dataset.Newest), book.Share(claim.Analyst))
 }
 
 // MeaningsOf returns a view's Meanings, or 0 while some node could not read that in a shard's log.

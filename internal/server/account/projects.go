@@ -29,7 +29,7 @@ type Projects struct {
 // Projects returns that part of the service.
 func (s *Service) Projects() Projects { return Projects{s.catalog, client.Reserves{Ledger: s.Client}} }
 
-// Create returns a new project once it is open on every shard. If its reserve does not fit, it says what would.
+// Create returns a new project once it is open on every shard. If its reserve does not fit, it says what would. It is safe to repeat.
 func (p Projects) Create(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, asked apitypes.NewProject) (apitypes.Project, error) {
 	reserve, err := reserveOf(dataset, asked)
 	if err != nil {
@@ -51,6 +51,11 @@ func (p Projects) Create(ctx context.Context, steward *catalog.User, dataset *ca
 		}
 	}
 	id, err := p.catalog.ChangeProject(ctx, steward.Name, change)
+	if refusal, ok := errors.AsType[*catalog.Error](err); ok && refusal.Code == catalog.CodeProjectExists && p.catalog.Confirm(ctx) == nil {
+		if made := p.madeBy(asked, dataset.ID, reserve); made != nil {
+			id, err = made.ID, nil
+		}
+	}
 	if err != nil {
 		return apitypes.Project{}, err
 	}
@@ -67,6 +72,17 @@ func (p Projects) Create(ctx context.Context, steward *catalog.User, dataset *ca
 	return apitypes.Project{}, apitypes.Errorf(http.StatusConflict, apitypes.CodeReserveTooLarge, "Other jobs or projects took the room just then, so nothing is reserved. It is free again: repeat the request.")
 }
 
+// madeBy returns the project that a request would make, if that exists and has not ended. The ends may differ by an hour, since a command gives one from now.
+func (p Projects) madeBy(asked apitypes.NewProject, dataset uint32, reserve budget.Claim) *catalog.Project {
+	view := p.catalog.View()
+	made := view.ProjectNamed(asked.Name)
+	if made == nil || made.HasEnded() || made.Dataset != dataset || made.Reserve != reserve || made.Approval != asked.Approval || made.Ends.Sub(asked.Ends).Abs() > time.Hour ||
+		!slices.Equal(DescribeProject(view, made).Members, slices.Compact(slices.Sorted(slices.Values(asked.Members)))) {
+		return nil
+	}
+	return made
+}
+
 func badProject(format string, args ...any) error {
 	return apitypes.Errorf(http.StatusBadRequest, "bad_project", format, args...)
 }
@@ -77,7 +93,7 @@ func reserveOf(dataset *catalog.Dataset, asked apitypes.NewProject) (budget.Clai
 	case asked.From == nil || asked.To == nil:
 		return budget.Claim{}, badProject("give the days that the project may read, as from and to")
 	case (asked.Part == 0) == (asked.Rho == 0):
-		return budget.Claim{}, badProject("give the reserve as exactly one of part and rho")
+		return budget.Claim{}, badProject("give the reserve as either part or rho, above 0")
 	case asked.Part < 0 || asked.Part > 1:
 		return budget.Claim{}, badProject("part must be above 0 and at most 1")
 	}
