@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // An Operation names a method of Store.
@@ -154,3 +155,6 @@ func (*Memory) Outage() error { return nil }
 
 // ConfirmDeleted implements Link.
 func (*Memory) ConfirmDeleted(context.Context, string) error { return nil }
+
+// MayStillWrite implements Link.
+func (*Memory) MayStillWrite(time.Time) bool { return false }

@@ -14,7 +14,7 @@ const (
 
 type patient struct{ Store }
 
-// Patient returns a Store that repeats the reads which fail. It is for work of many reads, which one failure would undo.
+// Patient returns a Store that is Thorough, and repeats the reads which fail. It is for work of many reads, which one failure would undo.
 func Patient(store Store) Store {
 	if _, isPatient := store.(patient); isPatient {
 		return store
@@ -22,10 +22,10 @@ func Patient(store Store) Store {
 	return patient{store}
 }
 
-func repeat(ctx context.Context, read func() error) error {
+func repeat(ctx context.Context, mostTries int, call func() error) error {
 	for tries, pause := 1, firstPause; ; tries, pause = tries+1, 2*pause {
-		err := read()
-		if err == nil || IsLost(err) || tries == patientTries {
+		err := call()
+		if err == nil || IsLost(err) || tries == mostTries {
 			return err
 		}
 		select {
@@ -37,8 +37,8 @@ func repeat(ctx context.Context, read func() error) error {
 }
 
 func (p patient) Get(ctx context.Context, name string) (data []byte, tag Tag, err error) {
-	err = repeat(ctx, func() error {
-		data, tag, err = p.Store.Get(ctx, name)
+	err = repeat(ctx, patientTries, func() error {
+		data, tag, err = p.Store.Get(Thorough(ctx), name)
 		return err
 	})
 	return data, tag, err
@@ -46,16 +46,14 @@ func (p patient) Get(ctx context.Context, name string) (data []byte, tag Tag, er
 
 func (p patient) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return inOrder(func() (names []string, err error) {
-		err = repeat(ctx, func() error {
-			names = nil
-			for name, err := range p.Store.List(ctx, prefix) {
-				if err != nil {
-					return err
-				}
-				names = append(names, name)
-			}
-			return nil
+		err = repeat(ctx, patientTries, func() error {
+			names, err = listAll(Thorough(ctx), p.Store, prefix)
+			return err
 		})
 		return names, err
 	})
+}
+
+func (p patient) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error) {
+	return p.Store.Swap(Thorough(ctx), name, old, data)
 }

@@ -28,10 +28,12 @@ func (v *Vault) SyncKeys(ctx context.Context) (Ring, error) {
 }
 
 // readRing returns the zero Ring if the file is missing or damaged.
-func (v *Vault) readRing(ctx context.Context) (stored Ring, _ Tag, _ error) {
-	file, tag, err := v.plain.Get(ctx, ringName) // so that a damaged file has a tag too
-	if err == nil {
-		file, err = v.common.open(ctx, ringName, file)
+func (v *Vault) readRing(ctx context.Context) (stored Ring, tag Tag, err error) {
+	var file []byte
+	if v.isThree.Load() {
+		file, tag, err = v.three.Get(ctx, ringName)
+	} else if file, tag, err = v.stores[0].Store.Get(ctx, ringName); err == nil { // so that a damaged file has a tag too
+		file, err = v.stores[0].open(ctx, ringName, file)
 	}
 	if err == nil {
 		stored, err = ParseRing(file)
@@ -60,7 +62,7 @@ func (v *Vault) syncKeysOnce(ctx context.Context) (Ring, error) {
 	if err != nil || ring.Generation() == stored.Generation() && len(ring.Copies) == len(stored.Copies) {
 		return ring, err
 	}
-	_, err = v.common.Swap(ctx, ringName, tag, ring.Encode())
+	_, err = v.common().Swap(ctx, ringName, tag, ring.Encode())
 	return ring, err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
 // s3Store is a Store under one prefix of an S3 bucket.
@@ -24,7 +25,8 @@ type s3Store struct {
 	name   string
 	prefix string // empty, or ends with a slash
 	// A file of over partBytes is sent in parts of that size.
-	partBytes int
+	partBytes  int
+	encryption encrypt.ServerSide // nil if no header is sent
 	// written has the Tag that this store's last Swap gave each file, by name.
 	written sync.Map
 	// keepsVersions says that the last write got a version's ID, and saidVersioned that this store has written versionedName.
@@ -33,6 +35,10 @@ type s3Store struct {
 
 func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
 	endpoint, err := endpointOf(place)
+	if err != nil {
+		return nil, err
+	}
+	encryption, err := encryptionOf(place)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +55,7 @@ func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3Store{client: client, name: place.Host, partBytes: defaultPartBytes, prefix: strings.TrimPrefix(strings.Trim(place.Path, "/")+"/", "/")}, nil
+	return &s3Store{client: client, name: place.Host, encryption: encryption, partBytes: defaultPartBytes, prefix: strings.TrimPrefix(strings.Trim(place.Path, "/")+"/", "/")}, nil
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
@@ -62,12 +68,20 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 
 func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) (Tag, error) {
 	sum := sha256.Sum256(data)
+	options.ServerSideEncryption = s.encryption
 	options.DisableContentSha256 = true // sign the whole body's hash, since not every store takes signed chunks
 	info, err := s.client.PutObject(ctx, s.name, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
 	if err == nil {
 		s.noteVersion(ctx, name, info.VersionID)
 	}
 	return Tag(info.ETag), translate(err)
+}
+
+type existsKey struct{}
+
+// knownToExist returns a context for the Swap of a file that was seen a moment ago.
+func knownToExist(ctx context.Context) context.Context {
+	return context.WithValue(ctx, existsKey{}, true)
 }
 
 // Swap first makes sure that the file exists, because MinIO lets If-Match create one. It saves
@@ -79,7 +93,7 @@ func (s *s3Store) Swap(ctx context.Context, name string, old Tag, data []byte) (
 		options.SetMatchETagExcept("*")
 	} else {
 		options.SetMatchETag(string(old))
-		if !s.written.CompareAndDelete(name, old) {
+		if !s.written.CompareAndDelete(name, old) && ctx.Value(existsKey{}) == nil {
 			_, _, err = s.Get(ctx, name) // the reply to a HEAD would not tell a missing file from a missing bucket
 		}
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) error {
-	upload, err := s.client.NewMultipartUpload(ctx, s.name, s.prefix+name, minio.PutObjectOptions{})
+	upload, err := s.client.NewMultipartUpload(ctx, s.name, s.prefix+name, minio.PutObjectOptions{ServerSideEncryption: s.encryption})
 	if err != nil {
 		return translate(err)
 	}

@@ -6,6 +6,9 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
+
+	"ration/internal/vault/register"
 )
 
 // A Tag names one content of a file, for a later Swap.
@@ -22,7 +25,7 @@ var (
 	// ErrNotFound means that the store answered, and has no such file.
 	ErrNotFound = errors.New("the vault has no such file")
 	// ErrChanged means that a file's Tag is not the one that a Swap named. That very Swap may have changed it.
-	ErrChanged = errors.New("the file in the vault has changed")
+	ErrChanged = register.ErrChanged
 )
 
 // Store is safe for concurrent use. Names are paths with slashes.
@@ -32,7 +35,7 @@ var (
 type Store interface {
 	// Put writes a file whose name is never given another meaning, so repeating it does no harm.
 	Put(ctx context.Context, name string, data []byte) error
-	// Swap writes a file only if its Tag is still old. Only Absent creates a file.
+	// Swap writes a file only if its Tag is still old. Only Absent creates a file. In a vault of three, see isRegister.
 	Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error)
 	Get(ctx context.Context, name string) ([]byte, Tag, error)
 	// List yields the names that start with prefix, in any order. An error ends it.
@@ -50,4 +53,16 @@ type Link interface {
 	Outage() error
 	// ConfirmDeleted fails unless the files that were deleted under a prefix are known to be gone.
 	ConfirmDeleted(ctx context.Context, prefix string) error
+	// MayStillWrite reports whether a call that began before a moment, and has returned, is still on its way to a third store.
+	MayStillWrite(before time.Time) bool
+}
+
+func listAll(ctx context.Context, store Store, prefix string) (names []string, _ error) {
+	for name, err := range store.List(ctx, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	return names, nil
 }

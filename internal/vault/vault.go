@@ -6,10 +6,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync/atomic"
+	"time"
+
+	"ration/internal/vault/register"
 )
 
 // labelName is the file that makes a store the vault of one cluster. It holds the vault's random
-// ID, encrypted like any other file, so only that cluster can read it. It is written once.
+// ID, encrypted like any other file, so only that cluster can read it. In one of three stores it is a storeLabel.
 const labelName = "label"
 
 // unfilledName is a file that lies in a vault from before it is labelled a second time, until the catalog has noted that it must be filled.
@@ -27,57 +30,85 @@ var (
 		"suspend its versioning, or use a bucket without it")
 )
 
+var (
+	errOtherVault = errors.New("this is not the vault that the cluster attached: check its URL")
+	errOneOfThree = errors.New("this store is one of a vault's three: give all three, as a running node's vault.yaml does")
+)
+
 // Vault is one cluster's encrypted Store. Its calls fail unless the last Check found the cluster's
 // label, so a wrong or emptied store is an outage, and never looks like a vault with no files.
 type Vault struct {
 	Store
-	plain Store // without encryption, or the check of the label
-	// These too are without that check. The files that tell nothing are common: they stay under the first key.
-	common, files encrypted
-	keyring       *Keyring
-	id            string // from Config
-	labelled      atomic.Bool
-	unfilled      atomic.Bool
+	// stores has each store under the first key, which is for the files that tell nothing. These and the next lack the check of the label.
+	stores []encrypted
+	alone  encrypted // the first store, as a whole vault
+	three  *trio     // nil unless the Config has three stores
+	// isThree is set for good once the labels show that three is the vault, which they do not while it grows from one.
+	isThree  atomic.Bool
+	keyring  *Keyring
+	id       string // from Config
+	labelled atomic.Bool
+	unfilled atomic.Bool
 	// storedGeneration is that of the ring which the vault was last seen to have.
 	storedGeneration atomic.Int64
 	knowsRing        Lease
 }
 
 // Open returns the vault of the cluster whose keys are given. It reads and writes nothing.
-func Open(config Config, keyring *Keyring) (*Vault, error) {
-	store, err := openStore(config)
-	if err != nil {
+func Open(config Config, keyring *Keyring) (_ *Vault, err error) {
+	v, first := &Vault{id: config.ID, keyring: keyring}, firstKey(keyring.first)
+	if err := config.check(); err != nil {
 		return nil, err
 	}
-	v := &Vault{id: config.ID, plain: store, common: encrypted{store, firstKey(keyring.first)}, keyring: keyring}
-	v.Store, v.files = Finder(v.checked), encrypted{store, v}
+	var members [register.Stores]*member
+	for index, place := range config.Places() {
+		store, err := openStore(place, index)
+		if err != nil {
+			return nil, err
+		}
+		v.stores = append(v.stores, encrypted{store, first})
+		members[index] = &member{index, store, v.stores[index], config.ID}
+	}
+	if len(v.stores) == register.Stores {
+		v.three = &trio{roster: newRoster(members), files: encrypted{keys: v}, common: encrypted{keys: first}}
+	}
+	v.Store, v.alone = Finder(v.checked), encrypted{v.stores[0].Store, v}
 	return v, nil
 }
 
-// Claim probes the store, labels it as this cluster's vault unless it is one, and returns its ID.
+// common is the vault for the files that stay under the first key.
+func (v *Vault) common() Store {
+	if v.isThree.Load() {
+		return v.three
+	}
+	return v.stores[0]
+}
+
+// tryStore fails unless a store, which need not exist if it is a folder, can be part of a vault.
+func tryStore(ctx context.Context, store encrypted) error {
+	if folder, ok := store.Store.(*folder); ok {
+		if err := folder.prepare(); err != nil {
+			return err
+		}
+	}
+	if err := Probe(ctx, store); err != nil {
+		return err
+	}
+	if bucket, ok := store.Store.(*s3Store); ok && bucket.keepsVersions.Load() {
+		return ErrKeepsVersions
+	}
+	return nil
+}
+
+// Claim probes the stores, labels them as this cluster's vault unless they are one, and returns its ID.
 // Only a person's order may lead to it, since it makes a new vault wherever it finds none.
 func (v *Vault) Claim(ctx context.Context) (id string, err error) {
-	if folder, ok := v.plain.(*folder); ok {
-		if err := folder.prepare(); err != nil {
-			return "", err
-		}
+	if v.three != nil {
+		err = v.three.found(ctx, v.id)
+	} else {
+		err = v.foundAlone(ctx)
 	}
-	if err := Probe(ctx, v.common); err != nil {
-		return "", err
-	}
-	if v.KeepsVersions() {
-		return "", ErrKeepsVersions
-	}
-	if v.id != "" {
-		_, err := v.Check(ctx)
-		if err == ErrNoLabel {
-			err = v.common.Put(ctx, unfilledName, nil)
-		}
-		if err != nil {
-			return "", err
-		}
-	}
-	if _, err := swapSurely(ctx, v.common, labelName, Absent, cmp.Or(v.id, rand.Text())); err != nil && !errors.Is(err, ErrDamaged) {
+	if err != nil {
 		return "", err
 	}
 	if id, err = v.Check(ctx); err == nil && v.keyring.generation() > 0 {
@@ -86,21 +117,34 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 	return id, err
 }
 
-// Check reads the label, and returns the vault's ID.
+func (v *Vault) foundAlone(ctx context.Context) error {
+	if err := tryStore(ctx, v.stores[0]); err != nil {
+		return err
+	}
+	if v.id != "" {
+		_, err := v.Check(ctx)
+		if err == ErrNoLabel {
+			err = v.stores[0].Put(ctx, unfilledName, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := swapSurely(ctx, v.stores[0], labelName, Absent, cmp.Or(v.id, rand.Text())); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil
+}
+
+// Check reads the labels, and returns the vault's ID.
 func (v *Vault) Check(ctx context.Context) (id string, err error) {
-	label, _, err := v.common.Get(ctx, labelName)
-	switch {
-	case errors.Is(err, ErrNotFound):
-		err = ErrNoLabel
-	case errors.Is(err, ErrDamaged):
-		err = ErrForeign
-	case err == nil && v.id != "" && v.id != string(label):
-		err = errors.New("this is not the vault that the cluster attached: check its URL")
-	case err != nil:
+	if v.three != nil {
+		id, err = v.checkThree(ctx)
+	} else if id, err = v.checkAlone(ctx); err != nil && id == "" && err != ErrNoLabel && err != ErrForeign {
 		return "", err // which says nothing of the label
 	}
 	if err == nil && (!v.labelled.Load() || v.unfilled.Load()) {
-		unfilled, err := IsUnfilled(ctx, v.common)
+		unfilled, err := IsUnfilled(ctx, v.common())
 		if err != nil {
 			return "", err
 		}
@@ -109,7 +153,93 @@ func (v *Vault) Check(ctx context.Context) (id string, err error) {
 	if v.labelled.Store(err == nil); err != nil {
 		v.storedGeneration.Store(0)
 	}
-	return string(label), err
+	return id, err
+}
+
+func (v *Vault) checkAlone(ctx context.Context) (id string, _ error) {
+	label, _, err := readLabel(ctx, v.stores[0], v.id)
+	if err == nil && !label.isAlone {
+		err = errOneOfThree
+	}
+	return label.Vault, err
+}
+
+func (v *Vault) checkThree(ctx context.Context) (id string, _ error) {
+	now, err := v.three.check(ctx, 0)
+	if v.id == "" && now.isHalfGrown() && v.three.shareRecords(ctx) == nil { // the site may have been lost just then
+		now, err = v.three.check(ctx, 0)
+	}
+	if err != nil {
+		return "", err
+	}
+	if now.isAlone() {
+		return now.seen[0].label.Vault, nil
+	}
+	v.isThree.Store(true)
+	return now.soundLabel().Vault, nil
+}
+
+// TryAll fails unless every store has this vault's label, and passes a Probe.
+func (v *Vault) TryAll(ctx context.Context) error {
+	if _, err := v.Check(ctx); err != nil {
+		return err
+	}
+	if v.three == nil {
+		return Probe(ctx, v)
+	}
+	return v.three.eachStore(func(m *member) error {
+		if seen := v.three.look(ctx, m); seen.err != nil {
+			return seen.err
+		}
+		return Probe(ctx, m.common)
+	})
+}
+
+// Enrol labels those of three stores that are empty, so that CatchUp fills them. It needs two that are sound, or a
+// vault of one in the first place. Only a person's order may lead to it, since a folder's storage may only be unmounted.
+func (v *Vault) Enrol(ctx context.Context) error { return v.three.enrolEmpty(ctx) }
+
+// Stores returns the state of each of three stores as of the last Check, or nil for a vault of one.
+func (v *Vault) Stores() []StoreState {
+	if v.three == nil {
+		return nil
+	}
+	return v.three.states()
+}
+
+// Survey is Stores after each store has answered, or has been silent for too long.
+func (v *Vault) Survey(ctx context.Context) []StoreState {
+	if v.three != nil {
+		_, _ = v.three.checkAll(ctx) // a store that has not answered is down
+	}
+	return v.Stores()
+}
+
+// Publish tells the other processes of a store that has missed a write of this one, or that this one has found old.
+func (v *Vault) Publish(ctx context.Context) error {
+	if !v.isThree.Load() {
+		return nil
+	}
+	return v.three.publish(ctx)
+}
+
+// CatchUp brings the stores that are behind or lost up to date, and grows a vault of one. It labels a store that was emptied only if mayRefill
+// allows that. It may take hours. One process should do it, though several do no harm.
+func (v *Vault) CatchUp(ctx context.Context, mayRefill func(store int) bool) (hasWorked bool, _ error) {
+	if v.three == nil {
+		return false, nil
+	}
+	return v.three.catchUp(ctx, mayRefill)
+}
+
+// MayStillWrite is that of a Link.
+func (v *Vault) MayStillWrite(before time.Time) bool {
+	for store := range v.stores {
+		if v.three != nil && v.three.stragglers[store].anyBefore(before) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsUnfilled reports whether a vault was made anew, and nobody has undertaken to fill it.
@@ -134,8 +264,23 @@ func (v *Vault) NoteFilling(ctx context.Context) error {
 }
 
 func (v *Vault) checked(ctx context.Context) (_ Store, err error) {
-	if !v.labelled.Load() {
+	if !v.labelled.Load() || v.hasJustGrown() {
 		_, err = v.Check(ctx)
 	}
-	return v.files, err
+	switch {
+	case v.isThree.Load():
+		return v.three, err
+	case v.three != nil && careOf(ctx) == everywhere: // the other two are being given copies
+		return nil, ErrStoreAway
+	}
+	return v.alone, err
+}
+
+func (v *Vault) hasJustGrown() bool {
+	if v.three == nil || v.isThree.Load() {
+		return false
+	}
+	v.three.refresh(labelInterval / 4)
+	now := v.three.now()
+	return !now.isAlone()
 }

@@ -1,9 +1,11 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -30,26 +32,38 @@ func (s *s3Store) noteVersion(ctx context.Context, name, id string) {
 	}
 }
 
-// KeepsVersions reports whether the store is a bucket that had versioning at this Vault's last write.
+// buckets returns those of a Vault's stores that are in S3.
+func (v *Vault) buckets() (buckets []*s3Store) {
+	for _, store := range v.stores {
+		if bucket, isBucket := store.Store.(*s3Store); isBucket {
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets
+}
+
+// KeepsVersions reports whether some store is a bucket that had versioning at this Vault's last write.
 func (v *Vault) KeepsVersions() bool {
-	bucket, isBucket := v.plain.(*s3Store)
-	return isBucket && bucket.keepsVersions.Load()
+	return slices.ContainsFunc(v.buckets(), func(bucket *s3Store) bool { return bucket.keepsVersions.Load() })
 }
 
 // ConfirmDeleted fails unless the files that were deleted under a prefix are known to be gone.
-func (v *Vault) ConfirmDeleted(ctx context.Context, prefix string) error {
-	bucket, isBucket := v.plain.(*s3Store)
-	if !isBucket {
-		return nil
+func (v *Vault) ConfirmDeleted(ctx context.Context, prefix string) (err error) {
+	for _, bucket := range v.buckets() {
+		err = cmp.Or(err, v.confirmDeletedIn(ctx, bucket, prefix))
 	}
+	return err
+}
+
+func (v *Vault) confirmDeletedIn(ctx context.Context, bucket *s3Store, prefix string) error {
 	unlisted := bucket.findOldVersion(ctx, prefix)
 	if unlisted == nil || unlisted == errNoncurrent {
 		return unlisted
 	}
-	if err := v.Put(ctx, WriteProbe, nil); err != nil {
+	if err := v.Put(Everywhere(ctx), WriteProbe, nil); err != nil {
 		return err
 	}
-	if v.KeepsVersions() {
+	if bucket.keepsVersions.Load() {
 		return errNoncurrent
 	}
 	switch _, _, err := bucket.Get(ctx, versionedName); {

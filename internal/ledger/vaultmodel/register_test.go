@@ -156,7 +156,7 @@ func (m register) hear(s *registerState, who, store int, cell registerCell) bool
 		return false
 	case a.heard == 0 || a.newest.before(cell.proposal) && m.bug != "takes the first reply":
 		a.newest, a.holders = cell.proposal, 1
-	case cell.proposal == a.newest:
+	case cell.proposal == a.newest || m.bug == "takes the first reply":
 		a.holders++
 	}
 	if a.heard |= 1 << store; store == faultyStore {
@@ -264,7 +264,7 @@ func TestRegister(t *testing.T) {
 	}
 	for bug, want := range map[string]string{
 		"no promise":                      "two histories",
-		"no write-back":                   "two histories",
+		"no write-back":                   "stale",
 		"takes the first reply":           "stale",
 		"a ballot outlives a failed swap": "two histories",
 		"believes a lost store":           "stale",
@@ -273,6 +273,6 @@ func TestRegister(t *testing.T) {
 		"revives without the promise":     "two histories",
 		"revives with an outvoted value":  "two histories",
 	} {
-		check(t, bug, want, register{ballots: restore, slots: 1, reader: bug == "no write-back" || bug == "revives with an outvoted value", fault: "emptied", bug: bug})
+		check(t, bug, want, register{ballots: restore, slots: 1, reader: bug == "no write-back", fault: "emptied", bug: bug})
 	}
 }

@@ -81,6 +81,9 @@ type Cell struct {
 	Marks Marks
 }
 
+// IsBefore reports whether a cell is an earlier state of the same store's than another.
+func (c Cell) IsBefore(other Cell, store int) bool { return c.Marks[store].isBelow(other.Marks[store]) }
+
 // holds reports whether the cell has accepted a proposal, or a later one that could only follow once that was chosen.
 func (c Cell) holds(p Proposal) bool { return c.Ballot == p.Ballot && c.Slot >= p.Slot }
 

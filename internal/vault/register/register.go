@@ -43,14 +43,13 @@ type Manner struct {
 type Reply struct {
 	Store int
 	Cell  Cell
-	Err   error
 }
 
 // Env is the world as one operation sees it.
 type Env interface {
-	// Ask calls visit for each store that is believed, in any order or at once. It may return as soon as
-	// a majority has succeeded, and let the last visit run on.
-	Ask(manner Manner, visit func(store int, file File) (Cell, error)) []Reply
+	// Ask calls visit for each store that is believed, in any order or at once. It fails unless a majority succeeds.
+	// It may return as soon as one has, and let the last visit run on.
+	Ask(manner Manner, visit func(store int, file File) (Cell, error)) ([]Reply, error)
 	// Pause follows so many lost contests with another writer.
 	Pause(losses int) error
 	Random() uint64

@@ -2,7 +2,6 @@ package register
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 )
 
@@ -72,17 +71,9 @@ type cells []Reply
 func (r *Register) ask(env Env, q request) (cells, error) {
 	var wasHeard [Stores]bool
 	for range mostRounds {
-		var replies cells
-		var failures []error
-		for _, reply := range env.Ask(q.Manner, func(store int, file File) (Cell, error) { return r.visit(store, file, q) }) {
-			if reply.Err == nil {
-				replies = append(replies, reply)
-			} else {
-				failures = append(failures, fmt.Errorf("store %d: %w", reply.Store+1, reply.Err))
-			}
-		}
-		if len(replies) < Majority {
-			return nil, NoMajority(failures)
+		replies, err := env.Ask(q.Manner, func(store int, file File) (Cell, error) { return r.visit(store, file, q) })
+		if err != nil {
+			return nil, err
 		}
 		// A reply may also be behind because a writer was quicker. So each store's word is checked once, or a busy writer would starve a reader.
 		hasNewWitness := !q.Writes && slices.ContainsFunc(replies, func(reply Reply) bool { return !wasHeard[reply.Store] })
@@ -114,17 +105,4 @@ func (c cells) count(test func(Cell) bool) (count int) {
 // haveChosen reports whether a majority has accepted a proposal. Its slot can then have no other value.
 func (c cells) haveChosen(p Proposal) bool {
 	return c.count(func(cell Cell) bool { return cell.holds(p) }) >= Majority
-}
-
-// NoMajority is the error of a call that too few stores have answered. It has the failures of the others.
-type NoMajority []error
-
-func (e NoMajority) Unwrap() []error { return e }
-
-func (e NoMajority) Error() string {
-	text := "fewer than two of the vault's three stores can be used"
-	for _, failure := range e {
-		text += "; " + failure.Error()
-	}
-	return text
 }

@@ -1,0 +1,328 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/vault/register"
+)
+
+// A store that was away is behind: it is believed, and lacks some files. One that was emptied, rolled back or replaced is lost:
+// it is not believed until it has begun a new life. The labels say both, so that any process can do the catching up.
+
+// A Condition says what one of three stores is good for.
+type Condition string
+
+// The conditions of a store.
+const (
+	Sound  Condition = "sound"
+	Behind Condition = "behind"  // it counts, and has yet to get some files
+	Lost   Condition = "lost"    // it does not count until it has caught up from both others
+	Empty  Condition = "empty"   // it has no label
+	Down   Condition = "down"    // it does not answer, or is not this vault's
+	Joins  Condition = "joining" // a vault of one is being copied to it
+)
+
+// A StoreState is what one process knows of one of three stores.
+type StoreState struct {
+	Condition Condition
+	Fault     string
+}
+
+func (t *trio) states() (states []StoreState) {
+	now := t.now()
+	for store, seen := range now.seen {
+		state := StoreState{Condition: Sound}
+		switch err := now.unreachable(store); {
+		case errors.Is(err, ErrNoLabel):
+			state = StoreState{Empty, err.Error()}
+		case err != nil:
+			state = StoreState{Down, err.Error()}
+		case now.isAlone() && store == 0:
+		case seen.label.Joins:
+			state.Condition = Joins
+		case now.unusable(store) != nil:
+			state.Condition = Lost
+		case now.isBehind(store) || t.missed[store].Load() > 0:
+			state.Condition = Behind
+		}
+		states = append(states, state)
+	}
+	return states
+}
+
+// editLabels succeeds once two usable stores have an edit.
+func (t *trio) editLabels(ctx context.Context, born int64, edit func(*storeLabel)) ([]outcome[storeLabel], error) {
+	return callAll(ctx, t, fanOut{}, func(ctx context.Context, m *member) (storeLabel, error) { return m.editLabel(ctx, born, edit) })
+}
+
+// publish writes in the labels what this process alone knows: that a store has missed a write, or is old. It is for one goroutine.
+func (t *trio) publish(ctx context.Context) error {
+	now := t.now()
+	if now.lacksMajority() != nil {
+		return nil
+	}
+	for store := range t.members {
+		isUnsaid := func(label storeLabel) bool { return label.Store != store && label.Lives[store] < now.lives[store] }
+		missed := t.missed[store].Load()
+		if missed == 0 && !slices.ContainsFunc(now.labels(), isUnsaid) {
+			continue
+		}
+		_, err := t.editLabels(ctx, now.born, func(label *storeLabel) {
+			if label.Lives[store] = max(label.Lives[store], now.lives[store]); missed > 0 {
+				label.Lags[store].Wanted = label.Lags[store].Begun + 1
+			}
+		})
+		if err == nil && !now.isBehind(store) {
+			_, err = t.check(ctx, 0) // or the store would seem sound for a moment
+		}
+		if err != nil {
+			return err
+		}
+		t.missed[store].Add(-missed)
+	}
+	return nil
+}
+
+// emptyPatience leaves time to whoever is emptying a store, or copying one into place.
+const emptyPatience = 3 * time.Second
+
+// catchUp does what is due for each store that is in reach.
+func (t *trio) catchUp(ctx context.Context, mayRefill func(store int) bool) (hasWorked bool, err error) {
+	if now := t.now(); now.isAlone() {
+		return true, t.grow(ctx)
+	} else if now.isHalfGrown() {
+		return true, t.shareRecords(ctx)
+	}
+	for store, m := range t.members {
+		now := t.now()
+		others := now.usableBeside(t.members, store)
+		var failure error
+		switch seen := now.seen[store]; {
+		case now.unusable(store) == nil && now.isBehind(store) && len(others) > 0:
+			failure = t.fill(Thorough(ctx), now, m, others)
+		case now.unusable(store) == nil || len(others) < register.Majority:
+			continue
+		case now.unreachable(store) == nil:
+			failure = t.revive(Thorough(ctx), now, m, others)
+		case mayRefill(store) && time.Since(seen.since) > emptyPatience && m.isEmptied(seen.err, now.soundLabel()):
+			failure = t.enrol(ctx, m, now.soundLabel())
+		default:
+			continue
+		}
+		if t.look(ctx, m); failure != nil {
+			err = errors.Join(err, atStore(store, failure))
+		}
+		hasWorked = true
+	}
+	return hasWorked, err
+}
+
+func (s *standing) usableBeside(members [register.Stores]*member, store int) []*member {
+	return slices.DeleteFunc(members[:], func(m *member) bool { return m.index == store || s.unusable(m.index) != nil })
+}
+
+// isEmptied tells an empty store from the mount point of storage that is away, by another store's label.
+func (m *member) isEmptied(fault error, other storeLabel) bool {
+	if _, isFolder := m.plain.(*folder); !isFolder {
+		return errors.Is(fault, ErrNoLabel)
+	}
+	return (errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist)) && other.Mounts[m.index] != "" && other.Mounts[m.index] == m.mountPoint()
+}
+
+// enrol labels an empty store as one that is not believed yet. It then gets every new file.
+func (t *trio) enrol(ctx context.Context, m *member, model storeLabel) error {
+	if err := tryStore(ctx, m.common); err != nil {
+		return err
+	}
+	model.Life, model.Lags = 0, [register.Stores]lag{}
+	return m.writeLabel(ctx, Absent, model)
+}
+
+// fill catches up a store that is behind.
+func (t *trio) fill(ctx context.Context, now standing, m *member, sources []*member) error {
+	begun, err := t.editLabels(ctx, now.born, func(label *storeLabel) { label.Lags[m.index].Begun = label.Lags[m.index].Wanted })
+	if err != nil {
+		return err
+	}
+	if err := t.copyFiles(ctx, m, sources); err != nil {
+		return err
+	}
+	err = t.forEachRegister(ctx, sources, func(name string) error {
+		o, err := t.operate(ctx, name)
+		if err != nil {
+			return err
+		}
+		return o.Spread(o)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = t.editLabels(ctx, now.born, func(label *storeLabel) {
+		for _, then := range begun {
+			if lag := &label.Lags[m.index]; then.err == nil && then.store == label.Store {
+				lag.Ended = max(lag.Ended, then.value.Lags[m.index].Begun)
+			}
+		}
+	})
+	t.refresh(0)
+	return err
+}
+
+// lifeShift leaves a life's low bits to chance, so that two processes never give a store the same one.
+const lifeShift = 32
+
+// revive gives a lost store a new life.
+func (t *trio) revive(ctx context.Context, now standing, m *member, sources []*member) error {
+	life, mount := (now.lives[m.index]>>lifeShift+1)<<lifeShift|uint64(rand.Uint32()), m.mountPoint()
+	var model storeLabel
+	for _, source := range sources {
+		var err error
+		model, err = source.editLabel(ctx, now.born, func(label *storeLabel) {
+			label.Lives[m.index], label.Mounts[m.index] = max(label.Lives[m.index], life), mount
+		})
+		if t.look(ctx, source); err != nil {
+			return err
+		}
+	}
+	model.Life, model.Lags = 0, [register.Stores]lag{}
+	// From here on the label says that the store is lost, and a label that is gone or has changed says that it was struck again.
+	_, tag, err := m.readLabel(ctx)
+	if err == nil {
+		err = m.writeLabel(ctx, tag, model)
+	}
+	if err == nil {
+		err = t.copyFiles(ctx, m, sources)
+	}
+	if err == nil {
+		err = t.forEachRegister(ctx, t.members[:], func(name string) error { return t.reviveCell(ctx, m, name, life) })
+	}
+	if err != nil {
+		return err
+	}
+	_, err = m.editLabel(ctx, now.born, func(label *storeLabel) {
+		if label.Lives[m.index] == life {
+			// Some process may have sent it no files yet, and will never know. So the stores are compared once more.
+			label.Life, label.Lags[m.index] = life, lag{Wanted: label.Lags[m.index].Begun + 1, Begun: label.Lags[m.index].Begun}
+		}
+	})
+	return err
+}
+
+func (t *trio) reviveCell(ctx context.Context, m *member, name string, life uint64) error {
+	o, err := t.operate(ctx, name)
+	if err != nil {
+		return err
+	}
+	cell, err := o.Revive(o, m.index, life)
+	for ; err == nil; err = ctx.Err() {
+		old, tag, failure := t.readCell(ctx, m, name)
+		switch {
+		case failure != nil && !errors.Is(failure, ErrNotFound) && !errors.Is(failure, errCellDamaged):
+			return failure
+		case old.Marks[m.index].Life >= life:
+			return register.ErrSuperseded
+		}
+		if _, err := t.swapCell(ctx, m, name, tag, cell); !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+	return err
+}
+
+// parallelCopies bounds the files that a catch-up has in memory.
+const parallelCopies = 16
+
+// forEachRegister covers the ring, and each record that one of some stores has.
+func (t *trio) forEachRegister(ctx context.Context, stores []*member, do func(name string) error) error {
+	names := []string{ringName}
+	for _, m := range stores {
+		listed, err := listAll(ctx, m.plain, recordsFolder)
+		if err != nil {
+			return err
+		}
+		names = append(names, slices.DeleteFunc(listed, func(name string) bool { return !isRegister(name) })...)
+	}
+	slices.Sort(names)
+	var calls errgroup.Group
+	calls.SetLimit(parallelCopies)
+	for _, name := range slices.Compact(names) {
+		calls.Go(func() error { return repeat(ctx, patientTries, func() error { return do(name) }) })
+	}
+	return calls.Wait()
+}
+
+// copyTimeout ends a copy that hangs. It suffices for 5 GiB at 3 MB/s.
+const copyTimeout = 30 * time.Minute
+
+// copyFiles gives a store each file that it lacks, and that one of some others has.
+func (t *trio) copyFiles(ctx context.Context, to *member, sources []*member) error {
+	// Hashes take a tenth of the names' memory. If two should collide, the scrub brings the file.
+	seed, present := maphash.MakeSeed(), map[uint64]bool{}
+	ctx, stop := t.whileInReach(ctx, append([]*member{to}, sources...))
+	defer stop()
+	for name, err := range to.plain.List(ctx, "") {
+		if err != nil {
+			return err
+		}
+		present[maphash.String(seed, name)] = true
+	}
+	copies, copying := errgroup.WithContext(ctx)
+	copies.SetLimit(parallelCopies)
+	for _, source := range sources {
+		for name, err := range source.plain.List(copying, "") {
+			if err != nil || copying.Err() != nil {
+				return errors.Join(copies.Wait(), err, context.Cause(ctx))
+			}
+			hash := maphash.String(seed, name)
+			if present[hash] || isRegister(name) || name == labelName || name == versionedName || strings.HasPrefix(name, probesFolder) {
+				continue
+			}
+			present[hash] = true
+			copies.Go(func() error {
+				ctx, cancel := context.WithTimeout(copying, copyTimeout)
+				defer cancel()
+				return repeat(ctx, patientTries, func() error { return t.copyFromAny(ctx, name, sources, to) })
+			})
+		}
+	}
+	return copies.Wait()
+}
+
+// copyFromAny passes over a file that has been deleted, or has no sound copy.
+func (t *trio) copyFromAny(ctx context.Context, name string, sources []*member, to *member) error {
+	for _, source := range sources {
+		if data, _, err := t.getFrom(ctx, source, name); err == nil {
+			return t.copyFile(ctx, name, data, source, to)
+		} else if !IsLost(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// whileInReach returns a context that ends if one of some stores has been out of reach for labelTimeout.
+func (r *roster) whileInReach(ctx context.Context, stores []*member) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		var away error
+		_, _ = r.await(ctx, func(s *standing) bool { // it fails only once ctx has ended
+			for _, m := range stores {
+				if seen := s.seen[m.index]; seen.err != nil && seen.began.Sub(seen.since)+seen.took >= labelTimeout {
+					away = atStore(m.index, seen.err)
+				}
+			}
+			return away != nil
+		})
+		cancel(away)
+	}()
+	return ctx, func() { cancel(nil) }
+}

@@ -1,0 +1,239 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"ration/internal/vault/register"
+)
+
+// A call to three stores returns once two have succeeded. A context can ask for more. With a vault of one, none of these changes anything.
+type care int
+
+const (
+	thorough care = iota + 1
+	everywhere
+)
+
+type careKey struct{}
+
+// Thorough returns a context whose calls wait for each store that is in reach, but for the reading of a file that never changes.
+func Thorough(ctx context.Context) context.Context {
+	return context.WithValue(ctx, careKey{}, max(careOf(ctx), thorough))
+}
+
+// Everywhere returns a context whose listings and deletions fail with ErrStoreAway unless they cover every store.
+func Everywhere(ctx context.Context) context.Context {
+	return context.WithValue(ctx, careKey{}, everywhere)
+}
+
+func careOf(ctx context.Context) care {
+	asked, _ := ctx.Value(careKey{}).(care)
+	return asked
+}
+
+// ErrStoreAway means that one of three stores may still have what the others have deleted.
+var ErrStoreAway = errors.New(`one of the vault's stores is out of reach or catching up: see "ration status"`)
+
+const (
+	// grace is how long a listing, or a search for a file that two stores lack, waits for the third.
+	grace = 250 * time.Millisecond
+	// A call that nobody waits for has stragglerTimeout, and longer the more it writes.
+	stragglerTimeout        = 20 * time.Second
+	stragglerBytesPerSecond = 256 << 10
+	// A slow store gets no more of those than this. What it misses, a catch-up brings.
+	mostStragglers, mostStragglingBytes = 512, 256 << 20
+)
+
+// A fanOut says how to call the three stores.
+type fanOut struct {
+	// patience is the wait for the third store, after two have succeeded.
+	patience time.Duration
+	// writesFile includes a store that is catching up, though its reply does not count.
+	writesFile bool
+	// abandons ends the third call when the wait does. Otherwise it runs on.
+	abandons  bool
+	sizeBytes int
+	// ended, if set, gets the error of each store once all calls have ended.
+	ended func([register.Stores]error)
+}
+
+type outcome[T any] struct {
+	store int
+	value T
+	err   error
+}
+
+// callAll returns the outcomes that have come when the wait ends. It fails if they are too few.
+func callAll[T any](ctx context.Context, t *trio, how fanOut, call func(context.Context, *member) (T, error)) ([]outcome[T], error) {
+	if err := t.checkReady(ctx); err != nil {
+		return nil, err
+	}
+	calling, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	outcomes, began := make(chan outcome[T], register.Stores), time.Now()
+	var errs [register.Stores]error
+	var calls sync.WaitGroup
+	for store, m := range t.members {
+		calls.Go(func() {
+			o := outcome[T]{store: store, err: t.admit(calling, store, how.writesFile)}
+			if o.err == nil {
+				o.value, o.err = call(calling, m)
+			}
+			if errs[store] = o.err; o.err == nil {
+				now := t.now()
+				o.err = now.unusable(store)
+			}
+			outcomes <- o
+		})
+	}
+	come, err := gather(ctx, t.roster, how.patience, outcomes)
+	release := func() {}
+	if err != nil || how.abandons {
+		cancel()
+	} else if last := unheard(come); last >= 0 {
+		release = t.stragglers[last].add(began, how.sizeBytes, cancel)
+	}
+	go func() {
+		calls.Wait()
+		if cancel(); how.ended != nil {
+			how.ended(errs)
+		}
+		release()
+	}()
+	return come, err
+}
+
+// checkReady fails unless enough stores are usable for a call.
+func (t *trio) checkReady(ctx context.Context) error {
+	if _, err := t.majority(ctx); err != nil || careOf(ctx) != everywhere {
+		return err
+	}
+	for _, state := range t.states() {
+		if state.Condition != Sound {
+			return ErrStoreAway
+		}
+	}
+	return nil
+}
+
+// admit returns why a store gets no call. It waits if the store's label has not been read lately.
+func (r *roster) admit(ctx context.Context, store int, writesFile bool) error {
+	now, err := r.await(ctx, func(s *standing) bool { return s.unreachable(store) != errUnread })
+	switch {
+	case err != nil:
+		return err
+	case writesFile:
+		return now.unreachable(store)
+	}
+	return now.unusable(store)
+}
+
+func gather[T any](ctx context.Context, r *roster, patience time.Duration, outcomes <-chan outcome[T]) (come []outcome[T], _ error) {
+	var failures noMajority
+	var impatient <-chan time.Time // set once a majority has succeeded
+	for len(come) < register.Stores && len(failures) <= register.Stores-register.Majority {
+		if len(come)-len(failures) == register.Majority {
+			if careOf(ctx) >= thorough {
+				patience = grace
+			} else if patience == 0 {
+				break
+			}
+			impatient = time.After(patience)
+		}
+		select {
+		case o := <-outcomes:
+			if come = append(come, o); o.err != nil {
+				failures = append(failures, atStore(o.store, o.err))
+			}
+			continue
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-impatient:
+		}
+		if !r.isWorthWaiting(ctx, unheard(come)) {
+			break
+		}
+	}
+	switch succeeded := len(come) - len(failures); {
+	case succeeded < register.Majority:
+		return nil, failures
+	case succeeded < register.Stores && careOf(ctx) == everywhere:
+		return nil, ErrStoreAway
+	}
+	return come, nil
+}
+
+// isWorthWaiting reports whether a call that has lost patience with a store should wait on.
+func (r *roster) isWorthWaiting(ctx context.Context, store int) bool {
+	r.refresh(labelInterval)
+	now := r.now()
+	err := now.unusable(store)
+	return careOf(ctx) >= thorough && (err == nil || err == errUnread)
+}
+
+// unheard returns the store that has no outcome, or -1.
+func unheard[T any](come []outcome[T]) int {
+	if len(come) == register.Stores {
+		return -1
+	}
+	store := 0 + 1 + 2
+	for _, o := range come {
+		store -= o.store
+	}
+	return store
+}
+
+// stragglers are one store's calls that nobody waits for.
+type stragglers struct {
+	mutex     sync.Mutex
+	began     map[*time.Timer]time.Time
+	sizeBytes int
+}
+
+// add cancels a call when its time is up, or at once if there are too many. The call's end must be followed by release.
+func (s *stragglers) add(began time.Time, sizeBytes int, cancel func()) (release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	timeout := stragglerTimeout + time.Duration(sizeBytes/stragglerBytesPerSecond)*time.Second
+	if sizeBytes > 0 && (len(s.began) >= mostStragglers || s.sizeBytes >= mostStragglingBytes) {
+		timeout = 0
+	}
+	if s.began == nil {
+		s.began = map[*time.Timer]time.Time{}
+	}
+	timer := time.AfterFunc(timeout, cancel)
+	s.began[timer], s.sizeBytes = began, s.sizeBytes+sizeBytes
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		timer.Stop()
+		delete(s.began, timer)
+		s.sizeBytes -= sizeBytes
+	}
+}
+
+func (s *stragglers) anyBefore(moment time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, began := range s.began {
+		if began.Before(moment) {
+			return true
+		}
+	}
+	return false
+}
+
+// noMajority is the error of a call that too few stores have answered. It has the failures of the others.
+type noMajority []error
+
+func (e noMajority) Unwrap() []error { return e }
+
+func (e noMajority) Error() string {
+	text := "fewer than two of the vault's three stores can be used"
+	for _, failure := range e {
+		text += "; " + failure.Error()
+	}
+	return text
+}

@@ -1,0 +1,82 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+// An inspection is told of each store that lacks a sound copy of a file which another has. If it is nil, the copy is put back.
+type inspection func(store int, name string)
+
+type inspectionKey struct{}
+
+// Scrubbing returns a Thorough context in which Get reads each store's copy, and replaces one that is missing or damaged.
+func Scrubbing(ctx context.Context) context.Context { return Inspecting(ctx, nil) }
+
+// Inspecting is Scrubbing, but only reports such a copy. It may do so from several goroutines.
+func Inspecting(ctx context.Context, lacks func(store int, name string)) context.Context {
+	return context.WithValue(Thorough(ctx), inspectionKey{}, inspection(lacks))
+}
+
+func (t *trio) inspect(ctx context.Context, name string, lacks inspection) ([]byte, error) {
+	type reading struct {
+		data []byte
+		loss error
+	}
+	outcomes, err := callAll(ctx, t, fanOut{abandons: true}, func(ctx context.Context, m *member) (reading, error) {
+		data, _, err := t.getFrom(ctx, m, name)
+		if IsLost(err) {
+			return reading{loss: err}, nil
+		}
+		return reading{data: data}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	sound := slices.IndexFunc(outcomes, func(o outcome[reading]) bool { return o.err == nil && o.value.loss == nil })
+	if sound < 0 {
+		for i, o := range outcomes {
+			outcomes[i].err = errors.Join(o.err, o.value.loss)
+		}
+		return nil, whyUnread(outcomes)
+	}
+	data := outcomes[sound].value.data
+	for _, o := range outcomes {
+		switch {
+		case o.value.loss == nil:
+		case lacks != nil:
+			lacks(o.store, name)
+		case t.copyFile(ctx, name, data, t.members[outcomes[sound].store], t.members[o.store]) != nil:
+			t.missed[o.store].Add(1)
+		}
+	}
+	return data, nil
+}
+
+// copyFile gives a store what was read from another. It takes that back if the file was deleted meanwhile, as by an erasure.
+func (t *trio) copyFile(ctx context.Context, name string, data []byte, from, to *member) error {
+	file, err := t.boxFor(name).seal(ctx, name, data)
+	if err == nil {
+		err = to.plain.Put(ctx, name, file)
+	}
+	if err != nil {
+		return err
+	}
+	if isKept, err := from.has(ctx, name); isKept || err != nil {
+		return err
+	}
+	return to.plain.Delete(ctx, name)
+}
+
+func (m *member) has(ctx context.Context, name string) (bool, error) {
+	if store, isFolder := m.plain.(*folder); isFolder { // whose listing would read the file's whole folder
+		return inFolder(ctx, store, func(root openRoot) (bool, error) {
+			_, err := root.Stat(name)
+			return !errors.Is(err, fs.ErrNotExist), ignoreMissing(err)
+		})
+	}
+	names, err := listAll(ctx, m.plain, name)
+	return slices.Contains(names, name), err
+}

@@ -1,0 +1,215 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/vault/register"
+)
+
+// trio is an encrypted Store made of three, of which any two suffice. A file goes to all, and counts once two have it.
+// A file that is swapped is a register. See journal/three-stores.md.
+//
+// A deletion may miss a store, so a listing may show a deleted file again. Whoever deleted it does so again.
+type trio struct {
+	*roster
+	files, common cipherBox // see boxFor
+	registers     registers
+	stragglers    [register.Stores]stragglers
+	// missed counts the writes of this process that each store has missed, and that the labels do not yet ask it to catch up on.
+	missed [register.Stores]atomic.Int64
+}
+
+// A cipherBox seals and opens files, and stores none.
+type cipherBox interface {
+	seal(ctx context.Context, name string, data []byte) ([]byte, error)
+	open(ctx context.Context, name string, file []byte) ([]byte, error)
+}
+
+func (t *trio) boxFor(name string) cipherBox {
+	if name == ringName || name == unfilledName {
+		return t.common
+	}
+	return t.files
+}
+
+// getFrom reads one store's copy.
+func (t *trio) getFrom(ctx context.Context, m *member, name string) ([]byte, Tag, error) {
+	file, tag, err := m.plain.Get(ctx, name)
+	if err == nil {
+		file, err = t.boxFor(name).open(ctx, name, file)
+	}
+	return file, tag, err
+}
+
+func (t *trio) Put(ctx context.Context, name string, data []byte) error {
+	file, err := t.boxFor(name).seal(ctx, name, data)
+	if err != nil {
+		return err
+	}
+	return t.write(ctx, name, len(file), func(ctx context.Context, store Store) error { return store.Put(ctx, name, file) })
+}
+
+func (t *trio) Delete(ctx context.Context, name string) error {
+	return t.write(ctx, name, 0, func(ctx context.Context, store Store) error { return store.Delete(ctx, name) })
+}
+
+// writeTries lets a write pass a failure, which would otherwise cost a comparison of the whole vault.
+const writeTries = 3
+
+func (t *trio) write(ctx context.Context, name string, sizeBytes int, write func(context.Context, Store) error) error {
+	if isRegister(name) {
+		return errors.New(name + " in a vault of three stores changes only by a swap")
+	}
+	noteMisses := func(errs [register.Stores]error) {
+		for store, err := range errs {
+			if err != nil && slices.Contains(errs[:], nil) && !strings.HasPrefix(name, probesFolder) {
+				t.missed[store].Add(1)
+			}
+		}
+	}
+	_, err := callAll(ctx, t, fanOut{writesFile: true, sizeBytes: sizeBytes, ended: noteMisses}, func(ctx context.Context, m *member) (any, error) {
+		return nil, repeat(ctx, writeTries, func() error { return write(ctx, m.plain) })
+	})
+	return err
+}
+
+func (t *trio) Get(ctx context.Context, name string) (data []byte, _ Tag, err error) {
+	if isRegister(name) {
+		return t.readRegister(ctx, name)
+	}
+	if lacks, isInspected := ctx.Value(inspectionKey{}).(inspection); isInspected {
+		data, err = t.inspect(ctx, name, lacks)
+	} else {
+		data, err = t.getAny(ctx, name)
+	}
+	if err != nil {
+		return nil, Absent, err
+	}
+	return data, unswappable, nil
+}
+
+// unswappable is the Tag of each file that is no register.
+const unswappable Tag = "fixed"
+
+// hedgeAfter is how long a file is awaited from one store, before the others are asked too.
+const hedgeAfter = time.Second
+
+// getAny asks the quickest store first, since stores charge for what is read.
+func (t *trio) getAny(ctx context.Context, name string) ([]byte, error) {
+	now, err := t.majority(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unasked, outcomes := slices.Clone(t.members[:]), make(chan outcome[[]byte], register.Stores)
+	slices.SortFunc(unasked, func(a, b *member) int { return cmp.Compare(now.slowness(a.index), now.slowness(b.index)) })
+	ask := func(count int) {
+		for _, m := range unasked[:count] {
+			go func() {
+				o := outcome[[]byte]{store: m.index, err: t.admit(ctx, m.index, false)}
+				if o.err == nil {
+					o.value, _, o.err = t.getFrom(ctx, m, name)
+				}
+				outcomes <- o
+			}()
+		}
+		unasked = unasked[count:]
+	}
+	var come []outcome[[]byte]
+	for ask(1); len(come) < register.Stores; ask(len(unasked)) {
+		patience, isAbsent := hedgeAfter, whyUnread(come) == ErrNotFound
+		if isAbsent {
+			patience = grace
+		}
+		select {
+		case o := <-outcomes:
+			if come = append(come, o); o.err == nil {
+				return o.value, nil
+			}
+		case <-time.After(patience):
+			if isAbsent && !t.isWorthWaiting(ctx, unheard(come)) {
+				return nil, ErrNotFound
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, whyUnread(come)
+}
+
+// slowness goes by the last reading of a store's label, and by how long ago that began, which shows a store that has fallen silent.
+func (s *standing) slowness(store int) time.Duration {
+	if s.unusable(store) != nil {
+		return labelLifetime
+	}
+	return s.seen[store].took + time.Since(s.seen[store].began).Truncate(hedgeAfter)
+}
+
+// whyUnread explains outcomes that have no sound copy. A file is lost only if no store that is away can have one that was confirmed.
+func whyUnread[T any](come []outcome[T]) error {
+	var absent int
+	var damage error
+	var failures noMajority
+	for _, o := range come {
+		switch {
+		case errors.Is(o.err, ErrNotFound):
+			absent++
+		case errors.Is(o.err, ErrDamaged):
+			damage = o.err
+		default:
+			failures = append(failures, atStore(o.store, o.err))
+		}
+	}
+	switch {
+	case damage != nil && len(come)-len(failures) == register.Stores:
+		return damage
+	case absent >= register.Majority:
+		return ErrNotFound
+	}
+	return failures
+}
+
+func (t *trio) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return inOrder(func() (names []string, _ error) {
+		listings, err := callAll(ctx, t, fanOut{patience: grace, abandons: true}, func(ctx context.Context, m *member) ([]string, error) {
+			return listAll(ctx, m.plain, prefix)
+		})
+		for _, listing := range listings {
+			names = append(names, listing.value...)
+		}
+		slices.Sort(names)
+		return slices.Compact(names), err
+	})
+}
+
+// Stamps shows no change in a file unless the stores differ on it. One that is behind may lack it.
+func (t *trio) Stamps(ctx context.Context, prefix string) (map[string]Stamp, error) {
+	listings, err := callAll(ctx, t, fanOut{patience: grace, abandons: true}, func(ctx context.Context, m *member) (map[string]Stamp, error) {
+		return m.plain.Stamps(ctx, prefix)
+	})
+	stamps, states := map[string]Stamp{}, t.states()
+	listings = slices.DeleteFunc(listings, func(listing outcome[map[string]Stamp]) bool { return listing.err != nil })
+	for _, listing := range listings {
+		maps.Copy(stamps, listing.value)
+	}
+	for name, stamp := range stamps {
+		stamps[name] = Stamp{storedBytes: stamp.storedBytes}
+		for _, listing := range listings {
+			own, isListed := listing.value[name]
+			extra := max(own.storedBytes-stamp.storedBytes, stamp.storedBytes-own.storedBytes) // a copy may be under a later key
+			if isListed && extra != 0 && extra != generationBytes || !isListed && states[listing.store].Condition == Sound {
+				stamps[name] = Stamp{storedBytes: -1}
+			}
+		}
+	}
+	return stamps, err
+}
