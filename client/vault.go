@@ -21,6 +21,18 @@ func (c *Client) AttachVault(ctx context.Context, url, allowance string) (Vault,
 	return order[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body, timeout: probingTimeout})
 }
 
+// AttachVaultOfThree is AttachVault for three stores, of which any two suffice.
+func (c *Client) AttachVaultOfThree(ctx context.Context, urls []string, allowance string) (Vault, error) {
+	body := apitypes.NewVault{Stores: urls, VaultAllowance: apitypes.VaultAllowance{Allowance: allowance}}
+	return order[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body, timeout: probingTimeout})
+}
+
+// SetVaultStores names all three of the vault's stores. That grows a vault of one, replaces one of three, or
+// refills one that is empty. Status shows when the copying is done.
+func (c *Client) SetVaultStores(ctx context.Context, urls []string) (Vault, error) {
+	return order[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault/stores", body: apitypes.VaultStores{Stores: urls}, timeout: probingTimeout})
+}
+
 // DeclineVault records that the cluster is meant to run without a vault. One can still be attached later.
 func (c *Client) DeclineVault(ctx context.Context) error {
 	_, err := order[struct{}](ctx, c, request{method: http.MethodPost, path: "/v1/vault/decline"})

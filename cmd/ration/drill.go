@@ -15,7 +15,7 @@ func newDrillCommand() *cobra.Command {
 		Short: "Check that the cluster could be restored from the vault, and change nothing",
 		Long: `Replays the catalog and every shard from the vault, and reads every row and answer
 that they name. It needs no running node, and fails if any is missing or damaged,
-or if a node that it reaches knows the vault to be an old copy.
+or if a node that it reaches knows the vault to be an old copy. Of three stores, it reads each.
 A large ledger is replayed in a folder under TMPDIR, or else /var/tmp.`,
 		Args: cobra.NoArgs,
 	}
@@ -25,7 +25,7 @@ A large ledger is replayed in a folder under TMPDIR, or else /var/tmp.`,
 		if err != nil {
 			return err
 		}
-		drill, err := restorer.Drill(command.Context())
+		drill, err := restorer.DrillEachStore(command.Context())
 		if err == nil {
 			err = node.CheckVaultIsCurrent(command.Context(), *dir, restorer, drill.Catalog)
 		}

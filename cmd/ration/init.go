@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ration/internal/apitypes"
 	"ration/internal/cluster/transport"
 	"ration/internal/deploy"
 )
@@ -19,6 +20,7 @@ const vaultChoice = `A vault is an encrypted copy of the cluster's records, kept
 
   --vault URL  Keep one in s3://BUCKET/PREFIX, or in file:///FOLDER on other storage that every
                node mounts. The cluster can then be restored after the loss of every disk.
+               Give it three times, and jobs also go on while one of those stores is down.
   --no-vault   Run without one. Machines that are restored from backups can then spend
                a cap twice, and the loss of most disks is final: see docs/no-vault.md.
                A vault can still be attached later.`
@@ -56,7 +58,7 @@ Each shard's replicas are spread over the zones.
 			if err := vault.read(&shape); err != nil {
 				return err
 			}
-			if shape.NoVault == (vault.url != "") {
+			if shape.NoVault == (vault.urls != nil) {
 				return fmt.Errorf("give either --vault or --no-vault\n\n%s", vaultChoice)
 			}
 			folder, err := deploy.Init(dir, sites, shape)
@@ -92,7 +94,7 @@ Each shard's replicas are spread over the zones.
 				printHealing(w, len(sites)-founded.Replicas)
 				printWarnings(w, founded.Warnings())
 				if founded.Vault != nil {
-					printVault(w, founded.Vault.URL, founded.Vault.Allowance.String())
+					printVault(w, apitypes.DescribeVault(founded.Vault.URLs, founded.Vault.Allowance.String()))
 				} else {
 					fmt.Fprintln(w, noVaultNote)
 				}

@@ -106,6 +106,9 @@ func planRestore(command *cobra.Command, restorer restore.Restorer, groups []rep
 	if err != nil {
 		return nil, nil, err
 	}
+	for _, fault := range restorer.UnsoundStores(command.Context()) {
+		fmt.Fprintf(command.ErrOrStderr(), "The vault's %v\n", fault)
+	}
 	printPlans(command.ErrOrStderr(), plans)
 	if view.Vault.Backfilling {
 		fmt.Fprintln(command.ErrOrStderr(), "ration:", restore.ErrBackfilling)

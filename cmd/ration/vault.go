@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +21,7 @@ import (
 func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newDeclineCommand(), newAllowanceCommand(),
-			newDrillCommand(), newRebuildCommand(), newVaultAdmitCommand())
+			newStoresCommand(), newDrillCommand(), newRebuildCommand(), newVaultAdmitCommand())
 	})
 }
 
@@ -47,29 +49,45 @@ func explainAllowance(allowance string) string {
 	return fmt.Sprintf("The allowance lets %s of each day's cap be spent during an outage of the vault, and a restore writes off as much.", allowance)
 }
 
-func printVault(w io.Writer, url, allowance string) {
-	fmt.Fprintf(w, "The vault is %s\n%s\nA steward can choose otherwise: see \"ration vault allowance --help\".\n", url, explainAllowance(allowance))
+func printVault(w io.Writer, v client.Vault) {
+	fmt.Fprintf(w, "The vault is %s\n%s\nA steward can choose otherwise: see \"ration vault allowance --help\".\n", strings.Join(v.URLs(), " and "), explainAllowance(v.Allowance))
+}
+
+const storeKeysHelp = `Nodes take an S3 bucket's keys from their own vault.yaml or environment. --dir writes the
+vault and your keys to each vault.yaml in the cluster's folder, which a restore needs.
+If the second or the third store has keys of its own, end the variables' names in _2 or _3.`
+
+func addVaultDirFlag(command *cobra.Command, dir *string) {
+	command.Flags().StringVar(dir, "dir", "", "the cluster's `folder`, of \"ration init\" or \"ration up\"")
+}
+
+func printVaultChange(command *cobra.Command, changed client.Vault, dir string) error {
+	return printResult(command, changed, func(w io.Writer) {
+		printVault(w, changed)
+		fmt.Fprintln(w, "\n"+awaitCopyAdvice)
+		if dir == "" {
+			fmt.Fprintln(w, "Repeat this command with --dir, so that nodes which are installed from the cluster's folder know of the vault.")
+		}
+	})
 }
 
 func newAttachCommand() *cobra.Command {
 	var dir, allowance string
 	command := &cobra.Command{
-		Use:   "attach URL",
+		Use:   "attach URL [URL URL]",
 		Short: "Attach a vault to a running cluster, for good",
 		Long: `Gives the cluster a vault: a store that outlives its disks, and gets its rows, answers,
 catalog and ledger, encrypted. URL is file:///FOLDER, on storage that every node mounts,
-or s3://BUCKET/PREFIX, with the usual AWS_* variables.
+or s3://BUCKET/PREFIX, with the usual AWS_* variables. Given three stores, the vault
+works with any two, so that an outage of one stops nothing.
 
-Nodes take an S3 bucket's keys from their own vault.yaml or environment. --dir writes the
-vault and your keys to each vault.yaml in the cluster's folder, which a restore needs.
-
-` + allowanceHelp,
-		Args: cobra.ExactArgs(1),
+` + storeKeysHelp + "\n\n" + allowanceHelp,
+		Args: cobra.RangeArgs(1, 3),
 	}
-	command.Flags().StringVar(&dir, "dir", "", "the cluster's `folder`, of \"ration init\" or \"ration up\"")
+	addVaultDirFlag(command, &dir)
 	addAllowanceFlag(command, &allowance)
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		config, err := vault.NewConfig(args[0])
+		config, err := vault.NewConfig(args...)
 		if err != nil {
 			return err
 		}
@@ -80,20 +98,27 @@ vault and your keys to each vault.yaml in the cluster's folder, which a restore 
 		if wanted, _ := catalog.ParseAllowance(allowance); allowance != "" && wanted.String() != attached.Allowance {
 			return fmt.Errorf(`this vault is attached already, with the allowance %s: a steward can change that with "ration vault allowance"`, attached.Allowance)
 		}
-		return printResult(command, attached, func(w io.Writer) {
-			printVault(w, attached.URL, attached.Allowance)
-			fmt.Fprintln(w, "\n"+awaitCopyAdvice)
-			if dir == "" {
-				fmt.Fprintln(w, "Repeat this command with --dir, so that nodes which are installed from the cluster's folder know of the vault.")
-			}
-		})
+		return printVaultChange(command, attached, dir)
 	})
 }
 
-// attachVault attaches a vault, and records it in the cluster's folder unless dir is empty.
-func attachVault(ctx context.Context, cluster *client.Client, dir string, config vault.Config, allowance string) (none client.Vault, _ error) {
-	if dir == "" {
+func attachVault(ctx context.Context, cluster *client.Client, dir string, config vault.Config, allowance string) (client.Vault, error) {
+	return changeVault(ctx, cluster, dir, config, false, func() (client.Vault, error) {
+		if urls := config.URLs(); len(urls) > 1 {
+			return cluster.AttachVaultOfThree(ctx, urls, allowance)
+		}
 		return cluster.AttachVault(ctx, config.URL, allowance)
+	})
+}
+
+func setVaultStores(ctx context.Context, cluster *client.Client, dir string, config vault.Config) (client.Vault, error) {
+	return changeVault(ctx, cluster, dir, config, true, func() (client.Vault, error) { return cluster.SetVaultStores(ctx, config.URLs()) })
+}
+
+// changeVault gives an order, and records its stores in the cluster's folder unless dir is empty.
+func changeVault(ctx context.Context, cluster *client.Client, dir string, config vault.Config, addsStores bool, order func() (client.Vault, error)) (none client.Vault, _ error) {
+	if dir == "" {
+		return order()
 	}
 	folder, err := deploy.Open(dir)
 	if err != nil {
@@ -106,17 +131,55 @@ func attachVault(ctx context.Context, cluster *client.Client, dir string, config
 	if status.Cluster != folder.ClusterID() {
 		return none, fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", dir)
 	}
-	// The URL must wait, because a node runs no jobs while it names a vault that is not attached.
-	if status.Vault == nil {
-		if err := folder.UpdateVault(vault.Config{Keys: config.Keys}); err != nil {
-			return none, err
+	// The nodes need a new store's keys to try it. Its URL must wait, because a node runs no jobs while it names a vault that is not attached.
+	var present []string
+	if status.Vault != nil {
+		present = status.Vault.URLs()
+	}
+	config = config.InOrderOf(present)
+	var newKeys vault.Slots
+	for store, place := range config.Places() {
+		if present == nil || addsStores && !slices.Contains(present, place.URL) && (&catalog.Vault{URLs: present}).CheckStores(config.URLs()) == nil {
+			newKeys[store].Keys = place.Keys
 		}
 	}
-	attached, err := cluster.AttachVault(ctx, config.URL, allowance)
+	if err := folder.UpdateVault(vault.Config{}.With(newKeys)); err != nil {
+		return none, err
+	}
+	changed, err := order()
 	if err != nil {
 		return none, err
 	}
-	return attached, folder.UpdateVault(config)
+	if addsStores { // the environment may have only the new store's keys
+		config = vault.Config{}.At(config.URLs()...)
+	}
+	return changed, folder.UpdateVault(config)
+}
+
+func newStoresCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:   "stores URL URL URL",
+		Short: "Grow the vault to three stores, or replace or refill one of them",
+		Long: `Names all three stores that the vault is to have. A vault of one must keep its store,
+and a vault of three must keep two that are sound. The nodes fill each new or empty
+store while jobs run. A store that was replaced keeps its files, so delete them.
+
+` + storeKeysHelp,
+		Args: cobra.ExactArgs(3),
+	}
+	addVaultDirFlag(command, &dir)
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		config, err := vault.NewConfig(args...)
+		if err != nil {
+			return err
+		}
+		changed, err := setVaultStores(command.Context(), cluster, dir, config)
+		if err != nil {
+			return err
+		}
+		return printVaultChange(command, changed, dir)
+	})
 }
 
 func newDeclineCommand() *cobra.Command {
@@ -162,30 +225,36 @@ func addAllowanceFlag(command *cobra.Command, allowance *string) {
 }
 
 // vaultFlags are --vault and --allowance, of the commands that make a cluster.
-type vaultFlags struct{ url, allowance string }
+type vaultFlags struct {
+	urls      []string
+	allowance string
+}
 
 func (f *vaultFlags) add(command *cobra.Command) {
-	command.Flags().StringVar(&f.url, "vault", "", "the `URL` of a vault, file:///FOLDER or s3://BUCKET/PREFIX: see \"ration vault attach --help\"")
+	command.Flags().StringArrayVar(&f.urls, "vault", nil, "the `URL` of a vault, file:///FOLDER or s3://BUCKET/PREFIX, or three times for three stores: see \"ration vault attach --help\"")
 	addAllowanceFlag(command, &f.allowance)
 }
 
 // read puts the flags in a new cluster's shape.
-func (f vaultFlags) read(shape *deploy.Shape) (err error) {
-	if f.url == "" {
+func (f *vaultFlags) read(shape *deploy.Shape) (err error) {
+	if slices.Equal(f.urls, []string{""}) {
+		f.urls = nil
+	}
+	if f.urls == nil {
 		if f.allowance != "" {
 			return errors.New("--allowance needs --vault")
 		}
 		return nil
 	}
 	if shape.Allowance, err = catalog.ParseAllowance(f.allowance); err == nil {
-		shape.Vault, err = vault.NewConfig(f.url)
+		shape.Vault, err = vault.NewConfig(f.urls...)
 	}
 	return err
 }
 
 // apply makes the flags true of a local cluster that has just started, in case its folder is older than they are.
-func (f vaultFlags) apply(command *cobra.Command, local *deploy.Cluster, options deploy.Options) error {
-	if f.url == "" {
+func (f *vaultFlags) apply(command *cobra.Command, local *deploy.Cluster, options deploy.Options) error {
+	if f.urls == nil {
 		return nil
 	}
 	cluster, err := client.New(client.Config{URLs: local.URLs(), Token: local.AdminToken, RetryFor: time.Minute})
@@ -198,30 +267,34 @@ func (f vaultFlags) apply(command *cobra.Command, local *deploy.Cluster, options
 		return fmt.Errorf(`--vault acts with the admin's first token, and is not needed once the vault is attached: %w`, err)
 	}
 	var attached client.Vault
-	switch {
+	isNew := true
+	switch urls := options.Vault.URLs(); {
 	case status.Vault == nil:
 		attached, err = attachVault(command.Context(), cluster, options.Dir, options.Vault, f.allowance)
-	case f.allowance != "" && status.Vault.Allowance != options.Allowance.String():
-		attached, err = cluster.SetAllowance(command.Context(), f.allowance)
+	case len(urls) > 1 && !slices.Equal(options.Vault.InOrderOf(status.Vault.URLs()).URLs(), status.Vault.URLs()):
+		attached, err = setVaultStores(command.Context(), cluster, options.Dir, options.Vault)
 	default:
-		attached = status.Vault.Vault
+		attached, isNew = status.Vault.Vault, false
+	}
+	if err == nil && f.allowance != "" && attached.Allowance != options.Allowance.String() {
+		attached, err = cluster.SetAllowance(command.Context(), f.allowance)
 	}
 	if err != nil {
 		return err
 	}
-	printVault(command.ErrOrStderr(), attached.URL, attached.Allowance)
-	if status.Vault == nil {
-		fmt.Fprintln(command.ErrOrStderr(), "Copying the stored rows and answers to the vault.")
-		return awaitBackfill(command.Context(), cluster)
+	if printVault(command.ErrOrStderr(), attached); !isNew {
+		return nil
 	}
-	return nil
+	fmt.Fprintln(command.ErrOrStderr(), "Copying the stored rows and answers to the vault.")
+	return awaitCopies(command.Context(), cluster, attached)
 }
 
-// awaitBackfill returns once a vault that was just attached has all that a restore needs.
-func awaitBackfill(ctx context.Context, cluster *client.Client) error {
+// awaitCopies returns once stores that were just given to a vault have all that a restore needs.
+func awaitCopies(ctx context.Context, cluster *client.Client, wanted client.Vault) error {
+	isUnsound := func(state string) bool { return state != string(vault.Sound) }
 	for {
 		status, err := cluster.Status(ctx)
-		if err != nil || status.Vault != nil && !status.Vault.Backfilling {
+		if v := status.Vault; err != nil || v != nil && !v.Backfilling && slices.Equal(v.Stores, wanted.Stores) && !slices.ContainsFunc(v.StoreStates, isUnsound) {
 			return err
 		}
 		time.Sleep(statusPollInterval)
@@ -234,6 +307,13 @@ func printVaultStatus(w io.Writer, status client.Status) {
 		fmt.Fprintln(w, noVaultNote)
 		return
 	}
-	fmt.Fprintf(w, "\nThe vault is %s\nIt is behind by %d log entries (%v s) and %d answers.\n%s\n",
-		printable(v.URL), v.LagEntries, v.LagSeconds, v.AnswersBehind, explainAllowance(v.Allowance))
+	if len(v.Stores) == 0 {
+		fmt.Fprintf(w, "\nThe vault is %s\n", printable(v.URL))
+	} else {
+		fmt.Fprintln(w, "\nThe vault has three stores, and needs two:")
+	}
+	for store, state := range v.StoreStates {
+		fmt.Fprintf(w, "  %-8s %s\n", printable(state), printable(v.Stores[store]))
+	}
+	fmt.Fprintf(w, "It is behind by %d log entries (%v s) and %d answers.\n%s\n", v.LagEntries, v.LagSeconds, v.AnswersBehind, explainAllowance(v.Allowance))
 }

@@ -65,6 +65,8 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return fmt.Sprint("the certificate of node ", change.RenewCertificate.Node)
 	case *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses:
 		return "the reported losses"
+	case *catalogpb.Entry_SetVaultStores:
+		return "the vault's stores"
 	case *catalogpb.Entry_SetAllowance:
 		return "the vault's allowance"
 	case *catalogpb.Entry_Arrange:

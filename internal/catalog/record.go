@@ -161,6 +161,8 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		if change.Backfill.Ended == 0 {
 			r.Kind = "rebuild_vault"
 		}
+	case *catalogpb.Entry_SetVaultStores:
+		r.Kind = "vault_stores"
 	case *catalogpb.Entry_SetVaultKeys:
 		r.Kind = "vault_keys"
 	case *catalogpb.Entry_SetAllowance:

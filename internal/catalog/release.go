@@ -38,6 +38,9 @@ func (v *View) Allows(release Release) bool { return v.Release >= release }
 // releaseOf returns the oldest release that may run beside this one and knows an entry's kind of change.
 // A kind that is not listed counts as new.
 func releaseOf(entry *catalogpb.Entry) Release {
+	if len(entry.GetAttachVault().GetOtherUrls()) > 0 {
+		return Release060
+	}
 	switch entry.Change.(type) {
 	case *catalogpb.Entry_Found, *catalogpb.Entry_AddUser, *catalogpb.Entry_AddToken, *catalogpb.Entry_RevokeTokens,
 		*catalogpb.Entry_CreateDataset, *catalogpb.Entry_Configure, *catalogpb.Entry_CommitLoad, *catalogpb.Entry_UnlockEarly,

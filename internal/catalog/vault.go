@@ -11,8 +11,11 @@ import (
 
 // Vault describes the store outside the cluster. A cluster has at most one, for good.
 type Vault struct {
-	URL string // it holds no secret
-	ID  string // from the vault's label
+	// URLs has one store, or three. They hold no secret.
+	URLs []string
+	// Replaced has the version that last changed each URL, or 0.
+	Replaced [3]uint64
+	ID       string // from the vault's label
 	// Attached is the version that attached it, and AllowanceVersion the one that last set Allowance.
 	Attached, AllowanceVersion uint64
 	Allowance                  Allowance
@@ -69,14 +72,14 @@ func decodeAllowance(a *catalogpb.Allowance) Allowance {
 }
 
 // Attachment returns the change that attaches a vault, for Catalog.AttachVault or a founding entry.
-func Attachment(url, id string, allowance Allowance) *catalogpb.AttachVault {
-	return &catalogpb.AttachVault{Url: url, Id: id, Allowance: allowance.encode()}
+func Attachment(url, id string, allowance Allowance, otherURLs ...string) *catalogpb.AttachVault {
+	return &catalogpb.AttachVault{Url: url, OtherUrls: otherURLs, Id: id, Allowance: allowance.encode()}
 }
 
 // CheckAttach returns the reason why no vault can be attached, or nil.
 func (v *View) CheckAttach() error {
 	if v.Vault != nil {
-		return refuse(CodeVaultExists, "the cluster already has the vault %s, and keeps it for good", v.Vault.URL)
+		return refuse(CodeVaultExists, "the cluster already has the vault %s, and keeps it for good", strings.Join(v.Vault.URLs, " and "))
 	}
 	return nil
 }
@@ -123,7 +126,7 @@ func (v *draft) attachVault(change *catalogpb.AttachVault, proposedBy Release) e
 	if err := v.CheckAttach(); err != nil {
 		return err
 	}
-	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0, BackfillStarted: v.Version}
+	v.Vault = &Vault{URLs: append([]string{change.Url}, change.OtherUrls...), ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0, BackfillStarted: v.Version}
 	v.DeclinesVault = false
 	err := v.setAllowance(change.Allowance)
 	v.Vault.HasOldDefault = !v.Vault.Allowance.Limited && proposedBy < Release050

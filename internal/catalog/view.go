@@ -152,6 +152,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.commitCheckpoint(change.Checkpoint)
 	case *catalogpb.Entry_Backfill:
 		next.noteBackfill(change.Backfill)
+	case *catalogpb.Entry_SetVaultStores:
+		err = next.setVaultStores(change.SetVaultStores.Urls)
 	case *catalogpb.Entry_SetVaultKeys:
 		err = next.setVaultKeys(change.SetVaultKeys)
 	case *catalogpb.Entry_SetAllowance:

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,13 +35,13 @@ func (f *Folder) foundVault() error {
 	defer cancel()
 	id, err := store.Claim(ctx)
 	if err != nil {
-		return fmt.Errorf("cannot use the vault %s: %w", shape.Vault.URL, err)
+		return fmt.Errorf("cannot use the vault %s: %w", strings.Join(shape.Vault.URLs(), " and "), err)
 	}
 	founding := new(catalogpb.Entry)
 	if err := proto.Unmarshal(f.secrets.Founding, founding); err != nil {
 		return err
 	}
-	founding.GetFound().Vault = catalog.Attachment(shape.Vault.URL, id, shape.Allowance)
+	founding.GetFound().Vault = catalog.Attachment(shape.Vault.URL, id, shape.Allowance, shape.Vault.URLs()[1:]...)
 	f.secrets.Founding, err = proto.Marshal(founding)
 	return err
 }
@@ -67,8 +68,15 @@ func (f *Folder) confirmVault(given vault.Config) error {
 		// The folder is a backup from before the vault. Naming the vault keeps its nodes from spending, and lets them be restored.
 	case stored.URL == "": // it is attached once the cluster runs
 		return f.checkVaultPlace(given)
-	case stored.URL != given.URL:
-		return fmt.Errorf("the cluster in %s has the vault %s: leave --vault out, or if that vault has moved, correct each node's %s", f.Dir, stored.URL, node.VaultFile)
+	default:
+		given = given.InOrderOf(stored.URLs())
+		if len(given.URLs()) > 1 && !slices.Equal(stored.URLs(), given.URLs()) { // the stores are changed once the cluster runs
+			return errors.Join((&catalog.Vault{URLs: stored.URLs()}).CheckStores(given.URLs()), f.checkVaultPlace(given))
+		}
+		if !slices.Equal(stored.URLs(), given.URLs()) {
+			return fmt.Errorf("the cluster in %s has the vault %s: leave --vault out, or if that vault has moved, correct each node's %s",
+				f.Dir, strings.Join(stored.URLs(), " and "), node.VaultFile)
+		}
 	}
 	return f.UpdateVault(given)
 }

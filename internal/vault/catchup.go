@@ -138,13 +138,21 @@ func (m *member) isEmptied(fault error, other storeLabel) bool {
 	return (errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist)) && other.Mounts[m.index] != "" && other.Mounts[m.index] == m.mountPoint()
 }
 
-// enrol labels an empty store as one that is not believed yet. It then gets every new file.
+// enrol labels a store as one that is not believed yet. It then gets every new file.
 func (t *trio) enrol(ctx context.Context, m *member, model storeLabel) error {
 	if err := tryStore(ctx, m.common); err != nil {
 		return err
 	}
+	return m.labelAsLost(ctx, model)
+}
+
+func (m *member) labelAsLost(ctx context.Context, model storeLabel) error {
+	_, tag, err := m.readLabel(ctx)
+	if err != nil && err != ErrNoLabel {
+		return err
+	}
 	model.Life, model.Lags = 0, [register.Stores]lag{}
-	return m.writeLabel(ctx, Absent, model)
+	return m.writeLabel(ctx, tag, model)
 }
 
 // fill catches up a store that is behind.
@@ -193,12 +201,8 @@ func (t *trio) revive(ctx context.Context, now standing, m *member, sources []*m
 			return err
 		}
 	}
-	model.Life, model.Lags = 0, [register.Stores]lag{}
-	// From here on the label says that the store is lost, and a label that is gone or has changed says that it was struck again.
-	_, tag, err := m.readLabel(ctx)
-	if err == nil {
-		err = m.writeLabel(ctx, tag, model)
-	}
+	// If the store is struck again meanwhile, this label goes too.
+	err := m.labelAsLost(ctx, model)
 	if err == nil {
 		err = t.copyFiles(ctx, m, sources)
 	}

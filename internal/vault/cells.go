@@ -146,7 +146,7 @@ func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (
 		if errors.Is(err, register.ErrOld) || errors.Is(err, errCellDamaged) {
 			o.trio.doubt(m.index, before)
 		}
-		return cell, err
+		return cell, o.trio.watchFor(err)
 	})
 	var replies []register.Reply
 	for _, each := range outcomes {

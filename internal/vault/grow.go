@@ -93,28 +93,30 @@ func firstCell(data []byte) (cell register.Cell) {
 	return cell
 }
 
-// enrolEmpty labels the stores that have no label: two that join a vault of one, or one that takes a lost store's place.
-func (t *trio) enrolEmpty(ctx context.Context) error {
+// enrolNew is Vault.Enrol.
+func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 	now, err := t.checkAll(ctx)
 	if err != nil {
 		return err
 	}
-	isEmpty := func(store int) bool {
-		return errors.Is(now.seen[store].err, ErrNoLabel) || errors.Is(now.seen[store].err, fs.ErrNotExist)
+	model, kept := now.soundLabel(), now
+	for store := range t.members {
+		if isNew(store) {
+			kept.seen[store].err = errors.New("it is new")
+		}
 	}
-	var model storeLabel
-	if first := now.seen[0]; first.err == nil && first.label.isAlone && !now.hasGrown {
+	if first := kept.seen[0]; first.err == nil && first.label.isAlone && !now.hasGrown {
 		model = storeLabel{Vault: first.label.Vault, Born: cmp.Or(now.born, time.Now().UnixNano()), Joins: true}
-	} else if err := now.lacksMajority(); err != nil {
+	} else if err := kept.lacksMajority(); err != nil {
 		return err
-	} else {
-		model = now.soundLabel()
 	}
 	return t.eachStore(func(m *member) error {
-		if !isEmpty(m.index) {
-			return now.unreachable(m.index)
+		fault := now.unreachable(m.index)
+		// A new store that has a label may be a copy of the one that it replaces, and the two must never both count.
+		if errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) || fault == nil && isNew(m.index) {
+			return errIfSame(t.enrol(ctx, m, model))
 		}
-		return errIfSame(t.enrol(ctx, m, model))
+		return fault
 	})
 }
 
@@ -158,7 +160,11 @@ func (s *standing) isHalfGrown() bool {
 // shareRecords ends the growth. Any process may do it, again and at once: no register changes until a second store counts.
 func (t *trio) shareRecords(ctx context.Context) error {
 	first := t.now().seen[0].label
-	err := t.forEachRegister(ctx, t.members[:1], func(name string) error {
+	t, err := t.withStoredKeys(ctx)
+	if err != nil {
+		return err
+	}
+	err = t.forEachRegister(ctx, t.members[:1], func(name string) error {
 		cell, err := t.makeCell(ctx, name)
 		if err != nil {
 			return err
@@ -185,6 +191,37 @@ func (t *trio) shareRecords(ctx context.Context) error {
 		})
 		return err
 	})
+}
+
+// withStoredKeys returns a trio that has the first store's ring, and needs no majority to look for a later one.
+func (t *trio) withStoredKeys(ctx context.Context) (*trio, error) {
+	var ring Ring
+	cell, err := t.makeCell(ctx, ringName)
+	if err == nil && cell.Slot > 0 {
+		ring, err = ParseRing(cell.Data)
+	}
+	if err == nil {
+		_, err = t.keyring.learn(ring)
+	}
+	return &trio{roster: t.roster, common: t.common, files: encrypted{keys: heldKeys{t.keyring, ring.Generation()}}}, err
+}
+
+// heldKeys is a keySource that writes under one generation.
+type heldKeys struct {
+	keyring    *Keyring
+	generation int
+}
+
+func (k heldKeys) writingKey(ctx context.Context) (int, []byte, error) {
+	key, err := k.readingKey(ctx, k.generation)
+	return k.generation, key, err
+}
+
+func (k heldKeys) readingKey(_ context.Context, generation int) ([]byte, error) {
+	if key := k.keyring.key(generation); key != nil {
+		return key, nil
+	}
+	return nil, ErrNoKey
 }
 
 // makeCell turns a file of the first store into a cell, unless it is one. Whoever swaps the file as a whole vault's then fails.

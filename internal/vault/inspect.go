@@ -15,7 +15,7 @@ type inspectionKey struct{}
 // Scrubbing returns a Thorough context in which Get reads each store's copy, and replaces one that is missing or damaged.
 func Scrubbing(ctx context.Context) context.Context { return Inspecting(ctx, nil) }
 
-// Inspecting is Scrubbing, but only reports such a copy. It may do so from several goroutines.
+// Inspecting is Scrubbing, but only reports such a copy. It does so from the goroutine that called Get.
 func Inspecting(ctx context.Context, lacks func(store int, name string)) context.Context {
 	return context.WithValue(Thorough(ctx), inspectionKey{}, inspection(lacks))
 }

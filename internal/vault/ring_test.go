@@ -123,7 +123,7 @@ func TestNoNodeWritesUnderAKeyThatARemovedOneChose(t *testing.T) {
 			base = must(Ring{}.next(nil, nil))
 		}
 		forged := must(base.next(make([]byte, keyBytes), holdersOf(1, 2, 3)))
-		expect(t, "planting", removed.common.Put(t.Context(), ringName, forged.Encode()), nil)
+		expect(t, "planting", removed.common().Put(t.Context(), ringName, forged.Encode()), nil)
 		if writer.Put(t.Context(), "a/file", nil) == nil {
 			t.Errorf("a file was written beside a forged ring; appended: %v", isAppended)
 		}

@@ -30,7 +30,7 @@ func (v *Vault) SyncKeys(ctx context.Context) (Ring, error) {
 // readRing returns the zero Ring if the file is missing or damaged.
 func (v *Vault) readRing(ctx context.Context) (stored Ring, tag Tag, err error) {
 	var file []byte
-	if v.isThree.Load() {
+	if v.usesThree() {
 		file, tag, err = v.three.Get(ctx, ringName)
 	} else if file, tag, err = v.stores[0].Store.Get(ctx, ringName); err == nil { // so that a damaged file has a tag too
 		file, err = v.stores[0].open(ctx, ringName, file)

@@ -22,7 +22,7 @@ const (
 
 var (
 	errUnread     = errors.New("it has not answered yet")
-	errCatchingUp = errors.New("it is not believed until it has caught up from both others")
+	errCatchingUp = errors.New("it is new, or was emptied or rolled back, and is not believed until it has caught up from both others")
 	errRebuilt    = errors.New("it is from before the vault was rebuilt: empty it")
 )
 
@@ -159,6 +159,14 @@ func (r *roster) refresh(age time.Duration) time.Time {
 		}
 	}
 	return r.lastRun
+}
+
+// watchFor passes a call's error on. If there is one, it has the labels read, so that a store's loss shows at once.
+func (r *roster) watchFor(err error) error {
+	if err != nil {
+		r.refresh(leastLabelInterval)
+	}
+	return err
 }
 
 // look reads one label.

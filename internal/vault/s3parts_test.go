@@ -28,7 +28,7 @@ func TestALargeFileReachesS3InPartsAndLeavesNoneBehind(t *testing.T) {
 		forward.ServeHTTP(w, r)
 	}))
 	defer front.Close()
-	ctx, store := t.Context(), must(openStore(Config{URL: vaulttest.URL(front.Listener.Addr().String(), "prefix"), Keys: testKeys})).(*s3Store)
+	ctx, store := t.Context(), must(openStore(Place{URL: vaulttest.URL(front.Listener.Addr().String(), "prefix"), Keys: testKeys}, 0)).(*s3Store)
 	store.partBytes = mostBytes
 	unfinished := func() int {
 		return len(must(store.client.ListMultipartUploads(ctx, store.name, store.prefix+"a/large", "", "", "", 10)).Uploads)

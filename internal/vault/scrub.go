@@ -88,7 +88,7 @@ func (s *Scrub) Advance(ctx context.Context, store Store) error {
 	}
 	rate := p.bytesPerSecond(began)
 	mostBytes := min(max(rate*ScrubInterval.Seconds(), leastStepBytes), mostStepBytes)
-	read, err := s.Read(ctx, p.Next, int64(mostBytes))
+	read, err := s.Read(Scrubbing(ctx), p.Next, int64(mostBytes))
 	p.Next, p.ReadBytes = read.Next, p.ReadBytes+read.ReadBytes
 	switch {
 	case err != nil:

@@ -51,7 +51,7 @@ func TestEveryStoreKeepsTheContract(t *testing.T) {
 		},
 		"s3": func(t *testing.T) func() Store {
 			config := Config{URL: vaulttest.URL(vaulttest.MinIO(t), "some/prefix"), Keys: testKeys}
-			return func() Store { return must(openStore(config)) }
+			return func() Store { return must(openStore(config.Places()[0], 0)) }
 		},
 	}
 	for name, kind := range kinds {

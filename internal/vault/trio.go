@@ -20,6 +20,7 @@ import (
 // A deletion may miss a store, so a listing may show a deleted file again. Whoever deleted it does so again.
 type trio struct {
 	*roster
+	keyring       *Keyring
 	files, common cipherBox // see boxFor
 	registers     registers
 	stragglers    [register.Stores]stragglers
@@ -76,7 +77,7 @@ func (t *trio) write(ctx context.Context, name string, sizeBytes int, write func
 		}
 	}
 	_, err := callAll(ctx, t, fanOut{writesFile: true, sizeBytes: sizeBytes, ended: noteMisses}, func(ctx context.Context, m *member) (any, error) {
-		return nil, repeat(ctx, writeTries, func() error { return write(ctx, m.plain) })
+		return nil, repeat(ctx, writeTries, func() error { return t.watchFor(write(ctx, m.plain)) })
 	})
 	return err
 }

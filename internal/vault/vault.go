@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -70,15 +71,24 @@ func Open(config Config, keyring *Keyring) (_ *Vault, err error) {
 		members[index] = &member{index, store, v.stores[index], config.ID}
 	}
 	if len(v.stores) == register.Stores {
-		v.three = &trio{roster: newRoster(members), files: encrypted{keys: v}, common: encrypted{keys: first}}
+		v.three = &trio{roster: newRoster(members), keyring: keyring, files: encrypted{keys: v}, common: encrypted{keys: first}}
 	}
 	v.Store, v.alone = Finder(v.checked), encrypted{v.stores[0].Store, v}
 	return v, nil
 }
 
+func (v *Vault) usesThree() bool {
+	if v.three != nil && !v.isThree.Load() {
+		if now := v.three.now(); now.lacksMajority() == nil {
+			v.isThree.Store(true)
+		}
+	}
+	return v.isThree.Load()
+}
+
 // common is the vault for the files that stay under the first key.
 func (v *Vault) common() Store {
-	if v.isThree.Load() {
+	if v.usesThree() {
 		return v.three
 	}
 	return v.stores[0]
@@ -195,9 +205,11 @@ func (v *Vault) TryAll(ctx context.Context) error {
 	})
 }
 
-// Enrol labels those of three stores that are empty, so that CatchUp fills them. It needs two that are sound, or a
+// Enrol labels those of three stores that are new or empty, so that CatchUp fills them. It needs two others that are sound, or a
 // vault of one in the first place. Only a person's order may lead to it, since a folder's storage may only be unmounted.
-func (v *Vault) Enrol(ctx context.Context) error { return v.three.enrolEmpty(ctx) }
+func (v *Vault) Enrol(ctx context.Context, isNew func(store int) bool) error {
+	return v.three.enrolNew(ctx, isNew)
+}
 
 // Stores returns the state of each of three stores as of the last Check, or nil for a vault of one.
 func (v *Vault) Stores() []StoreState {
@@ -205,6 +217,11 @@ func (v *Vault) Stores() []StoreState {
 		return nil
 	}
 	return v.three.states()
+}
+
+// IsSound reports whether no store is known to need a catch-up.
+func (v *Vault) IsSound() bool {
+	return !slices.ContainsFunc(v.Stores(), func(state StoreState) bool { return state.Condition != Sound })
 }
 
 // Survey is Stores after each store has answered, or has been silent for too long.
@@ -217,7 +234,7 @@ func (v *Vault) Survey(ctx context.Context) []StoreState {
 
 // Publish tells the other processes of a store that has missed a write of this one, or that this one has found old.
 func (v *Vault) Publish(ctx context.Context) error {
-	if !v.isThree.Load() {
+	if !v.usesThree() {
 		return nil
 	}
 	return v.three.publish(ctx)
@@ -268,7 +285,7 @@ func (v *Vault) checked(ctx context.Context) (_ Store, err error) {
 		_, err = v.Check(ctx)
 	}
 	switch {
-	case v.isThree.Load():
+	case v.usesThree():
 		return v.three, err
 	case v.three != nil && careOf(ctx) == everywhere: // the other two are being given copies
 		return nil, ErrStoreAway
@@ -277,7 +294,7 @@ func (v *Vault) checked(ctx context.Context) (_ Store, err error) {
 }
 
 func (v *Vault) hasJustGrown() bool {
-	if v.three == nil || v.isThree.Load() {
+	if v.three == nil || v.usesThree() {
 		return false
 	}
 	v.three.refresh(labelInterval / 4)

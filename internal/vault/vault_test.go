@@ -73,8 +73,8 @@ func TestABucketUnderFaults(t *testing.T) {
 	ctx := t.Context()
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	url := vaulttest.URL(proxy.Address, "")
-	expectOutage(t, must(openStore(Config{URL: strings.Replace(url, vaulttest.Bucket, "missing", 1), Keys: testKeys})))
-	expectOutage(t, must(openStore(Config{URL: url, Keys: Keys{AccessKeyID: "wrong", SecretAccessKey: "wrong"}})))
+	expectOutage(t, must(openStore(Place{URL: strings.Replace(url, vaulttest.Bucket, "missing", 1), Keys: testKeys}, 0)))
+	expectOutage(t, must(openStore(Place{URL: url, Keys: Keys{AccessKeyID: "wrong", SecretAccessKey: "wrong"}}, 0)))
 
 	vault := must(Open(Config{URL: url, Keys: testKeys}, keyOf(1)))
 	proxy.Set(vaulttest.Conditions{IgnoreConditions: true})
@@ -204,7 +204,7 @@ func TestOnlyS3sOwnReplySaysThatAFileIsMissingOrChanged(t *testing.T) {
 	var body string
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, status) }))
 	defer server.Close()
-	store := must(openStore(Config{URL: vaulttest.URL(server.Listener.Addr().String(), ""), Keys: testKeys}))
+	store := must(openStore(Place{URL: vaulttest.URL(server.Listener.Addr().String(), ""), Keys: testKeys}, 0))
 	status, body = http.StatusNotFound, "404 page not found"
 	expectOutage(t, store)
 	status, body = http.StatusConflict, "<Error><Code>ConditionalRequestConflict</Code></Error>"
@@ -259,7 +259,7 @@ func TestAFileIsNotDeletedWhileABucketHasAVersionOfIt(t *testing.T) {
 	vault := behind(t, "&region=us-east-1", func(w http.ResponseWriter, r *http.Request) bool {
 		return r.URL.Query().Has("versions") && mayNotList.Load() && failWith(w, http.StatusForbidden, "AccessDenied")
 	})
-	bucket := vault.plain.(*s3Store).client
+	bucket := vault.stores[0].Store.(*s3Store).client
 	check := func(when string, listing, notListing error) {
 		for _, want := range []error{notListing, listing} {
 			mayNotList.Store(!mayNotList.Load())
@@ -289,7 +289,7 @@ func TestAFileIsNotDeletedWhileABucketHasAVersionOfIt(t *testing.T) {
 func TestABucketThatKeepsVersionsIsRefused(t *testing.T) {
 	t.Parallel()
 	config := Config{URL: vaulttest.URL(vaulttest.MinIO(t), ""), Keys: testKeys}
-	bucket := must(openStore(config)).(*s3Store).client
+	bucket := must(openStore(config.Places()[0], 0)).(*s3Store).client
 	expect(t, "enabling", bucket.EnableVersioning(t.Context(), vaulttest.Bucket), nil)
 	vault := must(Open(config, keyOf(1)))
 	_, err := vault.Claim(t.Context())
@@ -347,7 +347,7 @@ func TestAVaultThatIsMadeAnewSaysSoUntilSomebodyFillsIt(t *testing.T) {
 	if must(vault.Claim(t.Context())); isUnfilled() {
 		t.Error("a vault that has lost nothing is unfilled")
 	}
-	expect(t, "emptying", os.RemoveAll(config.Folder()), nil)
+	expect(t, "emptying", os.RemoveAll(config.Places()[0].Folder()), nil)
 	if must(vault.Claim(t.Context())); !isUnfilled() {
 		t.Error("a new vault is not unfilled")
 	}

@@ -1,5 +1,6 @@
 """Real nodes in three zones with a vault on MinIO, and the ways in which clients reach them."""
 
+import contextlib
 import hashlib
 import http.client
 import json
@@ -10,11 +11,12 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from disks import Disk
-from links import VAULT, Links
+from links import STORES, Links
 
 NODES, SHARDS, REPLICAS, ZONES = 6, 4, 3, 3
 KEYS = {"AWS_ACCESS_KEY_ID": "together", "AWS_SECRET_ACCESS_KEY": "together-secret"}
@@ -33,7 +35,8 @@ class Cluster:
         self.has_vault = False
         self.vault_port = port + 3 * NODES
         pairs = {(a, b): self.http_port(b) + 1 for a in range(NODES) for b in range(NODES) if a != b}
-        self.links = Links(pairs | {(node, VAULT): self.vault_port for node in range(NODES)})
+        self.stores: list[str] = []  # their URLs
+        self.links = Links(pairs | {(node, to): self.vault_port for node in range(NODES) for to in STORES})
 
     def http_port(self, node: int) -> int:
         return self.port + 3 * node
@@ -50,8 +53,8 @@ class Cluster:
     def data(self, node: int) -> Path:
         return self.machine(node) / "data"
 
-    def found(self, power_cuts: bool, has_vault: bool, allowance: str | None) -> None:
-        self.has_vault = has_vault
+    def found(self, power_cuts: bool, stores: int, allowance: str | None) -> None:
+        self.has_vault = stores > 0
         (self.folder / "minio/vault").mkdir(parents=True)
         address = f"127.0.0.1:{self.vault_port}"
         self._spawn(
@@ -67,10 +70,12 @@ class Cluster:
                 raise RuntimeError("MinIO has ended: see minio.log")
             time.sleep(0.1)
         hosts = [f"127.0.0.1:{self.http_port(node)}@zone{node % ZONES}" for node in range(NODES)]
-        vault = f"s3://vault/ration?endpoint=http://{address}&region=local"
+        self.stores = [
+            f"s3://vault/{store}?endpoint=http://{address}&region=local" for store in range(stores)
+        ]
         self.admin = self.must(
             *("init", "--dir", self.folder / "cluster", "--shards", SHARDS, "--replicas", REPLICAS),
-            *(("--vault", vault) if has_vault else ("--no-vault",)),
+            *([f"--vault={url}" for url in self.stores] or ["--no-vault"]),
             *(("--allowance", allowance) if allowance else ()),
             *hosts,
         )["admin_token"]
@@ -100,9 +105,15 @@ class Cluster:
             f"postgres_listen: 127.0.0.1:{self.postgres_port(node)}\npeers:\n{peers}"
         )
         if (file := self.config(node) / "vault.yaml").exists():
-            file.write_text(
-                file.read_text().replace(f":{self.vault_port}", f":{self.links.ports[node, VAULT]}")
-            )
+            text = file.read_text()
+            for url, store in zip(self.stores, STORES, strict=False):
+                text = text.replace(
+                    url, url.replace(f":{self.vault_port}", f":{self.links.ports[node, store]}")
+                )
+            file.write_text(text)
+
+    def store_folder(self, store: int) -> Path:
+        return self.folder / "minio/vault" / str(store)
 
     def _spawn(self, name: Any, command: list[Any], **environment: str) -> None:
         log = self.folder / (f"node{name + 1}.log" if isinstance(name, int) else f"{name}.log")
@@ -138,13 +149,18 @@ class Cluster:
             mark.unlink()
         self._forget(node)
 
+    @contextlib.contextmanager
+    def paused(self, name: Any) -> Iterator[None]:
+        self.processes[name].send_signal(signal.SIGSTOP)
+        os.waitpid(self.processes[name].pid, os.WUNTRACED)
+        yield
+        self.processes[name].send_signal(signal.SIGCONT)
+
     def back_up(self, node: int) -> None:
         """Takes a snapshot of a running node's disks."""
-        self.processes[node].send_signal(signal.SIGSTOP)
-        os.waitpid(self.processes[node].pid, os.WUNTRACED)
-        for part in (self.data(node), self.config(node)):
-            shutil.copytree(part, part.with_suffix(".old"))
-        self.processes[node].send_signal(signal.SIGCONT)
+        with self.paused(node):
+            for part in (self.data(node), self.config(node)):
+                shutil.copytree(part, part.with_suffix(".old"))
 
     def roll_back(self, node: int) -> None:
         """Boots a stopped node's machine from its snapshot."""

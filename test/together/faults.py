@@ -3,18 +3,20 @@
 import datetime
 import json
 import random
+import shutil
 import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from cluster import NODES, ZONES
-from links import VAULT
+from links import STORES
 from session import SETTLE_SECONDS, Session
 
 EVERY_NODE = list(range(NODES))
-TO_VAULT = [(node, VAULT) for node in EVERY_NODE]
+TO_VAULT = [(node, store) for node in EVERY_NODE for store in STORES]
 # A busy machine keeps the nodes slow, and the status is right to say so.
 BUSY = (" is slow: ",)
 # Each group keeps a majority through these, since it has one replica in each zone.
@@ -26,6 +28,7 @@ MINOR = [
     "empty_disk",
     "old_disk",
     "one_loses_vault",
+    "one_of_three_silent",
     "drain",
     "power_cut",
 ]
@@ -34,6 +37,9 @@ MAJOR = [
     "kill_all",
     "two_at_once",
     "vault_outage",
+    "one_of_three_emptied",
+    "one_of_three_rolled_back",
+    "restore_all_from_two_of_three",
     "restore_some",
     "restore_all",
     "restore_in_outage",
@@ -196,7 +202,52 @@ class Faults:
         return [node, paused]
 
     def one_loses_vault(self) -> list[tuple[int, int]]:
-        return self._cut([(self.chance.randrange(NODES), VAULT)])
+        node = self.chance.randrange(NODES)
+        return self._cut([(node, store) for store in STORES])
+
+    def one_of_three_silent(self) -> list[tuple[int, int]]:
+        store = self.chance.choice(STORES)
+        return self._cut([(node, store) for node in EVERY_NODE])
+
+    def one_of_three_emptied(self) -> int:
+        self.await_health()
+        store = self.chance.randrange(len(STORES))
+        self._take_files_of(store)
+        self._last()
+        self._insist("vault", "stores", *self.cluster.stores)  # the nodes know it by URLs of their own
+        self.await_health()
+        return store
+
+    def one_of_three_rolled_back(self) -> int:
+        self.await_health()
+        store = self.chance.randrange(len(STORES))
+        folder, backup = self.cluster.store_folder(store), self.cluster.folder / "store.old"
+        with self.cluster.paused("minio"):
+            shutil.copytree(folder, backup)
+        self._last()
+        self._take_files_of(store, backup)
+        time.sleep(3)  # an idle leader reads its record every two seconds
+        self.await_health()
+        return store
+
+    def _take_files_of(self, store: int, others: Path | None = None) -> None:
+        folder, lost = self.cluster.store_folder(store), self.cluster.folder / "store.lost"
+        with self.cluster.paused("minio"):
+            folder.rename(lost)
+            if others:
+                others.rename(folder)
+        shutil.rmtree(lost)
+
+    def restore_all_from_two_of_three(self) -> None:
+        self.await_health()
+        store = self.chance.choice(STORES)
+        self.cluster.links.cut(silent := [(node, store) for node in EVERY_NODE])
+        self._last()
+        self._restart(EVERY_NODE, self.cluster.empty)
+        config = self.cluster.config(self.chance.randrange(NODES))
+        self._insist("restore", "--config", config, "--all", "--yes", "--wait", "2m")
+        self.cluster.links.cut(silent, False)
+        self.await_health()
 
     def vault_outage(self) -> None:
         self._cut(TO_VAULT)

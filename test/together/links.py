@@ -6,7 +6,7 @@ import multiprocessing
 import socket
 
 Link = tuple[int, int]
-VAULT = -1  # the far end of a node's link to the vault
+STORES = (-1, -2, -3)  # the far ends of a node's links to the vault's stores
 
 
 class Links:

@@ -105,7 +105,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
     folder.mkdir(parents=True)
     chance = random.Random(seed)
     with contextlib.closing(Cluster(str(options.binary.resolve()), folder, options.port)) as cluster:
-        cluster.found(options.power_cuts, has_vault, options.allowance)
+        cluster.found(options.power_cuts, options.stores if has_vault else 0, options.allowance)
         session = Session(cluster, folder)
         session.note("founded", allowance=options.allowance)
         datasets, analysts, projects = start_traffic(session, chance)
@@ -114,6 +114,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
         names = options.faults.split(",") if options.faults else []
         choices = [name for name in MINOR * 2 + MAJOR if options.power_cuts or "power" not in name]
         choices = [name for name in choices if has_vault or not re.search("vault|restore", name)]
+        choices = [name for name in choices if len(cluster.stores) == 3 or "of_three" not in name]
         try:
             while names or time.time() < end:
                 time.sleep(chance.uniform(0.2, 1) * options.longest)
@@ -149,6 +150,7 @@ def main() -> int:
     parser.add_argument("--plant", action="store_true", help="also spoil the record, and expect that to show")
     parser.add_argument("--power-cuts", action="store_true", help="also drop unsynced writes, as root")
     parser.add_argument("--no-vault", action="store_true", help="so that none makes up for a lost write")
+    parser.add_argument("--stores", type=int, choices=(1, 3), default=3, help="of the vault")
     parser.add_argument("--allowance", help="the vault's, which lets a restore forget jobs")
     options = parser.parse_args()
     if options.power_cuts:

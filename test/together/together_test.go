@@ -21,8 +21,8 @@ var rounds = flag.Int("rounds", 0, "run so many rounds of three minutes of rando
 var options = flag.String("options", "", "with -rounds: more options of run.py, such as --power-cuts, --no-vault or --allowance=0.03")
 
 var shortRounds = map[string]string{
-	"default settings":         "--faults=kill,empty_disk,restore_in_outage_with_waiters --plant",
-	"an allowance":             "--faults=kill,split,restore_in_outage --plant --allowance=0.03",
+	"default settings":         "--faults=kill,one_of_three_silent,empty_disk,restore_in_outage_with_waiters --plant",
+	"an allowance":             "--faults=kill,split,restore_in_outage --plant --stores=1 --allowance=0.03",
 	"power cuts with no vault": "--faults=power_cut,power_cut_most,power_cut_all --power-cuts --no-vault",
 }
 

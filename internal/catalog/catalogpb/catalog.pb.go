@@ -181,6 +181,7 @@ type Entry struct {
 	//	*Entry_SetAllowance
 	//	*Entry_Backfill
 	//	*Entry_SetVaultKeys
+	//	*Entry_SetVaultStores
 	//	*Entry_UpdateDataset
 	//	*Entry_Migrate
 	//	*Entry_Checkpoint
@@ -524,6 +525,15 @@ func (x *Entry) GetSetVaultKeys() *SetVaultKeys {
 	return nil
 }
 
+func (x *Entry) GetSetVaultStores() *SetVaultStores {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetVaultStores); ok {
+			return x.SetVaultStores
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetUpdateDataset() *UpdateDataset {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_UpdateDataset); ok {
@@ -745,6 +755,10 @@ type Entry_SetVaultKeys struct {
 	SetVaultKeys *SetVaultKeys `protobuf:"bytes,63,opt,name=set_vault_keys,json=setVaultKeys,proto3,oneof"`
 }
 
+type Entry_SetVaultStores struct {
+	SetVaultStores *SetVaultStores `protobuf:"bytes,64,opt,name=set_vault_stores,json=setVaultStores,proto3,oneof"`
+}
+
 type Entry_UpdateDataset struct {
 	UpdateDataset *UpdateDataset `protobuf:"bytes,100,opt,name=update_dataset,json=updateDataset,proto3,oneof"`
 }
@@ -846,6 +860,8 @@ func (*Entry_SetAllowance) isEntry_Change() {}
 func (*Entry_Backfill) isEntry_Change() {}
 
 func (*Entry_SetVaultKeys) isEntry_Change() {}
+
+func (*Entry_SetVaultStores) isEntry_Change() {}
 
 func (*Entry_UpdateDataset) isEntry_Change() {}
 
@@ -1594,8 +1610,10 @@ type AttachVault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// From the vault's label.
-	Id            string     `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Allowance     *Allowance `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Id        string     `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Allowance *Allowance `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// The second and the third store, if it has three.
+	OtherUrls     []string `protobuf:"bytes,4,rep,name=other_urls,json=otherUrls,proto3" json:"other_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1669,58 @@ func (x *AttachVault) GetAllowance() *Allowance {
 	return nil
 }
 
+func (x *AttachVault) GetOtherUrls() []string {
+	if x != nil {
+		return x.OtherUrls
+	}
+	return nil
+}
+
+// SetVaultStores grows a vault of one store to three, or replaces one of three.
+type SetVaultStores struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Urls          []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVaultStores) Reset() {
+	*x = SetVaultStores{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVaultStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVaultStores) ProtoMessage() {}
+
+func (x *SetVaultStores) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVaultStores.ProtoReflect.Descriptor instead.
+func (*SetVaultStores) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetVaultStores) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
 // Backfill starts or ends the copying of all stored rows and answers to the vault.
 type Backfill struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1662,7 +1732,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1744,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1757,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Backfill) GetEnded() uint64 {
@@ -1708,7 +1778,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1790,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1803,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -1762,7 +1832,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1844,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1857,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Token) GetHash() []byte {
@@ -1821,7 +1891,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1903,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1916,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddUser) GetName() string {
@@ -1909,7 +1979,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1991,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2004,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Identity) GetIssuer() string {
@@ -1963,7 +2033,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2045,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2058,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetGroups() []string {
@@ -2022,7 +2092,7 @@ type SetUser struct {
 
 func (x *SetUser) Reset() {
 	*x = SetUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2104,7 @@ func (x *SetUser) String() string {
 func (*SetUser) ProtoMessage() {}
 
 func (x *SetUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2117,7 @@ func (x *SetUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
 func (*SetUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetUser) GetUser() string {
@@ -2108,7 +2178,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2190,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2203,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetAccess) GetDataset() string {
@@ -2198,7 +2268,7 @@ type SetProvider struct {
 
 func (x *SetProvider) Reset() {
 	*x = SetProvider{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2280,7 @@ func (x *SetProvider) String() string {
 func (*SetProvider) ProtoMessage() {}
 
 func (x *SetProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2293,7 @@ func (x *SetProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
 func (*SetProvider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetProvider) GetIssuer() string {
@@ -2306,7 +2376,7 @@ type GroupRoles struct {
 
 func (x *GroupRoles) Reset() {
 	*x = GroupRoles{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2388,7 @@ func (x *GroupRoles) String() string {
 func (*GroupRoles) ProtoMessage() {}
 
 func (x *GroupRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2401,7 @@ func (x *GroupRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
 func (*GroupRoles) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupRoles) GetGroup() string {
@@ -2359,7 +2429,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2441,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2454,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetProviderKeys) GetKeys() []byte {
@@ -2410,7 +2480,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2492,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2505,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 // HoldLoad keeps a load for the stewards, in place of its commit. See catalog.HeldLoad.
@@ -2453,7 +2523,7 @@ type HoldLoad struct {
 
 func (x *HoldLoad) Reset() {
 	*x = HoldLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2535,7 @@ func (x *HoldLoad) String() string {
 func (*HoldLoad) ProtoMessage() {}
 
 func (x *HoldLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2548,7 @@ func (x *HoldLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLoad.ProtoReflect.Descriptor instead.
 func (*HoldLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HoldLoad) GetLoad() *CommitLoad {
@@ -2520,7 +2590,7 @@ type DismissLoad struct {
 
 func (x *DismissLoad) Reset() {
 	*x = DismissLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2602,7 @@ func (x *DismissLoad) String() string {
 func (*DismissLoad) ProtoMessage() {}
 
 func (x *DismissLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2615,7 @@ func (x *DismissLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissLoad.ProtoReflect.Descriptor instead.
 func (*DismissLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DismissLoad) GetDataset() string {
@@ -2574,7 +2644,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2656,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2669,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddToken) GetUser() string {
@@ -2634,7 +2704,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2716,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2729,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -2692,7 +2762,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2774,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2787,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -2773,7 +2843,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2855,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2868,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -2860,7 +2930,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2942,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2955,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -2971,7 +3041,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3053,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3066,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Configure) GetDataset() string {
@@ -3059,7 +3129,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3141,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3154,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -3245,7 +3315,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3327,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3340,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -3372,7 +3442,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3454,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3467,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -3456,7 +3526,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3538,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3551,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3534,7 +3604,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3616,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3629,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3622,7 +3692,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3704,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3717,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -3725,7 +3795,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3807,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3820,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -3802,7 +3872,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3884,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3897,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -3889,7 +3959,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3971,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3984,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -3958,7 +4028,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4040,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4053,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -4013,7 +4083,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4095,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4108,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -4072,7 +4142,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4154,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4167,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -4126,7 +4196,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4208,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4221,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -4184,7 +4254,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4266,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4279,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -4253,7 +4323,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4335,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4348,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -4313,7 +4383,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4395,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4408,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -4361,7 +4431,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4443,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4456,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -4416,7 +4486,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4498,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4511,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -4480,7 +4550,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4562,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4575,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4560,7 +4630,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4642,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4655,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4605,7 +4675,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4687,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4630,7 +4700,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -4654,7 +4724,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4736,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4749,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -4735,7 +4805,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4817,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4830,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -4823,7 +4893,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x8b\x15\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xd7\x15\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -4864,7 +4934,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
 	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x126\n" +
 	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfill\x12D\n" +
-	"\x0eset_vault_keys\x18? \x01(\v2\x1c.ration.catalog.SetVaultKeysH\x00R\fsetVaultKeys\x12F\n" +
+	"\x0eset_vault_keys\x18? \x01(\v2\x1c.ration.catalog.SetVaultKeysH\x00R\fsetVaultKeys\x12J\n" +
+	"\x10set_vault_stores\x18@ \x01(\v2\x1e.ration.catalog.SetVaultStoresH\x00R\x0esetVaultStores\x12F\n" +
 	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDataset\x123\n" +
 	"\amigrate\x18N \x01(\v2\x17.ration.catalog.MigrateH\x00R\amigrate\x12<\n" +
 	"\n" +
@@ -4950,11 +5021,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\aarrange\x18\x03 \x01(\v2\x17.ration.catalog.ArrangeR\aarrange\x12-\n" +
 	"\x05admin\x18\x04 \x01(\v2\x17.ration.catalog.AddUserR\x05admin\x121\n" +
 	"\x05vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultR\x05vault\x12%\n" +
-	"\x0edeclines_vault\x18= \x01(\bR\rdeclinesVault\"h\n" +
+	"\x0edeclines_vault\x18= \x01(\bR\rdeclinesVault\"\x87\x01\n" +
 	"\vAttachVault\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x127\n" +
-	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\" \n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.ration.catalog.AllowanceR\tallowance\x12\x1d\n" +
+	"\n" +
+	"other_urls\x18\x04 \x03(\tR\totherUrls\"$\n" +
+	"\x0eSetVaultStores\x12\x12\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\" \n" +
 	"\bBackfill\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x04R\x05ended\"Q\n" +
 	"\tAllowance\x12\x18\n" +
@@ -5235,7 +5310,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(ChangeProject_Step)(0),   // 1: ration.catalog.ChangeProject.Step
@@ -5251,122 +5326,124 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*ViewName)(nil),          // 11: ration.catalog.ViewName
 	(*Found)(nil),             // 12: ration.catalog.Found
 	(*AttachVault)(nil),       // 13: ration.catalog.AttachVault
-	(*Backfill)(nil),          // 14: ration.catalog.Backfill
-	(*Allowance)(nil),         // 15: ration.catalog.Allowance
-	(*Token)(nil),             // 16: ration.catalog.Token
-	(*AddUser)(nil),           // 17: ration.catalog.AddUser
-	(*Identity)(nil),          // 18: ration.catalog.Identity
-	(*Membership)(nil),        // 19: ration.catalog.Membership
-	(*SetUser)(nil),           // 20: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 21: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 22: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 23: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 24: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 25: ration.catalog.StopLoad
-	(*HoldLoad)(nil),          // 26: ration.catalog.HoldLoad
-	(*DismissLoad)(nil),       // 27: ration.catalog.DismissLoad
-	(*AddToken)(nil),          // 28: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 29: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 30: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 31: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 32: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 33: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 34: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 35: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 36: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 37: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 38: ration.catalog.Parcel
-	(*Tally)(nil),             // 39: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 40: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 41: ration.catalog.Arrange
-	(*Settle)(nil),            // 42: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 43: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 44: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 45: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 46: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 47: ration.catalog.Barrier
-	(*Restore)(nil),           // 48: ration.catalog.Restore
-	(*RotateKey)(nil),         // 49: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 50: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 51: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 52: ration.catalog.Node
-	(*Members)(nil),           // 53: ration.catalog.Members
-	(*Batch)(nil),             // 54: ration.catalog.Batch
-	(*Outcome)(nil),           // 55: ration.catalog.Outcome
-	(*Exchange)(nil),          // 56: ration.catalog.Exchange
-	nil,                       // 57: ration.catalog.Settle.DisksEntry
+	(*SetVaultStores)(nil),    // 14: ration.catalog.SetVaultStores
+	(*Backfill)(nil),          // 15: ration.catalog.Backfill
+	(*Allowance)(nil),         // 16: ration.catalog.Allowance
+	(*Token)(nil),             // 17: ration.catalog.Token
+	(*AddUser)(nil),           // 18: ration.catalog.AddUser
+	(*Identity)(nil),          // 19: ration.catalog.Identity
+	(*Membership)(nil),        // 20: ration.catalog.Membership
+	(*SetUser)(nil),           // 21: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 22: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 23: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 24: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 25: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 26: ration.catalog.StopLoad
+	(*HoldLoad)(nil),          // 27: ration.catalog.HoldLoad
+	(*DismissLoad)(nil),       // 28: ration.catalog.DismissLoad
+	(*AddToken)(nil),          // 29: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 30: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 31: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 32: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 33: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 34: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 35: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 36: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 37: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 38: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 39: ration.catalog.Parcel
+	(*Tally)(nil),             // 40: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 41: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 42: ration.catalog.Arrange
+	(*Settle)(nil),            // 43: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 44: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 45: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 46: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 47: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 48: ration.catalog.Barrier
+	(*Restore)(nil),           // 49: ration.catalog.Restore
+	(*RotateKey)(nil),         // 50: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 51: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 52: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 53: ration.catalog.Node
+	(*Members)(nil),           // 54: ration.catalog.Members
+	(*Batch)(nil),             // 55: ration.catalog.Batch
+	(*Outcome)(nil),           // 56: ration.catalog.Outcome
+	(*Exchange)(nil),          // 57: ration.catalog.Exchange
+	nil,                       // 58: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	12, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	17, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	28, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	29, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	30, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	33, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	34, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	40, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	41, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	46, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	47, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	49, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	51, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	42, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	43, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	45, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	48, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	21, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	20, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	22, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	24, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	18, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	29, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	30, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	31, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	34, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	35, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	41, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	42, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	47, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	48, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	50, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	52, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	43, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	44, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	46, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	49, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	22, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	21, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	23, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	25, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
 	13, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	15, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	14, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	50, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
-	5,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	31, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	32, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	36, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	25, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	37, // 30: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
-	26, // 31: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
-	27, // 32: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
-	6,  // 33: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	3,  // 34: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
-	4,  // 35: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	8,  // 36: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
-	7,  // 37: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
-	0,  // 38: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	1,  // 39: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
-	9,  // 40: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
-	10, // 41: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
-	11, // 42: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	41, // 43: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	17, // 44: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	13, // 45: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	15, // 46: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	16, // 47: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	18, // 48: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	19, // 49: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	19, // 50: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	23, // 51: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	34, // 52: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	55, // 53: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
-	16, // 54: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	35, // 55: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	55, // 56: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	39, // 57: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	35, // 58: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	38, // 59: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	52, // 60: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	53, // 61: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	57, // 62: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	44, // 63: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	2,  // 64: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	16, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	15, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	51, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	14, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
+	5,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	32, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	33, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	37, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	26, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	38, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	27, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
+	28, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
+	6,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	3,  // 35: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
+	4,  // 36: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
+	8,  // 37: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
+	7,  // 38: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
+	0,  // 39: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	1,  // 40: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
+	9,  // 41: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
+	10, // 42: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
+	11, // 43: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
+	42, // 44: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	18, // 45: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	13, // 46: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	16, // 47: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	17, // 48: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	19, // 49: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	20, // 50: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	20, // 51: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	24, // 52: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	35, // 53: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	56, // 54: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	17, // 55: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	36, // 56: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	56, // 57: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	40, // 58: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	36, // 59: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	39, // 60: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	53, // 61: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	54, // 62: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	58, // 63: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	45, // 64: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 65: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -5400,6 +5477,7 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_SetAllowance)(nil),
 		(*Entry_Backfill)(nil),
 		(*Entry_SetVaultKeys)(nil),
+		(*Entry_SetVaultStores)(nil),
 		(*Entry_UpdateDataset)(nil),
 		(*Entry_Migrate)(nil),
 		(*Entry_Checkpoint)(nil),
@@ -5414,15 +5492,15 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ChangeViews)(nil),
 		(*Entry_ChangeProject)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[32].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

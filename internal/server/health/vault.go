@@ -9,6 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/vault"
 )
 
 // Problems of the vault.
@@ -38,6 +39,9 @@ type VaultReport struct {
 	KeepsVersions bool
 	// Overdue names the kinds of files whose scrub has not ended for a week. Only the catalog's leader knows.
 	Overdue []string
+	// Stores is nil for a vault of one. CatchUpFault says why the catalog's leader could not bring one of three up to date.
+	Stores       []vault.StoreState
+	CatchUpFault string
 	// HolderKey is the public key to which the vault's key is sealed for the node.
 	HolderKey ed25519.PublicKey
 
@@ -68,7 +72,8 @@ func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apit
 		return nil
 	}
 	status := &apitypes.VaultStatus{OutOfReach: []uint32{}, Backfilling: view.Vault.Backfilling}
-	status.URL, status.Allowance = view.Vault.URL, view.Vault.Allowance.String()
+	status.Vault = apitypes.DescribeVault(view.Vault.URLs, view.Vault.Allowance.String())
+	status.StoreStates = checkStores(status.Stores, reports, found)
 	var fault string
 	var lacks []string
 	for i, r := range reports {

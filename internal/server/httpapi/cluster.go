@@ -22,7 +22,8 @@ type Cluster interface {
 	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
 	SetReplicas(ctx context.Context, actor string, wanted apitypes.Replicas) error
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
-	AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error
+	AttachVault(ctx context.Context, actor string, urls []string, allowance catalog.Allowance) error
+	SetVaultStores(ctx context.Context, actor string, urls []string) error
 	RebuildVault(ctx context.Context, actor string, order apitypes.Rebuild) error
 	// AwaitVault returns once every shard has logged the vault and its allowance.
 	AwaitVault(ctx context.Context) error

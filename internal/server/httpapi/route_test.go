@@ -80,6 +80,7 @@ var access = map[string]string{
 	"POST /v1/receipt-keys":          "operator",
 	"PUT /v1/nodes/{id}/certificate": "operator",
 
+	"PUT /v1/vault/stores":    "operator",
 	"PUT /v1/vault":           "operator",
 	"POST /v1/vault/rebuilds": "operator",
 	"POST /v1/vault/decline":  "operator",

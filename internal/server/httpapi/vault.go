@@ -12,11 +12,21 @@ func (s *Server) addVaultRoutes() {
 		name: "attachVault", method: http.MethodPut, path: "/v1/vault", roles: catalog.Operator,
 		summary: "Attach a vault, for good",
 	}, func(c *call, vault apitypes.NewVault) (apitypes.Vault, error) {
+		if vault.URL != "" && len(vault.Stores) > 0 {
+			return apitypes.Vault{}, badRequest("bad_field", "give either url or stores")
+		}
 		allowance, err := catalog.ParseAllowance(vault.Allowance)
 		if err == nil {
-			err = s.Cluster.AttachVault(c.context(), c.user.Name, vault.URL, allowance)
+			err = s.Cluster.AttachVault(c.context(), c.user.Name, apitypes.Vault{URL: vault.URL, Stores: vault.Stores}.URLs(), allowance)
 		}
 		return s.vaultInForce(c, err)
+	})
+
+	handleChange(s, route{
+		name: "setVaultStores", method: http.MethodPut, path: "/v1/vault/stores", roles: catalog.Operator,
+		summary: "Grow the vault to three stores, or replace or refill one of them",
+	}, func(c *call, order apitypes.VaultStores) (apitypes.Vault, error) {
+		return s.vaultInForce(c, s.Cluster.SetVaultStores(c.context(), c.user.Name, order.Stores))
 	})
 
 	handleChange(s, route{
@@ -61,6 +71,5 @@ func (s *Server) vaultInForce(c *call, failure error) (described apitypes.Vault,
 	if failure != nil || vault == nil {
 		return described, failure
 	}
-	described.URL, described.Allowance = vault.URL, vault.Allowance.String()
-	return described, s.Cluster.AwaitVault(c.context())
+	return apitypes.DescribeVault(vault.URLs, vault.Allowance.String()), s.Cluster.AwaitVault(c.context())
 }

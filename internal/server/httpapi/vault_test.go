@@ -9,7 +9,11 @@ import (
 	"ration/internal/catalog"
 )
 
-func (idleCluster) AttachVault(context.Context, string, string, catalog.Allowance) error { return nil }
+func (idleCluster) AttachVault(context.Context, string, []string, catalog.Allowance) error {
+	return nil
+}
+
+func (idleCluster) SetVaultStores(context.Context, string, []string) error { return nil }
 
 func (idleCluster) RebuildVault(context.Context, string, apitypes.Rebuild) error { return nil }
 

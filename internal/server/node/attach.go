@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,35 +18,74 @@ import (
 	"ration/internal/vault"
 )
 
-// vaultOffer asks a node whether it finds a vault with this ID at this URL.
-type vaultOffer struct{ URL, ID string }
+// vaultOffer asks a node whether it finds a vault with this ID at these URLs.
+type vaultOffer struct {
+	URL, ID   string
+	OtherURLs []string `json:",omitempty"`
+}
 
-// AttachVault probes and labels a store, and records it as the cluster's vault if every node that
-// is up finds it there. It changes nothing if that vault is attached already.
-func (n *node) AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error {
-	config, err := vault.NewConfig(url)
+func offerOf(urls []string, id string) vaultOffer { return vaultOffer{urls[0], id, urls[1:]} }
+
+// AttachVault probes and labels one store or three, and records them as the cluster's vault if every node that
+// is up finds them there. It changes nothing if that vault is attached already.
+func (n *node) AttachVault(ctx context.Context, actor string, urls []string, allowance catalog.Allowance) error {
+	config, err := vault.NewConfig(urls...)
 	if err != nil {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "%v", err)
 	}
-	err = n.attachVault(ctx, actor, config.URL, allowance)
-	if attached := n.vault.attached(); attached != nil && attached.URL == config.URL {
+	err = n.attachVault(ctx, actor, config.URLs(), allowance)
+	if attached := n.vault.attached(); attached != nil && slices.Equal(attached.URLs, config.URLs()) {
 		return nil
 	}
 	return err
 }
 
-func (n *node) attachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error {
-	if err := n.catalog.View().CheckAttach(); err != nil {
+func (n *node) attachVault(ctx context.Context, actor string, urls []string, allowance catalog.Allowance) error {
+	view := n.catalog.View()
+	err := view.CheckAttach()
+	if err == nil && len(urls) > 1 {
+		err = catalog.CheckThreeStores(view)
+	}
+	if err != nil {
 		return err
 	}
-	id, err := n.claimVault(ctx, url)
+	id, err := n.claimVault(ctx, urls)
 	if err == nil {
-		err = n.offerVault(ctx, vaultOffer{url, id})
+		err = n.offerVault(ctx, offerOf(urls, id))
 	}
 	if err != nil {
 		return refuseVault("the vault was not attached", err)
 	}
-	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(url, id, allowance))
+	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(urls[0], id, allowance, urls[1:]...))
+}
+
+// SetVaultStores labels the new or empty ones of three stores, and records them if every node that is up finds all three.
+func (n *node) SetVaultStores(ctx context.Context, actor string, urls []string) error {
+	view := n.catalog.View()
+	if view.Vault == nil {
+		return catalog.ErrNoVault
+	}
+	config, err := vault.NewConfig(urls...)
+	if err != nil {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "%v", err)
+	}
+	urls = config.InOrderOf(view.Vault.URLs).URLs()
+	if err := cmp.Or(catalog.CheckThreeStores(view), view.Vault.CheckStores(urls)); err != nil {
+		return err
+	}
+	enrolling, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
+	defer cancel()
+	store, err := n.openOffered(offerOf(urls, view.Vault.ID))
+	if err == nil {
+		err = store.Enrol(enrolling, func(store int) bool { return !slices.Contains(view.Vault.URLs, urls[store]) })
+	}
+	if err == nil {
+		err = n.offerVault(ctx, offerOf(urls, view.Vault.ID))
+	}
+	if err != nil {
+		return refuseVault("the vault's stores were not changed", err)
+	}
+	return catalog.SetVaultStores(ctx, n.catalog, actor, urls)
 }
 
 var errCannotTryVault = errors.New("cannot try the vault yet, since it is starting or waits for its disk")
@@ -65,7 +106,10 @@ func (n *node) AwaitVault(ctx context.Context) error {
 // CheckVaultPlace refuses a folder that would be lost or rolled back with a node's own.
 func CheckVaultPlace(config vault.Config, nodeFolders ...string) error {
 	for _, folder := range nodeFolders {
-		if config.Folder() != "" && within(resolve(folder), resolve(config.Folder())) {
+		isInside := func(place vault.Place) bool {
+			return place.Folder() != "" && within(resolve(folder), resolve(place.Folder()))
+		}
+		if slices.ContainsFunc(config.Places(), isInside) {
 			return fmt.Errorf("a vault in %s would be lost or rolled back with the nodes: choose a folder on other storage", folder)
 		}
 	}
@@ -87,17 +131,26 @@ func resolve(path string) string {
 // openOffered opens a vault that is not attached yet, with this node's keys.
 func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
 	config, err := ReadVaultConfig(n.vault.dir)
-	config.URL, config.ID = offer.URL, offer.ID
+	urls := append([]string{offer.URL}, offer.OtherURLs...)
+	if attached := n.vault.attached(); attached != nil && len(urls) > 1 { // this node may know a store that stays by another URL
+		for store, url := range attached.URLs {
+			if urls[store] == url {
+				urls[store] = n.vault.current().config.Slots()[store].URL
+			}
+		}
+	}
+	config = config.At(urls...)
+	config.ID = offer.ID
 	if err := errors.Join(err, CheckVaultPlace(config, n.config.DataDir, n.vault.dir)); err != nil {
 		return nil, err
 	}
 	return vault.Open(config, n.vault.keyring)
 }
 
-func (n *node) claimVault(ctx context.Context, url string) (id string, err error) {
+func (n *node) claimVault(ctx context.Context, urls []string) (id string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
 	defer cancel()
-	store, err := n.openOffered(vaultOffer{URL: url})
+	store, err := n.openOffered(offerOf(urls, ""))
 	if err != nil {
 		return "", err
 	}
@@ -144,10 +197,7 @@ func (n *node) serveVaultOffer(ctx context.Context, _ transport.NodeID, request 
 	}
 	store, err := n.openOffered(offer)
 	if err == nil {
-		_, err = store.Check(ctx)
-	}
-	if err == nil {
-		err = vault.Probe(ctx, store)
+		err = store.TryAll(ctx)
 	}
 	return nil, err
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -38,7 +40,7 @@ func (n *node) RebuildVault(ctx context.Context, actor string, order apitypes.Re
 		_, err = opened.vault.Claim(ctx)
 	}
 	if err == nil {
-		err = n.offerVault(ctx, vaultOffer{opened.config.URL, view.Vault.ID})
+		err = n.offerVault(ctx, offerOf(opened.config.URLs(), view.Vault.ID))
 	}
 	var unmended error
 	for group := range view.Placement {
@@ -108,15 +110,24 @@ func (l *vaultLink) isUnfilled() bool {
 // checkNewStorage refuses to make a vault where its storage may only be unmounted. The true vault would fall
 // behind unseen, and a later restore from it would sell again all that was spent since.
 func (n *node) checkNewStorage(ctx context.Context, opened *openedVault) error {
-	folder := opened.config.Folder()
-	if folder == "" {
+	folders := slices.DeleteFunc(opened.config.Places(), func(place vault.Place) bool { return place.Folder() == "" })
+	if len(folders) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
 	defer cancel()
-	if _, err := opened.vault.Check(ctx); err == nil || ctx.Err() != nil || errors.Is(err, vault.ErrForeign) {
+	_, err := opened.vault.Check(ctx)
+	if err == nil || ctx.Err() != nil || errors.Is(err, vault.ErrForeign) {
 		return err
 	}
+	err = nil
+	for _, place := range folders {
+		err = cmp.Or(err, n.checkNotOwnDisk(place.Folder()))
+	}
+	return err
+}
+
+func (n *node) checkNotOwnDisk(folder string) error {
 	info, err := os.Stat(folder)
 	if err != nil {
 		return fmt.Errorf("its storage may only be unmounted, so mount it. If it is gone for good, make an empty folder on new storage: %w", err)

@@ -24,7 +24,9 @@ func OpenRestorer(dir string) (restore.Restorer, error) {
 	if err != nil {
 		return restore.Restorer{}, err
 	}
-	return newRestorer(dir, vault.Patient(store), identity) // a command has no loop that would try again
+	restorer, err := newRestorer(dir, vault.Patient(store), identity) // a command has no loop that would try again
+	restorer.Stores = store.Survey
+	return restorer, err
 }
 
 // claimantAt names the node that runs from a configuration folder on this machine, until the machine boots.

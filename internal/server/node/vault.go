@@ -48,15 +48,15 @@ func ReadVaultConfig(dir string) (config vault.Config, err error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&config); err != nil && err != io.EOF { // its text might quote a key
-		return vault.Config{}, fmt.Errorf("%s must be YAML with only url, access_key_id, secret_access_key and session_token", path)
+		return vault.Config{}, fmt.Errorf("%s must be YAML with only url, access_key_id, secret_access_key and session_token, and those again under second and third", path)
 	}
 	return config, nil
 }
 
-// UpdateVaultConfig sets the URL and the keys in a VaultFile, each only if changes has it.
+// UpdateVaultConfig sets the URLs and the keys in a VaultFile, each only if changes has it.
 func UpdateVaultConfig(dir string, changes vault.Config) error {
 	old, err := ReadVaultConfig(dir)
-	config := vault.Config{URL: cmp.Or(changes.URL, old.URL), Keys: cmp.Or(changes.Keys, old.Keys)}
+	config := changes.Over(old)
 	if err != nil || config == old {
 		return err
 	}
@@ -106,7 +106,8 @@ type vaultLink struct {
 	route      atomic.Pointer[vaultRoute]
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
-	hasStrayRows            atomic.Bool // until the next tidying begins
+	hasStrayRows            atomic.Bool           // until the next tidying begins
+	catchUpFault            atomic.Pointer[error] // of this node's last try, as the catalog's leader
 	scrubs                  scrubs
 }
 
@@ -164,6 +165,12 @@ func (l *vaultLink) keepsVersions() bool {
 	return opened.err == nil && opened.vault.KeepsVersions()
 }
 
+// MayStillWrite implements vault.Link.
+func (l *vaultLink) MayStillWrite(before time.Time) bool {
+	opened := l.current()
+	return opened.err == nil && opened.vault.MayStillWrite(before)
+}
+
 // Unreached is true in an outage, and also until the node has checked its vault for the first time.
 func (l *vaultLink) Unreached() bool { return !l.reached.Load() }
 
@@ -177,7 +184,7 @@ func (l *vaultLink) attached() *catalog.Vault {
 }
 
 func (l *vaultLink) current() *openedVault {
-	if opened := l.opened.Load(); opened.config.ID != "" || l.attached() == nil {
+	if opened, attached := l.opened.Load(), l.attached(); attached == nil || opened.config.ID != "" && opened.config.AsOf >= slices.Max(attached.Replaced[:]) {
 		return opened
 	}
 	return l.reopen()
@@ -191,7 +198,8 @@ func (l *vaultLink) reopen() *openedVault {
 	opened := new(openedVault)
 	opened.config, opened.err = ReadVaultConfig(l.dir)
 	if attached := l.attached(); attached != nil {
-		opened.config.URL, opened.config.ID = cmp.Or(opened.config.URL, attached.URL), attached.ID
+		opened.config = newsOf(attached, opened.config).Over(opened.config)
+		opened.config.ID = attached.ID
 	}
 	switch old := l.opened.Load(); {
 	case opened.err != nil:
@@ -206,20 +214,33 @@ func (l *vaultLink) reopen() *openedVault {
 	return opened
 }
 
+// newsOf returns the catalog's URL for each store that a VaultFile lacks, or that has been replaced since the file was written.
+func newsOf(attached *catalog.Vault, file vault.Config) vault.Config {
+	var news vault.Slots
+	for store, url := range attached.URLs {
+		if file.Slots()[store].URL == "" || attached.Replaced[store] > file.AsOf {
+			news[store].URL = url
+		}
+	}
+	return vault.Config{AsOf: slices.Max(attached.Replaced[:])}.With(news)
+}
+
 // watchVault keeps the VaultFile and the link up to date, and notes when the vault is out of reach.
 func (n *node) watchVault(ctx context.Context) {
-	remember := sync.OnceFunc(func() {
+	var remembered atomic.Uint64 // one more than the version of the last change of a store
+	n.catalog.Watch(func(view *catalog.View) {
+		if view.Vault == nil {
+			return
+		}
+		if changed := 1 + slices.Max(view.Vault.Replaced[:]); remembered.Swap(changed) == changed {
+			return
+		}
 		config, err := ReadVaultConfig(n.vault.dir)
-		if err == nil && config.URL == "" {
-			err = UpdateVaultConfig(n.vault.dir, vault.Config{URL: n.vault.attached().URL})
+		if err == nil {
+			err = UpdateVaultConfig(n.vault.dir, newsOf(view.Vault, config))
 		}
 		if err != nil {
 			n.logger.Warn("cannot note the vault in the configuration, where a restore looks for it", "error", err)
-		}
-	})
-	n.catalog.Watch(func(view *catalog.View) {
-		if view.Vault != nil {
-			remember()
 		}
 	})
 	for {

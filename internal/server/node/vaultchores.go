@@ -46,6 +46,9 @@ func (n *node) tendVault(ctx context.Context) {
 	}
 	loops.Go(func() { repair.Repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
 	loops.Go(func() { n.findDetours(ctx) })
+	stores := storeTender{n.vault, n.catalog.View, n.survey.LeadsCatalog}
+	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.publish(ctx) }) })
+	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.catchUp(ctx) }) })
 	n.watchVault(ctx)
 }
 
@@ -94,7 +97,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 		}
 		if !rows.IsLast && started != view.Vault.Attached {
 			var err error
-			if rows, err = n.segments.NewVaultScrub().Read(ctx, rows.Next, math.MaxInt64); err != nil {
+			if rows, err = n.segments.NewVaultScrub().Read(vault.Scrubbing(ctx), rows.Next, math.MaxInt64); err != nil {
 				return err
 			}
 		}
@@ -166,7 +169,7 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 			return err
 		}
 		n.vault.hasStrayRows.Store(false)
-		err := cleaner.Clean(ctx)
+		err := cleaner.Clean(vault.Thorough(ctx))
 		if !view.Vault.Backfilling {
 			unfilled := n.segments.FillVault(ctx)
 			if err = errors.Join(err, unfilled); unfilled == nil {

@@ -22,6 +22,8 @@ type heldLink struct {
 
 func (heldLink) Outage() error { return nil }
 
+func (heldLink) MayStillWrite(time.Time) bool { return false }
+
 func (heldLink) ConfirmDeleted(context.Context, string) error { return nil }
 
 func (l heldLink) Put(ctx context.Context, name string, data []byte) error {

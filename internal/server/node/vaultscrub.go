@@ -62,7 +62,7 @@ func (n *node) rowLister(ctx context.Context) chore {
 		if view.Vault.Backfilling || time.Now().Before(dueAt) {
 			return nil
 		}
-		lacks, err := watch.LacksFiles(ctx)
+		lacks, err := watch.LacksFiles(vault.Scrubbing(ctx))
 		if watch.FoundStray && view.Restored != 0 {
 			n.vault.hasStrayRows.Store(true)
 		}

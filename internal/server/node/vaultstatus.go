@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +10,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/server/health"
+	"ration/internal/store/segmentstore"
+	"ration/internal/vault"
 )
 
 func (n *node) reportVault() (r health.VaultReport) {
@@ -38,6 +41,12 @@ func (n *node) reportVault() (r health.VaultReport) {
 	if leads {
 		r.Overdue = n.vault.scrubs.overdue()
 	}
+	if opened := n.vault.current(); opened.err == nil {
+		r.Stores = opened.vault.Stores()
+	}
+	if fault := n.vault.catchUpFault.Load(); fault != nil {
+		r.CatchUpFault = segmentstore.WithoutNames(*fault).Error()
+	}
 	r.HolderKey, r.KeepsVersions = n.vault.keyring.Public(), n.vault.keepsVersions()
 	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Backlog().Unvaulted
 	return r
@@ -50,6 +59,8 @@ func (n *node) measureVault(gauge func(name, help string, value float64, labels 
 	gauge("vault_backfilling", "Whether the vault lacks files from before it was attached, or that it has lost.", oneIf(attached != nil && attached.Backfilling || r.Lacks != nil), nil)
 	gauge("vault_scrub_overdue", "Whether this node leads the catalog, and some of the vault's files have not been read for a week.", oneIf(r.Overdue != nil), nil)
 	gauge("vault_keeps_versions", "Whether the vault's bucket had versioning at this node's last write.", oneIf(r.KeepsVersions), nil)
+	unsound := slices.DeleteFunc(r.Stores, func(state vault.StoreState) bool { return state.Condition == vault.Sound })
+	gauge("vault_unsound_stores", "How many of a vault's three stores this node finds down, lost or behind.", float64(len(unsound)), nil)
 	gauge("vault_outage_seconds", "For how long this node has not reached the vault.", r.Outage.Seconds(), nil)
 	gauge("vault_lag_entries", "Log entries that the vault has yet to get, of the groups that this node leads.", float64(r.LagEntries), nil)
 	gauge("vault_lag_seconds", "The longest time for which one of those groups has waited for the vault.", r.Lag.Seconds(), nil)

@@ -35,6 +35,8 @@ type Restorer struct {
 	Founding *catalogpb.Entry
 	// Claimant names one node on one machine. Only that node may carry out the orders that this Restorer gives.
 	Claimant []byte
+	// Stores, if set, is the vault's Survey.
+	Stores func(context.Context) []vault.StoreState
 }
 
 // Groups lists the catalog, and then every shard.

@@ -26,6 +26,8 @@ type leftovers struct {
 	names map[leftoverKey]map[string]bool
 	// lastTasks maps a withdrawal to the last task that had begun when this node was first asked about it.
 	lastTasks sync.Map
+	// tasksEnded maps it to a time when that task had ended. Its files may then still be on their way to the last of the vault's stores.
+	tasksEnded sync.Map
 	// draftsCleared has each withdrawal for which the vault's drafts were deleted after every node had confirmed it.
 	draftsCleared sync.Map
 	unfinished
@@ -75,7 +77,11 @@ func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 		}
 	}
 	if view.Vault != nil {
+		ctx := vault.Everywhere(ctx)
 		names, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, id))
+		if errors.Is(err, vault.ErrStoreAway) {
+			status.VaultFault = vault.ErrStoreAway.Error()
+		}
 		place := leftoverKey{dataset.Withdrawn, true}
 		if status.Nodes != nil { // which may yet ship old files
 			defer s.leftovers.forget(place)
@@ -128,7 +134,8 @@ func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
 			return errNotPurged
 		}
 	}
-	if s.shelf.hungWrites.Load() > 0 || !s.slabs.Purge(id, withdrawal) {
+	tasksEnded, _ := s.leftovers.tasksEnded.LoadOrStore(withdrawal, time.Now())
+	if s.config.Vault.MayStillWrite(tasksEnded.(time.Time)) || s.shelf.hungWrites.Load() > 0 || !s.slabs.Purge(id, withdrawal) {
 		return errNotPurged
 	}
 	// The folder has more than the shelf knows of: day blocks, unfinished files, and files that could not be deleted.

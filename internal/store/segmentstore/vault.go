@@ -48,6 +48,9 @@ var hashText = regexp.MustCompile(`[0-9a-f]{64}`)
 // namelessError is an error of the vault, whose text lacks the secret names of files.
 type namelessError struct{ error }
 
+// WithoutNames takes the secret names of files of rows out of an error's text.
+func WithoutNames(err error) error { return namelessError{err} }
+
 func (e namelessError) Error() string { return hashText.ReplaceAllString(e.error.Error(), "…") }
 func (e namelessError) Unwrap() error { return e.error }
 

@@ -165,7 +165,7 @@ type Options struct {
 	Spares int
 	// Undecided leaves such a cluster with no choice about a vault, as releases before 0.6.0 did.
 	Undecided bool
-	// Vault, if set, is the URL of a new cluster's vault: "file://" and a folder, or from vaulttest.URL.
+	// Vault, if set, is the URL of a new cluster's vault: "file://" and a folder, or from vaulttest.URL. Spaces separate three.
 	Vault     string
 	Allowance string // as --allowance takes it
 }

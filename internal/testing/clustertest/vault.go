@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"strings"
 	"testing"
 
 	"ration/internal/catalog"
@@ -14,9 +15,13 @@ func addVault(t testing.TB, options Options, shape *deploy.Shape) {
 		return
 	}
 	var err error
-	shape.Vault, err = vault.NewConfig(options.Vault)
+	shape.Vault, err = vault.NewConfig(strings.Fields(options.Vault)...)
 	Must(t, err)
-	shape.Vault.Keys = vault.Keys{AccessKeyID: vaulttest.AccessKeyID, SecretAccessKey: vaulttest.SecretAccessKey}
+	slots := shape.Vault.Slots()
+	for store := range shape.Vault.Places() {
+		slots[store].Keys = vault.Keys{AccessKeyID: vaulttest.AccessKeyID, SecretAccessKey: vaulttest.SecretAccessKey}
+	}
+	shape.Vault = shape.Vault.With(slots)
 	shape.Allowance, err = catalog.ParseAllowance(options.Allowance)
 	Must(t, err)
 }

@@ -18,7 +18,7 @@ var (
 	// ErrChanged means that a register, or a File, is not as a Swap expected.
 	ErrChanged = errors.New("the file in the vault has changed")
 	// ErrOld means that a store has less than it is known to have had.
-	ErrOld = errors.New("it has lost writes, as after a rollback")
+	ErrOld = errors.New("it has lost writes, so it was rolled back")
 )
 
 // A File is one store's cell. A write that fails may have happened, or may yet.

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/server/repair"
+	"ration/internal/vault"
+)
+
+// storeTender keeps the three stores of a vault in step. Unlike the other chores it works in an outage, which it may be the one to end.
+type storeTender struct {
+	link         *vaultLink
+	view         func() *catalog.View
+	leadsCatalog func() bool
+}
+
+// publish is each node's part.
+func (t storeTender) publish(ctx context.Context) {
+	if opened := t.link.current(); opened.err == nil {
+		ctx, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
+		defer cancel()
+		_ = opened.vault.Publish(ctx) // the status shows an outage
+	}
+}
+
+// longestCatchUpPause follows a catch-up that took long, since each lists the whole vault.
+const longestCatchUpPause = time.Minute
+
+// catchUp is the part of the catalog's leader.
+func (t storeTender) catchUp(ctx context.Context) {
+	opened, attached := t.link.current(), t.link.attached()
+	if opened.err != nil || attached == nil || len(attached.URLs) == 1 || !t.leadsCatalog() {
+		t.link.catchUpFault.Store(nil)
+		return
+	}
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	go repair.Repeat(working, repair.ChoreInterval, func() {
+		if !t.leadsCatalog() || t.link.current() != opened {
+			stop()
+		}
+	})
+	if t.isFenced(working, opened.vault) {
+		return
+	}
+	// Under a URL of its own, this node might be the only one to find a store empty.
+	mayRefill := func(store int) bool { return opened.config.Slots()[store].URL == attached.URLs[store] }
+	began := time.Now()
+	hasWorked, err := opened.vault.CatchUp(working, mayRefill)
+	if t.link.catchUpFault.Store(nil); err != nil && working.Err() == nil {
+		t.link.catchUpFault.Store(&err)
+	}
+	if hasWorked {
+		t.link.hasStrayRows.Store(true) // the store may have missed deletions too
+		select {
+		case <-time.After(min(time.Since(began), longestCatchUpPause)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// isFenced keeps the machines from before a restore from bringing back a store that has since been replaced.
+func (t storeTender) isFenced(ctx context.Context, opened *vault.Vault) bool {
+	if opened.IsSound() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	defer cancel()
+	return (&fencedLink{Link: t.link, view: t.view}).checkEpoch(ctx) == errReplacedByRestore
+}

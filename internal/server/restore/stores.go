@@ -1,0 +1,49 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"ration/internal/vault"
+)
+
+// UnsoundStores has an error for each of a vault's three stores that is not sound.
+func (r Restorer) UnsoundStores(ctx context.Context) (faults []error) {
+	if r.Stores == nil {
+		return nil
+	}
+	for store, state := range r.Stores(ctx) {
+		if state.Fault != "" {
+			faults = append(faults, fmt.Errorf("store %d is %s: %s", store+1, state.Condition, state.Fault))
+		} else if state.Condition != vault.Sound {
+			faults = append(faults, fmt.Errorf("store %d is %s, and has yet to catch up", store+1, state.Condition))
+		}
+	}
+	return faults
+}
+
+// DrillEachStore is Drill, and also fails unless each of three stores has its own sound copy of all that was read.
+func (r Restorer) DrillEachStore(ctx context.Context) (Drill, error) {
+	var suspects sync.Map
+	drill, err := r.Drill(vault.Inspecting(ctx, func(_ int, name string) { suspects.Store(name, nil) }))
+	if err != nil {
+		return drill, err
+	}
+	lacking := map[int]int{}
+	again := vault.Inspecting(ctx, func(store int, _ string) { lacking[store]++ })
+	for name := range suspects.Range { // a third copy may have been on its way
+		if _, _, err := r.Store.Get(again, name.(string)); err != nil && !vault.IsLost(err) {
+			return drill, err
+		}
+	}
+	faults := r.UnsoundStores(ctx)
+	for store, count := range lacking {
+		faults = append(faults, fmt.Errorf(`store %d lacks %d files, which the scrub or "ration vault rebuild --lost" copies again`, store+1, count))
+	}
+	if len(faults) > 0 {
+		return drill, fmt.Errorf("the cluster can be restored, but perhaps not after the loss of another store: %w", errors.Join(faults...))
+	}
+	return drill, nil
+}

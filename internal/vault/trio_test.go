@@ -1,0 +1,332 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"ration/internal/vault/vaulttest"
+)
+
+const testRecord = "groups/0/record"
+
+// folders is a vault of three in a test, and the process that has founded it.
+type folders struct {
+	*Vault
+	t     *testing.T
+	paths []string
+}
+
+func newFolders(t *testing.T) *folders {
+	t.Parallel()
+	return &folders{t: t, paths: []string{t.TempDir(), t.TempDir(), t.TempDir()}}
+}
+
+func foundFolders(t *testing.T) *folders {
+	f := newFolders(t)
+	f.Vault = f.open()
+	must(f.Claim(t.Context()))
+	return f
+}
+
+// open returns the vault as a new process sees it.
+func (f *folders) open() *Vault {
+	return must(Open(must(NewConfig("file://"+f.paths[0], "file://"+f.paths[1], "file://"+f.paths[2])), keyOf(1)))
+}
+
+func (f *folders) takeDown(store int) (bringBack func()) {
+	expect(f.t, "unmounting", os.Rename(f.paths[store], f.paths[store]+".away"), nil)
+	return func() { expect(f.t, "mounting", os.Rename(f.paths[store]+".away", f.paths[store]), nil) }
+}
+
+func (f *folders) empty(store int) {
+	expect(f.t, "emptying", errors.Join(os.RemoveAll(f.paths[store]), os.Mkdir(f.paths[store], 0o700)), nil)
+}
+
+func (f *folders) backUp(store int) (putBack func()) {
+	backup := f.t.TempDir()
+	expect(f.t, "copying", os.CopyFS(backup, os.DirFS(f.paths[store])), nil)
+	return func() {
+		f.empty(store)
+		expect(f.t, "putting back", os.CopyFS(f.paths[store], os.DirFS(backup)), nil)
+	}
+}
+
+// write replaces the record, and adds a file of the same content.
+func (f *folders) write(contents ...string) {
+	f.t.Helper()
+	for _, content := range contents {
+		ctx := Thorough(f.t.Context())
+		_, tag, _ := f.Get(ctx, testRecord)
+		_, err := f.Swap(ctx, testRecord, tag, []byte(content))
+		expect(f.t, "writing "+content, errors.Join(err, f.Put(ctx, "files/"+content, []byte(content))), nil)
+	}
+}
+
+// expectWhole requires each two stores to have all that was written.
+func (f *folders) expectWhole(contents ...string) {
+	f.t.Helper()
+	for store := range f.paths {
+		bringBack, reader := f.takeDown(store), Patient(f.open())
+		if record, _, err := reader.Get(f.t.Context(), testRecord); string(record) != contents[len(contents)-1] {
+			f.t.Errorf("without store %d, the record is %q, %v", store+1, record, err)
+		}
+		bringBack()
+		for _, content := range contents {
+			_, err := os.Stat(filepath.Join(f.paths[store], "files", content))
+			expect(f.t, "finding a copy", err, nil)
+		}
+	}
+}
+
+func (f *folders) conditions() (conditions []Condition) {
+	for _, state := range f.Survey(f.t.Context()) {
+		conditions = append(conditions, state.Condition)
+	}
+	return conditions
+}
+
+func (f *folders) expectConditions(want ...Condition) {
+	f.t.Helper()
+	if got := f.conditions(); !slices.Equal(got, want) {
+		f.t.Errorf("the stores are %v, and not %v", got, want)
+	}
+}
+
+// catchUp does what the nodes do, until all stores are sound.
+func (f *folders) catchUp() {
+	f.t.Helper()
+	ctx, err := f.t.Context(), error(nil)
+	for deadline := time.Now().Add(time.Minute); slices.ContainsFunc(f.conditions(), func(c Condition) bool { return c != Sound }); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("the stores stay %v: %v", f.Stores(), err)
+		}
+		if err = f.Publish(ctx); err == nil {
+			_, err = f.CatchUp(ctx, func(int) bool { return true })
+		}
+	}
+}
+
+func TestAStoreThatReturnsCatchesUpAndHoldsUpAnErasure(t *testing.T) {
+	f := foundFolders(t)
+	f.write("one", "erased")
+	bringBack := f.takeDown(0)
+	f.write("two")
+	expect(t, "deleting", f.Delete(t.Context(), "files/erased"), nil)
+	_, err := listAll(Everywhere(t.Context()), f, "files/")
+	expect(t, "listing everywhere", err, ErrStoreAway)
+	bringBack()
+	f.expectConditions(Behind, Sound, Sound)
+	expect(t, "publishing", f.Publish(t.Context()), nil)
+	f.Vault = f.open() // which knows only what the labels say
+	f.expectConditions(Behind, Sound, Sound)
+	f.catchUp()
+	f.expectWhole("one", "two")
+	if names := must(listAll(Everywhere(t.Context()), f, "files/")); !slices.Contains(names, "files/erased") {
+		t.Errorf("a file that one store still has is not among %v", names)
+	}
+}
+
+func TestAnEmptiedOrOldStoreCountsOnlyOnceItHasCaughtUp(t *testing.T) {
+	for _, fault := range []string{"emptied", "rolled back", "damaged"} {
+		t.Run(fault, func(t *testing.T) {
+			f := foundFolders(t)
+			f.write("one")
+			strike := map[string]func(){
+				"emptied": func() { f.empty(2) }, "rolled back": f.backUp(2),
+				"damaged": func() { expect(t, "damaging", os.WriteFile(filepath.Join(f.paths[2], testRecord), nil, 0o600), nil) },
+			}[fault]
+			f.write("two", "three")
+			bringBack := f.takeDown(0)
+			f.write("four")
+			bringBack()
+			strike()
+			bringBack = f.takeDown(1) // the only one that has the last write
+			if record, _, err := f.open().Get(t.Context(), testRecord); err == nil || IsLost(err) {
+				t.Errorf("the record is %q, %v", record, err)
+			}
+			bringBack()
+			f.conditions()
+			f.write("five")
+			f.catchUp()
+			f.expectWhole("one", "two", "three", "four", "five")
+		})
+	}
+}
+
+func TestAFolderIsNotRefilledWhereItsStorageMayOnlyBeUnmounted(t *testing.T) {
+	f := foundFolders(t)
+	for _, m := range f.three.members {
+		must(m.editLabel(t.Context(), f.three.now().born, func(label *storeLabel) { label.Mounts[2] = f.paths[2] }))
+	}
+	f.empty(2)
+	f.conditions()
+	time.Sleep(emptyPatience)
+	if must(f.CatchUp(t.Context(), func(int) bool { return true })) || len(must(os.ReadDir(f.paths[2]))) > 0 {
+		t.Error("a mount point was written to")
+	}
+	expect(t, "an operator's order", f.Enrol(t.Context(), func(int) bool { return false }), nil)
+	f.catchUp()
+}
+
+func TestAStoreThatWasReplacedNoLongerCounts(t *testing.T) {
+	f := foundFolders(t)
+	f.write("one")
+	before := &folders{t: t, paths: slices.Clone(f.paths)}
+	f.paths[1] = t.TempDir()
+	expect(t, "copying", os.CopyFS(f.paths[1], os.DirFS(before.paths[1])), nil)
+	f.Vault = f.open()
+	expect(t, "enrolling", f.Enrol(t.Context(), func(store int) bool { return store == 1 }), nil)
+	f.expectConditions(Sound, Lost, Sound)
+	f.catchUp()
+	f.write("two")
+	f.expectWhole("one", "two")
+	before.Vault = before.open()
+	before.expectConditions(Sound, Lost, Sound)
+}
+
+func TestAVaultOfOneGrowsToThree(t *testing.T) {
+	f := newFolders(t)
+	alone := must(Open(must(NewConfig("file://"+f.paths[0])), keyOf(1)))
+	must(alone.Claim(t.Context()))
+	f.Vault = alone
+	f.write("one")
+	_, oldTag, _ := alone.Get(t.Context(), testRecord)
+	putBack := f.backUp(0)
+	f.Vault = f.open()
+	expect(t, "enrolling", f.Enrol(t.Context(), func(store int) bool { return store > 0 }), nil)
+	f.expectConditions(Sound, Joins, Joins)
+	expect(t, "writing meanwhile", f.Put(t.Context(), "files/two", nil), nil)
+	_, err := listAll(Everywhere(t.Context()), f, "files/")
+	expect(t, "listing everywhere", err, ErrStoreAway)
+	f.catchUp()
+	_, err = alone.Swap(t.Context(), testRecord, oldTag, []byte("unfenced"))
+	expect(t, "a swap by a process that knows of one store", err, ErrChanged)
+	_, err = alone.Check(t.Context())
+	expect(t, "its check", err, errOneOfThree)
+	f.expectWhole("two", "one")
+
+	f.write("three")
+	putBack()
+	f.Vault = f.open()
+	f.expectConditions(Lost, Sound, Sound)
+	f.catchUp()
+	f.expectWhole("one", "two", "three")
+}
+
+func TestACommandEndsAGrowthThatWasCutShortAfterAChangeOfKey(t *testing.T) {
+	f, ctx := newFolders(t), t.Context()
+	keys := keyOf(1)
+	keys.Follow(must(keys.Rotate(Ring{}, []Holder{{Key: keys.Public()}})))
+	f.Vault = must(Open(must(NewConfig("file://"+f.paths[0])), keys))
+	id := must(f.Claim(ctx))
+	f.write("one")
+	f.Vault = f.open()
+	expect(t, "enrolling", f.Enrol(ctx, func(store int) bool { return store > 0 }), nil)
+	f.conditions()
+	first := f.three.members[0]
+	_, tag, _ := first.readLabel(ctx)
+	expect(t, "beginning", first.writeLabel(ctx, tag, storeLabel{Vault: id, Born: f.three.now().born, Life: 1, Lives: [3]uint64{1, 1, 1}}), nil)
+	must(f.three.makeCell(ctx, ringName))
+	if record, _, err := f.open().Get(ctx, testRecord); string(record) != "one" {
+		t.Errorf("the record is %q, %v", record, err)
+	}
+	f.expectConditions(Sound, Sound, Sound)
+}
+
+func TestAScrubMendsEachStoreAndADrillOnlyLooks(t *testing.T) {
+	f := foundFolders(t)
+	f.write("one")
+	expect(t, "spoiling", errors.Join(os.Remove(filepath.Join(f.paths[0], "files/one")), os.WriteFile(filepath.Join(f.paths[1], "files/one"), nil, 0o600)), nil)
+	if stamp := must(f.Stamps(t.Context(), "files/"))["files/one"]; stamp.MayHold(3) {
+		t.Errorf("a listing shows nothing amiss: %v", stamp)
+	}
+	var lacking []int
+	inspecting := Inspecting(t.Context(), func(store int, _ string) { lacking = append(lacking, store) })
+	for _, ctx := range []context.Context{t.Context(), inspecting, inspecting, Scrubbing(t.Context()), inspecting} {
+		if data, _, err := f.Get(ctx, "files/one"); string(data) != "one" {
+			t.Errorf("the file is %q, %v", data, err)
+		}
+	}
+	if slices.Sort(lacking); !slices.Equal(lacking, []int{0, 0, 1, 1}) {
+		t.Errorf("these stores were found lacking: %v", lacking)
+	}
+}
+
+func TestARebuildTakesNoSingleStoreOnTrust(t *testing.T) {
+	f := foundFolders(t)
+	f.write("one")
+	f.empty(0)
+	f.empty(1)
+	rebuilder := f.open()
+	rebuilder.id = f.three.now().seen[2].label.Vault
+	_, err := rebuilder.Claim(t.Context())
+	expect(t, "rebuilding", err, errHoldsRecords)
+	f.empty(2)
+	must(rebuilder.Claim(t.Context()))
+	f.expectConditions(Sound, Sound, Sound)
+	_, _, err = f.Get(t.Context(), testRecord)
+	if expect(t, "reading", err, ErrNotFound); !rebuilder.Unfilled() {
+		t.Error("the new vault does not ask to be filled")
+	}
+	f.write("two")
+	f.expectWhole("two")
+}
+
+func TestThreeStoresMustBeThree(t *testing.T) {
+	a, b, link := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "link")
+	expect(t, "linking", os.Symlink(a, link), nil)
+	for _, paths := range [][]string{{a, b}, {a, b, a}, {a, b, a + "/inside"}, {a, b, link}} {
+		for i, path := range paths {
+			paths[i] = "file://" + path
+		}
+		config, err := NewConfig(paths...)
+		if err == nil {
+			_, err = must(Open(config, keyOf(1))).Claim(t.Context())
+		}
+		if err == nil {
+			t.Errorf("%v were taken for three stores", paths)
+		}
+	}
+}
+
+func TestNoCallWaitsForASilentBucket(t *testing.T) {
+	t.Parallel()
+	server, ctx := vaulttest.MinIO(t), t.Context()
+	var proxies []*vaulttest.Proxy
+	var slots Slots
+	for store := range slots {
+		proxies = append(proxies, vaulttest.NewProxy(t, server))
+		slots[store] = Place{vaulttest.URL(proxies[store].Address, fmt.Sprint(store)), testKeys}
+	}
+	f := &folders{Vault: must(Open(Config{}.With(slots), keyOf(1))), t: t}
+	must(f.Claim(ctx))
+	tag := must(f.Swap(ctx, testRecord, Absent, nil))
+	for store, proxy := range proxies {
+		began := time.Now()
+		proxy.Set(vaulttest.Conditions{Silent: true})
+		for i := range 5 {
+			name := fmt.Sprint("files/", store, i)
+			tag = must(f.Swap(ctx, testRecord, tag, []byte(name)))
+			expect(t, "writing", f.Put(ctx, name, nil), nil)
+		}
+		if !f.MayStillWrite(time.Now()) || f.MayStillWrite(began) {
+			t.Error("the writes that hang are not known")
+		}
+		proxy.Set(vaulttest.Conditions{})
+		for f.MayStillWrite(time.Now()) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		f.catchUp()
+	}
+	for _, m := range f.three.members {
+		if names := must(listAll(ctx, m.plain, "files/")); len(names) != 15 {
+			t.Errorf("store %d has %v", m.index+1, names)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package restore
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/internal/privacy"
+	"ration/internal/testing/clustertest"
+)
+
+// stores are the folders of a vault of three.
+type stores []string
+
+func newStores(t *testing.T) stores { return stores{t.TempDir(), t.TempDir(), t.TempDir()} }
+
+func (s stores) urls() (urls []string) {
+	for _, folder := range s {
+		urls = append(urls, "file://"+folder)
+	}
+	return urls
+}
+
+func takeAway(t *testing.T, folder string) (mount func()) {
+	must(t, os.Rename(folder, folder+".away"))
+	return func() { must(t, os.Rename(folder+".away", folder)) }
+}
+
+// replaceWith puts another folder in a store's place, while the nodes write to it.
+func replaceWith(t *testing.T, folder, other string) {
+	must(t, os.Rename(folder, filepath.Join(t.TempDir(), "lost")))
+	must(t, os.Rename(other, folder))
+}
+
+// checkExact requires each day to have spent what its answers cost, and no more. No job may be under way.
+func (w *witness) checkExact(cluster *clustertest.Cluster) {
+	w.t.Helper()
+	budget, err := cluster.Admin.Budget(w.t.Context(), "visits", loaded)
+	must(w.t, err)
+	for _, block := range budget.Blocks {
+		var released privacy.Rho
+		for _, each := range w.answers {
+			if each.request.From <= block.Day && block.Day <= each.request.To {
+				released += each.Charged
+			}
+		}
+		if block.Spent != released || block.WrittenOff != 0 {
+			w.t.Errorf("answers for %s were released on %+v", released, block)
+		}
+	}
+	w.checkOldIDs(cluster.Admin)
+}
+
+func (w *witness) answerSome(cluster *clustertest.Cluster) {
+	for range 3 {
+		w.mustAnswer(cluster, early, smallCost)
+		w.mustAnswer(cluster, loaded, smallCost)
+	}
+}
+
+func TestAnyTwoOfThreeStoresSufficeAndAnOldOneIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	s := newStores(t)
+	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: strings.Join(s.urls(), " ")})
+	w.answerSome(cluster)
+
+	mount := takeAway(t, s[0])
+	cluster.LoadMore("visits", visitsOn(late))
+	w.answerSome(cluster)
+	awaitProblem(t, cluster.Admin, "cannot use the vault's store file://"+s[0])
+	refused(t, cluster, "store 1 is down", "vault", "drill", "--config", cluster.ConfigDir(1))
+	mount()
+	cluster.AwaitHealthy()
+
+	replaceWith(t, s[1], t.TempDir())
+	w.answerSome(cluster)
+	awaitProblem(t, cluster.Admin, "store file://"+s[1])
+	cluster.AwaitHealthy()
+	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(1))
+
+	each(nodes, cluster.Kill)
+	rollBack := backUp(t, s[2])
+	each(nodes, cluster.Restart)
+	w.answerSome(cluster)
+	mount = takeAway(t, s[0])
+	w.answerSome(cluster) // which only the second store will have
+	each(nodes, cluster.Kill)
+	mount()
+	rollBack()
+	mount = takeAway(t, s[1])
+	refused(t, cluster, "rolled back", "restore", "--config", cluster.ConfigDir(1), "--all")
+	mount()
+	loseDisks(t, cluster, nodes...)
+	restore(cluster, "--all")
+	cluster.AwaitHealthy()
+	w.checkExact(cluster)
+
+	each(nodes, cluster.Kill)
+	defer takeAway(t, s[1])() // the other two have been behind and old
+	loseDisks(t, cluster, nodes...)
+	restore(cluster, "--all")
+	w.answerSome(cluster)
+	w.checkExact(cluster)
+}
+
+func TestAVaultGrowsAndReplacesAStoreAndAnErasureWaitsForAllThree(t *testing.T) {
+	t.Parallel()
+	s := newStores(t)
+	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: s.urls()[0]})
+	name := func(urls ...string) []string {
+		return append([]string{"vault", "stores", "--dir", cluster.Dir}, urls...)
+	}
+	refused(t, cluster, "must keep it", name(newStores(t).urls()...)...)
+	stopLoad := w.load(cluster)
+	cluster.Run(name(s.urls()[2], s.urls()[1], s.urls()[0])...)
+	cluster.AwaitHealthy()
+	w.awaitMore(20)
+
+	takeAway(t, s[0])
+	s[0] = t.TempDir()
+	cluster.Run(name(s.urls()...)...)
+	cluster.AwaitHealthy()
+	w.awaitMore(20)
+	stopLoad()
+
+	mount, patients := takeAway(t, s[1]), filepath.Join(t.TempDir(), "patients.csv")
+	must(t, os.WriteFile(patients, []byte("patient_id\nP1\n"), 0o600))
+	cluster.Run("erase", "visits", "--patients", patients)
+	await(t, func() error {
+		erasure, err := cluster.Admin.Erasure(t.Context(), "visits")
+		if erasure.Complete {
+			t.Fatal("an erasure is complete without one store")
+		}
+		if !strings.Contains(erasure.VaultFault, "one of the vault's stores") {
+			return fmt.Errorf("%+v, %v", erasure, err)
+		}
+		return nil
+	})
+	mount()
+	await(t, func() error {
+		if erasure, err := cluster.Admin.Erasure(t.Context(), "visits"); !erasure.Complete {
+			return fmt.Errorf("%+v, %v", erasure, err)
+		}
+		return nil
+	})
+	if rows := filesUnder(t, s[1], "segments"); len(rows) == 0 || !slices.Equal(rows, filesUnder(t, s[0], "segments")) {
+		t.Errorf("the store that was away has %v", rows)
+	}
+
+	each(nodes, cluster.Kill)
+	defer takeAway(t, s[2])()
+	loseDisks(t, cluster, nodes...)
+	restore(cluster, "--all")
+	w.answerSome(cluster)
+	w.checkOldIDs(cluster.Admin)
+	w.checkCaps(cluster, 0)
+}
+
+func filesUnder(t *testing.T, store, folder string) (names []string) {
+	must(t, fs.WalkDir(os.DirFS(store), folder, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, name)
+		}
+		return err
+	}))
+	return names
+}
