@@ -20,6 +20,7 @@ var (
 	firstSeed        = flag.Uint64("first", 1, "the first seed")
 	seedCount        = flag.Uint64("seeds", 300, "how many seeds to run")
 	vaultSeedCount   = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
+	storesSeedCount  = flag.Uint64("stores-seeds", 16, "how many seeds to run with a vault of three stores")
 	slicedSeedCount  = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
 	wideSeedCount    = flag.Uint64("wide-seeds", 24, "how many seeds to run with wide charges")
 	sharedSeedCount  = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
@@ -60,6 +61,8 @@ func (t *total) add(report Report) (failed int) {
 func TestSeeds(t *testing.T) { runSeeds(t, Run, *seedCount) }
 
 func TestVaultSeeds(t *testing.T) { runSeeds(t, RunWithVault, *vaultSeedCount) }
+
+func TestThreeStoreSeeds(t *testing.T) { runSeeds(t, RunWithThreeStores, *storesSeedCount) }
 
 func TestSlicedSeeds(t *testing.T) { runSeeds(t, RunWithSlices, *slicedSeedCount) }
 

@@ -17,6 +17,7 @@ type vault struct {
 	files  map[string]vaultFile
 	writes int
 	sizes  shipping.Sizes
+	three  *threeStores // nil for a vault of one store
 
 	// The faults in force, which may overlap.
 	outages, flaky, slow int
@@ -31,6 +32,9 @@ type vaultFile struct {
 var errVault = errors.New("the simulated vault failed")
 
 func (v *vault) Get(name string) ([]byte, string, error) {
+	if v.hasRegister(name) {
+		return v.three.callBy(nil, name).get()
+	}
 	return v.files[name].data, v.files[name].tag, nil
 }
 
@@ -41,6 +45,9 @@ func (v *vault) Put(name string, data []byte) error {
 }
 
 func (v *vault) Swap(name, old string, data []byte) (string, error) {
+	if v.hasRegister(name) {
+		return v.three.callBy(nil, name).swap(old, data)
+	}
 	if v.files[name].tag != old {
 		return "", errVault
 	}
@@ -63,6 +70,9 @@ type vaultLink struct{ *node }
 func (l vaultLink) isDown() bool { return l.vault.outages+l.vaultCuts > 0 }
 
 func (l vaultLink) Get(name string) ([]byte, string, error) {
+	if l.vault.hasRegister(name) {
+		return l.vault.three.callBy(l.node, name).get()
+	}
 	if l.isDown() || l.vault.flaky > 0 && l.chance(0.2) {
 		return nil, "", errVault
 	}
@@ -85,6 +95,9 @@ func (l vaultLink) Delete(name string) error {
 }
 
 func (l vaultLink) Swap(name, old string, data []byte) (string, error) {
+	if l.vault.hasRegister(name) {
+		return l.vault.three.callBy(l.node, name).swap(old, data)
+	}
 	err := l.write(func() error {
 		_, err := l.vault.Swap(name, old, data)
 		return err

@@ -25,6 +25,10 @@ func (w *world) drawAttachment() *catalogpb.Entry {
 
 func (w *world) withVault() {
 	w.vault = w.drawVault()
+	w.withDrawnVault()
+}
+
+func (w *world) withDrawnVault() {
 	w.found()
 	w.reckless = false // the disaster does that, and repairs it
 	attaches := w.chance(0.9)
