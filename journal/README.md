@@ -70,6 +70,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 
 - [Ceilings: what a shard may release before the vault has it](ceilings.md)
 - [Shipping logs to the vault, and restoring from it](shipping.md)
+- [A vault of three stores](three-stores.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)
 - [Checking the vault](checking-the-vault.md)

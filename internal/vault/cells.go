@@ -97,7 +97,7 @@ func (t *trio) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag
 	if old == Absent {
 		number = 0
 	}
-	tag, err := o.Register.Swap(o, register.Tag(number), append([]byte{}, data...))
+	tag, err := o.Swap(o, register.Tag(number), append([]byte{}, data...))
 	if err != nil {
 		return Absent, err
 	}
