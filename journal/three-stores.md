@@ -30,13 +30,13 @@ Letting jobs run while all replicas are up is unsound, since a restore then pass
 - **A copied proposal is a vote,** so the revived cell takes it only if both others hold it, or neither has promised a higher ballot. Otherwise the mender first settles the register by reading it.
 - **A store that is replaced** is lost in the same way, so the old one and the new one never both count, whatever URLs a process has.
 - **An emptied store** shows no label. A process that finds no cell reads the label again before it believes that.
-- **A store that was rolled back** is caught by any process that had seen it later, and by any other store that was written to since. A process's first reading, and each taking of a ballot, wait 250 ms for the third store.
+- **A store that was rolled back** is caught by any process that had seen it later, and by any other store that was written to since. A process's first reading waits 3 seconds for the third store, and each taking of a ballot 250 ms.
   A restore waits until that has been silent for 5 seconds, and takes the newest of all three.
 
 **The limit is two faults at once.** Say that store A was down, B and C went on, C is then put back to a time when A was as new, and B is out of reach. A and C then agree on an old record, and nothing in them can tell.
 A surviving node still can, by [its note of the record's serial](shipping.md#why-no-restore-or-rollback-gives-budget-back). The model keeps this case, and expects it to fail.
 
-**Erasure.** A deletion may miss a store, and a catch-up never deletes. So an erasure's listing fails unless all three stores answer and none is behind, and each node first waits for its third writes that are still on their way.
+**Erasure.** A deletion may miss a store, and a backup may bring a file back. A catch-up deletes what both others lack, and a tidying follows it. An erasure's listing fails unless all three stores answer and none is behind, and each node first waits for its third writes that are still on their way.
 Whoever copies a file between stores looks afterwards whether the source still has it, and otherwise deletes the copy.
 
 **Growth.** The first store stays the whole vault while its files are copied. Its label then changes, which stops every process, and each record becomes a cell by a swap, which fences any that has not noticed.

@@ -39,7 +39,10 @@ func (v Vault) URLs() []string {
 
 // DescribeVault takes the URLs of one store, or of three.
 func DescribeVault(urls []string, allowance string) Vault {
-	described := Vault{URL: urls[0], VaultAllowance: VaultAllowance{allowance}}
+	described := Vault{VaultAllowance: VaultAllowance{allowance}}
+	if len(urls) > 0 {
+		described.URL = urls[0]
+	}
 	if len(urls) > 1 {
 		described.Stores = urls
 	}

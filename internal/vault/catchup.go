@@ -3,11 +3,9 @@ package vault
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,14 +103,16 @@ func (t *trio) catchUp(ctx context.Context, mayRefill func(store int) bool) (has
 	for store, m := range t.members {
 		now := t.now()
 		others := now.usableBeside(t.members, store)
+		working, stop := t.whileInReach(Thorough(ctx), append([]*member{m}, others...))
+		defer stop()
 		var failure error
 		switch seen := now.seen[store]; {
 		case now.unusable(store) == nil && now.isBehind(store) && len(others) > 0:
-			failure = t.fill(Thorough(ctx), now, m, others)
+			failure = t.fill(working, now, m, others)
 		case now.unusable(store) == nil || len(others) < register.Majority:
 			continue
 		case now.unreachable(store) == nil:
-			failure = t.revive(Thorough(ctx), now, m, others)
+			failure = t.revive(working, now, m, others)
 		case mayRefill(store) && time.Since(seen.since) > emptyPatience && m.isEmptied(seen.err, now.soundLabel()):
 			failure = t.enrol(ctx, m, now.soundLabel())
 		default:
@@ -164,6 +164,11 @@ func (t *trio) fill(ctx context.Context, now standing, m *member, sources []*mem
 	if err := t.copyFiles(ctx, m, sources); err != nil {
 		return err
 	}
+	if len(sources) == register.Majority && !now.isBehind(sources[0].index) && !now.isBehind(sources[1].index) {
+		if err := deleteStrays(ctx, m, sources); err != nil {
+			return err
+		}
+	}
 	err = t.forEachRegister(ctx, sources, func(name string) error {
 		o, err := t.operate(ctx, name)
 		if err != nil {
@@ -203,6 +208,9 @@ func (t *trio) revive(ctx context.Context, now standing, m *member, sources []*m
 	}
 	// If the store is struck again meanwhile, this label goes too.
 	err := m.labelAsLost(ctx, model)
+	if err == nil { // a backup may have rows that have been erased since
+		err = deleteStrays(ctx, m, sources)
+	}
 	if err == nil {
 		err = t.copyFiles(ctx, m, sources)
 	}
@@ -262,55 +270,6 @@ func (t *trio) forEachRegister(ctx context.Context, stores []*member, do func(na
 		calls.Go(func() error { return repeat(ctx, patientTries, func() error { return do(name) }) })
 	}
 	return calls.Wait()
-}
-
-// copyTimeout ends a copy that hangs. It suffices for 5 GiB at 3 MB/s.
-const copyTimeout = 30 * time.Minute
-
-// copyFiles gives a store each file that it lacks, and that one of some others has.
-func (t *trio) copyFiles(ctx context.Context, to *member, sources []*member) error {
-	// Hashes take a tenth of the names' memory. If two should collide, the scrub brings the file.
-	seed, present := maphash.MakeSeed(), map[uint64]bool{}
-	ctx, stop := t.whileInReach(ctx, append([]*member{to}, sources...))
-	defer stop()
-	for name, err := range to.plain.List(ctx, "") {
-		if err != nil {
-			return err
-		}
-		present[maphash.String(seed, name)] = true
-	}
-	copies, copying := errgroup.WithContext(ctx)
-	copies.SetLimit(parallelCopies)
-	for _, source := range sources {
-		for name, err := range source.plain.List(copying, "") {
-			if err != nil || copying.Err() != nil {
-				return errors.Join(copies.Wait(), err, context.Cause(ctx))
-			}
-			hash := maphash.String(seed, name)
-			if present[hash] || isRegister(name) || name == labelName || name == versionedName || strings.HasPrefix(name, probesFolder) {
-				continue
-			}
-			present[hash] = true
-			copies.Go(func() error {
-				ctx, cancel := context.WithTimeout(copying, copyTimeout)
-				defer cancel()
-				return repeat(ctx, patientTries, func() error { return t.copyFromAny(ctx, name, sources, to) })
-			})
-		}
-	}
-	return copies.Wait()
-}
-
-// copyFromAny passes over a file that has been deleted, or has no sound copy.
-func (t *trio) copyFromAny(ctx context.Context, name string, sources []*member, to *member) error {
-	for _, source := range sources {
-		if data, _, err := t.getFrom(ctx, source, name); err == nil {
-			return t.copyFile(ctx, name, data, source, to)
-		} else if !IsLost(err) {
-			return err
-		}
-	}
-	return nil
 }
 
 // whileInReach returns a context that ends if one of some stores has been out of reach for labelTimeout.

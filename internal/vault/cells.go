@@ -115,12 +115,13 @@ func (o *operation) Pause(losses int) error {
 	}
 }
 
+// patienceFor allows a first reading the time of a cold connection.
+var patienceFor = map[register.Wait]time.Duration{register.ShortWait: grace, register.LongWait: 3 * time.Second}
+
 func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (register.Cell, error)) ([]register.Reply, error) {
-	var how fanOut
-	if manner.Patient {
-		how.patience = grace
-	}
-	if manner.Writes {
+	how, over := fanOut{patience: patienceFor[manner.Wait]}, make(chan struct{})
+	defer close(over)
+	if manner.Leads {
 		how.ended = func(errs [register.Stores]error) {
 			now := o.trio.now()
 			for store, err := range errs {
@@ -135,8 +136,8 @@ func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (
 		if before.born != o.born {
 			return register.Cell{}, errRebuilt
 		}
-		if manner.Writes {
-			leave, err := lane.enter(ctx)
+		if manner.Leads {
+			leave, err := lane.enter(ctx, over)
 			if err != nil {
 				return register.Cell{}, err
 			}
@@ -164,8 +165,8 @@ const (
 	recallTime = 5 * time.Second
 )
 
-// A lane has one process's writes of one cell take turns, since of two that overlap one would fail. Only the newest waits,
-// so a slow store skips values and never falls far behind.
+// A lane has one process's writes of one cell take turns, since of two that overlap one would fail. Of those that no round
+// needs, only the newest waits, so a slow store skips values and never falls far behind.
 type lane struct {
 	mutex   sync.Mutex
 	running chan struct{} // is closed when the last write that began ends
@@ -178,7 +179,8 @@ type lane struct {
 
 var errOvertaken = errors.New("a later write has taken this one's place")
 
-func (l *lane) enter(ctx context.Context) (leave func(), _ error) {
+// enter waits for a write's turn. Over is closed once nobody waits for its round.
+func (l *lane) enter(ctx context.Context, over <-chan struct{}) (leave func(), _ error) {
 	l.mutex.Lock()
 	if l.waiting != nil {
 		close(l.waiting)
@@ -186,11 +188,16 @@ func (l *lane) enter(ctx context.Context) (leave func(), _ error) {
 	overtaken, running := make(chan struct{}), l.running
 	l.waiting = overtaken
 	l.mutex.Unlock()
-	if running != nil {
+	var needless <-chan struct{}
+	for impatient := time.After(lanePatience); running != nil; {
 		select {
 		case <-running:
-		case <-time.After(lanePatience):
+			running = nil
+		case <-impatient:
+			running = nil
 		case <-overtaken:
+			overtaken, needless = nil, over
+		case <-needless:
 			return nil, errOvertaken
 		case <-ctx.Done():
 			return nil, ctx.Err()

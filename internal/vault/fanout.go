@@ -132,6 +132,7 @@ func (r *roster) admit(ctx context.Context, store int, writesFile bool) error {
 
 func gather[T any](ctx context.Context, r *roster, patience time.Duration, outcomes <-chan outcome[T]) (come []outcome[T], _ error) {
 	var failures noMajority
+	began := time.Now()
 	var impatient <-chan time.Time // set once a majority has succeeded
 	for len(come) < register.Stores && len(failures) <= register.Stores-register.Majority {
 		if len(come)-len(failures) == register.Majority {
@@ -152,7 +153,7 @@ func gather[T any](ctx context.Context, r *roster, patience time.Duration, outco
 			return nil, ctx.Err()
 		case <-impatient:
 		}
-		if !r.isWorthWaiting(ctx, unheard(come)) {
+		if !r.isWorthWaiting(ctx, unheard(come), began) {
 			break
 		}
 	}
@@ -165,12 +166,13 @@ func gather[T any](ctx context.Context, r *roster, patience time.Duration, outco
 	return come, nil
 }
 
-// isWorthWaiting reports whether a call that has lost patience with a store should wait on.
-func (r *roster) isWorthWaiting(ctx context.Context, store int) bool {
+// isWorthWaiting reports whether a call that has lost patience with a store should wait on. It spends at most half of its time so.
+func (r *roster) isWorthWaiting(ctx context.Context, store int, began time.Time) bool {
 	r.refresh(labelInterval)
 	now := r.now()
 	err := now.unusable(store)
-	return careOf(ctx) >= thorough && (err == nil || err == errUnread)
+	deadline, hasDeadline := ctx.Deadline()
+	return careOf(ctx) >= thorough && (err == nil || err == errUnread) && (!hasDeadline || time.Since(began) < time.Until(deadline))
 }
 
 // unheard returns the store that has no outcome, or -1.

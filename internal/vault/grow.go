@@ -122,6 +122,8 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 
 // grow copies the first store's files to the others, and then makes the three one vault.
 func (t *trio) grow(ctx context.Context) error {
+	ctx, stop := t.whileInReach(ctx, t.members[:])
+	defer stop()
 	for range 2 { // the second round is short, and leaves few files that only the first store has
 		err := t.eachStore(func(m *member) error {
 			if now := t.now(); m.index == 0 || now.unreachable(m.index) != nil {

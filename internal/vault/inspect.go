@@ -3,7 +3,6 @@ package vault
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 )
 
@@ -53,30 +52,4 @@ func (t *trio) inspect(ctx context.Context, name string, lacks inspection) ([]by
 		}
 	}
 	return data, nil
-}
-
-// copyFile gives a store what was read from another. It takes that back if the file was deleted meanwhile, as by an erasure.
-func (t *trio) copyFile(ctx context.Context, name string, data []byte, from, to *member) error {
-	file, err := t.boxFor(name).seal(ctx, name, data)
-	if err == nil {
-		err = to.plain.Put(ctx, name, file)
-	}
-	if err != nil {
-		return err
-	}
-	if isKept, err := from.has(ctx, name); isKept || err != nil {
-		return err
-	}
-	return to.plain.Delete(ctx, name)
-}
-
-func (m *member) has(ctx context.Context, name string) (bool, error) {
-	if store, isFolder := m.plain.(*folder); isFolder { // whose listing would read the file's whole folder
-		return inFolder(ctx, store, func(root openRoot) (bool, error) {
-			_, err := root.Stat(name)
-			return !errors.Is(err, fs.ErrNotExist), ignoreMissing(err)
-		})
-	}
-	names, err := listAll(ctx, m.plain, name)
-	return slices.Contains(names, name), err
 }

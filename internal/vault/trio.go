@@ -17,7 +17,7 @@ import (
 // trio is an encrypted Store made of three, of which any two suffice. A file goes to all, and counts once two have it.
 // A file that is swapped is a register. See journal/three-stores.md.
 //
-// A deletion may miss a store, so a listing may show a deleted file again. Whoever deleted it does so again.
+// A deletion may miss a store, so a listing may show a deleted file again until that store has caught up.
 type trio struct {
 	*roster
 	keyring       *Keyring
@@ -70,10 +70,9 @@ func (t *trio) write(ctx context.Context, name string, sizeBytes int, write func
 		return errors.New(name + " in a vault of three stores changes only by a swap")
 	}
 	noteMisses := func(errs [register.Stores]error) {
-		for store, err := range errs {
-			if err != nil && slices.Contains(errs[:], nil) && !strings.HasPrefix(name, probesFolder) {
-				t.missed[store].Add(1)
-			}
+		failed := slices.IndexFunc(errs[:], func(err error) bool { return err != nil })
+		if failed >= 0 && errors.Join(errs[failed+1:]...) == nil && !strings.HasPrefix(name, probesFolder) { // or else the write was not confirmed
+			t.missed[failed].Add(1)
 		}
 	}
 	_, err := callAll(ctx, t, fanOut{writesFile: true, sizeBytes: sizeBytes, ended: noteMisses}, func(ctx context.Context, m *member) (any, error) {
@@ -126,6 +125,7 @@ func (t *trio) getAny(ctx context.Context, name string) ([]byte, error) {
 		unasked = unasked[count:]
 	}
 	var come []outcome[[]byte]
+	began := time.Now()
 	for ask(1); len(come) < register.Stores; ask(len(unasked)) {
 		patience, isAbsent := hedgeAfter, whyUnread(come) == ErrNotFound
 		if isAbsent {
@@ -137,7 +137,7 @@ func (t *trio) getAny(ctx context.Context, name string) ([]byte, error) {
 				return o.value, nil
 			}
 		case <-time.After(patience):
-			if isAbsent && !t.isWorthWaiting(ctx, unheard(come)) {
+			if isAbsent && !t.isWorthWaiting(ctx, unheard(come), began) {
 				return nil, ErrNotFound
 			}
 		case <-ctx.Done():

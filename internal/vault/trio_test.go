@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,8 +129,35 @@ func TestAStoreThatReturnsCatchesUpAndHoldsUpAnErasure(t *testing.T) {
 	f.expectConditions(Behind, Sound, Sound)
 	f.catchUp()
 	f.expectWhole("one", "two")
-	if names := must(listAll(Everywhere(t.Context()), f, "files/")); !slices.Contains(names, "files/erased") {
-		t.Errorf("a file that one store still has is not among %v", names)
+	if names := must(listAll(Everywhere(t.Context()), f, "files/")); slices.Contains(names, "files/erased") {
+		t.Errorf("a deleted file is among %v", names)
+	}
+}
+
+func TestReadersInAWritersProcessDisturbNeitherItNorEachOther(t *testing.T) {
+	f := foundFolders(t)
+	tag := must(f.Swap(t.Context(), testRecord, Absent, nil))
+	var readers sync.WaitGroup
+	var isOver atomic.Bool
+	for range 6 {
+		readers.Go(func() {
+			for ; !isOver.Load(); time.Sleep(time.Millisecond) {
+				_, _, err := f.Get(t.Context(), testRecord)
+				expect(t, "reading", err, nil)
+			}
+		})
+	}
+	for range 60 {
+		tag = must(f.Swap(t.Context(), testRecord, tag, nil))
+	}
+	isOver.Store(true)
+	readers.Wait()
+	f.awaitWrites()
+}
+
+func (f *folders) awaitWrites() {
+	for f.MayStillWrite(time.Now()) {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
@@ -136,11 +165,12 @@ func TestAnEmptiedOrOldStoreCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 	for _, fault := range []string{"emptied", "rolled back", "damaged"} {
 		t.Run(fault, func(t *testing.T) {
 			f := foundFolders(t)
-			f.write("one")
+			f.write("erased", "one")
 			strike := map[string]func(){
 				"emptied": func() { f.empty(2) }, "rolled back": f.backUp(2),
 				"damaged": func() { expect(t, "damaging", os.WriteFile(filepath.Join(f.paths[2], testRecord), nil, 0o600), nil) },
 			}[fault]
+			expect(t, "deleting", f.Delete(Thorough(t.Context()), "files/erased"), nil)
 			f.write("two", "three")
 			bringBack := f.takeDown(0)
 			f.write("four")
@@ -155,6 +185,8 @@ func TestAnEmptiedOrOldStoreCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 			f.write("five")
 			f.catchUp()
 			f.expectWhole("one", "two", "three", "four", "five")
+			_, _, err := f.Get(t.Context(), "files/erased")
+			expect(t, "reading what was deleted", err, ErrNotFound)
 		})
 	}
 }
@@ -319,9 +351,7 @@ func TestNoCallWaitsForASilentBucket(t *testing.T) {
 			t.Error("the writes that hang are not known")
 		}
 		proxy.Set(vaulttest.Conditions{})
-		for f.MayStillWrite(time.Now()) {
-			time.Sleep(10 * time.Millisecond)
-		}
+		f.awaitWrites()
 		f.catchUp()
 	}
 	for _, m := range f.three.members {

@@ -101,7 +101,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 				return err
 			}
 		}
-		if err := errors.Join(n.segments.FillVault(ctx), vocabularies.Fill(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view, logs)); err != nil {
+		if err := errors.Join(n.segments.FillVault(ctx), vocabularies.Fill(vault.Scrubbing(ctx)), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view, logs)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(view.Datasets(), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() }) {

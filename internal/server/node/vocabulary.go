@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/store/vocabularystore"
+	"ration/internal/vault"
 )
 
 func (n *node) startVocabularies(ctx context.Context) *vocabularystore.Store {
@@ -25,7 +26,7 @@ func (n *node) vocabularyTidier(ctx context.Context) chore {
 		if view.Meanings() == tidied && time.Now().Before(dueAt) {
 			return nil
 		}
-		err := errors.Join(keeper.Clean(ctx, n.catalog.ConfirmShipped), keeper.Fill(ctx))
+		err := errors.Join(keeper.Clean(ctx, n.catalog.ConfirmShipped), keeper.Fill(vault.Scrubbing(ctx)))
 		if tidied, dueAt = view.Meanings(), time.Now().Add(tidyInterval); err != nil {
 			dueAt = time.Now().Add(tidyRetryInterval)
 		}

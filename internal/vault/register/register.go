@@ -33,11 +33,20 @@ type File interface {
 
 // Manner says how a round is run.
 type Manner struct {
-	// Writes says that the round is meant to change the cells. Such rounds should take turns at each store.
-	Writes bool
-	// Patient asks for a short wait for the last store, which may know that one of the others is old.
-	Patient bool
+	// Leads says that the round is under this process's own ballot. Such rounds should take turns at each store.
+	Leads bool
+	Wait  Wait
 }
+
+// A Wait says how long to wait for the last store, which may know that one of the others is old.
+type Wait int
+
+// A process waits longest when it knows nothing yet, and a little when it takes a ballot.
+const (
+	NoWait Wait = iota
+	ShortWait
+	LongWait
+)
 
 // A Reply is one store's cell after a round.
 type Reply struct {
@@ -91,9 +100,12 @@ func (r *Register) Demand(store int, life uint64) {
 // It takes no ballot, and so disturbs no writer, unless one was cut short.
 func (r *Register) Read(env Env) (Value, error) {
 	r.mutex.Lock()
-	isFirst := !r.hasRead
+	reading := request{step: unchanged, onlyReads: true}
+	if !r.hasRead {
+		reading.Wait = LongWait
+	}
 	r.mutex.Unlock()
-	replies, err := r.ask(env, request{step: unchanged, Manner: Manner{Patient: isFirst}})
+	replies, err := r.ask(env, reading)
 	if err != nil {
 		return Value{}, err
 	}
@@ -191,7 +203,7 @@ func (r *Register) takeLead(env Env) (_ Value, leads bool, _ error) {
 	r.mutex.Lock()
 	ballot := Ballot{r.round + 1, env.Random()}
 	r.mutex.Unlock()
-	replies, err := r.ask(env, request{recalls: true, Manner: Manner{Writes: true, Patient: true}, step: func(cell Cell) (Cell, bool) {
+	replies, err := r.ask(env, request{Manner: Manner{Leads: true, Wait: ShortWait}, step: func(cell Cell) (Cell, bool) {
 		isHigher := ballot.compare(cell.Promised) > 0
 		cell.Promised = ballot
 		return cell, isHigher
@@ -212,7 +224,7 @@ func (r *Register) takeLead(env Env) (_ Value, leads bool, _ error) {
 
 // offer is the second phase of Paxos. Anybody may repeat another's proposal, as a network may repeat a message.
 func (r *Register) offer(env Env, value Value, isOwn bool) (isChosen bool, _ error) {
-	replies, err := r.ask(env, request{recalls: isOwn, Manner: Manner{Writes: true}, step: func(cell Cell) (Cell, bool) {
+	replies, err := r.ask(env, request{Manner: Manner{Leads: isOwn}, step: func(cell Cell) (Cell, bool) {
 		accepts := value.Ballot.compare(cell.Promised) >= 0 && value.compare(cell.Proposal) > 0
 		cell.Promised, cell.Value = value.Ballot, value
 		return cell, accepts
@@ -231,7 +243,7 @@ var ErrSuperseded = errors.New("another process is catching the store up")
 func (r *Register) Revive(env Env, lost int, life uint64) (Cell, error) {
 	r.Demand(lost, life)
 	for range mostRounds {
-		replies, err := r.ask(env, request{Manner: Manner{Writes: true}, step: func(cell Cell) (Cell, bool) { return cell, cell.Marks[lost].Life < life }})
+		replies, err := r.ask(env, request{step: func(cell Cell) (Cell, bool) { return cell, cell.Marks[lost].Life < life }})
 		if err != nil {
 			return Cell{}, err
 		}

@@ -11,9 +11,8 @@ import (
 // A request is one round's work.
 type request struct {
 	// step returns the cell's next state, if it changes.
-	step func(Cell) (next Cell, changes bool)
-	// recalls lets the step start from the cell as this process last saw it, which saves the reading.
-	recalls bool
+	step      func(Cell) (next Cell, changes bool)
+	onlyReads bool
 	Manner
 }
 
@@ -29,7 +28,7 @@ func (r *Register) visit(store int, file File, q request) (_ Cell, err error) {
 	var cell Cell
 	var version string
 	var isRecalled bool
-	if q.recalls {
+	if q.Leads { // which saves the reading
 		cell, version, isRecalled = file.Recall()
 	}
 	for range mostSwaps {
@@ -76,7 +75,7 @@ func (r *Register) ask(env Env, q request) (cells, error) {
 			return nil, err
 		}
 		// A reply may also be behind because a writer was quicker. So each store's word is checked once, or a busy writer would starve a reader.
-		hasNewWitness := !q.Writes && slices.ContainsFunc(replies, func(reply Reply) bool { return !wasHeard[reply.Store] })
+		hasNewWitness := q.onlyReads && slices.ContainsFunc(replies, func(reply Reply) bool { return !wasHeard[reply.Store] })
 		floor, isSuspect := r.floor(), false
 		for _, reply := range replies {
 			own, least := reply.Cell.Marks[reply.Store], floor[reply.Store]

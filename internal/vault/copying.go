@@ -1,0 +1,134 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// isCopied reports whether a file is alike in all three stores.
+func isCopied(name string) bool {
+	return !isRegister(name) && name != labelName && name != versionedName && !strings.HasPrefix(name, probesFolder)
+}
+
+// A nameSet has hashes, which take a tenth of the names' memory. If two should collide, the scrub brings the file.
+type nameSet map[uint64]bool
+
+var nameSeed = maphash.MakeSeed()
+
+func (s nameSet) add(name string) (isNew bool) {
+	hash := maphash.String(nameSeed, name)
+	isNew, s[hash] = !s[hash], true
+	return isNew
+}
+
+func nameSetOf(ctx context.Context, stores ...*member) (nameSet, error) {
+	names := nameSet{}
+	for _, m := range stores {
+		for name, err := range m.plain.List(ctx, "") {
+			if err != nil {
+				return nil, err
+			}
+			names.add(name)
+		}
+	}
+	return names, nil
+}
+
+// copyTimeout ends a copy that hangs. It suffices for 5 GiB at 3 MB/s.
+const copyTimeout = 30 * time.Minute
+
+// copyFiles gives a store each file that it lacks, and that one of some others has.
+func (t *trio) copyFiles(ctx context.Context, to *member, sources []*member) error {
+	present, err := nameSetOf(ctx, to)
+	if err != nil {
+		return err
+	}
+	copies, copying := errgroup.WithContext(ctx)
+	copies.SetLimit(parallelCopies)
+	for _, source := range sources {
+		for name, err := range source.plain.List(copying, "") {
+			if err != nil || copying.Err() != nil {
+				return errors.Join(copies.Wait(), err, context.Cause(ctx))
+			}
+			if !isCopied(name) || !present.add(name) {
+				continue
+			}
+			copies.Go(func() error {
+				ctx, cancel := context.WithTimeout(copying, copyTimeout)
+				defer cancel()
+				return repeat(ctx, patientTries, func() error { return t.copyFromAny(ctx, name, sources, to) })
+			})
+		}
+	}
+	return copies.Wait()
+}
+
+// copyFromAny passes over a file that has been deleted, or has no sound copy.
+func (t *trio) copyFromAny(ctx context.Context, name string, sources []*member, to *member) error {
+	for _, source := range sources {
+		if data, _, err := t.getFrom(ctx, source, name); err == nil {
+			return t.copyFile(ctx, name, data, source, to)
+		} else if !IsLost(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyFile gives a store what was read from another. It takes that back if the file was deleted meanwhile, as by an erasure.
+func (t *trio) copyFile(ctx context.Context, name string, data []byte, from, to *member) error {
+	file, err := t.boxFor(name).seal(ctx, name, data)
+	if err == nil {
+		err = to.plain.Put(ctx, name, file)
+	}
+	if err != nil {
+		return err
+	}
+	if isKept, err := from.has(ctx, name); isKept || err != nil {
+		return err
+	}
+	return to.plain.Delete(ctx, name)
+}
+
+func (m *member) has(ctx context.Context, name string) (bool, error) {
+	if store, isFolder := m.plain.(*folder); isFolder { // whose listing would read the file's whole folder
+		return inFolder(ctx, store, func(root openRoot) (bool, error) {
+			_, err := root.Stat(name)
+			return !errors.Is(err, fs.ErrNotExist), ignoreMissing(err)
+		})
+	}
+	names, err := listAll(ctx, m.plain, name)
+	return slices.Contains(names, name), err
+}
+
+// deleteStrays deletes the files that both other stores lack. Those were deleted, or were never confirmed.
+func deleteStrays(ctx context.Context, m *member, others []*member) error {
+	kept, err := nameSetOf(ctx, others...)
+	if err != nil {
+		return err
+	}
+	listed, err := listAll(ctx, m.plain, "")
+	if err != nil {
+		return err
+	}
+	deletions, ctx := errgroup.WithContext(ctx)
+	deletions.SetLimit(parallelCopies)
+	for _, name := range slices.DeleteFunc(listed, func(name string) bool { return !isCopied(name) || !kept.add(name) }) {
+		deletions.Go(func() error {
+			for _, other := range others {
+				if isNew, err := other.has(ctx, name); isNew || err != nil {
+					return err
+				}
+			}
+			return m.plain.Delete(ctx, name)
+		})
+	}
+	return deletions.Wait()
+}
