@@ -43,6 +43,9 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 		l.waited += min(sinceLastTurn.Abs(), longestTurnGap)
 	}
 	l.owed = true
+	if node, watches := l.Env.(Watcher); watches && l.unchecked && !l.awaitsFirstReading() && node.LacksVault() {
+		l.failed = true
+	}
 	if !l.failed && l.waited < SilentAfter || l.awaitsFirstReading() {
 		return
 	}

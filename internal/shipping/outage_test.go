@@ -51,6 +51,20 @@ func TestSilenceIsAnOutageWhoseAllowanceWaitsForAFailure(t *testing.T) {
 	}
 }
 
+func TestALeaderThatTakesOverInASilentOutageUsesTheAllowanceAtOnce(t *testing.T) {
+	m := startShipping(t)
+	m.log()
+	m.settle()
+	for _, test := range []struct{ lacksVault, starting, spends bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		r := m.copy().follow()
+		r.lacksVault, r.starting = test.lacksVault, test.starting
+		r.shipper.Lead()
+		if r.idle(OutageAfter); r.spends != test.spends {
+			t.Errorf("for %+v, the allowance is in use: %t", test, r.spends)
+		}
+	}
+}
+
 func TestANodesOwnStallIsNoOutage(t *testing.T) {
 	m := startShipping(t)
 	m.log()

@@ -41,6 +41,11 @@ type Starter interface {
 	Starting() bool
 }
 
+// A Watcher is an Env whose node checks the vault by calls of its own. If those fail, a new leader need not wait for its first to.
+type Watcher interface {
+	LacksVault() bool
+}
+
 // Sizes are in bytes. Tests make them small, so that short runs use every kind of file.
 type Sizes struct {
 	Tail   int // of entries in the record, before they are moved to a chunk

@@ -183,10 +183,10 @@ func (w *world) restore() *member {
 type member struct {
 	*world
 	*diary
-	shipper  *Shipper
-	index    uint64
-	status   Status
-	starting bool
+	shipper              *Shipper
+	index                uint64
+	status               Status
+	starting, lacksVault bool
 }
 
 func (w *world) lead(store kv.Memory, index uint64) *member {
@@ -207,6 +207,7 @@ func (m *member) copy() *member {
 
 func (m *member) HasVault() bool       { return true }
 func (m *member) Starting() bool       { return m.starting }
+func (m *member) LacksVault() bool     { return m.lacksVault }
 func (m *member) Wake()                {}
 func (m *member) Random() uint64       { return m.random.Uint64() }
 func (m *member) Report(status Status) { m.status = status }

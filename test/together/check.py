@@ -31,6 +31,7 @@ MOST_SCALE_WITH_NO_WIDTH = 0.38
 NEWEST_SECONDS = 3
 # An answer is stored once two nodes have it, so a node that reaches neither may rightly log this.
 OUT_OF_REACH = r'no reachable node has a copy of a stored answer.*"nodes_down":\[\d+,\d'
+ALARM = "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR"
 AWAITS_DISK = '"msg":"the node serves nothing, and waits for its disk"'
 
 Events = list[dict[str, Any]]
@@ -223,10 +224,11 @@ class Checker:
             self.broken("wrong_refusal", missed)
         for status in self.events["status"]:
             cause = "restore|empty_disk" if AWAITS_DISK in status["problems"][0] else "restore|old_disk"
+            others = [text for text in status["problems"] if "the vault's store" not in text]
+            if not re.search(ALARM, str(others)):
+                cause = "one_of_three_(emptied|rolled_back)"
             losses = [fault for fault in self.events["fault"] if re.search(cause, fault["name"])]
-            alarm = re.search(
-                "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR", str(status["problems"])
-            )
+            alarm = re.search(ALARM, str(status["problems"]))
             alarm = alarm and not re.search(OUT_OF_REACH, status["problems"][0])
             if alarm and not any(f["began"] < status["time"] and status["sent"] < f["time"] for f in losses):
                 self.broken("false_alarm", status)

@@ -40,6 +40,11 @@ const startingTime = 10 * time.Second
 
 func (e *shippingEnv) Starting() bool { return time.Since(e.opened) < startingTime }
 
+func (e *shippingEnv) LacksVault() bool {
+	lacks := e.session.host.config.LacksVault
+	return lacks != nil && lacks()
+}
+
 func (e *shippingEnv) Do(work func(shipping.Files), done func()) {
 	e.session.tasks.Go(func() {
 		work(e.session.host.config.Vault(e.session.ctx))
