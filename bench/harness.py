@@ -150,7 +150,10 @@ def replay(trace, environment, rows=0, clients=None, sample=None):
     options += ["--clients", setting("CLIENTS", 0) if clients is None else clients]
     options += ["--sample", sample] if sample else []
     command = pinned(ration(), "bench", trace, *options, "--json")
-    return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
+    report = subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout
+    if not report:
+        sys.exit("the replay gave no report, for the reason above")
+    return json.loads(report)
 
 
 def check_sample(sample):

@@ -39,7 +39,7 @@ func (r *replay) saturate(ctx context.Context) error {
 	}
 	clients.Wait()
 	if int(taken.Load()) > len(r.outcomes) {
-		return errors.New("the trace ran out of jobs before its end: write it with a higher --rate")
+		return errors.New("the trace ran out of jobs before its end: write it with a --rate above the peak, or leave out --clients")
 	}
 	r.outcomes = slices.DeleteFunc(r.outcomes, func(o outcome) bool { return math.IsInf(o.At, 1) })
 	slices.SortStableFunc(r.outcomes, func(a, b outcome) int { return cmp.Compare(a.At, b.At) })

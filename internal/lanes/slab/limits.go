@@ -21,6 +21,7 @@ func (p *packedRows) keepsLimits(rows []uint64) bool {
 	// The limit on days is a token bucket, which is counted here in 364ths of a day.
 	const token = schema.YearDays - 1
 	hasBucket, refill, owed, latest := table.HasEvents() && unit.ProtectsPatient(), unit.DaysPerYear-unit.Burst, 0, math.MinInt32
+	hasSpans := table.HasSpans()
 	dayOf := func(word int) int { return int(rows[word] >> dayShift) }
 	for word := 0; word < len(rows); word += width {
 		today := dayOf(word)
@@ -33,7 +34,7 @@ func (p *packedRows) keepsLimits(rows []uint64) bool {
 		if today == latest {
 			continue
 		}
-		if on := p.layout.Days.First + day.Day(today); table.HasSpans() && table.MostDays(day.Range{First: on, Last: on}) == 0 {
+		if on := p.layout.Days.First + day.Day(today); hasSpans && table.MostDays(day.Range{First: on, Last: on}) == 0 {
 			return false
 		}
 		if owed, latest = max(0, owed-(today-latest)*refill)+token, today; hasBucket && owed > unit.Burst*token {

@@ -186,7 +186,7 @@ func (k slabKeeper) step() (pause time.Duration) {
 	view, pause := k.view(), k.limits.round
 	for _, dataset := range datasetsOf(view) {
 		head := headOf(dataset)
-		if dataset.Lanes() == nil || dataset.IsDeleted() || !dataset.HasDays() || head.isDerived() || k.isGrowing(dataset) {
+		if k.limits.slabsOnDemand || dataset.Lanes() == nil || dataset.IsDeleted() || !dataset.HasDays() || head.isDerived() || k.isGrowing(dataset) {
 			continue
 		}
 		p, reads := k.placementOf(view, dataset), allReads(slab.NewLayout(dataset.Schema.Tables, dataset.UnretiredDays()))
@@ -297,7 +297,7 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 				return files.decoder(part, withColumns)
 			}}
 			if file, isWritten := part.File(); isWritten && built == nil {
-				segments[i].Name = file.Name
+				segments[i].Name, segments[i].SizeBytes = file.Name, file.SizeBytes
 			}
 		}
 		rows.Segments, rows.Lost = append(rows.Segments, segments), append(rows.Lost, lost)

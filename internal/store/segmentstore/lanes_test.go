@@ -66,6 +66,11 @@ func TestEveryAnswerInLanesIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
 				c.random, c.limits.firstClassRows, c.memoryBytes = rand.New(rand.NewPCG(seed, 0)), 1500, int64((seed+1)/2%2)<<25
 			})
 		})
+		t.Run(fmt.Sprint(seed, " compact"), func(t *testing.T) {
+			simulate(t, 4+int(seed%3), 3, func(c *cluster) { c.storm(seed%2 == 0) }, withLanes, compact, func(c *cluster) {
+				c.random, c.limits.firstClassRows, c.memoryBytes = rand.New(rand.NewPCG(seed, 1)), 1500, int64((seed+1)/2%2)<<25
+			})
+		})
 	}
 }
 

@@ -127,6 +127,7 @@ func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
 	if dataset == nil || !dataset.OnSegments() || dataset.Storage.Oldest.Version < withdrawal {
 		return errNotPurged
 	}
+	s.slabs.Hurry()
 	// A task that began under an older catalog, such as a dry run's trial, may yet write the withdrawn rows.
 	last, _ := s.leftovers.lastTasks.LoadOrStore(withdrawal, s.shelf.begunTasks())
 	for deadline := time.Now().Add(taskPatience); s.shelf.endedTasks() < last.(uint64); {

@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,16 +27,23 @@ func TestEveryAnswerIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			simulate(t, 4+int(seed%3), 3, func(c *cluster) { c.storm(seed%2 == 1) }, func(c *cluster) {
+			simulate(t, 4+int(seed%3), 3, func(c *cluster) { c.storm(seed%2 == 1) }, racingNoUnreadSlabs, func(c *cluster) {
 				c.random, c.limits.firstClassRows, c.memoryBytes = rand.New(rand.NewPCG(seed, 0)), 1500, int64((seed+1)/2%2)<<22
 			})
 		})
 		t.Run(fmt.Sprint(seed, " compact"), func(t *testing.T) {
-			simulate(t, 4+int(seed%3), 3, func(c *cluster) { c.storm(seed%2 == 0) }, compact, func(c *cluster) {
+			simulate(t, 4+int(seed%3), 3, func(c *cluster) { c.storm(seed%2 == 0) }, compact, racingNoUnreadSlabs, func(c *cluster) {
 				c.random, c.limits.firstClassRows, c.memoryBytes = rand.New(rand.NewPCG(seed, 1)), 1500, int64((seed+1)/2%2)<<18
 			})
 		})
 	}
+}
+
+// racingNoUnreadSlabs spares the race detector the large slabs that no job of a test reads. Without the detector they are built
+// as usual. TestEveryAnswerInLanesIsAnExactCountOfItsPinUnderFaults has it watch the builds of small ones, in the same storms.
+func racingNoUnreadSlabs(c *cluster) {
+	info, _ := debug.ReadBuildInfo()
+	c.limits.slabsOnDemand = slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func (c *cluster) anyNode() transport.NodeID { return transport.NodeID(1 + c.draw(len(c.ids()))) }

@@ -106,6 +106,7 @@ type limits struct {
 	classesOnShards int     // is how many size classes have copies on their shards' nodes
 
 	showsBuildTime bool // see slabstore.Config
+	slabsOnDemand  bool // builds slabs only for a job that needs them
 	eagerTotals    bool // builds each total at once, whether or not it pays
 }
 

@@ -1,14 +1,18 @@
 package slabstore
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 
 	"ration/internal/day"
 	"ration/internal/lanes/circuit"
@@ -16,23 +20,6 @@ import (
 	"ration/internal/lanes/slab"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
-)
-
-// A build's allowance is the sum of these, in time of one core. It is about 1.4 times what the work took on a very busy machine.
-const (
-	leastAllowance = 5 * time.Millisecond
-	// For each word of each slot, as if it held a row.
-	allowedPerWord = 50 * time.Nanosecond
-	// For each slot and column, in each pass over its table.
-	allowedPerValue   = 5 * time.Nanosecond
-	allowedPerSegment = 500 * time.Microsecond
-	// For each of the bucket's patient numbers, in each pass.
-	allowedPerPatient = 100 * time.Nanosecond
-	// For each vector of a table that is derived. Its segments that are read count rereadWeight times.
-	allowedPerDerived = 160 * time.Nanosecond
-	rereadWeight      = 2
-	// For each vector that goes to a file.
-	allowedPerWritten = 100 * time.Nanosecond
 )
 
 const (
@@ -60,7 +47,9 @@ type Segment struct {
 	Days day.Range
 	// Name is the hash of its bytes, or zero. Whether two are equal must follow from no row.
 	Name Name
-	Open func(withColumns bool) (*segment.Decoder, error)
+	// SizeBytes is that of its file, or zero. It only divides the work among the seats.
+	SizeBytes int64
+	Open      func(withColumns bool) (*segment.Decoder, error)
 }
 
 // A Name is that of a segment's file.
@@ -100,20 +89,19 @@ func (s *Store) build(order Order) error {
 	defer b.findBase()()
 	least, most := slab.Words(rows.Layout, rows.Shape)
 	words := min(most, max(least, int(s.config.Memory.Limit()/workParts/wordBytes)*seats/cores.Count()))
+	allowances := 1
 	if err = s.makeRoom(b); err != nil {
 		err = fmt.Errorf("%w: %w", errNoRoom, err)
 	} else {
-		b.crew = &scanning.Crew{Cores: cores, Progress: s.config.Progress, Seats: seats}
-		if !s.config.ShowsBuildTime {
-			b.crew.Allowance = b.allowance(words)
-		}
-		err = b.crew.Run(s.ctx, func() error { return b.fill(words) })
+		allowances, err = b.run(seats, words)
 	}
 	s.mutex.Lock()
 	if err != nil {
 		s.free(b.set)
-	} else if b.crew.Overran() {
+	}
+	if allowances > 1 {
 		s.status.Overruns++
+		s.slack.raise(b.kind(), allowances, time.Now())
 	}
 	s.mutex.Unlock()
 	if err == nil {
@@ -140,43 +128,25 @@ func (s *Store) makeRoom(b *site) error {
 	return nil
 }
 
-// allowance follows from the shape, the layout, the numbers of segments that are kept and read, and the bound on the patients' numbers.
-func (b *site) allowance(words int) time.Duration {
-	allowance := leastAllowance
-	for table, declared := range b.Layout.Tables {
-		slots, passes := 0, len(slab.Passes(b.Layout, b.Shape, table, words))
-		for _, tier := range b.Shape {
-			slots += tier.Slabs * circuit.Lanes * tier.Heights[table]
-		}
-		read := len(b.Segments[table]) - b.kept[table]
-		if b.kept[table] > 0 {
-			for _, place := range b.Layout.Places(table) {
-				allowance += time.Duration(slots/circuit.Lanes*place.Bits) * allowedPerDerived
-			}
-			slots = slots * rereadWeight * read / len(b.Segments[table])
-		}
-		allowance += time.Duration(slots*b.Layout.RowWords(table))*allowedPerWord + time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue
-		allowance += time.Duration(1+passes) * (time.Duration(read)*allowedPerSegment + time.Duration(b.Patients)*allowedPerPatient)
-	}
-	if b.set.file != nil {
-		allowance += time.Duration(b.set.sizeBytes()/circuit.VectorBytes) * allowedPerWritten
-	}
-	return allowance
-}
-
-func (b *site) fill(words int) error {
-	working, release, err := b.store.config.Memory.Take(words * wordBytes)
+// run does a build's work on so many seats, and returns the allowances that it took.
+func (b *site) run(seats, words int) (allowances int, _ error) {
+	s := b.store
+	working, release, err := s.config.Memory.Take(words * wordBytes)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNoRoom, err)
+		return 0, fmt.Errorf("%w: %w", errNoRoom, err)
 	}
 	defer release()
+	fresh := [][]byte{working}
+	for _, c := range b.set.columns {
+		fresh = append(fresh, asBytes(c.vectors))
+	}
 	if b.set.file != nil {
-		length := bufferLength(b.set, b.crew.Seats, mostBufferBytes/circuit.VectorBytes)
-		bytes, release, lack := b.store.config.Memory.Take(length * circuit.VectorBytes)
+		length := bufferLength(b.set, seats, mostBufferBytes/circuit.VectorBytes)
+		bytes, release, lack := s.config.Memory.Take(length * circuit.VectorBytes)
 		if lack != nil {
-			return fmt.Errorf("%w: %w", errNoRoom, lack)
+			return 0, fmt.Errorf("%w: %w", errNoRoom, lack)
 		}
-		b.buffer = newBuffer(asVectors(bytes), b.crew.Seats)
+		b.buffer, fresh = newBuffer(asVectors(bytes), seats), append(fresh, bytes)
 		defer func() {
 			if b.hasHungWrite.Load() { // which may yet read it
 				clear(bytes)
@@ -185,8 +155,45 @@ func (b *site) fill(words int) error {
 			}
 		}()
 	}
-	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place, Earlier: b.earlier()}
-	builder.Words = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)
+	if err := touch(s.ctx, s.newCrew(seats), fresh); err != nil {
+		return 0, err
+	}
+	if b.crew = s.newCrew(seats); !s.config.ShowsBuildTime {
+		s.mutex.Lock()
+		b.crew.Allowance = b.allowance(seats, words) * s.slack[b.kind()].factor()
+		s.mutex.Unlock()
+	}
+	err = b.crew.Run(s.ctx, func() error { return b.fill(unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)) })
+	return b.crew.Allowances(), err
+}
+
+func (s *Store) newCrew(seats int) *scanning.Crew {
+	return &scanning.Crew{Cores: s.config.Admission.Cores, Progress: s.config.Progress, Seats: seats, Leisure: &s.leisure}
+}
+
+// touch has the system find the pages of fresh memory. That can be the slowest part of a build, and follows from no row.
+func touch(ctx context.Context, crew *scanning.Crew, fresh [][]byte) error {
+	return crew.Run(ctx, func() error {
+		var seats errgroup.Group
+		for seat := range crew.Seats {
+			seats.Go(func() error {
+				return crew.Do(func(proceed func() bool) error {
+					for _, bytes := range fresh {
+						part := bytes[len(bytes)*seat/crew.Seats : len(bytes)*(seat+1)/crew.Seats]
+						for i := 0; i < len(part) && proceed(); i += os.Getpagesize() {
+							part[i] = 0
+						}
+					}
+					return nil
+				})
+			})
+		}
+		return seats.Wait()
+	})
+}
+
+func (b *site) fill(words []uint64) error {
+	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place, Earlier: b.earlier(), Words: words}
 	_, _ = rand.Read(builder.Seed[:]) // it never fails
 	for part := range b.crew.Seats {
 		builder.Sources = append(builder.Sources, source{b, part})
@@ -266,7 +273,7 @@ func (s source) Batches(table int, use func(slab.Batch) error) error {
 
 func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) error {
 	all := s.Segments[table][s.kept[table]:]
-	for i := len(all) * s.part / s.crew.Seats; i < len(all)*(s.part+1)/s.crew.Seats; i++ {
+	for i, end := startOfPart(all, s.part, s.crew.Seats), startOfPart(all, s.part+1, s.crew.Seats); i < end; i++ {
 		if withColumns && s.unreadable[&all[i]] { // which no longer changes
 			continue
 		}
@@ -285,6 +292,22 @@ func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) 
 		}
 	}
 	return nil
+}
+
+// startOfPart returns the first of some segments that is in one of so many parts, which have about equally many bytes.
+func startOfPart(segments []Segment, part, parts int) int {
+	var all, before int64
+	for _, one := range segments {
+		all += 1 + one.SizeBytes
+	}
+	for i, one := range segments {
+		if size := 1 + one.SizeBytes; (before+size/2)*int64(parts) < all*int64(part) {
+			before += size
+		} else {
+			return i
+		}
+	}
+	return len(segments)
 }
 
 func give(decoded iter.Seq2[day.Day, segment.Rows], use func(slab.Batch) error, proceed func() bool) error {

@@ -4,7 +4,7 @@
 // nothing here is durable, replicated or repaired: a set that is lost or damaged is built again.
 //
 //   - store.go says which sets exist, and when they are built and dropped.
-//   - build.go builds one, in a time that follows from its shape, and derive.go lets it copy the rows that an earlier set has.
+//   - build.go builds one, in the time that allowance.go gives its shape, and derive.go lets it copy the rows that an earlier set has.
 //   - set.go keeps its planes in memory, and file.go those that don't fit in an encrypted file.
 //   - run.go spreads a program over the cores.
 //
@@ -97,6 +97,7 @@ type Store struct {
 	// seats has a place for each core. It bounds the memory of builds, and lets them begin in the order in which they were asked for.
 	seats    *semaphore.Weighted
 	machines machines
+	leisure  scanning.Leisure
 	reader   scanning.Reader[*piece, struct{}]
 
 	ctx        context.Context // ends at Close
@@ -107,6 +108,7 @@ type Store struct {
 	sets   map[Bucket][]*Set
 	builds map[State]*build // under way, or lately ended
 	faults map[Bucket]fault
+	slack  slack
 	// leaving has the sets that were dropped, until their last user lets go.
 	leaving map[*Set]bool
 	status  Status
@@ -144,8 +146,9 @@ type Status struct {
 func New(config Config) *Store {
 	s := &Store{
 		config: config, seats: semaphore.NewWeighted(int64(config.Admission.Cores.Count())),
-		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, leaving: map[*Set]bool{},
+		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: slack{}, leaving: map[*Set]bool{},
 	}
+	s.leisure.Cores = config.Admission.Cores
 	s.reader.Patience, s.machines.mostIdleBytes = config.Patience, config.Memory.Limit()/idleMachineParts
 	s.ctx, s.stop = context.WithCancel(admission.For(context.Background(), admission.Builders))
 	return s
@@ -180,8 +183,9 @@ func (s *Store) Has(need Need) bool {
 	return s.find(need) != nil
 }
 
-// find returns the newest set that meets a need, or nil. It needs the mutex.
+// find returns the newest set that meets a need, or nil. Builds hurry from then on. It needs the mutex.
 func (s *Store) find(need Need) *Set {
+	s.leisure.Hurry()
 	for _, set := range slices.Backward(s.sets[need.Bucket]) {
 		if set.hasAll(need.Reads) && need.Agrees(set.state) {
 			return set
@@ -357,6 +361,7 @@ func (s *Store) Sweep(fateOf func(State) Fate) {
 		}
 	}
 	maps.DeleteFunc(s.faults, func(_ Bucket, f fault) bool { return time.Since(f.at) >= 2*failurePause })
+	s.slack.age(time.Now())
 	for _, sets := range s.sets {
 		hasKept := false
 		for _, set := range slices.Backward(slices.Clone(sets)) {
@@ -369,6 +374,9 @@ func (s *Store) Sweep(fateOf func(State) Fate) {
 		}
 	}
 }
+
+// Hurry has builds take their full share of the cores for a while, though no job has wanted slabs.
+func (s *Store) Hurry() { s.leisure.Hurry() }
 
 // Purge drops a dataset's sets from before a version. It reports whether no bit of them is left, in planes, files or machines.
 func (s *Store) Purge(dataset uint32, version uint64) bool {

@@ -1,0 +1,94 @@
+package slabstore
+
+import (
+	"time"
+
+	"ration/internal/lanes/circuit"
+	"ration/internal/lanes/slab"
+)
+
+// A build's allowance is made of these, in time of one core. It is about twice what the work took on a very busy machine.
+const (
+	leastAllowance = 10 * time.Millisecond
+	// For each word of each slot, as if it held a row.
+	allowedPerWord = 50 * time.Nanosecond
+	// For each slot and column, in each pass over its table.
+	allowedPerValue   = 5 * time.Nanosecond
+	allowedPerSegment = 500 * time.Microsecond
+	// For each of the bucket's patient numbers, in each pass. The seats can't divide this.
+	allowedPerPatient = 30 * time.Nanosecond
+	// For each vector of a table that is derived. Its segments that are read count rereadWeight times.
+	allowedPerDerived = 160 * time.Nanosecond
+	rereadWeight      = 2
+	// For each vector that goes to a file.
+	allowedPerWritten = 100 * time.Nanosecond
+)
+
+// allowance returns each seat's. It follows from the shape, the layout, the numbers of segments that are kept and read, and the
+// bound on the patients' numbers.
+func (b *site) allowance(seats, words int) time.Duration {
+	divided, undivided := time.Duration(0), leastAllowance
+	for table, declared := range b.Layout.Tables {
+		slots, passes := 0, len(slab.Passes(b.Layout, b.Shape, table, words))
+		for _, tier := range b.Shape {
+			slots += tier.Slabs * circuit.Lanes * tier.Heights[table]
+		}
+		read := len(b.Segments[table]) - b.kept[table]
+		if b.kept[table] > 0 {
+			for _, place := range b.Layout.Places(table) {
+				divided += time.Duration(slots/circuit.Lanes*place.Bits) * allowedPerDerived
+			}
+			slots = slots * rereadWeight * read / len(b.Segments[table])
+		}
+		divided += time.Duration(slots*b.Layout.RowWords(table)) * allowedPerWord
+		decoding := time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue + time.Duration((1+passes)*read)*allowedPerSegment
+		if read > 0 { // one seat decodes a whole segment
+			undivided += decoding * time.Duration((read+seats-1)/seats) / time.Duration(read)
+		}
+		undivided += time.Duration((1+passes)*b.Patients) * allowedPerPatient
+	}
+	if b.set.file != nil {
+		divided += time.Duration(b.set.sizeBytes()/circuit.VectorBytes) * allowedPerWritten
+	}
+	return divided/time.Duration(seats) + undivided
+}
+
+const (
+	// No allowance is raised by more than this factor.
+	mostSlack = 16
+	// The factor is halved after so long without an overrun.
+	slackLife = 7 * 24 * time.Hour
+)
+
+// slack raises the allowances of builds that have overrun by as much as they did, which shows nothing new. So a machine that is
+// too slow for the usual ones overruns about once a week, and not after each load.
+type slack map[buildKind]raise
+
+type buildKind struct {
+	Bucket
+	isDerived bool
+}
+
+func (b *site) kind() buildKind { return buildKind{b.set.state.Bucket, b.base != nil} }
+
+type raise struct {
+	times int
+	at    time.Time
+}
+
+func (r raise) factor() time.Duration { return time.Duration(max(1, r.times)) }
+
+func (s slack) raise(kind buildKind, times int, now time.Time) {
+	s[kind] = raise{min(mostSlack, max(1, s[kind].times)*times), now}
+}
+
+func (s slack) age(now time.Time) {
+	for kind, r := range s {
+		if now.Sub(r.at) < slackLife {
+			continue
+		}
+		if s[kind] = (raise{r.times / 2, now}); r.times <= 2 {
+			delete(s, kind)
+		}
+	}
+}
