@@ -251,6 +251,7 @@ func main() {
 			leaks = report(name, open, dayOf(many, false), dayOf(2*many, false), many, paid/float64(visits.Unit.RowsPerDay)) || leaks
 		}
 	}
+	leaks = reportEvenScans() || leaks
 	leaks = reportLoneRows() || leaks
 	leaks = reportIndex() || leaks
 	if leaks {

@@ -76,6 +76,8 @@ type kernels struct {
 	// fenced has the scatters' steady twins, or is nil. isSteady says that those have taken their place.
 	fenced   *scatters
 	isSteady bool
+	// isEven has a program count by pairs if it can, and work on whole tiles: see even.go.
+	isEven bool
 
 	// prefetch starts to load vectors.
 	prefetch func(vectors []*vector)

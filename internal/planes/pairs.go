@@ -169,8 +169,9 @@ func (p *pairCounter) size() counterSize {
 }
 
 func (p *pairCounter) add(w *worker, t *totals) {
-	w.kernels.countPairs(p.quads, w.operands, w.chunks, t.words, w.takeAhead(len(p.quads)))
-	w.Worked(len(p.quads) * (w.kernels.costs.quad + w.kernels.costs.quadRow))
+	for from, to := range w.Parts(len(p.quads), w.kernels.costs.quad+4*w.kernels.costs.quadRow) {
+		w.kernels.countPairs(p.quads[from:to], w.operands, w.chunks, t.words[from*quadWords:], w.takeAhead(to-from))
+	}
 }
 
 func (p *pairCounter) flush(t *totals) {

@@ -261,14 +261,17 @@ func (c *compiler) counter(t *tally, keys []scan.Key) counter {
 		return c.newDistinct(t, s)
 	}
 	best := c.planScatter(t, s, sorted)
+	if c.isEven {
+		best = c.planEvenly(t, s, sorted, unsorted, best)
+		t.cost = best.cost
+		return best.build()
+	}
 	best = c.cheaper(best, c.planPairs(t, s, best))
 	if !c.isSteady {
 		best = c.cheaper(best, c.planCodes(t, s, sorted))
 	}
 	if !c.isSteady && (sorted != nil || t.has(scan.SumOfSquares)) {
-		others := c.slots(unsorted)
-		others.mask = c.and(t.mask, others.mask)
-		best = c.cheaper(best, c.planRuns(t, sorted, others))
+		best = c.cheaper(best, c.planRuns(t, sorted, unsorted))
 	}
 	t.cost = best.cost
 	return best.build()

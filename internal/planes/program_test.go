@@ -128,7 +128,7 @@ func everyPlan() (all []*kernels) {
 			biased.costs = forced
 			all = append(all, &biased)
 		}
-		if k.fenced != nil {
+		if all = append(all, k.even()); k.fenced != nil {
 			all = append(all, k.steady(0), k.steady(1))
 		}
 	}

@@ -49,7 +49,7 @@ func (c *task) remnantBytes(rows int64) int64 {
 // An earlier revision may have had narrower bins, of which a patient-day could reach more than it pays for.
 func (p *Program) usesIndex(period *Period) bool {
 	x := period.Index
-	return p.narrowing != nil && x != nil && x.column == p.narrowing.Column && x.holds(p.stored) &&
+	return p.narrowing != nil && !p.kernels.isEven && x != nil && x.column == p.narrowing.Column && x.holds(p.stored) &&
 		period.Days.Intersect(p.Scan.Days) == period.Days && x.shift >= p.narrowing.BinShift
 }
 

@@ -30,7 +30,9 @@ type runPass struct {
 	target target // before the key's offset is added
 }
 
-func (c *compiler) planRuns(t *tally, keys []scan.Digit, others slots) plan {
+func (c *compiler) planRuns(t *tally, keys, otherKeys []scan.Digit) plan {
+	others := c.slots(otherKeys)
+	others.mask = c.and(t.mask, others.mask)
 	var summed [scan.Sum + 1]number // by kind, for those that are weighed
 	var decoded number
 	if t.has(scan.Count) {
@@ -59,6 +61,8 @@ func (c *compiler) planRuns(t *tally, keys []scan.Digit, others slots) plan {
 	}
 	if r.byLength = t.column == noColumn && others.mask == c.present && len(others.number) == 0 && len(live) == 1; r.byLength {
 		cost = len(r.ends)
+	} else if c.isEven {
+		return plan{}
 	}
 	return plan{len(live) * cost, len(live) + len(decoded) + 3*len(live)*len(r.ends)/tileWords, func() counter {
 		bySlot := c.newSelector(others.number, others.mask)

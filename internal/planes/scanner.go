@@ -41,8 +41,8 @@ func NewScanner(checked *scan.Checked) *Scanner {
 
 func (s *Scanner) compileScan(l layout) (*Program, error) {
 	program, err := s.checked.compileFor(l, s.kernels, scan.MaxProgramBytes)
-	if err == nil && slices.ContainsFunc(program.computed, func(in input) bool { return in.kind == inputRunBit }) {
-		// A bucket's days have short runs. Reading the run column's planes is quicker than making them from those.
+	if err == nil && program.order == sideOrder && (s.kernels.isEven && !program.isEven() || slices.ContainsFunc(program.computed, func(in input) bool { return in.kind == inputRunBit })) {
+		// A bucket's days have short runs. Reading the run column's planes is quicker than making them from those, and is even.
 		l.orders = l.orders[:sideOrder]
 		return s.checked.compileFor(l, s.kernels, scan.MaxProgramBytes)
 	}

@@ -146,7 +146,11 @@ func (w *worker) addTiles(tiles int) bool {
 	w.find(w.upcoming, &w.window, 0)
 	w.kernels.prefetch(w.upcoming)
 	for w.tile = 0; w.tile < tiles && !w.stopped; w.tile++ {
-		w.enterTile()
+		if w.kernels.isEven {
+			w.enterEvenTile(tiles)
+		} else {
+			w.enterTile()
+		}
 		w.takeUpcoming(tiles)
 		w.computeInputs()
 		for _, code := range w.machine.parts {

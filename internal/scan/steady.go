@@ -29,17 +29,30 @@ func (c *Checked) MayBeSteady() bool {
 
 // JitterShare returns the part of its jitter that a scan needs, at the same price. A patient can have so many days among those that it reads.
 func (c *Checked) JitterShare(days int, isSteady bool) float64 {
-	perDay, n := float64(c.Table.Unit.RowsPerDay), float64(max(1, days))
-	mostRows := float64(c.Table.MostRowsWithin(c.Table.Unit.RowsPerDay*max(1, days), c.Scan.Days.Len()))
-	if !isSteady && mostRows >= perDay*n {
+	if !isSteady && c.mostRows(days) >= c.Table.Unit.RowsPerDay*max(1, days) {
 		return 1
 	}
 	row, patientDay := c.Scan.shifts(c.Table, isSteady)
+	return c.JitterShareAt(days, float64(row), float64(patientDay))
+}
+
+// JitterShareAt is JitterShare for a way to run the scan in which each row, and each day beside that, move it by so many nanoseconds.
+func (c *Checked) JitterShareAt(days int, row, patientDay float64) float64 {
+	perDay, n, mostRows := float64(c.Table.Unit.RowsPerDay), float64(max(1, days)), float64(c.mostRows(days))
 	paid := float64(c.Scan.Shift(c.Table))
-	shareFor := func(k float64) float64 {
-		return (min(perDay*k, mostRows)*float64(row) + k*float64(patientDay)) / (math.Sqrt(n*k) * paid)
-	}
+	shareFor := func(k float64) float64 { return (min(perDay*k, mostRows)*row + k*patientDay) / (math.Sqrt(n*k) * paid) }
 	return max(shareFor(max(1, mostRows/perDay)), shareFor(n))
+}
+
+func (c *Checked) mostRows(days int) int {
+	return c.Table.MostRowsWithin(c.Table.Unit.RowsPerDay*max(1, days), c.Scan.Days.Len())
+}
+
+// MayBeEven reports whether it is worth compiling the scan as an even one: see journal/even-scans.md.
+func (c *Checked) MayBeEven() bool {
+	const mostProgramBytes, mostSlots = 1 << 20, 4096
+	s := c.Scan
+	return s.ProgramBytes <= mostProgramBytes && !slices.ContainsFunc(s.Measures, func(m Measure) bool { return m.Kind == Distinct || c.mostSlots(s, &m) > mostSlots })
 }
 
 // SteadyTime estimates what a steady scan of so many rows takes for its measures.

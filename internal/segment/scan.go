@@ -22,6 +22,17 @@ func NewSteadyScanner(checked *scan.Checked) *Scanner {
 	return nil
 }
 
+// NewEvenScanner is [planes.NewEvenScanner], and may return nil.
+func NewEvenScanner(checked *scan.Checked) *Scanner {
+	if even := planes.NewEvenScanner(checked); even != nil {
+		return &Scanner{even}
+	}
+	return nil
+}
+
+// Evenness is [planes.Scanner.Evenness] for a segment.
+func (s *Scanner) Evenness(one *Segment) (planes.Evenness, bool) { return s.Scanner.Evenness(&one.period) }
+
 // Prepare gets ready to scan a segment: see [planes.Scanner.Prepare].
 func (s *Scanner) Prepare(one *Segment) error { return s.Scanner.Prepare(&one.period, scanned{one}) }
 

@@ -29,6 +29,7 @@ type question struct {
 	table   int              // of a plain scan
 	scanner *segment.Scanner // likewise
 	steady  *segment.Scanner // likewise, if it may be steady
+	even    *segment.Scanner // or even
 	program *cohort.Program  // nil for a plain scan
 	cohort  *cohort.Checked  // nil for a program in lanes too
 
@@ -53,7 +54,7 @@ func plainQuestion(revision *schema.Dataset, table int, spec *scan.Scan) (q *que
 	if q.followsPatients() {
 		q.addCounters(revision, spec.Shift(revision.Tables[table]))
 	} else if !privacy.IsBrief(spec.Jitter) {
-		q.steady = segment.NewSteadyScanner(q.result)
+		q.steady, q.even = segment.NewSteadyScanner(q.result), segment.NewEvenScanner(q.result)
 	}
 	return q, nil
 }
