@@ -17,16 +17,22 @@ An *even* scan has no such address or branch. It is a node's own choice, as a [s
 
 1. **A window's instructions follow from its number of tiles alone.** Its addresses follow from that and from where it starts. No row's value decides either, and nor does the place at which a day or a run ends.
 2. **That number is (rows + *u* + *v*)/8,192, rounded down, plus a constant,** for fresh uniform draws *u* < 512 and *v* < 8,192. So one more row moves a chance of 1/8,192 from some number of tiles to the next.
-3. **So a row's shift is *e* = *T*/8,192, where *T* bounds a tile's time.** A day has no further shift. *T* is 4 µs, plus 1 µs for each plane that is read, plus four times the measured cost of the program's kernels.
+3. **So a row's shift is *e* = *T*/8,192, where *T* bounds a tile's time.** A day has no further shift. *T* is 2 µs, plus 0.3 µs for each plane that is read, plus four times the measured cost of the program's kernels.
    This shift can be measured, since it is the same for every row: a million more rows take a million times as long. The old one had to allow for whatever a benchmark could not resolve.
 4. **The jitter follows [as for a steady scan](steady-scatters.md#the-argument),** with this *e* and *b* = 0. So the price and the proof's margin hold.
-5. **A tile is small beside the delay.** Let *p*₀ and *p*₁ be the delay's density, and the same a tile later. The two neighbours have mixtures of those whose weights differ by *q* = rows/8,192. By convexity their χ² is at most *q*² times that of *p*₀ and *p*₁,
-   which is about (*T*/*s*)². That is what a plain shift of *qT* loses. It needs *T* well below *s*, so **the jitter is never below 4*T*.** Real tiles take a third to a tenth of *T*.
+5. **A tile is small beside the delay: the jitter is never below 12*T*.** Let *p*₀ and *p*₁ be the delay's density, and the same a tile later. The two neighbours have mixtures of those whose weights differ by *q* = rows/8,192.
+   Leave out the delays below 2*T*, where *p*₁ vanishes. The loss of the rest is then at most 0.96 of that of a plain shift of *qT*, by a numerical integral at the worst number of rows.
+   What is left out has a chance of at most 4 × 10⁻¹⁷ for each of the patient's rows and each job, and adds to δ. That takes a tile to last all of *T*, and ignores *u*. At *T*/2 it is 4,000 times less. A convoy's delay is longer and steeper.
 6. **The choice is public.** It follows from the query, the segments' layouts, the processor, and the estimates that choose a steady scan.
+
+7. **The first segment's earlier days** decide where the window starts, and so whether it meets one more page: [0.1 ns](segment-format.md#time) for a row and a column. Those days have not paid, and a patient can have many.
+   So the jitter has a further part, at which all such rows lose at most a sixteenth of the job's price for one day. They lost about a hundredth before.
 
 ### What is left
 
 - **Set bits** slow a processor by [up to 0.7%](set-bits.md). For the patient's own rows that is within *T*.
-- **Rows of days that the job doesn't read** move [where a window starts, and the planes' pages](segment-format.md#time), by about 0.1 and 0.7 ns. No day paid for that before either. It is now hidden by a shorter delay.
-  At the least *e* of 0.5 ns, a scan reads no plane. With planes, the two are a small part of *e*, since both grow with the planes: under a tenth for the filters that were measured, so under 1% of the job's price for time.
-- **A row moves the start of its segment's later windows** by a chunk, with a chance of 1/512. That changes no count of lines, and the 4 µs allow 250 ns for each such move.
+- **A further page of a segment's planes** moves a scan as before, and is now hidden by a shorter delay. It can tell no more than the segment's padded size.
+- **A row moves the start of its segment's later windows** by a chunk, with a chance of 1/512. That changes no count of lines.
+- **The tile at which a window outgrows a cache** can cost more than the mean, if the same scan is repeated. That was not timed. For most jobs the floor of 12*T* is several times the jitter that the price needs.
+
+A second reader found the need for 5's floor, which was 4*T* at first, and for 7. I had taken the delay to be Gaussian, and had counted the unpaid days for one row.

@@ -51,18 +51,29 @@ func (p Planes) Get(first, count int) []uint32 {
 func (p Planes) GetInto(buffer []uint32, first, count int) []uint32 {
 	skip := first % 64
 	numbers := buffer[:64*ceilingDivide(skip+count, 64)]
-	planes := make([][]uint64, 0, len(bitMatrix{}))
-	for plane := range p.Count {
-		planes = append(planes, p.words(plane)[first/64:])
-	}
-	for word := range min(1, p.Count) * len(numbers) / 64 {
-		var matrix bitMatrix
-		for bit, plane := range planes {
-			matrix[bit] = plane[word]
-		}
-		matrix.putLanes(numbers[64*word:])
+	for done := 0; done < min(1, p.Count)*len(numbers); {
+		done += p.getWords(numbers[done:], (first+done)/64)
 	}
 	return numbers[skip : skip+count]
+}
+
+// getWords decodes the first of some numbers from a word of the planes on, and returns how many.
+func (p Planes) getWords(numbers []uint32, word int) int {
+	if count := min(len(numbers)&^(chunkRows-1), tileRows); count > 0 && 8*word+tileBytes <= p.Stride {
+		var vectors [len(bitMatrix{})]*vector
+		first, step := p.vectorsAt(8 * word)
+		for plane := range p.Count {
+			vectors[plane] = (*vector)(unsafe.Add(first, plane*step))
+		}
+		fastest.decode(vectors[:p.Count], &constants[operandHigh], 0, numbers[:count])
+		return count
+	}
+	var matrix bitMatrix
+	for plane := range p.Count {
+		matrix[plane] = p.words(plane)[word]
+	}
+	matrix.putLanes(numbers)
+	return 64
 }
 
 // Put writes rows into planes that are still zero there. Row first+i of columns[c] becomes

@@ -37,7 +37,7 @@ func (c *compiler) planCodes(t *tally, s slots, sorted []scan.Digit) plan {
 	}
 	return plan{c.costs.scatterCounts + entries/tiles, entries / (2 * tileWords), func() counter {
 		return codeCounter{c.newScatter(s, nil, false, sorted), len(codes)}
-	}}
+	}, false}
 }
 
 func (c codeCounter) flush(t *totals) {

@@ -13,8 +13,6 @@ import (
 const (
 	// A tile takes at most tileSlack, planeSlack for each stored plane, and costSlack times its kernels' measured costs.
 	tileSlack, planeSlack, costSlack = 2 * time.Microsecond, 300 * time.Nanosecond, 4
-	// planeTime is what a stored plane of a tile usually takes.
-	planeTime = 90 * time.Nanosecond
 	// A jitter has at least so many tiles' time, so that no single tile shows.
 	leastJitterTiles = 12
 	// A row of an earlier day moves where the window starts, and so the pages that it meets, by so many nanoseconds for each column.
@@ -43,17 +41,19 @@ func (k *kernels) even() *kernels {
 
 // Evenness says what an even scan's tiles take.
 type Evenness struct {
-	usual, most time.Duration
-	columns     int // that are read
+	further, most time.Duration // beyond what the usual way takes, and in all
+	columns       int           // that are read
 }
 
 // Max returns what covers both of two.
 func (e Evenness) Max(other Evenness) Evenness {
-	return Evenness{max(e.usual, other.usual), max(e.most, other.most), max(e.columns, other.columns)}
+	return Evenness{max(e.further, other.further), max(e.most, other.most), max(e.columns, other.columns)}
 }
 
-// Time estimates the work on some rows.
-func (e Evenness) Time(rows int64) time.Duration { return e.usual * time.Duration(rows/tileRows) }
+// FurtherTime estimates how much longer some rows take than in the usual way.
+func (e Evenness) FurtherTime(rows int64) time.Duration {
+	return e.further * time.Duration(rows/tileRows)
+}
 
 // RowShift bounds how far one row moves the scan's mean time, in nanoseconds.
 func (e Evenness) RowShift() float64 { return float64(e.most) / tileRows }
@@ -71,13 +71,13 @@ func (s *Scanner) Evenness(period *Period) (_ Evenness, isEven bool) {
 		return Evenness{}, false
 	}
 	p := suited.program
-	cost := len(p.machine.code)*p.kernels.costs.gate + len(p.computed)*p.kernels.costs.page
-	for i := range p.tallies {
-		cost += p.tallies[i].cost
+	cost, further := len(p.machine.code)*p.kernels.costs.gate+len(p.computed)*p.kernels.costs.page, 0
+	for _, t := range p.tallies {
+		cost, further = cost+t.cost, further+t.cost-t.usualCost
 	}
-	work, planes := time.Duration(cost), time.Duration(len(p.stored))
+	most := tileSlack + time.Duration(len(p.stored))*planeSlack + costSlack*time.Duration(cost)
 	columns := slices.CompactFunc(slices.Clone(p.stored), func(a, b storedPlane) bool { return a.column == b.column })
-	return Evenness{work + planes*planeTime, tileSlack + planes*planeSlack + costSlack*work, len(columns)}, true
+	return Evenness{time.Duration(further), most, len(columns)}, true
 }
 
 func (p *Program) isEven() bool {
@@ -91,11 +91,11 @@ func (p *Program) isEven() bool {
 }
 
 // planEvenly returns an even plan for a tally if there is one, and otherwise the uneven one.
-func (c *compiler) planEvenly(t *tally, s slots, sorted, unsorted []scan.Digit, uneven plan) plan {
+func (c *compiler) planEvenly(t *tally, s slots, uneven, runs plan) plan {
 	uneven.cost = mostEvenCost
 	best := c.cheaper(uneven, c.planPairs(t, s, uneven))
-	if sorted != nil {
-		best = c.cheaper(best, c.planRuns(t, sorted, unsorted))
+	if runs.isEven {
+		return c.cheaper(best, runs)
 	}
 	return best
 }

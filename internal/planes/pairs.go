@@ -94,7 +94,7 @@ func (c *compiler) planPairs(t *tally, s slots, best plan) plan {
 			c.pairSquares(p, s, live, c.codes(t.column))
 		}
 		return p
-	}}
+	}, true}
 }
 
 func (c *compiler) pairTerms(p *pairCounter, s slots, terms []term, lowerBits int) {

@@ -161,7 +161,8 @@ type tally struct {
 	mask     wire
 	days     []scan.Digit // these are the same for a whole day, so they only move the cells
 	counter  counter
-	cost     int // of the counter, for a tile
+	// The counter's cost for a tile, and that of the one that it would have if the scan were not even.
+	cost, usualCost int
 }
 
 const noMeasure = -1
@@ -260,18 +261,17 @@ func (c *compiler) counter(t *tally, keys []scan.Key) counter {
 		t.cost = directCostFactor * c.costs.scatterSums
 		return c.newDistinct(t, s)
 	}
-	best := c.planScatter(t, s, sorted)
-	if c.isEven {
-		best = c.planEvenly(t, s, sorted, unsorted, best)
-		t.cost = best.cost
-		return best.build()
-	}
+	best, runs := c.planScatter(t, s, sorted), plan{}
 	best = c.cheaper(best, c.planPairs(t, s, best))
 	if !c.isSteady {
 		best = c.cheaper(best, c.planCodes(t, s, sorted))
 	}
 	if !c.isSteady && (sorted != nil || t.has(scan.SumOfSquares)) {
-		best = c.cheaper(best, c.planRuns(t, sorted, unsorted))
+		runs = c.planRuns(t, sorted, unsorted)
+		best = c.cheaper(best, runs)
+	}
+	if t.usualCost = best.cost; c.isEven && !best.isEven {
+		best = c.planEvenly(t, s, best, runs)
 	}
 	t.cost = best.cost
 	return best.build()
@@ -282,6 +282,7 @@ type plan struct {
 	cost    int
 	vectors int // that it needs, beyond what any plan does
 	build   func() counter
+	isEven  bool // see even.go
 }
 
 func (c *compiler) cheaper(possible, other plan) plan {

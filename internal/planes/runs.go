@@ -61,8 +61,6 @@ func (c *compiler) planRuns(t *tally, keys, otherKeys []scan.Digit) plan {
 	}
 	if r.byLength = t.column == noColumn && others.mask == c.present && len(others.number) == 0 && len(live) == 1; r.byLength {
 		cost = len(r.ends)
-	} else if c.isEven {
-		return plan{}
 	}
 	return plan{len(live) * cost, len(live) + len(decoded) + 3*len(live)*len(r.ends)/tileWords, func() counter {
 		bySlot := c.newSelector(others.number, others.mask)
@@ -79,7 +77,7 @@ func (c *compiler) planRuns(t *tally, keys, otherKeys []scan.Digit) plan {
 			}
 		}
 		return r
-	}}
+	}, r.byLength}
 }
 
 // A word can take 2^32 codes, and fewer squares.

@@ -51,14 +51,14 @@ func (c *compiler) planScatter(t *tally, s slots, sorted []scan.Digit) plan {
 	}
 	cost, spare := c.costs.scatterSums, scan.SpareBits(len(codes), t.has(scan.SumOfSquares))
 	if spare < scan.LeastSpareBits {
-		return plan{directCostFactor * cost, 0, func() counter { return c.newDirect(t, s) }}
+		return plan{cost: directCostFactor * cost, build: func() counter { return c.newDirect(t, s) }}
 	}
 	if t.has(scan.SumOfSquares) {
 		cost = c.costs.scatterMoments
 	} else if codes == nil {
 		cost = c.costs.scatterCounts
 	}
-	return plan{cost + c.costs.fences, 0, func() counter { return c.newScatter(s, codes, t.has(scan.SumOfSquares), sorted) }}
+	return plan{cost: cost + c.costs.fences, build: func() counter { return c.newScatter(s, codes, t.has(scan.SumOfSquares), sorted) }}
 }
 
 func (c *compiler) newScatter(s slots, codes number, squares bool, sorted []scan.Digit) *scatterCounter {

@@ -61,24 +61,30 @@ func (l *Layout) needsLane(rows []int) bool {
 }
 
 // seat returns the patient of each lane of each slab, until all have one. Those who need the tallest slabs come first.
-func seat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32, error) {
-	byTier := make([][]uint32, len(tiers))
-	for patient := range counts.Patients() {
+func seat(l *Layout, counts Counts, tiers shape.Shape, proceed func() bool) ([]uint32, error) {
+	// No list grows here, since that is a step which can't pause, and whose length would follow the rows.
+	lowest, next := make([]int8, counts.Patients()), make([]int, len(tiers)+1)
+	for patient := range paced(len(lowest), proceed) {
 		rows := counts.Of(patient)
-		if !l.needsLane(rows) {
+		if lowest[patient] = -1; !l.needsLane(rows) {
 			continue
 		}
-		tier := lowestTier(rows, tiers)
-		if tier < 0 {
+		if lowest[patient] = int8(lowestTier(rows, tiers)); lowest[patient] < 0 {
 			return nil, ErrNoRoom
 		}
-		byTier[tier] = append(byTier[tier], uint32(patient))
+		next[lowest[patient]+1]++
 	}
-	var seated []uint32
 	lanes := 0
 	for i, tier := range tiers {
-		if seated, lanes = append(seated, byTier[i]...), lanes+tier.Slabs*circuit.Lanes; len(seated) > lanes {
+		if next[i+1], lanes = next[i+1]+next[i], lanes+tier.Slabs*circuit.Lanes; next[i+1] > lanes {
 			return nil, ErrNoRoom
+		}
+	}
+	seated := make([]uint32, lanes)[:next[len(tiers)]]
+	for patient := range paced(len(lowest), proceed) {
+		if tier := lowest[patient]; tier >= 0 {
+			seated[next[tier]] = uint32(patient)
+			next[tier]++
 		}
 	}
 	return seated, nil

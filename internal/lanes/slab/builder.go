@@ -3,6 +3,7 @@ package slab
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,18 @@ type Fill func(planes []circuit.Plane) error
 
 // A Task only computes. It calls proceed every few microseconds.
 type Task = func(proceed func() bool) error
+
+// paced yields the numbers below a limit, and offers to pause among them. It goes on whatever the answer is.
+func paced(limit int, proceed func() bool) iter.Seq[int] {
+	const perPause = 1024
+	return func(yield func(int) bool) {
+		for i := 0; i < limit && yield(i); i++ {
+			if i%perPause == 0 {
+				proceed()
+			}
+		}
+	}
+}
 
 // Cores share a tall slab, in bands of so many rows.
 const bandRows = 256
@@ -74,10 +87,15 @@ func Passes(l *Layout, tiers shape.Shape, table, words int) (ends []int) {
 // Build makes the slabs of the shape, in its order. The counts are those of the sources.
 // It fails if a patient's rows in them pass the schema's limits, on which circuits rely.
 func (b *Builder) Build(counts Counts) (err error) {
-	if b.Earlier == nil {
-		b.Seats, err = seat(b.Layout, counts, b.Shape)
-	} else if err = b.findKept(counts.Patients()); err == nil {
-		b.Seats, err = b.Earlier.reseat(b.Layout, counts, b.Shape)
+	seat := seat
+	if b.Earlier != nil {
+		seat, err = b.Earlier.reseat, b.findKept(counts.Patients())
+	}
+	if err == nil {
+		err = b.Do(func(proceed func() bool) (err error) {
+			b.Seats, err = seat(b.Layout, counts, b.Shape, proceed)
+			return err
+		})
 	}
 	if err != nil {
 		return err
@@ -124,11 +142,17 @@ func (b *Builder) fill(rows *packedRows, slab int, patients []uint32, planes []c
 
 // read returns some patients' rows of a table.
 func (b *Builder) read(table int, counts Counts, patients []uint32) (*packedRows, error) {
-	rows, err := newPackedRows(b.Layout, table, counts, patients, b.Words)
+	var rows *packedRows
+	var dealers []*dealer
+	err := b.Do(func(proceed func() bool) (err error) {
+		if rows, err = newPackedRows(b.Layout, table, counts, patients, b.Words, proceed); err == nil {
+			dealers = rows.dealers(counts, proceed)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	dealers := rows.dealers(counts)
 	if err := atOnce(len(dealers), len(dealers), func(i int) error { return dealers[i].read(b.Sources[i]) }); err != nil {
 		return nil, err
 	}

@@ -77,14 +77,14 @@ func keptSlots(isReal, days circuit.Plane, lane, keptDays int) slots {
 }
 
 // reseat returns the patient of each lane, or nobody. Patients stay where they were if they still fit, unless a taller one needs the lane.
-func (e *Earlier) reseat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32, error) {
+func (e *Earlier) reseat(l *Layout, counts Counts, tiers shape.Shape, proceed func() bool) ([]uint32, error) {
 	var tierOf []int // by slab
 	for i, tier := range tiers {
 		tierOf = append(tierOf, slices.Repeat([]int{i}, tier.Slabs)...)
 	}
 	// lowest has the last tier that each patient fits, or -1 if they need no lane.
 	lowest, rows := make([]int8, counts.Patients()), make([]int, len(l.Tables))
-	for patient := range lowest {
+	for patient := range paced(len(lowest), proceed) {
 		for table, count := range counts.Of(patient) {
 			rows[table] = count + e.kept[patient*len(rows)+table].count()
 		}
@@ -95,14 +95,14 @@ func (e *Earlier) reseat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32,
 		}
 	}
 	seats, stays := slices.Repeat([]uint32{nobody}, len(tierOf)*circuit.Lanes), make([]bool, len(lowest))
-	for lane, patient := range e.Seats[:min(len(e.Seats), len(seats))] {
-		if patient != nobody && int(patient) < len(lowest) && int(lowest[patient]) >= tierOf[lane/circuit.Lanes] {
+	for lane := range paced(min(len(e.Seats), len(seats)), proceed) {
+		if patient := e.Seats[lane]; patient != nobody && int(patient) < len(lowest) && int(lowest[patient]) >= tierOf[lane/circuit.Lanes] {
 			seats[lane], stays[patient] = patient, true
 		}
 	}
 	moving := make([][]uint32, len(tiers))
-	for patient, tier := range lowest {
-		if tier >= 0 && !stays[patient] {
+	for patient := range paced(len(lowest), proceed) {
+		if tier := lowest[patient]; tier >= 0 && !stays[patient] {
 			moving[tier] = append(moving[tier], uint32(patient))
 		}
 	}
@@ -111,7 +111,11 @@ func (e *Earlier) reseat(l *Layout, counts Counts, tiers shape.Shape) ([]uint32,
 		lanes += tier.Slabs * circuit.Lanes
 		left := moving[i]
 		for _, displaces := range []bool{false, true} {
-			for lane := lanes - 1; lane >= 0 && len(left) > 0; lane-- {
+			for back := range paced(lanes, proceed) {
+				if len(left) == 0 {
+					break
+				}
+				lane := lanes - 1 - back
 				if other := seats[lane]; other != nobody && displaces && int(lowest[other]) > i {
 					moving[lowest[other]] = append(moving[lowest[other]], other)
 				} else if other != nobody {

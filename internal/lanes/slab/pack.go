@@ -52,11 +52,12 @@ var (
 )
 
 // newPackedRows returns room for the rows of some patients, in some words.
-func newPackedRows(l *Layout, table int, counts Counts, patients []uint32, words []uint64) (*packedRows, error) {
+func newPackedRows(l *Layout, table int, counts Counts, patients []uint32, words []uint64, proceed func() bool) (*packedRows, error) {
 	p := &packedRows{layout: l, table: table, starts: make([]uint32, counts.Patients()+1)}
 	p.fields, p.width = l.fields(table)
 	rows := 0
-	for _, patient := range patients {
+	for lane := range paced(len(patients), proceed) {
+		patient := patients[lane]
 		if patient == nobody {
 			continue
 		}
@@ -66,7 +67,7 @@ func newPackedRows(l *Layout, table int, counts Counts, patients []uint32, words
 	if rows*p.width > len(words) || rows >= leftOut {
 		return nil, errors.New("there is no memory for its rows")
 	}
-	for patient := range counts.Patients() {
+	for patient := range paced(counts.Patients(), proceed) {
 		p.starts[patient+1] += p.starts[patient]
 	}
 	p.words = words[:rows*p.width]
@@ -90,21 +91,16 @@ type dealer struct {
 type move struct{ from, to uint32 }
 
 // dealers returns one for each source that was counted.
-func (p *packedRows) dealers(counts Counts) (dealers []*dealer) {
-	starts := slices.Clone(p.starts[:counts.Patients()])
-	for patient := range starts {
-		if p.starts[patient+1] == p.starts[patient] {
-			starts[patient] = leftOut
-		}
-	}
+func (p *packedRows) dealers(counts Counts, proceed func() bool) (dealers []*dealer) {
+	starts := p.starts
 	for _, tables := range counts.bySource {
-		d := &dealer{packedRows: p, next: slices.Clone(starts), firstDay: math.MaxInt}
-		for patient, count := range tables[p.table] {
-			if starts[patient] != leftOut {
-				starts[patient] += count
+		d := &dealer{packedRows: p, next: make([]uint32, counts.Patients()), ends: make([]uint32, counts.Patients()), firstDay: math.MaxInt}
+		for patient := range paced(counts.Patients(), proceed) {
+			if d.next[patient], d.ends[patient] = starts[patient], starts[patient]+tables[p.table][patient]; p.starts[patient+1] == p.starts[patient] {
+				d.next[patient], d.ends[patient] = leftOut, leftOut
 			}
 		}
-		d.ends, dealers = slices.Clone(starts), append(dealers, d)
+		starts, dealers = d.ends, append(dealers, d)
 	}
 	return dealers
 }

@@ -36,6 +36,12 @@ type Counts struct {
 
 // Count counts each patient's rows in one or more sources, which it reads at once. All must have the same Patients.
 func Count(l *Layout, sources ...Source) (Counts, error) {
+	return (&Builder{Layout: l, Sources: sources, Do: unpaused}).Count()
+}
+
+// Count counts each patient's rows in the builder's sources.
+func (b *Builder) Count() (Counts, error) {
+	l, sources := b.Layout, b.Sources
 	c := Counts{len(l.Tables), make([]int, sources[0].Patients()*len(l.Tables)), make([][][]uint32, len(sources))}
 	err := atOnce(len(sources), len(sources), func(i int) error {
 		for table := range l.Tables {
@@ -55,14 +61,16 @@ func Count(l *Layout, sources ...Source) (Counts, error) {
 	if err != nil {
 		return Counts{}, err
 	}
-	for _, tables := range c.bySource {
-		for table, counted := range tables {
-			for patient, count := range counted {
-				c.rows[patient*c.tables+table] += int(count)
+	return c, b.Do(func(proceed func() bool) error {
+		for _, tables := range c.bySource {
+			for table, counted := range tables {
+				for patient := range paced(len(counted), proceed) {
+					c.rows[patient*c.tables+table] += int(counted[patient])
+				}
 			}
 		}
-	}
-	return c, nil
+		return nil
+	})
 }
 
 // mostWords returns what the rows of the largest table take when they are packed.

@@ -29,8 +29,14 @@ type Leisure struct {
 // Hurry says that somebody wants the crews' work.
 func (l *Leisure) Hurry() { l.wantedAt.Store(new(time.Now())) }
 
+// Hurries reports whether anybody has lately.
+func (l *Leisure) Hurries() bool {
+	at := l.wantedAt.Load()
+	return at != nil && time.Since(*at) < hurryTime
+}
+
 func (l *Leisure) mayRest() bool {
-	if at := l.wantedAt.Load(); at != nil && time.Since(*at) < hurryTime {
+	if l.Hurries() {
 		return false
 	}
 	usage := l.Cores.Usage()

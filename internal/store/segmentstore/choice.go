@@ -43,7 +43,7 @@ func (l *localScan) chooseScanner(ctx context.Context) (time.Duration, error) {
 		compiling := time.Duration(l.scan.ProgramBytes/compiledBytesPerMicrosecond) * time.Microsecond
 		err := l.store.config.Admission.Cores.Compute(ctx, compiling, func() {
 			if tiles, isEven := l.evenness(); isEven {
-				consider(way{l.even, max(tiles.LeastJitter(), part(l.evenShare(days, tiles))), tiles.Time(l.likelyRows)})
+				consider(way{l.even, max(tiles.LeastJitter(), part(l.evenShare(days, tiles))), tiles.FurtherTime(l.likelyRows)})
 			}
 		})
 		if err != nil {

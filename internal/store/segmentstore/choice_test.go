@@ -45,7 +45,7 @@ func TestOnlyAScanThatRunsSteadilyGetsASteadyScansJitter(t *testing.T) {
 }
 
 func TestOnlyAScanThatIsEvenOnAllOfItsSegmentsGetsAnEvenScansJitter(t *testing.T) {
-	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 24, Burst: 3}, Columns: []schema.Column{{Type: schema.Integer, Max: 99}}}
+	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 24, Burst: 3}, Columns: []schema.Column{{Type: schema.Integer, Max: 1999}}}
 	days, store := day.Range{Last: 27}, &Store{config: Config{Admission: admissiontest.New(1)}}
 	pieces := []piece{{tables: cohort.Segments{{must(segment.Build(table, segment.Header{Days: days, Patients: 1}, nil))}}}}
 	for name, c := range map[string]struct {
@@ -54,12 +54,12 @@ func TestOnlyAScanThatIsEvenOnAllOfItsSegmentsGetsAnEvenScansJitter(t *testing.T
 		rows        int64
 		least, most time.Duration // or zero, if it must not be even
 	}{
-		"a long jitter":        {nil, time.Second, 1e6, time.Second / 200, time.Second / 20},
-		"a short one":          {nil, 10 * time.Millisecond, 1e3, 24 * time.Microsecond, time.Millisecond},
+		"a long jitter":        {nil, time.Second, 1e6, time.Second / 200, time.Second / 3},
+		"a short one":          {nil, 30 * time.Millisecond, 1e3, 24 * time.Microsecond, 10 * time.Millisecond},
 		"too many rows":        {nil, time.Millisecond, 1e9, 0, 0},
 		"a filter on the days": {scan.In(scan.DayColumn, scan.Span{First: 3, Last: 5}), time.Second, 1e6, 0, 0},
 	} {
-		key := scan.Key{Groups: 100, Bands: []scan.Band{{Last: 99, Width: 1}}}
+		key := scan.Key{Groups: 2000, Bands: []scan.Band{{Last: 1999, Width: 1}}}
 		q := must(plainQuestion(schema.Of(table), 0, &scan.Scan{Days: days, Where: c.where, Keys: []scan.Key{key}, Measures: []scan.Measure{{}}, Jitter: c.jitter}))
 		l := &localScan{gather: &gather{question: q, store: store}, likelyRows: c.rows, pieces: pieces}
 		jitter := must(l.chooseScanner(t.Context()))

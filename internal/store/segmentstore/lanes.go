@@ -277,12 +277,16 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	} else if shown == nil {
 		return nil, errors.New("the bucket's loads could not be applied")
 	}
-	rows := &slabstore.Rows{Layout: layout, Patients: int(shown.state.Numbers())}
-	if rows.Shape, err = k.shapeAt(ctx, dataset, b, at, ladder, days); err != nil {
+	tiers, err := k.shapeAt(ctx, dataset, b, at, ladder, days)
+	if err != nil {
 		return nil, err
 	}
-	files := k.filesOf(ctx, dataset, b, base)
-	for table, days := range reads {
+	return rowsOf(shown, k.filesOf(ctx, dataset, b, base), layout, tiers, leftOut), nil
+}
+
+func rowsOf(shown *scannable, files *bucketFiles, layout *slab.Layout, tiers shape.Shape, leftOut []day.Range) *slabstore.Rows {
+	rows := &slabstore.Rows{Layout: layout, Shape: tiers, Patients: int(shown.state.Numbers())}
+	for table, days := range allReads(layout) {
 		parts, lost := partsOf(shown.state, table, days)
 		if !layout.Tables[table].IsUndated() {
 			lost = append(lost, leftOut...)
@@ -302,7 +306,7 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 		}
 		rows.Segments, rows.Lost = append(rows.Segments, segments), append(rows.Lost, lost)
 	}
-	return rows, nil
+	return rows
 }
 
 // partsOf returns a table's segments that have some days, and those of the days that are lost.

@@ -77,6 +77,8 @@ type attempt struct {
 	input  input
 	ended  chan struct{} // is closed once after is set
 	after  recent[*bucket.State]
+	// isShown says that scans may know that it has left them no work: see foresee.go.
+	isShown bool
 }
 
 // An input is all that the state after a load follows from.

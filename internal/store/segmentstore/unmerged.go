@@ -64,7 +64,7 @@ func (s *Store) scannables(ctx context.Context, dataset *catalog.Dataset, at poi
 		return found
 	}
 	tick, made := shortTick, map[bucketID]*scannable{}
-	if slices.ContainsFunc(at.loads(dataset), IsLarge) {
+	if slices.ContainsFunc(at.loads(dataset), func(load catalog.Load) bool { return IsLarge(load) && !s.states.haveForeseen(wanted, at, load) }) {
 		tick = longTick
 	}
 	if s.awaitTick(ctx, tick) != nil { // or else an analyst could choose how long the work has until the next

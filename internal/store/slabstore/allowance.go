@@ -15,8 +15,12 @@ const (
 	// For each slot and column, in each pass over its table.
 	allowedPerValue   = 5 * time.Nanosecond
 	allowedPerSegment = 500 * time.Microsecond
+	// For each slot in each pass, if there are four times as many patients as have their counts in a core's cache.
+	allowedPerMiss, cachedPatients = 100 * time.Nanosecond, 1 << 19
 	// For each of the bucket's patient numbers, in each pass. The seats can't divide this.
-	allowedPerPatient = 30 * time.Nanosecond
+	allowedPerPatient = 40 * time.Nanosecond
+	// For each lane of each table.
+	allowedPerLane = 500 * time.Nanosecond
 	// For each vector of a table that is derived. Its segments that are read count rereadWeight times.
 	allowedPerDerived = 160 * time.Nanosecond
 	rereadWeight      = 2
@@ -32,6 +36,7 @@ func (b *site) allowance(seats, words int) time.Duration {
 		slots, passes := 0, len(slab.Passes(b.Layout, b.Shape, table, words))
 		for _, tier := range b.Shape {
 			slots += tier.Slabs * circuit.Lanes * tier.Heights[table]
+			divided += time.Duration(tier.Slabs*circuit.Lanes) * allowedPerLane
 		}
 		read := len(b.Segments[table]) - b.kept[table]
 		if b.kept[table] > 0 {
@@ -42,6 +47,9 @@ func (b *site) allowance(seats, words int) time.Duration {
 		}
 		divided += time.Duration(slots*b.Layout.RowWords(table)) * allowedPerWord
 		decoding := time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue + time.Duration((1+passes)*read)*allowedPerSegment
+		if b.Patients > cachedPatients {
+			decoding += time.Duration(slots*passes) * allowedPerMiss * time.Duration(min(b.Patients, 4*cachedPatients)-cachedPatients) / (3 * cachedPatients)
+		}
 		if read > 0 { // one seat decodes a whole segment
 			undivided += decoding * time.Duration((read+seats-1)/seats) / time.Duration(read)
 		}

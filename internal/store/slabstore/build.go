@@ -25,8 +25,8 @@ import (
 const (
 	// Each seat needs its own counts of every patient's rows.
 	mostSeats = 8
-	// Fewer slots are not worth a further seat.
-	slotsPerSeat = 1 << 20
+	// Fewer slots are not worth a further seat, which spins during all work on the patients' numbers.
+	slotsPerSeat, slotsPerPatient = 1 << 20, 8
 	// Seats take turns with the tables that would need a larger buffer than this.
 	mostBufferBytes = 128 << 20
 	wordBytes       = 8
@@ -79,7 +79,11 @@ func (s *Store) build(order Order) error {
 		return err
 	}
 	defer end()
-	cores, seats := s.config.Admission.Cores, min(s.config.Admission.Cores.Count(), mostSeats, 1+rows.Shape.Slots()/slotsPerSeat)
+	if s.adopt(order.State, rows) {
+		return nil
+	}
+	cores := s.config.Admission.Cores
+	seats := min(cores.Count(), mostSeats, 1+rows.Shape.Slots()/max(slotsPerSeat, slotsPerPatient*rows.Patients))
 	if err := s.seats.Acquire(s.ctx, int64(seats)); err != nil {
 		return err
 	}
@@ -198,7 +202,7 @@ func (b *site) fill(words []uint64) error {
 	for part := range b.crew.Seats {
 		builder.Sources = append(builder.Sources, source{b, part})
 	}
-	counts, err := slab.Count(b.Layout, builder.Sources...)
+	counts, err := builder.Count()
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,8 @@ func (b *site) findBase() (release func()) {
 	b.kept = make([]int, len(b.Segments))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, set := range s.sets[b.set.state.Bucket] {
-		if set.file != nil || !b.Layout.Extends(set.layout) {
+	for _, set := range append(slices.Clone(s.sets[b.set.state.Bucket]), s.foreseen[b.set.state.Bucket]) {
+		if set == nil || set.file != nil || !b.Layout.Extends(set.layout) {
 			continue
 		}
 		kept, all := make([]int, len(b.Segments)), 0

@@ -138,7 +138,7 @@ func (s *Store) allocate(set *Set) (fits bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A stream of loads leaves sets behind that no further job will pin. Without them there is room, and fewer pages are touched for the first time.
-	if earlier := slices.Clone(s.sets[set.state.Bucket]); len(earlier) > 0 && earlier[len(earlier)-1].state.Version < set.state.Version {
+	if earlier := slices.Clone(s.sets[set.state.Bucket]); len(earlier) > 0 && earlier[len(earlier)-1].state.isBefore(set.state) {
 		for _, other := range earlier[:len(earlier)-1] {
 			if other.users == 0 {
 				s.drop(other)

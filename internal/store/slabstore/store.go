@@ -5,6 +5,7 @@
 //
 //   - store.go says which sets exist, and when they are built and dropped.
 //   - build.go builds one, in the time that allowance.go gives its shape, and derive.go lets it copy the rows that an earlier set has.
+//   - foresee.go builds one for an erasure before that is committed.
 //   - set.go keeps its planes in memory, and file.go those that don't fit in an encrypted file.
 //   - run.go spreads a program over the cores.
 //
@@ -73,6 +74,8 @@ type Bucket struct{ Dataset, Bucket uint32 }
 type State struct {
 	Bucket
 	Version, History uint64
+	// Trial, unless it is zero, is the ID of a further load that is not committed. No job gets such a state: see foresee.go.
+	Trial uint64
 }
 
 // A Need is what a job wants of one bucket.
@@ -109,6 +112,8 @@ type Store struct {
 	builds map[State]*build // under way, or lately ended
 	faults map[Bucket]fault
 	slack  slack
+	// foreseen has the sets of trials.
+	foreseen map[Bucket]*Set
 	// leaving has the sets that were dropped, until their last user lets go.
 	leaving map[*Set]bool
 	status  Status
@@ -146,7 +151,7 @@ type Status struct {
 func New(config Config) *Store {
 	s := &Store{
 		config: config, seats: semaphore.NewWeighted(int64(config.Admission.Cores.Count())),
-		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: slack{}, leaving: map[*Set]bool{},
+		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: slack{}, foreseen: map[Bucket]*Set{}, leaving: map[*Set]bool{},
 	}
 	s.leisure.Cores = config.Admission.Cores
 	s.reader.Patience, s.machines.mostIdleBytes = config.Patience, config.Memory.Limit()/idleMachineParts
@@ -232,7 +237,7 @@ func (s *Store) Acquire(ctx context.Context, need Need, order func() (Order, err
 // underWay needs the mutex.
 func (s *Store) underWay(need Need) *build {
 	for state, b := range s.builds {
-		if state.Bucket == need.Bucket && b.endedAt.IsZero() && need.Agrees(state) {
+		if state.Bucket == need.Bucket && b.endedAt.IsZero() && state.Trial == 0 && need.Agrees(state) {
 			return b
 		}
 	}
@@ -325,11 +330,23 @@ func (s *Store) start(order Order) *build {
 	return b
 }
 
-// show lets jobs use a set.
+// show lets jobs use a set that has been built, unless it is a trial's.
 func (s *Store) show(set *Set) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if set.state.Trial != 0 {
+		s.keepForeseen(set)
+	} else {
+		s.list(set)
+	}
+}
+
+// list needs the mutex.
+func (s *Store) list(set *Set) {
 	b := set.state.Bucket
+	if tried := s.foreseen[b]; tried != nil && tried.state.Version < set.state.Version {
+		s.dropForeseen(b)
+	}
 	if i := slices.IndexFunc(s.sets[b], func(other *Set) bool { return other.state == set.state }); i >= 0 {
 		s.drop(s.sets[b][i])
 	}
@@ -362,6 +379,11 @@ func (s *Store) Sweep(fateOf func(State) Fate) {
 	}
 	maps.DeleteFunc(s.faults, func(_ Bucket, f fault) bool { return time.Since(f.at) >= 2*failurePause })
 	s.slack.age(time.Now())
+	for b, set := range s.foreseen {
+		if fateOf(set.state) != Keep || time.Since(set.usedAt) > foreseenLife {
+			s.dropForeseen(b)
+		}
+	}
 	for _, sets := range s.sets {
 		hasKept := false
 		for _, set := range slices.Backward(slices.Clone(sets)) {
@@ -388,6 +410,11 @@ func (s *Store) Purge(dataset uint32, version uint64) bool {
 			if isEarlier(set.state) {
 				s.drop(set)
 			}
+		}
+	}
+	for b, set := range s.foreseen {
+		if isEarlier(set.state) {
+			s.dropForeseen(b)
 		}
 	}
 	for set := range s.leaving {
