@@ -34,6 +34,9 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The shape of a bucket's slabs](shapes.md)
 - [The price of time in lanes](set-bits.md)
 - [Shorter delays at the same price](steady-scatters.md)
+- [Even scans](even-scans.md)
+- [Builds of slabs on a busy node](busy-builds.md)
+- [Slabs for an erasure, before its commit](foreseen-erasures.md)
 - [A join to the span that holds a date](one-row-for-each-patient.md)
 - [Statistics of a study](statistics.md)
 - [Half a folder](half-a-folder.md)

@@ -21,7 +21,7 @@ A *set* is all slabs of one bucket after one load. It is a local copy that never
 1. **The state is given to the build at a tick,** by [the rule for scans](waiting-for-a-tick.md). That hides the work of applying unmerged loads.
 2. **The build has an allowance of processor time,** which follows from the shape, the layout, the number of segments and the bound on the patients' numbers. So do its number of cores, its memory, its passes, and whether it goes to a file.
    All of those are public, or [paid](shapes.md) once however often they are seen.
-3. **Its cores stay busy until their time adds up to the allowance.** Each *seat* holds an ordinary turn, and spins when it has no task: between phases, during reads of the disk, and after the work has ended.
+3. **Its cores stay busy until [each has had the allowance](busy-builds.md).** Each *seat* holds an ordinary turn, and spins when it has no task: between phases, during reads of the disk, and after the work has ended.
    Seats pause at the same random intervals in both. Time spent in the cores' queue, or lost to other programs, does not count, so an analyst who fills the queue brings the work no nearer to its allowance.
 4. **The set comes into use only then,** and so does a failure. The next build begins only then too.
 5. **So a build that ends within its allowance shows nothing but its shape,** to a job that waits for it or to one that probes the cores.

@@ -1,0 +1,44 @@
+# Builds of slabs on a busy node
+
+## Two problems
+
+- **The standard mix was a quarter slower than in 0.5.0,** just after a load. A profile showed why: each node was building the slabs of five buckets, which no job of that mix reads. Steady scatters had no part in it.
+  A build was one user among 900, but convoys keep few turns waiting, so it got most of the cores that it asked for.
+- **Most builds overran their allowance on a busy machine,** and so showed their time within a factor of two. The allowance was the sum of all seats' time. While one seat had lost its processor, the others spun and used it up.
+
+## Leisure
+
+If no job has wanted slabs on a node for ten minutes, each seat works for 4 ms, and then rests for up to 124 while other work wants a quarter of the cores. A job in lanes, or an erasure, ends that at once.
+Whether a seat rests follows from requests alone, and it rests alike in its work and in its spinning.
+
+| Option | Why not |
+|---|---|
+| Build only for datasets whose lanes were lately used | The first study of each morning would wait for a whole build, on a node that was idle all night. |
+| Leisure for each bucket | Builds take their seats in order, so one at leisure would hold up one that is wanted. |
+
+## Why a busy machine no longer causes overruns
+
+1. **Each seat has its own allowance, and time counts in rounds** of at most 4 ms. A round ends when every seat has had that much, and no seat goes more than three rounds ahead. So a stall of any seat, however long, uses up at most one round.
+   Which seat loses its processor follows from other programs, and seats pause and wait alike whatever they do.
+2. **All work that is long is on a seat.** The loops over the patients' numbers were not, so their stalls counted. They were 30% of a build's longest path on the standard mix's visits, which have 3 million numbers in a bucket.
+3. **The allowance has a part that seats can't divide,** for those loops and for a single segment. A bucket with few slots for each number gets few seats. Segments are dealt to the seats by their size, since data grows with the years.
+4. **Fresh pages are touched before the allowance begins.** How many they are follows from the shape, so that time needs no hiding. It was up to half of the work, and the least even part.
+5. **An overrun raises the allowance** of that bucket's later builds of the same kind, by the factor that it has just shown. That is halved after each week without one. So a slow disk or processor shows about once a week, and not at each load.
+   A restart forgets it.
+
+### What is left
+
+An overrun is still not paid for. It takes a processor or a disk that is 1.5 times slower than the busiest that was measured, or a stall of a goroutine that reads for the seats. That goroutine's time must count, since a segment's size follows its rows.
+
+I tried to pay, on paper. With a delay of 100 ms of jitter, the worst patient of the health dataset loses 7 × 10⁻⁶ of a day's cap for each day and build. Ten years have some 50,000 builds, so no reserve covers that.
+Making the limit noisy fails for the same reason: it bounds each overrun's loss, and not their number.
+
+## Measured
+
+The machine had 50 to 110 runnable threads on 32 cores, which share their units in pairs. These are the parts of an allowance that the work used.
+
+| Build | Before | With 1 and 4 | With all |
+|---|---|---|---|
+| A bucket of 12 million visits | Overran | 1.4 to 1.7 | See below |
+| 60 million rows of `ration synth health`, whole | 14 of 17 smaller ones overran | | 0.57 to 0.78 |
+| The same, derived | | | 0.54 to 0.83, and 1.09 once |
