@@ -31,7 +31,9 @@ func NewEvenScanner(checked *scan.Checked) *Scanner {
 }
 
 // Evenness is [planes.Scanner.Evenness] for a segment.
-func (s *Scanner) Evenness(one *Segment) (planes.Evenness, bool) { return s.Scanner.Evenness(&one.period) }
+func (s *Scanner) Evenness(one *Segment) (planes.Evenness, bool) {
+	return s.Scanner.Evenness(&one.period)
+}
 
 // Prepare gets ready to scan a segment: see [planes.Scanner.Prepare].
 func (s *Scanner) Prepare(one *Segment) error { return s.Scanner.Prepare(&one.period, scanned{one}) }

@@ -84,10 +84,10 @@ type raise struct {
 	at    time.Time
 }
 
-func (r raise) factor() time.Duration { return time.Duration(max(1, r.times)) }
+func (r raise) factor() int { return max(1, r.times) }
 
 func (s slack) raise(kind buildKind, times int, now time.Time) {
-	s[kind] = raise{min(mostSlack, max(1, s[kind].times)*times), now}
+	s[kind] = raise{min(mostSlack, s[kind].factor()*times), now}
 }
 
 func (s slack) age(now time.Time) {

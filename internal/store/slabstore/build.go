@@ -164,7 +164,7 @@ func (b *site) run(seats, words int) (allowances int, _ error) {
 	}
 	if b.crew = s.newCrew(seats); !s.config.ShowsBuildTime {
 		s.mutex.Lock()
-		b.crew.Allowance = b.allowance(seats, words) * s.slack[b.kind()].factor()
+		b.crew.Allowance = b.allowance(seats, words) * time.Duration(s.slack[b.kind()].factor())
 		s.mutex.Unlock()
 	}
 	err = b.crew.Run(s.ctx, func() error { return b.fill(unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)) })
