@@ -177,6 +177,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Where blocks live, and how a job reaches them](data-placement.md)
 - [Where answers are stored](answer-store.md)
 - [Placing replicas, and knowing when a node can go](membership.md), and [spares, fewer replicas and dead nodes](healing.md)
+- [The security log](security-log.md)
 - [Founding a cluster once](founding.md)
 - [Empty disks, founding, and the list of answers](disks.md)
 - [Lost and old disks](lost-disks.md)

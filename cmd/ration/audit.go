@@ -27,7 +27,7 @@ import (
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
-		return parent("audit", "Export a ledger, and check it offline", newAuditExport(), newAuditReceipts(), newAuditVerify())
+		return parent("audit", "Export a ledger and check it offline, or export the security log", newAuditLog(), newAuditExport(), newAuditReceipts(), newAuditVerify())
 	})
 }
 

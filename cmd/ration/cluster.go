@@ -170,7 +170,7 @@ func newSpareCommand() *cobra.Command {
 }
 
 func printRemoved(w io.Writer, ids []uint32, lose []string) {
-	advice := "Erase its data and its configuration."
+	advice := "Keep the security log in its data_dir, which no other node has, and erase the rest and its configuration."
 	if len(lose) > 0 && !slices.Equal(lose, []string{"secrecy"}) {
 		advice = "It may have the only copies of some data, so keep its disk safe."
 	}

@@ -93,12 +93,7 @@ func (s *Server) exportAudit(c *call) error {
 	}
 	defer turn.Release()
 	body := &exportBody{call: c}
-	if err = s.Accounts.Export(c.context(), dataset, c.request.URL.Query().Get("partial") == "true", body); err != nil && body.started {
-		// It is too late for a 503. A broken connection is how HTTP says that a body is not whole.
-		s.Logger.Warn("audit export cut short", "dataset", dataset.Schema.Name, "error", err)
-		panic(http.ErrAbortHandler)
-	}
-	return err
+	return body.finish(s.Accounts.Export(c.context(), dataset, c.request.URL.Query().Get("partial") == "true", body))
 }
 
 // exportBody commits to a 200 only with its first byte.
@@ -117,4 +112,13 @@ func (b *exportBody) Write(data []byte) (int, error) {
 		header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{jsonLines}, noSniff, noStore
 	}
 	return b.writer.Write(data)
+}
+
+// finish returns an export's error, unless it is too late for a 503. A broken connection is how HTTP says that a body is not whole.
+func (b *exportBody) finish(err error) error {
+	if err != nil && b.started {
+		b.server.Logger.Warn("an export was cut short", "path", b.request.URL.Path, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
 }

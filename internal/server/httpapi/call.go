@@ -25,6 +25,7 @@ type call struct {
 	wait     time.Duration      // that the caller offers
 	admitted *admission.Request // nil if admission refused it
 	body     []byte             // that readBody is to return, if it has been read already
+	trail    trail
 	// jobMayLive says that the job which the call submits may be charged, however the call fails.
 	jobMayLive bool
 }
@@ -56,6 +57,9 @@ var (
 // The body goes on with rest, which spares a copy of something long.
 func (c *call) reply(reply apitypes.Reply, rest ...[]byte) error {
 	reply, rest, size := c.settle(reply, rest)
+	if c.trail.status = reply.Status; reply.Status >= http.StatusBadRequest {
+		c.trail.reason = reply.Body
+	}
 	header := c.writer.Header()
 	header["Content-Type"] = jsonType
 	header["X-Content-Type-Options"] = noSniff

@@ -53,6 +53,7 @@ func (s *Server) forward(c *call, id string) (served bool, err error) {
 		c.body, c.jobMayLive = body, true
 		return false, nil
 	}
+	c.trail.sql = sqlIn(body)
 	return true, c.reply(apitypes.Reply{Status: int(binary.BigEndian.Uint16(reply)), Body: reply[statusBytes:]})
 }
 

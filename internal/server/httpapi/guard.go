@@ -32,6 +32,7 @@ func ConnectionContext(ctx context.Context, connection net.Conn) context.Context
 func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		c := &call{server: s, writer: w, request: request, ctx: request.Context()}
+		defer c.record(r)
 		arrival := admission.Arrival{User: admission.Strangers, Wait: r.wait, Timeout: r.timeout}
 		arrival.Connection, _ = c.ctx.Value(connectionKey{}).(*admission.Connection)
 		token, refusal := s.authorize(c, r)
@@ -82,9 +83,7 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 	if r.roles == public {
 		return "", nil
 	}
-	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	token = strings.TrimSpace(token)
-	if token == "" || !strings.EqualFold(scheme, "Bearer") {
+	if token = bearerToken(c.request); token == "" {
 		return "", apitypes.Errorf(http.StatusUnauthorized, "no_token",
 			"send your token in the header Authorization: Bearer TOKEN")
 	}
@@ -98,6 +97,13 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 		return "", err
 	}
 	return token, s.checks().Permit(c.user, r.roles)
+}
+
+func bearerToken(request *http.Request) string {
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
 }
 
 func (s *Server) checks() door.Checks {

@@ -178,7 +178,8 @@ func (c *call) jobID() (string, error) {
 // jobRequest reads and checks a job's body.
 func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 	request := apitypes.JobRequest{From: apitypes.FromWhere, To: apitypes.FromWhere}
-	if err := c.decode(&request, door.MaxRequestBytes); err != nil {
+	err := c.decode(&request, door.MaxRequestBytes)
+	if c.trail.sql = request.SQL; err != nil {
 		return request, err
 	}
 	if err := apitypes.CheckBinding(c.request.PathValue("id"), request); err != nil {

@@ -50,7 +50,7 @@ func (s *Server) addLoadRoutes() {
 	s.addHeldLoadRoutes(loads)
 
 	s.handle(route{
-		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,
+		name: "getLoadActivity", followsRows: true, method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,
 		summary: "Say whether this node is at work on a load, for a client that waits for a slow step.", response: apitypes.LoadActivity{},
 	}, func(c *call) error {
 		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: s.steps.add(c, 0)}))
@@ -83,7 +83,7 @@ func (s *Server) addLoadRoutes() {
 	})
 
 	s.handle(route{
-		name: "uploadDays", method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: loaders,
+		name: "uploadDays", followsRows: true, method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: loaders,
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
 		request: mediaType("application/octet-stream"), response: apitypes.UploadReply{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {

@@ -36,6 +36,8 @@ type route struct {
 	refusesUnknownParameters bool
 	// changesTokens lets a request finish although it revokes its own token, or changes its own user's access.
 	changesTokens bool
+	// followsRows is for a route whose number of calls depends on rows, which keeps it out of the security log.
+	followsRows bool
 	// servesStale accepts a token by the node's copy of the catalog, however old that is.
 	servesStale bool
 

@@ -71,6 +71,7 @@ var access = map[string]string{
 	"GET /readyz":                anyone,
 	"GET /v1/status":             "operator",
 	"POST /v1/nodes":             "operator",
+	"GET /v1/security-log":       "auditor",
 	"PUT /v1/replicas":           "operator",
 	"PATCH /v1/nodes/{id}":       "operator",
 	"DELETE /v1/rollbacks":       "steward",

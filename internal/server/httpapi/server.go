@@ -24,6 +24,7 @@ import (
 	"ration/internal/server/account"
 	"ration/internal/server/door/signon"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/securitylog"
 	"ration/internal/server/upload"
 	"ration/internal/store/vocabularystore"
 )
@@ -80,7 +81,9 @@ type Config struct {
 	Accounts     Accounts
 	Projects     account.Projects
 	Cluster      Cluster
-	Forwarder    Forwarder // nil keeps every job on this node
+	Forwarder    Forwarder        // nil keeps every job on this node
+	SecurityLog  *securitylog.Log // nil records nothing
+	Nodes        securitylog.Network
 	// Console serves the web console's static files, at / and under /console/.
 	Console http.Handler
 	Logger  *slog.Logger
@@ -117,6 +120,7 @@ func New(config Config) *Server {
 	s.addSourceRoutes()
 	s.addWithdrawalRoutes()
 	s.addAuditRoutes()
+	addSecurityLogRoute(s)
 	s.addClusterRoutes()
 	s.addKeyRoutes()
 	s.addVaultRoutes()

@@ -155,7 +155,7 @@ func newFixture(t testing.TB) *fixture {
 	cluster := catalogtest.New(t, 1, 1, 1)
 	f := &fixture{t: t, catalogs: cluster, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
 	f.Server = New(Config{
-		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Accounts: f.jobs, Cluster: idleCluster{},
+		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Accounts: f.jobs, Cluster: idleCluster{}, Nodes: cluster.Transport(1),
 		SignOn: &signon.Service{Catalog: cluster.Catalog(1)}, Closings: &catalog.Closings{Catalog: cluster.Catalog(1)}, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.Catalog.Watch(f.Admission.Follow)

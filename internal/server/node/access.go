@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/server/securitylog"
 )
 
 const (
@@ -65,4 +68,17 @@ func (l *accessLog) note(r *http.Request, status int, took time.Duration) {
 		line = append(line, "user", owner.Name, "path", r.URL.Path[:min(len(r.URL.Path), mostPathBytes)])
 	}
 	l.logger.Log(r.Context(), level, "request", line...)
+}
+
+// securityFolder, in data_dir, has no owner's label, since a node can run without what was in it.
+const securityFolder = "security"
+
+func openSecurityLog(config Config, network *transport.Transport, logger *slog.Logger) *securitylog.Log {
+	const mostDays = 36500
+	log := securitylog.Open(securitylog.Config{
+		Disk: vfs.Default, Dir: securityFolder, Node: uint32(network.Self()), Logger: logger,
+		Bytes: int64(config.SecurityLogMiB) << 20, Age: time.Duration(min(config.SecurityLogDays, mostDays)) * 24 * time.Hour,
+	})
+	network.Serve(transport.SecurityLog, log.Serve)
+	return log
 }

@@ -79,8 +79,11 @@ type Config struct {
 	// UserStorageMiBPerDay bounds what one user's jobs may store through this node. 0 is the default.
 	UserStorageMiBPerDay uint32 `yaml:"user_storage_mib_per_day"`
 	// BlockMemoryMiB bounds the blocks kept in memory. 0 is half of the node's.
-	BlockMemoryMiB uint32     `yaml:"block_memory_mib"`
-	LogLevel       slog.Level `yaml:"log_level"`
+	BlockMemoryMiB uint32 `yaml:"block_memory_mib"`
+	// SecurityLogMiB and SecurityLogDays bound the security log. 0 is the default.
+	SecurityLogMiB  uint32     `yaml:"security_log_mib,omitempty"`
+	SecurityLogDays uint16     `yaml:"security_log_days,omitempty"`
+	LogLevel        slog.Level `yaml:"log_level"`
 }
 
 // DefaultConfig returns the settings that don't depend on the machine.

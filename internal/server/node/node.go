@@ -32,6 +32,7 @@ import (
 	"ration/internal/server/pipeline"
 	"ration/internal/server/repair"
 	"ration/internal/server/restore"
+	"ration/internal/server/securitylog"
 	"ration/internal/server/upload"
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
@@ -70,6 +71,7 @@ type node struct {
 	accounts     *account.Service
 	jobs         *pipeline.Service
 	waiters      *pgwire.Waiters
+	securityLog  *securitylog.Log
 	signOn       *signon.Service
 	host         *replica.Host
 	restores     restore.Restorer
@@ -253,6 +255,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	})
 	defer n.jobs.Close()
 	n.examiner = &health.Examiner{Survey: n.survey, ClusterID: n.clusterID, Accounts: n.accounts, Jobs: n.jobs, Answers: n.answerCheck}
+	n.securityLog = openSecurityLog(n.config, n.transport, n.logger)
+	defer n.securityLog.Close()
 	n.signOn = &signon.Service{Catalog: n.catalog, Logger: n.logger}
 	n.host.SetPlacement(n.catalog.View().Placement)
 	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
@@ -298,7 +302,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Vocabularies: n.vocabularies, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
 		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Projects: n.accounts.Projects(), Closings: n.closings, Cluster: cluster{n, n.examiner, members},
-		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
+		Console: console.Handler(), Forwarder: forwarder{n}, SecurityLog: n.securityLog, Nodes: n.transport, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {
 		if n.stopping.Load() {

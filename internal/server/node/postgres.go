@@ -21,7 +21,7 @@ func (n *node) listenForPostgres(ctx context.Context) (serve func()) {
 	server := &pgwire.Server{
 		Checks: door.Checks{Admission: n.admission, Catalog: n.catalog, Node: n, Witness: n.accounts},
 		SignOn: n.signOn, Jobs: n.jobs, Waiters: n.waiters, TLS: n.clientTLS("postgresql"), Logger: n.logger,
-		Refused: newAccessLog(n.logger, n.signOn.OwnerOf).notePostgresRefusal,
+		SecurityLog: n.securityLog, Refused: newAccessLog(n.logger, n.signOn.OwnerOf).notePostgresRefusal,
 	}
 	sockets, err := net.Listen("tcp", n.config.PostgresListen)
 	if err != nil {

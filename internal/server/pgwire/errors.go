@@ -97,7 +97,7 @@ func (s *session) isFatal(err error) bool {
 
 func (s *session) report(err error, severity string) {
 	told := s.explain(err)
-	if told.deniesAccess() {
+	if s.noteRefusal(told); told.deniesAccess() {
 		s.Refused(s.token, s.socket.RemoteAddr())
 	}
 	// The classes from 53 up are the server's troubles, and those below are the client's faults.

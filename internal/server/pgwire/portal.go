@@ -14,6 +14,7 @@ import (
 type statement struct {
 	kept
 	parameters
+	text      string   // as it was sent
 	described []column // as the client was told them, if it asked about the statement
 	shown     []column // as it was last told them, if it asked about a portal
 }
@@ -23,6 +24,7 @@ type portal struct {
 	kept
 	command
 	statement *statement // nil once the portal has been described or run
+	text      string     // for the security log
 	formats   []int16
 	hasRun    bool
 	rows      []row         // not yet sent
@@ -82,11 +84,11 @@ func (s *session) parse(message *pgproto3.Parse) error {
 	if len(statements) > 1 {
 		return refuse(stateSyntax, "cannot insert multiple commands into a prepared statement")
 	}
-	prepared := &statement{parameters: parameters{tokens: slices.Concat(statements...)}}
+	prepared := &statement{text: message.Query, parameters: parameters{tokens: slices.Concat(statements...)}}
 	if prepared.types, err = parameterTypes(prepared.tokens, message.ParameterOIDs); err != nil {
 		return err
 	}
-	if err := prepared.add(s, len(message.Name)+2*len(message.Query)+prepared.bytes()); err != nil {
+	if err := prepared.add(s, len(message.Name)+3*len(message.Query)+prepared.bytes()); err != nil {
 		return err
 	}
 	s.statements[message.Name] = prepared
@@ -121,7 +123,10 @@ func (s *session) bind(message *pgproto3.Bind) error {
 	if err != nil {
 		return err
 	}
-	p := &portal{statement: prepared, formats: message.ResultFormatCodes}
+	if len(message.Parameters) > 0 {
+		s.trail.sql = sql.String()
+	}
+	p := &portal{statement: prepared, text: s.trail.sql, formats: message.ResultFormatCodes}
 	if p.command, err = s.commandOf(sql); err != nil {
 		return err
 	}
@@ -134,7 +139,7 @@ func (s *session) bind(message *pgproto3.Bind) error {
 		}
 		return refuse(stateProtocol, "the result has %d columns, each as text or binary", len(p.columns))
 	}
-	if err := p.add(s, len(name)+2*len(p.formats)+sql.bytes()); err != nil {
+	if err := p.add(s, len(name)+2*len(p.formats)+sql.bytes()+len(p.text)); err != nil {
 		return err
 	}
 	s.portals[name] = p
@@ -244,6 +249,7 @@ func (s *session) fill(p *portal) error {
 		}
 	}
 	if err == nil {
+		s.noteRun(p.command)
 		p.rows, p.hasRun, p.reader = rows, true, s.user
 		s.request.Replying(s.request.ctx, sizeOf(rows))
 	}

@@ -18,6 +18,7 @@ import (
 	"ration/internal/server/door"
 	"ration/internal/server/door/signon"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/securitylog"
 )
 
 // Server serves one node's sessions.
@@ -27,8 +28,9 @@ type Server struct {
 	Jobs    *pipeline.Service
 	Waiters *Waiters
 	// TLS is nil on a node that listens only on loopback.
-	TLS    *tls.Config
-	Logger *slog.Logger
+	TLS         *tls.Config
+	Logger      *slog.Logger
+	SecurityLog *securitylog.Log
 	// Refused is told of each session that ends for its token or its role.
 	Refused func(token string, from net.Addr)
 

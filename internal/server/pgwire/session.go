@@ -30,6 +30,7 @@ type session struct {
 	output   []byte // not yet written
 	broken   bool   // a write has failed
 
+	trail     trail
 	token     string
 	user      *catalog.User // nil until the token has been accepted
 	request   *request      // nil while the session is idle
@@ -67,11 +68,13 @@ func (s *session) serveMessage() error {
 	if err != nil {
 		return err
 	}
+	s.trail = trail{}
 	err = s.admitMessage(size)
 	if err == nil {
 		if err := s.readBody(message, size); err != nil {
 			return err
 		}
+		s.trail = s.trailOf(message)
 	} else if _, err := s.input.Discard(size); err != nil {
 		return errGone
 	}

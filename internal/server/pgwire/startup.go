@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ration/internal/admission"
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
 
@@ -54,6 +55,7 @@ func (s *session) start() error {
 	if err := s.settings.start(hello.Parameters); err != nil {
 		return err
 	}
+	s.SecurityLog.Note(s.event(apitypes.EventSignIn))
 	s.send(&pgproto3.AuthenticationOk{})
 	s.reportSettings()
 	rand.Read(s.key[:])

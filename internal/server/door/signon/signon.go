@@ -82,6 +82,14 @@ func (s *Service) OwnerOf(token string) *catalog.User {
 	return view.OwnerOf(token)
 }
 
+// FormerOwnerOf names the user who had a token that has just been refused, if anybody did.
+func (s *Service) FormerOwnerOf(token string) (name string, isKnown bool) {
+	if owner := s.OwnerOf(token); owner != nil {
+		return owner.Name, true
+	}
+	return "", false
+}
+
 // keyring returns nil while single sign-on is off.
 func (s *Service) keyring() *keyring {
 	s.mutex.Lock()
