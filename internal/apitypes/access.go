@@ -60,6 +60,7 @@ type SignOnCode struct {
 	Code        string `json:"code"`
 	Verifier    string `json:"verifier"`
 	RedirectURL string `json:"redirect_url"`
+	AsPage      *bool  `json:"as_page,omitempty" doc:"Whether to name the page's origin to the provider. Give true with a new code after origin_needed, and false after origin_refused."`
 }
 
 // SignOnToken is the provider's ID token.

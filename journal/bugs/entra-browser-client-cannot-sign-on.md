@@ -8,6 +8,7 @@ Scripts: `entra-browser-client-cannot-sign-on`.
 
 **Cause.** The node sent no `Origin`, and dropped the provider's description.
 
-**Fix.** After that refusal the node sends the code again with the page's origin. Any refusal is shown in the provider's words. This was not tried against Entra ID itself.
+**Fix.** The first fix sent the code again with the page's origin after that refusal, but a provider may take each code only once. So the node now names the origin at once if the provider's address is like Entra ID's.
+If that guess is refused, the node remembers it, and the console fetches a new code. Naming the origin to every provider would have changed what works today. This was not tried against Entra ID itself.
 
-**Test.** `TestTheConsoleSignsOnAtAProviderThatWantsAnOrigin`.
+**Test.** `TestACodeIsSentOnceAndInTheWayThatItsProviderWants`, and `TestSingleSignOn` in a browser.

@@ -1,12 +1,12 @@
 package access
 
 import (
+	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"ration/client"
 	"ration/internal/apitypes"
@@ -51,12 +51,22 @@ func TestOnlyAPersonsNewestTokenChangesTheirGroups(t *testing.T) {
 func TestOnlyAVerifiedAddressNamesAUser(t *testing.T) {
 	t.Parallel()
 	c, provider := startWithProvider(t, 1)
-	for subject, verified := range map[string]any{"silent": nil, "denied": false, "vouched": true, "worded": "true"} {
-		user, err := c.Admin.WithToken(provider.Token(provider.Claims(subject, "research"), oidctest.Claims{"email_verified": verified})).Me(t.Context())
-		if err != nil || strings.Contains(user.Name, "@") != (fmt.Sprint(verified) == "true") {
-			t.Errorf("with email_verified %v, the user is %+v, %v", verified, user, err)
+	for verified, isNamed := range map[any]bool{nil: false, false: false, "false": false, "0": false, 0: false, "10": false, true: true, "true": true, "True": true, "1": true, 1: true} {
+		for _, claim := range []string{"email_verified", "xms_edov"} {
+			subject := fmt.Sprintf("%s-%T-%[2]v", claim, verified)
+			token := provider.Token(provider.Claims(strings.Map(lettersAndDigits, subject), "research"), oidctest.Claims{"email_verified": nil}, oidctest.Claims{claim: verified})
+			if user, err := c.Admin.WithToken(token).Me(t.Context()); err != nil || strings.Contains(user.Name, "@") != isNamed {
+				t.Errorf("with %s, the user is %+v, %v", subject, user, err)
+			}
 		}
 	}
+}
+
+func lettersAndDigits(r rune) rune {
+	if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		return r
+	}
+	return -1
 }
 
 func TestAnAdmissionAcceptsOnlyLaterTokensThoughTheProvidersClockIsAhead(t *testing.T) {
@@ -110,25 +120,40 @@ func TestANewClientIDAtAPairwiseProviderMustBeMeant(t *testing.T) {
 	must(t, set("second", true))
 }
 
-func TestTheConsoleSignsOnAtAProviderThatWantsAnOrigin(t *testing.T) {
+func TestACodeIsSentOnceAndInTheWayThatItsProviderWants(t *testing.T) {
 	t.Parallel()
-	c, provider := start(t, clustertest.Options{Nodes: 1}), oidctest.Start(t)
-	redeemer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		if r.Header.Get("Origin") == "https://ration.example.org" {
-			fmt.Fprint(w, `{"access_token": "opaque", "id_token": "redeemed"}`)
-			return
+	c := start(t, clustertest.Options{Nodes: 1})
+	for why, each := range map[string]struct {
+		path        string
+		wantsOrigin bool
+		want        string
+	}{
+		"any provider":                    {"/token", false, "token token"},
+		"Entra ID, for a page":            {"/tenant/oauth2/v2.0/token", true, "token token"},
+		"Entra ID, for another client":    {"/tenant/oauth2/v2.0/token", false, "origin_refused token"},
+		"Entra ID, behind another's path": {"/token", true, "origin_needed token"},
+	} {
+		provider := oidctest.Start(t)
+		provider.Visitor.Store(new(provider.Claims("ada", "research")))
+		provider.TokenURL.Store(new(provider.URL + each.path))
+		provider.WantsOrigin.Store(&each.wantsOrigin)
+		c.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=research", "--new-users")
+		var got []string
+		for range 2 {
+			code := apitypes.SignOnCode{Verifier: "verifier", RedirectURL: "https://ration.example.org/"}
+			code.Code = provider.Code(code.RedirectURL, code.Verifier)
+			_, shown := c.send(c.AdminToken, "POST /v1/sign-on/finish", code)
+			var reply struct {
+				Token  string
+				Reason struct{ Code string }
+			}
+			if must(t, json.Unmarshal([]byte(shown), &reply)); reply.Token != "" {
+				reply.Reason.Code = "token"
+			}
+			got = append(got, reply.Reason.Code)
 		}
-		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprint(w, `{"error": "invalid_request", "error_description": "AADSTS9002327: only by cross-origin requests"}`)
-	}))
-	defer redeemer.Close()
-	provider.TokenURL.Store(&redeemer.URL)
-	c.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=research")
-	for page, want := range map[string]string{"https://ration.example.org/": "redeemed", "https://other.example.org/": "only by cross-origin"} {
-		code := apitypes.SignOnCode{Code: "code", Verifier: "verifier", RedirectURL: page}
-		if _, shown := c.send(c.AdminToken, "POST /v1/sign-on/finish", code); !strings.Contains(shown, want) {
-			t.Errorf("%s got %s", page, shown)
+		if strings.Join(got, " ") != each.want || provider.Redemptions.Load() != 2 {
+			t.Errorf("at %s, %d requests for two codes gave %q", why, provider.Redemptions.Load(), got)
 		}
 	}
 }

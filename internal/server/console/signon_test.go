@@ -30,4 +30,12 @@ func TestSingleSignOn(t *testing.T) {
 	b.await(`((text) => text.includes("facility") && !text.includes("diagnosis"))(document.body.textContent)`)
 	b.signOut()
 	b.expect("#sign-on", "single sign-on")
+
+	// The first code is used up by the wrong guess, so the tab fetches another.
+	provider.WantsOrigin.Store(new(true))
+	b.click("#sign-on")
+	b.expect("#account", "sso:ada@example.org")
+	if sent := provider.Redemptions.Load(); sent != 3 {
+		t.Errorf("the provider was sent %d codes for two sign-ons", sent)
+	}
 }

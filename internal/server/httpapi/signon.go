@@ -70,7 +70,7 @@ func (s *Server) finishSignOn(c *call) error {
 	if err := c.decode(&code, maxHeaderBytes); err != nil {
 		return err
 	}
-	token, err := signon.Exchange(c.context(), provider, code)
+	token, err := s.SignOn.Exchange(c.context(), provider, code)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,9 @@ type Provider struct {
 	// IsPairwise and TokenURL are what it says of itself.
 	IsPairwise atomic.Bool
 	TokenURL   atomic.Pointer[string]
+	// WantsOrigin, once set, makes it demand or refuse that header with a code, as Entra ID does. Redemptions counts the codes that it is sent.
+	WantsOrigin atomic.Pointer[bool]
+	Redemptions atomic.Int64
 
 	key    atomic.Pointer[jose.JSONWebKey]
 	issued atomic.Int64
@@ -65,19 +68,38 @@ func Start(t testing.TB) *Provider {
 		http.Redirect(w, r, asked.Get("redirect_uri")+"?"+url.Values{"code": {code}, "state": asked["state"]}.Encode(), http.StatusFound)
 	})
 	mux.HandleFunc("POST /token", p.exchange)
+	mux.HandleFunc("POST /{tenant}/oauth2/v2.0/token", p.exchange)
 	p.Server = httptest.NewServer(mux)
 	p.TokenURL.Store(new(p.URL + "/token"))
 	t.Cleanup(p.Close)
 	return p
 }
 
+// Code returns one that the visitor could have been sent back with.
+func (p *Provider) Code(redirectURL, verifier string) string {
+	code := rand.Text()
+	p.codes.Store(code, url.Values{
+		"client_id": {ClientID}, "redirect_uri": {redirectURL}, "code_challenge_method": {"S256"}, "code_challenge": {oauth2.S256ChallengeFromVerifier(verifier)},
+	})
+	return code
+}
+
 // exchange takes a code once, and only with its PKCE verifier.
 func (p *Provider) exchange(w http.ResponseWriter, r *http.Request) {
+	p.Redemptions.Add(1)
 	stored, _ := p.codes.LoadAndDelete(r.FormValue("code"))
 	asked, _ := stored.(url.Values)
 	if asked.Get("code_challenge_method") != "S256" || asked.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) ||
 		asked.Get("redirect_uri") != r.FormValue("redirect_uri") || asked.Get("client_id") != ClientID || r.FormValue("client_id") != ClientID {
 		reply(w, http.StatusBadRequest, Claims{"error": "invalid_grant"})
+		return
+	}
+	origin := r.Header.Get("Origin")
+	if wanted := p.WantsOrigin.Load(); wanted != nil && *wanted && origin+"/" != asked.Get("redirect_uri") {
+		reply(w, http.StatusBadRequest, Claims{"error": "invalid_request", "error_description": "AADSTS9002327: only by cross-origin requests"})
+		return
+	} else if wanted != nil && !*wanted && origin != "" {
+		reply(w, http.StatusBadRequest, Claims{"error": "invalid_request", "error_description": "AADSTS9002326: not by cross-origin requests"})
 		return
 	}
 	token := Sign(p.Key(), jose.RS256, nil, *p.Visitor.Load(), Claims{"nonce": asked.Get("nonce")})

@@ -16,8 +16,9 @@ export async function findProvider() {
   return provider?.authorization_url && provider;
 }
 
-export async function goToProvider(provider) {
-  const attempt = { state: newSecret(), nonce: newSecret(), verifier: newSecret(), page: location.hash };
+// asPage is given only for a second attempt, after the provider has said how it wants a code to be sent.
+export async function goToProvider(provider, asPage) {
+  const attempt = { state: newSecret(), nonce: newSecret(), verifier: newSecret(), page: location.hash, asPage };
   sessionStorage.setItem(attemptKey, JSON.stringify(attempt));
   const challenge = base64url(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(attempt.verifier)));
   const parameters = {
@@ -40,8 +41,18 @@ export async function finishSignOn() {
   const notOurs = new Error("This sign-on was not started in this tab. Try again.");
   if (reply.get("state") !== attempt?.state) throw notOurs;
   if (!reply.has("code")) throw new Error(`The provider did not sign you on: ${reply.get("error_description") ?? reply.get("error")}`);
-  const { token } = await call("POST", "/v1/sign-on/finish", { body: { code: reply.get("code"), verifier: attempt.verifier, redirect_url: redirectURL } });
+  const body = { code: reply.get("code"), verifier: attempt.verifier, redirect_url: redirectURL, as_page: attempt.asPage };
+  const { token } = await call("POST", "/v1/sign-on/finish", { body }).catch((failure) => startAgain(failure, attempt));
   const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
   if (claims.nonce !== attempt.nonce) throw notOurs;
   signIn(token);
+}
+
+// startAgain fetches another code, once, since a refusal may have used this one up. The tab then leaves this page.
+async function startAgain(failure, attempt) {
+  const asPage = { origin_needed: true, origin_refused: false }[failure.reason?.code];
+  const provider = asPage !== undefined && attempt.asPage === undefined && (await findProvider());
+  if (!provider) throw failure;
+  await goToProvider(provider, asPage);
+  return new Promise(() => {});
 }

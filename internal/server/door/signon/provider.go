@@ -114,27 +114,50 @@ func AwaitNextSecond(ctx context.Context, provider *catalog.Provider) time.Time 
 }
 
 // Exchange trades the console's authorization code for an ID token. The node does that, so that the page calls no other host.
-// The token is checked when it is used, like any other.
-func Exchange(ctx context.Context, provider *catalog.Provider, code apitypes.SignOnCode) (apitypes.SignOnToken, error) {
+// The token is checked when it is used, like any other. A code is sent only once, as even a refusal may use it up.
+func (s *Service) Exchange(ctx context.Context, provider *catalog.Provider, code apitypes.SignOnCode) (apitypes.SignOnToken, error) {
 	config := oauth2.Config{
 		ClientID: provider.ClientID, RedirectURL: code.RedirectURL, Endpoint: oauth2.Endpoint{TokenURL: provider.TokenURL, AuthStyle: oauth2.AuthStyleInParams},
 	}
-	tokens, err := config.Exchange(oidc.ClientContext(ctx, caller), code.Code, oauth2.VerifierOption(code.Verifier))
-	// Entra ID serves a single-page application only if it names its origin, and other clients only if they don't.
-	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && strings.Contains(refusal.ErrorDescription, "AADSTS9002327") {
-		asPage := *caller
-		asPage.Transport = fromPage(code.RedirectURL)
-		tokens, err = config.Exchange(oidc.ClientContext(ctx, &asPage), code.Code, oauth2.VerifierOption(code.Verifier))
+	client, asPage := *caller, s.callsAsPage(provider, code)
+	if asPage {
+		client.Transport = fromPage(code.RedirectURL)
 	}
-	reason := "it sent no ID token"
+	tokens, err := config.Exchange(oidc.ClientContext(ctx, &client), code.Code, oauth2.VerifierOption(code.Verifier))
+	failure, reason := "sign_on_failed", "it sent no ID token"
 	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" {
 		reason = strings.TrimSpace(refusal.ErrorCode + " " + refusal.ErrorDescription)
+		if wrong := wrongWays[asPage]; strings.Contains(reason, wrong.sign) {
+			failure = wrong.code
+			s.learnt.Store(&way{provider.TokenURL, provider.ClientID, !asPage})
+		}
 	} else if err != nil {
 		return apitypes.SignOnToken{}, errUnreachable
 	} else if token, _ := tokens.Extra("id_token").(string); token != "" {
 		return apitypes.SignOnToken{Token: token}, nil
 	}
-	return apitypes.SignOnToken{}, apitypes.Errorf(http.StatusBadRequest, "sign_on_failed", "the provider did not sign you on (%.400s): try again, or show this to an operator", reason)
+	return apitypes.SignOnToken{}, apitypes.Errorf(http.StatusBadRequest, failure, "the provider did not sign you on (%.400s): try again, or show this to an operator", reason)
+}
+
+// Entra ID serves a single-page application only if it names its origin, and other clients only if they don't.
+// wrongWays has how it refuses each guess, and the code at which the console starts again.
+var wrongWays = map[bool]struct{ sign, code string }{false: {"AADSTS9002327", "origin_needed"}, true: {"AADSTS9002326", "origin_refused"}}
+
+// A way is how a provider has asked to be sent a client's codes.
+type way struct {
+	tokenURL, client string
+	asPage           bool
+}
+
+// callsAsPage guesses from Entra ID's address, unless the caller or this node knows better. Its usual kind of client for a web page is a single-page application.
+func (s *Service) callsAsPage(provider *catalog.Provider, code apitypes.SignOnCode) bool {
+	if code.AsPage != nil {
+		return *code.AsPage
+	}
+	if learnt := s.learnt.Load(); learnt != nil && learnt.tokenURL == provider.TokenURL && learnt.client == provider.ClientID {
+		return learnt.asPage
+	}
+	return strings.Contains(provider.TokenURL, "/oauth2/v2.0/token")
 }
 
 // fromPage sends requests with the origin of the page at a URL.

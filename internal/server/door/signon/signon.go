@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -27,6 +28,7 @@ type Service struct {
 
 	fetches singleflight.Group
 	pacing  pacer
+	learnt  atomic.Pointer[way]
 
 	mutex sync.Mutex
 	keys  *keyring

@@ -100,8 +100,11 @@ func withholdsGroups(claims map[string]any, groupsClaim string) bool {
 	return claims[groupsClaim] == nil && (linked[groupsClaim] != nil || groupsClaim == "groups" && isTrue(claims["hasgroups"]))
 }
 
-// isTrue allows for the providers that send a boolean as text.
-func isTrue(claim any) bool { return strings.EqualFold(fmt.Sprint(claim), "true") }
+// isTrue allows for the providers that send a boolean as text, or as 1.
+func isTrue(claim any) bool {
+	text := fmt.Sprint(claim)
+	return strings.EqualFold(text, "true") || text == "1"
+}
 
 // textsIn reads a claim that is a list of texts, or just one.
 func textsIn(claim any) (texts []string) {
