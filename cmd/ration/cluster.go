@@ -214,7 +214,16 @@ func newRemoveNodeCommand() *cobra.Command {
 
 // removeNodes tries each in turn, since one that runs may be needed until a dead one has gone.
 func removeNodes(command *cobra.Command, cluster *client.Client, ids []uint32, deadline time.Time, lose ...string) error {
-	said := map[uint32]string{}
+	said := map[string]bool{}
+	say := func(obstacle string) {
+		if command.Flag("lose") == nil { // so its advice on that doesn't apply
+			obstacle, _, _ = strings.Cut(obstacle, ". Try again once")
+		}
+		if !said[obstacle] {
+			said[obstacle] = true
+			fmt.Fprintln(command.ErrOrStderr(), "waiting:", obstacle)
+		}
+	}
 	for len(ids) > 0 {
 		var left []uint32
 		var obstacle error
@@ -225,9 +234,8 @@ func removeNodes(command *cobra.Command, cluster *client.Client, ids []uint32, d
 			} else if err != nil {
 				return err
 			}
-			if err != nil && err.Error() != said[id] && time.Now().Before(deadline) {
-				said[id] = err.Error()
-				fmt.Fprintln(command.ErrOrStderr(), "waiting:", err)
+			if err != nil && time.Now().Before(deadline) {
+				say(err.Error())
 			}
 		}
 		if len(left) == len(ids) {

@@ -57,6 +57,7 @@ type VaultStatus struct {
 	OutageSeconds float64  `json:"outage_seconds" doc:"The longest time for which one of them has not."`
 	LagEntries    uint64   `json:"lag_entries" doc:"Entries of the catalog's and the shards' logs that the vault has yet to get."`
 	LagSeconds    float64  `json:"lag_seconds" doc:"The longest time for which one of those logs has waited for it."`
+	DelaySeconds  float64  `json:"delay_seconds" doc:"The longest that a node's last check of the vault took."`
 	AnswersBehind int      `json:"answers_behind" doc:"Answers that it did not take at once, and has yet to get."`
 	Backfilling   bool     `json:"backfilling" doc:"It still lacks some rows or answers from before it was attached."`
 }

@@ -33,6 +33,7 @@ class Cluster:
         self.disks: dict[int, Disk] = {}  # only for power cuts
         self.admin = ""
         self.has_vault = False
+        self.replace_after = "10m"
         self.vault_port = port + 3 * NODES
         pairs = {(a, b): self.http_port(b) + 1 for a in range(NODES) for b in range(NODES) if a != b}
         self.stores: list[str] = []  # their URLs
@@ -93,14 +94,14 @@ class Cluster:
     def _configure(self, node: int) -> None:
         shutil.move(self.folder / "cluster/config" / f"node{node + 1}", self.config(node))
         file = self.config(node) / "node.yaml"
-        kept = re.sub(r"(?m)^(data_dir|url|tls_\w+|memory_mib):.*\n", "", file.read_text())
+        kept = re.sub(r"(?m)^(data_dir|replace_after|url|tls_\w+|memory_mib):.*\n", "", file.read_text())
         peers = "".join(
             f"  {peer + 1}: 127.0.0.1:{self.links.ports[node, peer]}\n"
             for peer in range(NODES)
             if peer != node
         )
         file.write_text(
-            f"{kept}data_dir: {self.data(node)}\nmemory_mib: 2048\n"
+            f"{kept}data_dir: {self.data(node)}\nmemory_mib: 2048\nreplace_after: {self.replace_after}\n"
             f"url: http://127.0.0.1:{self.http_port(node)}\n"
             f"postgres_listen: 127.0.0.1:{self.postgres_port(node)}\npeers:\n{peers}"
         )
@@ -220,7 +221,8 @@ class Cluster:
             status, text = self.request("GET", "/v1/status" + since, self.admin)
             if status == 200:
                 self.status = json.loads(text)
-                if not ready and all(n["up"] and not n.get("not_ready") for n in self.status["nodes"]):
+                needed = [n for n in self.status["nodes"] if n["state"] != "lost"]
+                if not ready and all(n["up"] and not n.get("not_ready") for n in needed):
                     version, ready = max(n["catalog_version"] for n in self.status["nodes"]), time.time()
                 checking = [f"node {n['id']} is checking" for n in self.status["nodes"] if n.get("checking")]
                 checking += [w for w in self.status.get("warnings") or [] if "has yet to compare" in w]

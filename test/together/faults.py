@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from cluster import NODES, ZONES
+from cluster import NODES, REPLICAS, ZONES
 from links import STORES
 from session import SETTLE_SECONDS, Session
 
@@ -32,6 +32,8 @@ MINOR = [
     "drain",
     "power_cut",
 ]
+# These move data for longer than the others last, so a round has them only by name.
+BY_NAME = ["stand_in", "resize"]
 MAJOR = [
     "split",
     "kill_all",
@@ -200,6 +202,43 @@ class Faults:
         self._insist("cluster", "resume", node + 1)
         self.await_health()
         return [node, paused]
+
+    def _await_states(self, states: dict[int, str]) -> None:
+        """Waits for health with some nodes in these states, and the rest active."""
+        wanted, deadline = [states.get(node, "active") for node in EVERY_NODE], time.time() + SETTLE_SECONDS
+        while time.time() < deadline:
+            self.await_health()
+            if [node["state"] for node in self.cluster.status["nodes"]] == wanted:
+                return
+            time.sleep(0.5)
+        raise RuntimeError(f"the nodes are not {wanted}: {self.cluster.status['nodes']}")
+
+    def stand_in(self) -> list[int]:
+        """A spare takes a dead node's place, and stands down when that returns. It needs --replace-after."""
+        self._await_states({})
+        spare, dead = self.chance.sample(EVERY_NODE, 2)
+        self._insist("cluster", "spare", spare + 1)
+        self._await_states({spare: "spare"})
+        self.cluster.kill([dead])
+        self._await_states({dead: "lost"})
+        self.cluster.start(dead)
+        self._await_states({spare: "spare"})
+        self._insist("cluster", "resume", spare + 1)
+        self._await_states({})
+        return [spare, dead]
+
+    def resize(self) -> list[int]:
+        """The replicas rise to five, and fall to three while a zone is down, which is then marked lost."""
+        self._await_states({})
+        self._insist("cluster", "replicas", 5)
+        self.await_health()
+        self.cluster.kill(zone := self._zone())
+        self._insist("cluster", "replicas", REPLICAS)
+        self._await_states(dict.fromkeys(zone, "lost"))
+        for node in zone:
+            self.cluster.start(node)
+        self._await_states({})
+        return zone
 
     def one_loses_vault(self) -> list[tuple[int, int]]:
         node = self.chance.randrange(NODES)

@@ -7,6 +7,7 @@ python3 check.py FOLDER/seed17     # checks a record again
 import argparse
 import contextlib
 import functools
+import json
 import random
 import re
 import shutil
@@ -24,7 +25,7 @@ import questions
 import studies
 from analysts import Analyst
 from cluster import Cluster
-from faults import MAJOR, MINOR, Faults
+from faults import BY_NAME, MAJOR, MINOR, Faults
 from projects import Projects
 from session import Session
 from stewards import Backfiller, Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry, TokenFeed
@@ -100,11 +101,24 @@ def settle(session: Session, datasets: list[Dataset], analysts: list[Analyst]) -
         audit(session, dataset.name)
 
 
+def read_security_log(session: Session, analysts: list[Analyst]) -> None:
+    """Faults may have lost events, but not the retries that every analyst has sent since."""
+    export = session.folder / "security.jsonl"
+    session.cluster.must("audit", "log", "--out", export)
+    events = [json.loads(line) for line in export.read_text().splitlines()]
+    seen = {event["user"] for event in events if event["kind"] == "read" and "sql" in event}
+    if unseen := {analyst.name for analyst in analysts if analyst.ended} - seen:
+        session.note("problem", what=f"the security log has no query of {unseen}")
+    if re.search("ration_[A-Z2-7]{26}", export.read_text()):
+        session.note("problem", what="the security log has a token")
+
+
 def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
     has_vault = not options.no_vault
     folder.mkdir(parents=True)
     chance = random.Random(seed)
     with contextlib.closing(Cluster(str(options.binary.resolve()), folder, options.port)) as cluster:
+        cluster.replace_after = options.replace_after
         cluster.found(options.power_cuts, options.stores if has_vault else 0, options.allowance)
         session = Session(cluster, folder)
         session.note("founded", allowance=options.allowance)
@@ -131,6 +145,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
                 faults.await_health(excused=())
                 cluster.must("vault", "drill", "--config", cluster.config(0))
             faults.read_logs()
+            read_security_log(session, analysts)
         except RuntimeError as error:
             session.note("problem", what=str(error))
             session.ending.set()
@@ -144,7 +159,8 @@ def main() -> int:
     parser.add_argument("--port", type=int, default=7400, help="the first of 20 free ports")
     parser.add_argument("--seconds", type=float, default=180, help="how long a round has random faults")
     parser.add_argument("--longest", type=float, default=8, help="the longest fault, in seconds")
-    parser.add_argument("--faults", help="the faults to begin with, of: " + ",".join(MINOR + MAJOR))
+    parser.add_argument("--faults", help="the faults to begin with, of: " + ",".join(MINOR + MAJOR + BY_NAME))
+    parser.add_argument("--replace-after", default="10m", help="the nodes' setting")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the faults")
     parser.add_argument("--plant", action="store_true", help="also spoil the record, and expect that to show")

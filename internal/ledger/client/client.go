@@ -50,6 +50,8 @@ type Client struct {
 	Frozen func(context.Context) []int
 	// Fenced, likewise, reports whether a shard is known to be silent because the vault has a later history.
 	Fenced func(shard int) bool
+	// IsLed, likewise, reports whether a shard is known to have a leader, and so a majority.
+	IsLed func(shard int) bool
 	// MemoryBytes, if it is set before any Machine is made, is the memory that the node may use.
 	MemoryBytes int64
 

@@ -33,6 +33,11 @@ func (c *Client) errSilent(shard int) error {
 			"Ledger shard %d decides nothing, because its disks are older than the vault. An operator must restore it. "+
 				"Retry with the same ID after that, or through the restored cluster if there is one already.", shard)
 	}
+	if c.IsLed != nil && c.IsLed(shard) { // clients treat both alike, so the code is the same
+		return apitypes.Errorf(http.StatusServiceUnavailable, "no_majority",
+			"Ledger shard %d has a leader, which did not answer in time: it may be overloaded, or be waiting for a slow vault. "+
+				"Retry with the same ID. If this lasts, tell an operator.", shard)
+	}
 	return apitypes.Errorf(http.StatusServiceUnavailable, "no_majority",
 		"This node cannot reach a majority of the replicas of ledger shard %d. "+
 			"Retry with the same ID, through another node if you can. If this lasts, tell an operator: the shard may need repair.", shard)

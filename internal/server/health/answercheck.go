@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -101,6 +102,9 @@ func (a *AnswerCheck) checkList(ctx context.Context, view *catalog.View, reports
 	case err != nil && missing.Count > 0:
 		found.Add(answersUncounted, "%d or more stored answers are on no running node, and node %d has yet to count the rest", missing.Count, a.Transport.Self())
 	case err != nil:
+		if apitypes.HasCode(err, "no_majority") { // although each shard has a leader
+			err = errors.New("a shard did not answer in time")
+		}
 		status.Warnings = append(status.Warnings, fmt.Sprintf("node %d has yet to compare all stored answers with the ledger's list: %v", a.Transport.Self(), err))
 	case missing.Count == 0:
 	case len(missing.Silent) > 0:

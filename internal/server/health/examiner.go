@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"ration/internal/apitypes"
@@ -57,7 +58,7 @@ func (e *Examiner) Status(ctx context.Context, wait apitypes.HealthWait) apitype
 	case len(holds.Holds) > 0:
 		found.Add(holdsInDoubt, "%d holds are in doubt until their home shards have a majority", len(holds.Holds))
 	case holdsErr != nil || len(holds.Unreachable) > 0:
-		found.Add(holdsUnknown, "some shards could not be asked for their holds in doubt")
+		found = append(found, explainSilentShards(status)...)
 	}
 	if stranded > 0 {
 		found.Add(jobsStranded, "%d charged jobs can never be answered, as their rows are lost or no node has the memory for them", stranded).
@@ -69,6 +70,20 @@ func (e *Examiner) Status(ctx context.Context, wait apitypes.HealthWait) apitype
 	status.Cluster, status.InDoubt = e.ClusterID, append([]apitypes.Hold{}, holds.Holds...)
 	status.Problems, status.Details, status.Healthy = found.Texts(), found.Details(), len(found) == 0
 	return status
+}
+
+// slowVaultSeconds is a delay of the vault at which the few calls behind a shard's reply may outlast ReportTimeout.
+const slowVaultSeconds = 0.3
+
+// explainSilentShards names the vault if that is what the shards' leaders wait for.
+func explainSilentShards(status apitypes.Status) (found Problems) {
+	areLed := !slices.ContainsFunc(status.Shards, func(shard apitypes.GroupStatus) bool { return shard.Leader == 0 })
+	if vault := status.Vault; areLed && vault != nil && vault.DelaySeconds >= slowVaultSeconds {
+		found.Add(vaultSlow, "the vault takes %.1f s to answer, so some shards did not list their holds in doubt in time", vault.DelaySeconds)
+	} else {
+		found.Add(holdsUnknown, "some shards could not be asked for their holds in doubt")
+	}
+	return found
 }
 
 // examine asks the nodes.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,13 @@ type Survey struct {
 
 // LeadsCatalog reports whether this node does.
 func (s *Survey) LeadsCatalog() bool { return s.Host.Leader(catalog.Group) == s.Transport.Self() }
+
+// HearsLeaderOf reports whether this node has a replica of a shard, and that leads or hears from its leader.
+func (s *Survey) HearsLeaderOf(shard int) bool {
+	return slices.ContainsFunc(s.Host.Status(), func(r replica.Status) bool {
+		return r.Group == catalog.ShardGroup(shard) && r.Leader != 0 && (r.Leading || s.Transport.Up(r.Leader))
+	})
+}
 
 // Gather asks the nodes for their reports, and returns them in order of ID. A
 // node that doesn't answer gets the zero report, which is not Up.

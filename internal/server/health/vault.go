@@ -17,6 +17,7 @@ var (
 	vaultUnknown        = Kind{"vault_unknown", Nothing, ""}
 	vaultUndecided      = Kind{"vault_undecided", Nothing, ""}
 	vaultUnreachable    = Kind{"vault_unreachable", Nothing, `mend the store, its keys or the network; if it is gone for good, see "ration vault rebuild"`}
+	vaultSlow           = Kind{"vault_slow", Nothing, "check the vault's store, and the network to it: every job waits for it"}
 	vaultRefusesMerge   = Kind{"vault_full", Nothing, ""}
 	vaultScrubOverdue   = Kind{"vault_scrub_overdue", Nothing, ""}
 	vaultKeepsVersions  = Kind{"vault_keeps_versions", Nothing, ""}
@@ -29,6 +30,7 @@ var (
 type VaultReport struct {
 	Fault  string // why the node cannot reach it
 	Outage time.Duration
+	Delay  time.Duration // of its last check that passed
 	// Unknown is true if the node's configuration names a vault, and its catalog does not.
 	Unknown bool
 	// Lacks names what the node has found missing or damaged there, and is being copied again.
@@ -81,6 +83,7 @@ func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apit
 		status.LagEntries += r.Vault.LagEntries
 		status.AnswersBehind += r.Vault.AnswersBehind
 		status.LagSeconds = max(status.LagSeconds, r.Vault.Lag.Round(time.Millisecond).Seconds())
+		status.DelaySeconds = max(status.DelaySeconds, r.Vault.Delay.Round(time.Millisecond).Seconds())
 		if r.Vault.RefusesMerge {
 			found.Add(vaultRefusesMerge, "the vault does not take the files of a merge, so replaced and erased rows stay").Advise("make room there, or see the log of node %d", i+1)
 		}

@@ -227,6 +227,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.survey.FrozenShards, n.shardIsFenced, size.MemoryBytes
+	n.ledger.IsLed = n.survey.HearsLeaderOf
 	n.accounts, n.closings = account.New(n.catalog, n.ledger), &catalog.Closings{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)

@@ -100,6 +100,7 @@ type vaultLink struct {
 	reopening sync.Mutex
 	opened    atomic.Pointer[openedVault]
 	outage    atomic.Pointer[vaultOutage] // nil if the last check passed
+	delay     atomic.Int64                // the time.Duration of the last check that passed
 	reached   atomic.Bool                 // by the last check, or there was no vault to reach
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
@@ -268,6 +269,7 @@ func (n *node) checkVault(ctx context.Context) {
 	switch outage := n.vault.outage.Load(); {
 	case ctx.Err() != nil:
 	case n.vault.reached.Load():
+		n.vault.delay.Store(int64(time.Since(began)))
 		if n.vault.outage.Swap(nil) != nil {
 			n.logger.Info("the vault is in reach again")
 		}

@@ -47,6 +47,7 @@ func (n *node) reportVault() (r health.VaultReport) {
 	if fault := n.vault.catchUpFault.Load(); fault != nil {
 		r.CatchUpFault = segmentstore.WithoutNames(*fault).Error()
 	}
+	r.Delay = time.Duration(n.vault.delay.Load())
 	r.HolderKey, r.KeepsVersions = n.vault.keyring.Public(), n.vault.keepsVersions()
 	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Backlog().Unvaulted
 	return r
