@@ -42,6 +42,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some days, answers or changes to the catalog are lost. Run ration status."
+      - alert: RationSecurityLogFlooded
+        expr: sum(increase(ration_security_events_flooded_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some caller sends so many requests that the security log only counts them."
       - alert: RationJobsUnavailable
         expr: |
           sum(rate(ration_http_request_seconds_count{route="PUT /v1/jobs/{id}", status=~"429|5.."}[5m]))

@@ -132,7 +132,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ration_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
 	counter("share_wait_milliseconds_total", "Time that work has waited because its user was beyond their share.", uint64(g.admission.Rested().Milliseconds()))
-	counter("security_events_omitted_total", "Events that the security log has only counted, in a flood or for want of a disk.", uint64(g.securityLog.Omitted()))
+	counter("security_events_flooded_total", "Events that the security log has only counted, because they came too fast.", uint64(g.securityLog.Flooded()))
 	frames, batches := g.transport.Sent()
 	counter("peer_batches_total", "Writes to other nodes, each of one or more frames.", batches)
 	for kind, count := range frames {

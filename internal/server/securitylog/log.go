@@ -65,7 +65,7 @@ type Log struct {
 	queued   int64 // bytes
 	callers  map[callerKey]*caller
 	signedIn map[[2]string]time.Time // by user and host
-	omitted  int64
+	flooded  int64
 }
 
 type queued struct {
@@ -122,11 +122,11 @@ func (l *Log) Note(event Event) {
 	}
 }
 
-// Omitted returns how many events have been only counted since the node started.
-func (l *Log) Omitted() int64 {
+// Flooded returns how many events have come too fast to be written, since the node started.
+func (l *Log) Flooded() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.omitted
+	return l.flooded
 }
 
 func (l *Log) signsIn(user, host string, now time.Time) bool {
@@ -149,15 +149,11 @@ func (l *Log) add(event Event, size int64, now time.Time) {
 		l.callers[key] = c
 	}
 	if l.queued+size > mostQueued || c.queued+size > mostCallerQueued || !c.budget.AllowN(now, int(size)) {
-		l.omit(c, event, now)
+		c.count(event, now)
+		l.flooded++
 		return
 	}
 	l.queue, l.queued, c.queued = append(l.queue, queued{event, now, c}), l.queued+size, c.queued+size
-}
-
-func (l *Log) omit(c *caller, event Event, at time.Time) {
-	c.count(event, at)
-	l.omitted++
 }
 
 // flush returns once all that was noted is in the files, or has failed to get there.
@@ -273,7 +269,7 @@ func (l *Log) putBack(unwritten []queued) {
 		case each.event.Kind == apitypes.EventOmitted:
 			each.caller.recount(each.event)
 		case each.caller != nil:
-			l.omit(each.caller, each.event, each.at)
+			each.caller.count(each.event, each.at)
 		}
 	}
 }
