@@ -16,6 +16,9 @@ type Erasure = apitypes.Erasure
 // EraseRequest names the patients to erase.
 type EraseRequest = apitypes.EraseRequest
 
+// ErasureOutcome says what an erasure does, or would do.
+type ErasureOutcome = apitypes.ErasureOutcome
+
 // queued makes a request that may wait for the loads that are ahead, and so is watched as a step of a load is.
 func queued(method, dataset, path string, body any) request {
 	id := rand.Text()
@@ -25,10 +28,17 @@ func queued(method, dataset, path string, body any) request {
 	}
 }
 
-// Erase removes patients for good, by the keyed hashes of their IDs. Erase in package ration/client/load makes those from a file.
+// Erase removes patients and merges IDs for good, by the keyed hashes of their IDs. Erase in package ration/client/load makes those from a file.
 // No job that is charged after it returns counts them.
 func (c *Client) Erase(ctx context.Context, dataset string, body EraseRequest) (Erasure, error) {
 	return call[Erasure](ctx, c, queued(http.MethodPost, dataset, "/erasure", body))
+}
+
+// TryErasure says what Erase would do now. Counting the rows that merged IDs would move takes as long as Erase does.
+func (c *Client) TryErasure(ctx context.Context, dataset string, body EraseRequest, countsRows bool) (ErasureOutcome, error) {
+	r := queued(http.MethodPost, dataset, "/erasure/trial", body)
+	r.query.Set("count_rows", strconv.FormatBool(countsRows))
+	return call[ErasureOutcome](ctx, c, r)
 }
 
 // Erasure says whether all erased and retired rows have left every node and the vault.

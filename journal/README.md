@@ -92,6 +92,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Moving stored datasets to segments](migration.md)
 - [Trying the store for segments, and the migration](trial-of-the-store.md)
 - [Erasing patients, days and datasets](erasure.md)
+- [Merging two IDs of one person](merges.md)
+- [Paid totals through a night's upkeep](paid-totals.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [A trial of projects and upkeep](trial-of-projects-and-upkeep.md)
 - [What a load makes cold](what-a-load-makes-cold.md)

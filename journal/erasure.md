@@ -41,8 +41,8 @@ These are single runs on a busy machine.
 
 ## Reuse and shared tables
 
-A released answer is not taken back. Up to 0.4.0, shared tables stayed in use too. They now end, and none is bought again: see [that bug](bugs/new-free-answer-counts-erased-patients.md).
-Reuse goes by the days' version, so it ends. Keeping it would need a second version in the ledger, and a steward who checks an erasure by asking again would get the old count.
+A released answer is not taken back. Up to 0.4.0, shared tables stayed in use too. In 0.5.0 they ended, as did reuse, and none was bought again: see [that bug](bugs/new-free-answer-counts-erased-patients.md).
+Release 0.6.0 [reversed that](paid-totals.md) for small erasures, since one opt-out threw away most of a cap.
 
 ## When it is complete
 

@@ -41,7 +41,16 @@ RUN_DAYS = 28
 MARK_BYTES = 16
 BUYER, BUYER_NAME = 2**31 - 1, "(shared tables)"  # the user whose jobs buy shared tables
 YEAR_DAYS = 365
-CHANGES_OF_DAYS = ("load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes")
+CHANGES_OF_DAYS = (
+    "load",
+    "append",
+    "erase",
+    "merge",
+    "retire",
+    "reclaim",
+    "prepare_restore",
+    "pay_for_lanes",
+)
 LOOKUPS_UNIT = "none: lookups are public"
 MOST_RANGES = 64  # of a slice
 EPOCH = date(1970, 1, 1)

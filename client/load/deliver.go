@@ -234,7 +234,7 @@ func (l *loader) describe(ctx context.Context, ticket apitypes.LoadTicket, outco
 	if l.options.Append {
 		report.Appended = &Appended{Added: int(counts.Stored), OverLimit: int(counts.BeyondRows), Repeats: int(counts.MaybeFurther)}
 	}
-	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome)
+	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome, l.merged)
 	report.Report = l.sumOfFiles(report.Report)
 	return report, err
 }

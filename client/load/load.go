@@ -309,9 +309,10 @@ type loader struct {
 	days      day.Range
 	rows      *ingest.Days
 	further   []furtherFile
-	withIDsOf []string // see apitypes.CommitRequest
-	hashKey   []byte   // which no other dataset has
-	resumes   string   // the ID of the ticket in Options.Resume
+	withIDsOf []string          // see apitypes.CommitRequest
+	hashKey   []byte            // which no other dataset has
+	resumes   string            // the ID of the ticket in Options.Resume
+	merged    map[uint64]uint64 // the pairs in the replies to its last uploads
 
 	isInFolder  bool // the file is one of the tables of a Folder
 	laterTables []apitypes.LaterTable

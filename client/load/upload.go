@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +27,7 @@ func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 
 // uploadParts sends every day, and returns what the commit needs.
 func (l *loader) uploadParts(ctx context.Context, id string) (parts [][]byte, _ error) {
-	byFirstDay := make([][]byte, l.days.Len())
+	replies := make([]apitypes.UploadReply, l.days.Len()) // by their first days
 	err := l.inParts(ctx, func(ctx context.Context, days day.Range, size int) error {
 		body := make([]byte, 0, size+days.Len()*64)
 		for of := days.First; of <= days.Last; of++ {
@@ -41,10 +40,19 @@ func (l *loader) uploadParts(ctx context.Context, id string) (parts [][]byte, _ 
 			}
 		}
 		reply, err := l.cluster.UploadDays(ctx, l.dataset, id, days.First, body)
-		byFirstDay[days.First-l.days.First] = reply.Part
+		replies[days.First-l.days.First] = reply
 		return err
 	})
-	return slices.DeleteFunc(byFirstDay, func(part []byte) bool { return part == nil }), err
+	l.merged = map[uint64]uint64{}
+	for _, reply := range replies {
+		if reply.Part != nil {
+			parts = append(parts, reply.Part)
+		}
+		for _, pair := range reply.Merged {
+			l.merged[pair.From] = pair.Into
+		}
+	}
+	return parts, err
 }
 
 // partBytes returns the size up to which days are sent together. Each part becomes a file in every bucket, so a large load has larger ones.

@@ -249,7 +249,7 @@ func printLoadCounts(w io.Writer, report *load.Report, dryRun bool) {
 		others += fmt.Sprintf(" %d equal to stored rows,", report.Repeated)
 	}
 	if report.Erased > 0 {
-		others += fmt.Sprintf(" %d of erased patients,", report.Erased)
+		others += fmt.Sprintf(" %d of erased or merged IDs,", report.Erased)
 	}
 	dropped := report.Dropped
 	for _, finding := range report.Findings {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/privacy"
 )
 
@@ -40,6 +41,7 @@ A number takes the values at which its bands begin.`,
 	flags.StringSliceVar(&change.Forbid, "forbid", nil, "let demand choose no shared table with this `COLUMN`")
 	flags.StringSliceVar(&change.Allow, "allow", nil, "forbid this `COLUMN` no longer")
 	flags.Uint32("percent", 0, "the most of each day's cap that shared tables may spend; 0 stops all buying")
+	flags.StringVar(&change.AfterErasure, "after-erasure", "", "keep or end: whether shared tables and reusable answers stay in use once a few patients are erased or merged")
 	command.MarkFlagsRequiredTogether("declare", "rho")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) (err error) {
 		if flags.Changed("days") && declare == nil {
@@ -84,6 +86,9 @@ func printSharedTables(w io.Writer, list client.SharedTables) {
 		printTable(w, []string{"Shared table", "Origin", "Rho a day", "Days", "Spent in all", "Jobs answered"}, rows)
 	}
 	fmt.Fprintf(w, "Shared tables may spend %d%% of each day's cap.\n", list.Percent)
+	if list.AfterErasure == apitypes.EndTotals {
+		fmt.Fprintln(w, "Every erasure or merge ends them. To change that, give --after-erasure keep.")
+	}
 	if len(list.Forbidden) > 0 {
 		fmt.Fprintf(w, "Demand may choose none with %s.\n", strings.Join(list.Forbidden, ", "))
 	}

@@ -25,7 +25,7 @@ type Error struct {
 	Status   int // 429 and 5xx leave the outcome unknown; any other means that this request charged nothing, unless State is Unavailable
 	Code     string
 	Message  string
-	Position int    // in the SQL text, from 1; 0 if the fault has no place
+	Position int    // in the SQL text, or among the pairs of a merge, from 1; 0 if the fault has no place
 	Offer    *Offer // what would run instead, if known
 	State    State  // Cancelled or Expired for a job that ended so; otherwise Status implies it
 }

@@ -103,7 +103,8 @@ type FormerDays struct {
 
 // UploadReply answers an upload.
 type UploadReply struct {
-	Part []byte `json:"part" doc:"Stands for these days in the commit."`
+	Part   []byte `json:"part" doc:"Stands for these days in the commit."`
+	Merged []Pair `json:"merged,omitempty" doc:"Only for a steward: the merged IDs among these rows. A drop counts such a row under the kept ID's hash."`
 }
 
 // LoadActivity says what one node is doing for a load.

@@ -19,6 +19,7 @@ type FreeOffer struct {
 type SharedTables struct {
 	Percent      uint32        `json:"percent" doc:"The most of each day's cap that they may spend."`
 	Forbidden    []string      `json:"forbidden" doc:"Demand chooses none with these columns."`
+	AfterErasure string        `json:"after_erasure" enum:"keep,end" doc:"What becomes of shared tables and reusable answers when patients are erased or merged."`
 	SharedTables []SharedTable `json:"shared_tables" doc:"Those that are ordered, the most wanted first, and then those that only earlier days have."`
 }
 
@@ -41,7 +42,15 @@ type SharingChange struct {
 	Drop    []string      `json:"drop,omitempty" doc:"Declared shared tables to buy no more."`
 	Forbid  []string      `json:"forbid,omitempty" doc:"Columns."`
 	Allow   []string      `json:"allow,omitempty" doc:"Columns to forbid no longer."`
+
+	AfterErasure string `json:"after_erasure,omitempty" enum:"keep,end" doc:"With keep, shared tables and reusable answers stay in use until later erasures and merges have named 1% of the patients. With end, none outlives one."`
 }
+
+// The values of AfterErasure.
+const (
+	KeepTotals = "keep"
+	EndTotals  = "end"
+)
 
 // Declaration orders a shared table for every day.
 type Declaration struct {

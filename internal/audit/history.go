@@ -108,7 +108,7 @@ func (v *verifier) change(text []byte) error {
 		clear(v.projects.byID)
 	case ours && change.Kind == "load_patients": // which any job on the loaded days may read
 		v.loads[change.Version] = v.loaded
-	case ours && slices.Contains([]string{"load", "append", "erase", "retire", "reclaim", "prepare_restore", "pay_for_lanes"}, change.Kind):
+	case ours && slices.Contains([]string{"load", "append", "erase", "merge", "retire", "reclaim", "prepare_restore", "pay_for_lanes"}, change.Kind):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
 		}

@@ -18,8 +18,8 @@ type addition struct {
 	file stored
 }
 
-// additionFormat lists days. Each has its number, its keys, its number of columns, and then its patients, sources and columns, each as
-// a length and what appendPacked makes of it, and packedSlack. Only the node that wrote such a file reads it.
+// additionFormat lists days. Each has its number, its keys, its number of columns, and then what appendPackedLists makes
+// of its patients, sources and columns. Only the node that wrote such a file reads it.
 const additionFormat = 1
 
 // owners has at least the patients and the sources of a run's rows. It is immutable.
@@ -81,7 +81,7 @@ func (d openDay) extends(before openDay) bool {
 
 // bystanders returns the owners of a run's rows if the load can neither remove any of those nor has to count them, and otherwise nil.
 func (a *applier) bystanders(e *editor) *owners {
-	if !a.addsBeside() || e.part.withRows == 0 {
+	if !a.addsBeside() || e.part.withRows == 0 || a.arrivals != nil { // a merge reads every day, whoever has rows there
 		return nil
 	}
 	o, err := e.ownersOf()
@@ -108,10 +108,7 @@ func (e *editor) add(of day.Day, more openDay) {
 	}
 	rows, last := more.joined(), &e.part.additions[len(e.part.additions)-1]
 	last.data = appendUint32s(appendList(appendUint32s(last.data, uint32(of)), rows.Keys), uint32(len(rows.Values)))
-	for _, list := range append([][]uint32{rows.Patients, rows.Sources}, rows.Values...) {
-		last.data = appendPacked(appendUint32s(last.data, uint32(len(list))), list)
-	}
-	last.data = append(last.data, make([]byte, packedSlack)...)
+	last.data = appendPackedLists(last.data, append([][]uint32{rows.Patients, rows.Sources}, rows.Values...))
 	e.part.rows, e.part.unspilledRows = e.part.rows+more.len(), e.part.unspilledRows+more.len()
 	e.part.withRows, e.part.added = e.part.withRows|maskOfDay(of), e.part.added|maskOfDay(of)
 }

@@ -14,7 +14,8 @@ import (
 // Unless the load KeepsPlaces or the bucket has a census, it doesn't read a segment all of whose rows ReplaceAll removes.
 func (s *State) Apply(load Load, files Files) (*State, error) {
 	if load.Kind.Withdraws() {
-		return s.withdraw(load, files)
+		next, _, err := s.withdraw(load, files)
+		return next, err
 	}
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows}
 	if err := a.apply(s); err != nil {
@@ -23,15 +24,14 @@ func (s *State) Apply(load Load, files Files) (*State, error) {
 	return a.state, nil
 }
 
-// Try returns a Tally for each of a load's days. The tallies don't depend on the seed.
+// Try returns a Tally for each of a load's days, or for each table if it Merges. The tallies don't depend on the seed.
 // It also returns the State that Apply would, or nil if it could not read rows that the load replaces. Like Apply, it may write files.
 func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
 	if load.Kind == Prepare {
 		return s.tryPreparing(load, files)
 	}
-	if load.Kind.Withdraws() { // nobody may learn what it removes
-		next, err := s.withdraw(load, files)
-		return next, nil, err
+	if load.Kind.Withdraws() {
+		return s.withdraw(load, files)
 	}
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, load.Days.Len())}
 	err := a.apply(s)
@@ -52,6 +52,9 @@ type applier struct {
 	state *State // the next one, which it changes
 	load  Load
 	files Files
+	// arrivals is set in a merge, and has the rows in place of the load's parcels.
+	arrivals Transfer
+	before   *State
 
 	mostIdleRows int
 
@@ -79,6 +82,7 @@ func (a *applier) start(before *State) (err error) {
 	if a.state, err = before.readPatients(a.files); err != nil {
 		return err
 	}
+	a.before = before
 	a.state.noteLoad(load)
 	a.record, a.chooser = newRecord(a.state, load.unit(), load.Days, a.files), newChooser(load, a.state.firstNulls[table])
 	return nil
@@ -116,7 +120,7 @@ func (a *applier) apply(before *State) error {
 		return err
 	}
 	defer a.keepRowTotals(before)
-	if a.tallies == nil {
+	if a.tallies == nil || a.arrivals != nil {
 		return a.applyRuns()
 	}
 	a.chooser.departed = newDepartures()
@@ -188,6 +192,9 @@ func (a *applier) applyRuns() error {
 }
 
 func (a *applier) eachRun(visit func(run day.Run, days day.Range, sent []DayRows) error) error {
+	if a.arrivals != nil {
+		return a.eachRunOfArrivals(visit)
+	}
 	parcels := parcelReader{load: &a.load, hashes: a.state.hashes, files: a.files, open: map[Name]*parcel{}}
 	for run, days := range a.load.Days.Runs() {
 		sent, err := parcels.read(days)
@@ -277,7 +284,9 @@ func (a *applier) storeRun(admitted loadedRun) error {
 	if replacesRun {
 		e.dropFiles()
 	}
-	e.part.owners = e.part.owners.with(a.load.Source, numbers)
+	if e.part.owners = e.part.owners.with(a.load.Source, numbers); a.arrivals != nil { // whose rows may be of any source
+		e.part.owners = nil
+	}
 	if a.load.Kind == Adopt && a.load.Table.Unit.ProtectsPatient() {
 		a.state.setUnrecorded(run, lost) // a block was its day's record too
 	}

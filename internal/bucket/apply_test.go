@@ -317,7 +317,7 @@ func TestATrialFindsTheOldDayOfAMovedRowInMemoryAndInFiles(t *testing.T) {
 			for _, c := range []struct {
 				patient, key uint64
 				want         *Unreached
-			}{{1, 7, &Unreached{3, of, 7, true, false}}, {2, 8, &Unreached{4, of, 8, true, false}}, {2, 7, &Unreached{3, of, 7, true, true}}, {9, 8, &Unreached{4, of, 8, true, true}}, {1, 9, nil}} {
+			}{{1, 7, &Unreached{3, of, 7, true, false, false}}, {2, 8, &Unreached{4, of, 8, true, false, false}}, {2, 7, &Unreached{3, of, 7, true, true, false}}, {9, 8, &Unreached{4, of, 8, true, true, false}}, {1, 9, nil}} {
 				if found := must(s.FindUnreached(visit(of, c.patient, c.key), nil, files)); !reflect.DeepEqual(found, c.want) {
 					t.Errorf("key %d of patient %d was found as %+v", c.key, c.patient, found)
 				}

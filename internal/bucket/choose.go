@@ -142,7 +142,9 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	c.sketchDrops(sent, tally)
 
 	added := c.take(incoming, kept)
-	added.Sources = slices.Repeat([]uint32{c.load.Source}, len(kept))
+	if added.Sources = appendPicked(nil, 0, sent.sources, kept); added.Sources == nil {
+		added.Sources = slices.Repeat([]uint32{c.load.Source}, len(kept))
+	}
 	return after.with(added), len(kept) > 0 || after.len() < before.len()
 }
 

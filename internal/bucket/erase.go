@@ -1,11 +1,11 @@
 package bucket
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/day"
 	"ration/internal/schema"
-	"ration/internal/segment"
 )
 
 // erasedPatients are those whose rows no load may store.
@@ -54,55 +54,83 @@ func (e erasedPatients) with(patients []uint64, hashes Range) erasedPatients {
 	return erasedPatients{patients: slices.Compact(all), isPartial: e.isPartial}
 }
 
-// erasureFormat is that of an erasure's parcel: saltBytes at random, and a list of hashes.
+// erasureFormat is that of an erasure's parcel: saltBytes at random, and a list of hashes. With the rule Merges, a Transfer follows.
 // The salt keeps anybody from guessing the list by the parcel's name, which stays in the catalog.
 const erasureFormat, saltBytes = 1, 32
 
 // EncodeErasure returns the parcel with which a load of kind Erase names those of some patients who are in a range.
-func EncodeErasure(patients []uint64, hashes Range, salt [saltBytes]byte) []byte {
-	return appendList(append(appendUint32s(nil, erasureFormat), salt[:]...), erasedPatients{}.with(patients, hashes).patients)
+// rows is nil unless the load Merges, and already has the patients who are to get them.
+func EncodeErasure(patients []uint64, rows Transfer, hashes Range, salt [saltBytes]byte) []byte {
+	data := appendList(append(appendUint32s(nil, erasureFormat), salt[:]...), erasedPatients{}.with(patients, hashes).patients)
+	if rows == nil {
+		return data
+	}
+	return rows.within(hashes).appendTo(data)
 }
 
-// withdraw applies a load whose Kind withdraws.
-func (s *State) withdraw(load Load, files Files) (*State, error) {
+// readErasure returns the patients whom an erasure's parcels list, and the rows that they bring to a bucket.
+func readErasure(load Load, hashes Range, files Files) (patients []uint64, arrivals Transfer, _ error) {
+	arrivals = Transfer{}
+	for _, parcel := range load.Parcels {
+		data, err := files.Read(parcel.Name)
+		if err != nil {
+			return nil, nil, err
+		}
+		d, err := newDecoder("an erasure", data, erasureFormat)
+		if err != nil {
+			return nil, nil, err
+		}
+		d.bytes(saltBytes)
+		patients = append(patients, d.list()...)
+		var rows Transfer
+		if len(d.rest) > 0 {
+			err = rows.UnmarshalBinary(d.bytes(len(d.rest)))
+		}
+		if err = cmp.Or(err, d.finish()); err != nil {
+			return nil, nil, err
+		}
+		for key, ofDay := range rows {
+			arrivals.add(key.table, ofDay, hashes)
+		}
+	}
+	return patients, arrivals, nil
+}
+
+// withdraw applies a load whose Kind withdraws. It returns tallies only for a merge, since nobody may learn what a load removes.
+func (s *State) withdraw(load Load, files Files) (next *State, tallies []Tally, err error) {
 	if load.follows(DrawsRoom) && !s.drawsRoom {
-		var err error
 		if s, err = s.readPatients(files); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		s.drawsRoom = true
 	}
 	switch load.Kind {
 	case Retire:
-		return s.Retire(load.Revisions[0], load.Days.Last+1, load.Stamp, files)
+		next, err = s.Retire(load.Revisions[0], load.Days.Last+1, load.Stamp, files)
 	case Reclaim:
-		return s.reclaim(load.Revisions[0], load.Days, files)
+		next, err = s.reclaim(load.Revisions[0], load.Days, files)
 	case TakeCensus:
-		return s.takeCensus(load, files)
+		next, err = s.takeCensus(load, files)
 	case Prepare:
-		return s.prepare(load, files)
+		next, err = s.prepare(load, files)
+	default:
+		return s.applyErasure(load, files)
 	}
-	var patients []uint64
-	for _, parcel := range load.Parcels {
-		data, err := files.Read(parcel.Name)
-		if err != nil {
-			return nil, err
-		}
-		d, err := newDecoder("an erasure", data, erasureFormat)
-		if err != nil {
-			return nil, err
-		}
-		d.bytes(saltBytes)
-		patients = append(patients, d.list()...)
-		if err := d.finish(); err != nil {
-			return nil, err
-		}
+	return next, nil, err
+}
+
+func (s *State) applyErasure(load Load, files Files) (next *State, tallies []Tally, _ error) {
+	patients, arrivals, err := readErasure(load, s.hashes, files)
+	if err == nil && load.follows(Merges) {
+		s, tallies, err = s.takeIn(load, arrivals, files)
 	}
-	next, err := s.Erase(load.Revisions, patients, load.Stamp, files)
+	if err == nil {
+		next, err = s.Erase(load.Revisions, patients, load.Stamp, files)
+	}
 	if err == nil && load.Restore == RestoreAll {
 		next.erased.isPartial = false
 	}
-	return next, err
+	return next, tallies, err
 }
 
 // Erase returns the merged State without any row of some patients, and keeps them out of later loads.
@@ -176,15 +204,8 @@ func (e *editor) removePatients(of day.Day, numbers RowSet) error {
 	if err != nil {
 		return err
 	}
-	rows := before.joined()
-	var others []int32
-	for position, number := range rows.Patients {
-		if !numbers.Has(int(number)) {
-			others = append(others, int32(position))
-		}
-	}
-	if len(rows.Patients) > 0 {
-		e.set(of, before, openDay{}.with(appendRows(segment.Rows{}, &rows, others)))
+	if len(before) > 0 {
+		e.set(of, before, openDay{}.with(before.filter(func(number uint32) bool { return !numbers.Has(int(number)) })))
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func erasureOf(files Files, patient uint64, revisions ...*schema.Dataset) Load {
-	name := must(files.Write(EncodeErasure([]uint64{patient}, allHashes, [saltBytes]byte{})))
+	name := must(files.Write(EncodeErasure([]uint64{patient}, nil, allHashes, [saltBytes]byte{})))
 	return Load{Kind: Erase, Revisions: revisions, Parcels: []Parcel{{Name: name}}}
 }
 

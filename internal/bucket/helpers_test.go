@@ -3,7 +3,6 @@ package bucket
 import (
 	"crypto/sha256"
 	"errors"
-	"math"
 	"sync"
 	"testing"
 
@@ -11,8 +10,6 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )
-
-var allHashes = Range{0, math.MaxUint64}
 
 // memoryFiles keeps files in a map, and counts the bytes that pass.
 type memoryFiles struct {

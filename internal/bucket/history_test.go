@@ -53,8 +53,10 @@ func runLimitedHistory(seed uint64, mistake string, rowLimits schema.RowLimits) 
 	for step := range 40 {
 		var err error
 		switch choice := random.IntN(40); {
-		case step < 15 || choice > 3:
+		case step < 15 || choice > 5:
 			err = h.load()
+		case choice > 3:
+			err = h.mergeIDs()
 		case choice == 0:
 			h.split()
 		case choice == 1:
@@ -285,7 +287,7 @@ func TestHistoriesShowPlantedMistakes(t *testing.T) {
 		"the first day never moves", "a removed row frees its day", "a source removes others' rows", "a key reaches another patient",
 		"a correction stays on its day", "an erased patient comes back", "two sources repeat each other",
 		"each source has its own places", "each table has its own days", "old days are forgotten", "later days don't count",
-		"a row that comes again draws lots",
+		"a row that comes again draws lots", "a merge passes the limits", "moved rows lose their source",
 	} {
 		seed := uint64(0)
 		for seed < histories && runHistory(seed, mistake) == nil {

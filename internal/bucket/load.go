@@ -89,6 +89,8 @@ type Load struct {
 	Reread func(day.Day) []int
 	// Emptied is needed only in a trial. It returns the days, among some, from which earlier loads may have removed rows that still count against their patients.
 	Emptied func(day.Range) []day.Range
+	// WasMerged is needed only in a trial, and only if there has been a merge. It reports whether other IDs were merged into one.
+	WasMerged func(patient uint64) bool
 	// Revisions is needed only if the Kind withdraws, or with Emptied. It has each revision up to the load's own, the newest first.
 	Revisions []*schema.Dataset
 }

@@ -80,7 +80,7 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 			s.unread = new(atomic.Pointer[State])
 		}
 	}
-	later = slices.DeleteFunc(slices.Clone(later), func(load Load) bool {
+	later = slices.DeleteFunc(withoutMerges(later, loaded), func(load Load) bool {
 		isUnknown := load.Kind == Erase && slices.ContainsFunc(load.Parcels, func(parcel Parcel) bool { return isLost(parcel.Name) })
 		lacksErased = lacksErased || isUnknown
 		return isUnknown || load.Kind == Prepare || load.Kind == TakeCensus
@@ -132,7 +132,7 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 	}
 	for _, load := range later {
 		if err == nil && load.Kind.Withdraws() {
-			next, err = next.withdraw(load, files)
+			next, _, err = next.withdraw(load, files)
 		} else if err == nil {
 			err = next.loseLoad(load, files)
 		}

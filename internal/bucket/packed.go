@@ -24,6 +24,14 @@ func appendPacked(data []byte, codes []uint32) []byte {
 	return data[:len(data)+size]
 }
 
+// appendPackedLists appends the length of each list and what appendPacked makes of it, and then packedSlack.
+func appendPackedLists(data []byte, lists [][]uint32) []byte {
+	for _, list := range lists {
+		data = appendPacked(appendUint32s(data, uint32(len(list))), list)
+	}
+	return append(data, make([]byte, packedSlack)...)
+}
+
 //go:noinline
 func pack(to []byte, codes []uint32, width uint) {
 	var word uint64

@@ -31,7 +31,8 @@ type DayRows struct {
 	// Keys has a hash of each row's key, if the table declares one. 0 stands for no key.
 	Keys []uint64
 
-	isListed bool // a parcel has the day, with rows or without
+	sources  []uint32 // only in a Transfer
+	isListed bool     // a parcel has the day, with rows or without
 }
 
 // EncodeParcel returns a parcel. The days must be in order, and those without rows may be left out, except for Adopt.
@@ -221,9 +222,7 @@ func (r *DayRows) add(more DayRows, hashes Range) {
 			wanted = append(wanted, int32(row))
 		}
 	}
-	r.Codes = appendColumns(r.Codes, len(r.Patients), more.Codes, wanted)
-	r.Keys = appendPicked(r.Keys, len(r.Patients), more.Keys, wanted)
-	r.Patients = appendPicked(r.Patients, len(r.Patients), more.Patients, wanted)
+	r.addAt(more, wanted)
 	for _, patient := range more.Former {
 		if hashes.Contains(patient) {
 			r.Former = append(r.Former, patient)
@@ -235,4 +234,12 @@ func (r *DayRows) add(more DayRows, hashes Range) {
 		}
 	}
 	r.isListed = true
+}
+
+// addAt appends the rows at some positions.
+func (r *DayRows) addAt(more DayRows, wanted []int32) {
+	r.Codes = appendColumns(r.Codes, len(r.Patients), more.Codes, wanted)
+	r.Keys = appendPicked(r.Keys, len(r.Patients), more.Keys, wanted)
+	r.sources = appendPicked(r.sources, len(r.Patients), more.sources, wanted)
+	r.Patients = appendPicked(r.Patients, len(r.Patients), more.Patients, wanted)
 }

@@ -21,6 +21,7 @@ type Unreached struct {
 	// IsOwn says that the row is of the load's source. Otherwise only one of the two has a source's name, and they have the same patient.
 	IsOwn      bool `json:"is_own,omitempty"`
 	IsAnothers bool `json:"is_anothers,omitempty"` // the two have different patients
+	IsRekeyed  bool `json:"is_rekeyed,omitempty"`  // their keys differ, but only by two IDs of one person: see rekeyed.go
 }
 
 // Or returns the graver of two findings, either of which may be nil. No flag lets a load go on beside a row of its own source.
@@ -64,6 +65,9 @@ type keySearch struct {
 func (s *State) FindUnreached(load Load, tallies []Tally, files Files) (_ *Unreached, err error) {
 	if load.Kind.Withdraws() || !load.Table.DeclaresKey() && !load.Kind.GoesByKey() { // in a table of patients, no other row can count twice
 		return nil, nil
+	}
+	if found, err := s.findRekeyed(load, files); found != nil || err != nil {
+		return found, err
 	}
 	k := &keySearch{chooser: newChooser(load, nil), files: files, tallies: tallies, ownRows: map[day.Day]int{}}
 	for key, part := range s.parts {

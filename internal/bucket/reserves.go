@@ -26,6 +26,10 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 	if err != nil && !tally.Unread {
 		return err
 	}
+	if a.arrivals != nil {
+		tally.Stored = takeInPatients(e, before, reserved, sent, numbers)
+		return nil
+	}
 	others := sent
 	others.Codes = nil
 	for _, codes := range sent.Codes {

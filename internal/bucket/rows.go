@@ -81,6 +81,18 @@ func (d openDay) joined() (all segment.Rows) {
 	return all
 }
 
+// filter returns the rows of some patients.
+func (d openDay) filter(isWanted func(number uint32) bool) segment.Rows {
+	rows := d.joined()
+	var wanted []int32
+	for position, number := range rows.Patients {
+		if isWanted(number) {
+			wanted = append(wanted, int32(position))
+		}
+	}
+	return appendRows(segment.Rows{}, &rows, wanted)
+}
+
 // appendRows appends the rows at some positions.
 func appendRows(to segment.Rows, from *segment.Rows, positions []int32) segment.Rows {
 	count := len(to.Patients)

@@ -30,6 +30,8 @@ const (
 	DatesFirstRows
 	// Compacts has the bucket write segments of format 8, from this load on. It goes with DrawsRoom.
 	Compacts
+	// Merges has an erasure first append the rows that its parcels bring from other IDs. It needs release 0.6.0, and a Seed.
+	Merges
 
 	knownRules = 1<<iota - 1
 )

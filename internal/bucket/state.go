@@ -18,6 +18,8 @@ import (
 // A Range holds the patients' hashes from First to Last, both included.
 type Range struct{ First, Last uint64 }
 
+var allHashes = Range{0, math.MaxUint64}
+
 // Contains reports whether a patient is in the range.
 func (r Range) Contains(patient uint64) bool { return r.First <= patient && patient <= r.Last }
 

@@ -180,7 +180,7 @@ func (w twin) choose(load Load, places int, staying, leaving, sent []twinRow, ta
 	}
 	byLot := map[uint64]twinRow{}
 	for i, r := range sent {
-		equal, _ := divide(sent[:i], func(other twinRow) bool { return other == r })
+		equal, _ := divide(sent[:i], func(other twinRow) bool { return other.key == r.key && other.values == r.values })
 		byLot[twinLot(r, len(equal), len(staying))] = r
 	}
 	for _, lot := range revisionsFirst(byLot, unclaimed) {

@@ -346,9 +346,11 @@ type Sharing struct {
 	// Set for good by the first order. Until then no job looks for shared tables.
 	HasOrdered bool `protobuf:"varint,5,opt,name=has_ordered,json=hasOrdered,proto3" json:"has_ordered,omitempty"`
 	// What those who asked for the chosen ones justify, the furthest reach first. Releases before 0.5.0 chose without any.
-	Warrants      []*Warrant `protobuf:"bytes,6,rep,name=warrants,proto3" json:"warrants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warrants []*Warrant `protobuf:"bytes,6,rep,name=warrants,proto3" json:"warrants,omitempty"`
+	// Shared tables and paid answers stay in use after erasures and merges of few patients. It is set only once every node has release 0.6.0.
+	SurvivesErasures bool `protobuf:"varint,7,opt,name=survives_erasures,json=survivesErasures,proto3" json:"survives_erasures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Sharing) Reset() {
@@ -421,6 +423,13 @@ func (x *Sharing) GetWarrants() []*Warrant {
 		return x.Warrants
 	}
 	return nil
+}
+
+func (x *Sharing) GetSurvivesErasures() bool {
+	if x != nil {
+		return x.SurvivesErasures
+	}
+	return false
 }
 
 // Warrant is the most that chosen shared tables may ever have spent on each of the newest so many days.
@@ -2193,7 +2202,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xf6\x01\n" +
+	"\x0e_default_limit\"\xa3\x02\n" +
 	"\aSharing\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x120\n" +
 	"\bdeclared\x18\x02 \x03(\v2\x14.ration.budget.OrderR\bdeclared\x12,\n" +
@@ -2201,7 +2210,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\tforbidden\x18\x04 \x03(\tR\tforbidden\x12\x1f\n" +
 	"\vhas_ordered\x18\x05 \x01(\bR\n" +
 	"hasOrdered\x122\n" +
-	"\bwarrants\x18\x06 \x03(\v2\x16.ration.budget.WarrantR\bwarrants\"1\n" +
+	"\bwarrants\x18\x06 \x03(\v2\x16.ration.budget.WarrantR\bwarrants\x12+\n" +
+	"\x11survives_erasures\x18\a \x01(\bR\x10survivesErasures\"1\n" +
 	"\aWarrant\x12\x12\n" +
 	"\x04days\x18\x01 \x01(\rR\x04days\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\"\x8d\x01\n" +

@@ -178,6 +178,16 @@ func (m *Sharing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurvivesErasures {
+		i--
+		if m.SurvivesErasures {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Warrants) > 0 {
 		for iNdEx := len(m.Warrants) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Warrants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2359,6 +2369,9 @@ func (m *Sharing) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SurvivesErasures {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3795,6 +3808,26 @@ func (m *Sharing) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivesErasures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivesErasures = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

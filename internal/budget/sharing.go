@@ -90,3 +90,11 @@ func (r *run) notePurchase(i int, cost, dayCap privacy.Rho) {
 	r.shared[i] += cost
 	r.unlocked[i] = min(dayCap, r.unlocked[i]+cost)
 }
+
+// OldestTotals returns the oldest version of the data whose shared tables and answers are still in use, given the fields of a catalog.Erasures.
+func (s *Settings) OldestTotals(lastErasure, horizon uint64) uint64 {
+	if s.GetSharing().GetSurvivesErasures() {
+		return horizon
+	}
+	return lastErasure
+}

@@ -33,8 +33,10 @@ type Dataset struct {
 	Held    HeldLoads
 	// IDFormVersion is the catalog version that set IDForm.
 	IDFormVersion uint64
-	// Withdrawn is the version of the last erasure or retirement, and erased that of the last erasure.
-	Withdrawn, erased uint64
+	// Withdrawn is the version of the last erasure or retirement.
+	Withdrawn uint64
+	Erasures  Erasures
+	Aliases   *Aliases
 	// These are versions of the catalog. Deleted is 0 while the dataset exists.
 	Created, Deleted uint64
 	// ShapesFrom is the version from which its buckets' shapes are paid for, or 0: see shapes.go.

@@ -133,6 +133,14 @@ func (d *Dataset) CommittedIDs(yield func(uint64) bool) {
 	}
 }
 
+// ForgottenUpTo returns a version after which LoadsAfter has every load.
+func (d *Dataset) ForgottenUpTo() uint64 {
+	if !d.hasForgotten {
+		return 0
+	}
+	return d.Loads[0].Version
+}
+
 // Unshare gives the dataset lists of its own. A simulation needs that to derive two histories from one View.
 func (d *Dataset) Unshare() { d.Loads, d.daysAfter = slices.Clone(d.Loads), slices.Clone(d.daysAfter) }
 

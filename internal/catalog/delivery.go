@@ -24,6 +24,7 @@ type Trial struct {
 	IDForm  []byte       // if not empty, it replaces the form of the IDs whose Owner is IDsOf
 	IDsOf   string
 	MaxLoss trim.Bound // if not 0, it replaces the dataset's bound
+	Listing *Listing   // only for an erasure, once every node has release 0.6.0
 }
 
 // CommitDelivery changes all of a load's days at once, and returns the load's version. If the load was decided
@@ -38,6 +39,7 @@ func deliveryEntry(dataset string, load Load, trial Trial) *catalogpb.Entry {
 	return loadEntry(dataset, load, &catalogpb.CommitLoad{
 		Delivery: delivery, Appends: !load.Kind.Folds(), Resumes: load.Resumes, Begun: trial.Version, History: trial.History,
 		Counted: trial.Counted, IdForm: trial.IDForm, IdsOf: trial.IDsOf, Tallies: encodeTallies(trial.Tallies), MaxLoss: uint32(trial.MaxLoss),
+		Listing: encodeListing(trial.Listing),
 	})
 }
 

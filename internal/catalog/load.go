@@ -201,7 +201,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)
 	}
 	if load.Kind.Withdraws() {
-		d.noteWithdrawal(load)
+		d.noteWithdrawal(load, decodeListing(change.Listing))
 	} else {
 		d.recordFeedDays(load, sender, tallies)
 		d.noteFolder(load)

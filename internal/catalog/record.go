@@ -86,7 +86,9 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		load := change.CommitLoad
 		r.Kind, r.Dataset, r.From, r.To = "load", load.Dataset, new(day.Day(load.FirstDay)), new(day.Day(load.LastDay))
 		if kind, found := withdrawalNames[bucket.Kind(load.Delivery.GetKind())]; found {
-			r.Kind = kind
+			if r.Kind = kind; len(load.Listing.GetMerged()) > 0 {
+				r.Kind = "merge"
+			}
 			if dataset := c.View().datasetAt(load.Dataset, entry.Version); dataset != nil && dataset.ShapesFrom == entry.Version {
 				r.PartsPerMillion = dataset.ShapesFee()
 			}

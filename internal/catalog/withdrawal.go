@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
@@ -15,10 +16,11 @@ import (
 // withdrawalNames has the kinds under which auditors see withdrawals.
 var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire", bucket.Reclaim: "reclaim", bucket.Prepare: "prepare_restore", bucket.TakeCensus: "pay_for_lanes"}
 
-func (d *Dataset) noteWithdrawal(load Load) {
+func (d *Dataset) noteWithdrawal(load Load, listing Listing) {
 	switch load.Kind {
 	case bucket.Erase:
-		d.Withdrawn, d.erased = load.Version, load.Version
+		d.Withdrawn, d.Erasures = load.Version, d.Erasures.With(listing, load.Version, time.UnixMilli(load.unixMillis))
+		d.Aliases = d.Aliases.With(listing.Merged, load.Version)
 	case bucket.Retire:
 		d.Withdrawn, d.Retired = load.Version, &load.Days.Last
 	case bucket.TakeCensus:
@@ -94,9 +96,6 @@ func (d *Dataset) EmptiedDays(days day.Range) (emptied []day.Range) {
 	}
 	return emptied
 }
-
-// HasErasedSince reports whether patients were erased after a version.
-func (d *Dataset) HasErasedSince(version uint64) bool { return d.erased > version }
 
 // RevisionsUpTo returns each schema that the dataset has had by a version, the newest first.
 func (d *schemaHistory) RevisionsUpTo(version uint64) (revisions []*schema.Dataset) {

@@ -31,12 +31,15 @@ func encodeGaps(rows bucket.RowSet) (gaps []byte) {
 }
 
 // findDropped returns, for each of a day's rows, the limit that dropped it, or 0.
-func findDropped(patients []uint64, drops []apitypes.Drop) []Problem {
+func findDropped(patients []uint64, merged map[uint64]uint64, drops []apitypes.Drop) []Problem {
 	problems := make([]Problem, len(patients))
 	var own []int
 	for _, drop := range drops {
 		own = own[:0]
 		for row, patient := range patients {
+			if kept, isMerged := merged[patient]; isMerged {
+				patient = kept
+			}
 			if patient-drop.FirstHash <= drop.LastHash-drop.FirstHash {
 				own = append(own, row)
 			}
@@ -55,7 +58,8 @@ func findDropped(patients []uint64, drops []apitypes.Drop) []Problem {
 }
 
 // Explain returns the report of the file once the cluster has said what becomes of its rows, and the values that lose most.
-func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Report, []ValueLoss, error) {
+// merged has the kept ID of each patient whose rows the uploads gave to another.
+func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome, merged map[uint64]uint64) (Report, []ValueLoss, error) {
 	drops := map[day.Day][]apitypes.Drop{}
 	for _, drop := range outcome.Drops {
 		drops[drop.Day] = append(drops[drop.Day], drop)
@@ -70,7 +74,7 @@ func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Repo
 	}
 	err := inParallel(ctx, listed, func(of day.Day) error {
 		rows, lines, err := d.spill.read(of)
-		dropped := findDropped(rows.Patients, drops[of])
+		dropped := findDropped(rows.Patients, merged, drops[of])
 		counting.Lock()
 		defer counting.Unlock()
 		for row, problem := range dropped {

@@ -24,24 +24,45 @@ type PatientList struct {
 }
 
 // ReadPatientList reads a file's IDs from the column that a load reads, with a load's checks.
-// An ID that is missing or has another form is an error, since it would name nobody.
-func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey []byte, options Options) (list PatientList, _ error) {
+// An ID that is missing or has another form is an error, since it would name nobody. A header alone is an empty list.
+func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey []byte, options Options) (list PatientList, err error) {
+	open := func(p *plan) (*layout, error) {
+		layout, err := p.openList(path)
+		if err == nil {
+			list.Column = layout.key
+		}
+		return layout, err
+	}
+	list.Form, err = readList(ctx, s, hashKey, options, open, func(_ *table.File, _ int64, hash uint64) error {
+		list.Hashes = append(list.Hashes, hash)
+		return nil
+	})
+	slices.Sort(list.Hashes)
+	list.Hashes = slices.Compact(list.Hashes)
+	return list, err
+}
+
+// readList visits the hash of each ID in one column, in any order, and returns the form that the dataset must keep.
+func readList(
+	ctx context.Context, s *schema.Schema, hashKey []byte, options Options, open func(*plan) (*layout, error), visit func(file *table.File, line int64, hash uint64) error,
+) (none IDForm, _ error) {
 	options.OnlyKeys = true
 	p, err := newPlan(s, hashKey, options)
 	if err != nil {
-		return list, err
+		return none, err
 	}
 	if s.Unit.IDRules < schema.OneFormIDRules && p.ids.Form == "" { // those releases kept no trace of how their IDs were spelled
-		return list, errors.New("this dataset is from release 0.1 or 0.2, in which case and leading zeros tell patients apart, so an ID in another spelling " +
+		return none, errors.New("this dataset is from release 0.1 or 0.2, in which case and leading zeros tell patients apart, so an ID in another spelling " +
 			"would erase nobody; give --id-form once, with the form that the loaded files' IDs had, such as 'P<digits:4>'")
 	}
-	layout, err := p.openList(path)
+	layout, err := open(p)
 	if err != nil {
-		return list, err
+		return none, err
 	}
 	defer layout.file.Close()
 	var mutex sync.Mutex
 	var coders []*coder
+	isEmpty := true
 	err = layout.file.Scan(ctx, func() func(*table.Batch) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -51,38 +72,43 @@ func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey
 			mutex.Lock()
 			defer mutex.Unlock()
 			err := c.hashListed(batch)
-			list.Hashes = append(list.Hashes, c.hashes...)
+			for i := 0; i < len(c.hashes) && err == nil; i++ {
+				err, isEmpty = visit(layout.file, batch.Lines[c.selected[i]], c.hashes[i]), false
+			}
 			return err
 		}
 	})
-	if err != nil || len(list.Hashes) == 0 {
-		return list, cmp.Or(err, errors.New("the file lists no patient"))
+	if err = cmp.Or(err, checkHabits(coders), p.guess.check()); err != nil || isEmpty {
+		return options.IDForm, err
 	}
-	if err := cmp.Or(checkHabits(coders), p.guess.check()); err != nil {
-		return list, err
-	}
-	slices.Sort(list.Hashes)
-	list.Hashes, list.Column = slices.Compact(list.Hashes), layout.key
-	list.Form, err = (&Days{plan: p, hasIDs: true}).IDForm(options.IDForm)
-	list.Form = list.Form.asOfList(options.IDForm)
-	return list, err
+	form, err := (&Days{plan: p, hasIDs: true}).IDForm(options.IDForm)
+	return form.asOfList(options.IDForm), err
 }
 
-// openList opens a list at the column that some table's loads read, or that SQL names. A file with two of those is in doubt.
-func (p *plan) openList(path string) (list *layout, err error) {
-	loaded, declared := p.visits.key, p.schema.Unit.Column
-	list = &layout{key: loaded, encoding: p.visits.encoding}
+// openListAt opens a list at one column, which may have further names. mayBeID tells a row above the header, which is an error, from a title.
+func (p *plan) openListAt(path, name string, rivals []string, mayBeID func(values [][]byte) bool) (list *layout, err error) {
+	list = &layout{encoding: p.visits.encoding}
 	reading := table.Options{
-		Wanted: []string{loaded}, Key: loaded, Rivals: append([]string{declared}, p.options.OtherHeaders...), IsRecord: func([][]byte) bool { return true },
+		Wanted: []string{name}, Key: name, Rivals: rivals, IsRecord: mayBeID,
 		Encoding: list.encoding, Multiline: p.options.Multiline, Quoting: p.options.Quoting,
 	}
 	if p.schema.Unit.IDRules == schema.OneFormIDRules {
-		reading.ID = loaded
+		reading.ID = name
 	}
 	if list.file, err = table.Open(path, reading); err != nil {
 		return nil, err
 	}
 	list.key = list.file.Located(0)
+	return list, nil
+}
+
+// openList opens a list at the column that some table's loads read, or that SQL names. A file with two of those is in doubt.
+func (p *plan) openList(path string) (*layout, error) {
+	loaded, declared := p.visits.key, p.schema.Unit.Column
+	list, err := p.openListAt(path, loaded, append([]string{declared}, p.options.OtherHeaders...), func([][]byte) bool { return true })
+	if err != nil {
+		return nil, err
+	}
 	// Where tables differ, one's header for the patient may mean something else in a list, as it does in the others' files.
 	name := schema.Identifier(list.key)
 	differs := func(header string) bool { return schema.Identifier(header) != name }
@@ -97,7 +123,7 @@ func (p *plan) openList(path string) (list *layout, err error) {
 func (c *coder) hashListed(batch *table.Batch) error {
 	for row, written := range batch.Columns[0] {
 		if isBlank(written) {
-			return fmt.Errorf("%s has no %s, so that patient would not be erased; fill it in, or remove the row", c.layout.file.Where(batch.Lines[row]), c.layout.key)
+			return fmt.Errorf("%s has no %s, so the row names nobody; fill it in, or remove the row", c.layout.file.Where(batch.Lines[row]), c.layout.key)
 		}
 		if !mayBeThousands.Match(written) {
 			continue

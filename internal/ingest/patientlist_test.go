@@ -53,3 +53,31 @@ func TestAListOfRoundedIDsIsRefusedUnlessTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestPairsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
+	read := func(text string) (string, error) {
+		var columns [2]PairColumn
+		path := write(t, text)
+		for i, name := range []string{FromColumn, IntoColumn} {
+			var err error
+			if columns[i], err = ReadPairColumn(t.Context(), path, name, testSchema(t, ""), testKey, Options{}); err != nil {
+				return "", err
+			}
+		}
+		pairs, _, err := JoinPairs(columns[0], columns[1])
+		return fmt.Sprint(pairs), err
+	}
+	want, _ := read("from,into\n17,204\n5,17\n")
+	for _, text := range []string{
+		"\ufeffFrom;Into\r\n17;204\r\n5;17\r\n;\r\n", "sep=;\nfrom;into\n017;204.0\n5;17", "Merged last night\n\ninto,why,from\n204,twin,17\n17,,5\n",
+	} {
+		if got, err := read(text); got != want || len(want) < 20 {
+			t.Errorf("%q gave %s, %v, and not %s", text, got, err, want)
+		}
+	}
+	for text, want := range map[string]string{"17,204\nfrom,into\n5,17\n": "above the header", "from,into\n17,NULL\n": "line 2 has no into", "old,new\n1,2\n": "from"} {
+		if _, err := read(text); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gave %v, want %q", text, err, want)
+		}
+	}
+}

@@ -26,11 +26,15 @@ type patientHistory struct {
 	jobs    map[string]historyJob // that have been planned, by any history
 	state   *bucket.State
 	files   *historyFiles
+	// former is the bucket of the patient's other ID, if they have one. isMerged says that it has been merged into the first.
+	former   *patientHistory
+	isMerged bool
 
 	counters           map[uint32]*slicing.Counters // by column
 	base, forTime      float64                      // of each day, since every load and every job covers all days
 	everKept           map[day.Day]bool
 	lost, lostToTiming float64
+	lostByBothIDs      float64
 }
 
 // A patient can have two of historyDays.
@@ -95,6 +99,37 @@ func (h *patientHistory) erase() {
 	}
 }
 
+// merge moves the rows of the former ID to the first.
+func (h *patientHistory) merge() {
+	found, rows := must(h.former.state.LookUp(historyWard, bucket.Lookup{Leaving: []uint64{1}, ForMerge: true, MostBytes: 1 << 20}, h.files)), bucket.Transfer{}
+	rows.Take(found.Rows, func(uint64) (uint64, bool) { return 1, true })
+	ward := wardWith(24, 2)
+	for _, table := range ward.Tables {
+		switch h.mistake {
+		case "a merge adds up both IDs' places":
+			table.Unit.RowsPerDay *= 2
+		case "a merge adds up both IDs' days":
+			table.Unit.Burst *= 2
+		}
+	}
+	parcel := bucket.Parcel{Name: must(h.files.Write(bucket.EncodeErasure(nil, rows, bucket.Range{Last: math.MaxUint64}, [32]byte{})))}
+	load := bucket.Load{Days: historyDays, Kind: bucket.Erase, Rules: bucket.Merges, Parcels: []bucket.Parcel{parcel}, Revisions: []*schema.Dataset{ward}}
+	if h.state, h.isMerged = must(h.state.Apply(load, h.files)), true; h.mistake != "a merged ID keeps its rows" {
+		h.former.erase()
+	}
+}
+
+// withFormerID returns a job's integers for both of the patient's IDs, given those for the first, and those for nobody.
+func (h *patientHistory) withFormerID(job historyJob, first, without [][]float64) [][]float64 {
+	both := job.integers(h.former.storedRows())
+	for i := range both {
+		for cell := range both[i] {
+			both[i][cell] += first[i][cell] - without[i][cell]
+		}
+	}
+	return both
+}
+
 func (h *patientHistory) storedRows() cohort.Memory {
 	stored := make(cohort.Memory, len(historyWard.Tables))
 	for position, table := range historyWard.Tables {
@@ -150,6 +185,12 @@ func (h *patientHistory) ask(job historyJob, stored cohort.Memory) {
 			with[0][cell] += more
 		}
 	}
+	if h.former != nil {
+		both := h.withFormerID(job, with, without)
+		if h.lostByBothIDs += lossBetween(job.Noises, historyWard.Cap.Order, both, without); h.isMerged { // from then on, the person loses as one patient does
+			with = both
+		}
+	}
 	h.lost += lossBetween(job.Noises, historyWard.Cap.Order, with, without)
 
 	rows, places := 0, 0
@@ -195,18 +236,30 @@ var historyQueries = []string{
 
 // runHistory returns what the patient loses to noise and to timing, each as a part of what their kept days have spent on that.
 func runHistory(seed uint64, mistake string, jobs map[string]historyJob) (toNoise, toTiming float64) {
-	r := rand.New(rand.NewPCG(seed, 1))
-	h := &patientHistory{
-		mistake: mistake, random: r, jobs: jobs, state: bucket.Empty(bucket.Range{Last: math.MaxUint64}), files: new(historyFiles),
+	return newPatientHistory(seed, mistake, jobs).run()
+}
+
+func newPatientHistory(seed uint64, mistake string, jobs map[string]historyJob) *patientHistory {
+	return &patientHistory{
+		mistake: mistake, random: rand.New(rand.NewPCG(seed, 1)), jobs: jobs, state: bucket.Empty(bucket.Range{Last: math.MaxUint64}), files: new(historyFiles),
 		counters: map[uint32]*slicing.Counters{}, everKept: map[day.Day]bool{},
 	}
+}
+
+func (h *patientHistory) run() (toNoise, toTiming float64) {
+	r := h.random
 	// One query is asked of each value in turn, since that spends no more than one job does.
 	sql, limits, tables := historyQueries[r.IntN(len(historyQueries))], Limits{Days: r.IntN(4) / 3}, historyWard.Tables[r.IntN(2):2]
 	position := r.IntN(2)
 	for round := range 2 + r.Uint32N(3) {
 		for _, table := range tables {
 			h.load(*table, bucket.Kind(r.IntN(int(bucket.Adopt))), round%3)
-			h.load(*table, bucket.Append, round%3)
+			if h.load(*table, bucket.Append, round%3); h.former != nil && !h.isMerged {
+				h.former.load(*table, bucket.Append, round%3)
+			}
+		}
+		if h.former != nil && !h.isMerged && r.IntN(2) == 0 {
+			h.merge()
 		}
 		stored := h.storedRows()
 		for _, table := range tables {
@@ -255,6 +308,38 @@ func TestPlantedMistakesInAHistoryAreCaught(t *testing.T) {
 			caught = lost > justOverOne
 		}
 		if !caught {
+			t.Errorf("no history shows the mistake that %s", mistake)
+		}
+	}
+}
+
+// runMergedHistory returns what the kept ID loses as a part of its days' spend, and what the person loses as a part of both IDs' days' spend.
+func runMergedHistory(seed uint64, mistake string, jobs map[string]historyJob) (byKeptID, byBothIDs float64) {
+	h := newPatientHistory(seed, mistake, jobs)
+	h.former = newPatientHistory(^seed, "", jobs)
+	h.former.files = h.files
+	byKeptID, _ = h.run()
+	return byKeptID, h.lostByBothIDs / ((float64(len(h.everKept)+len(h.former.everKept)) + 1e-300) * h.spentOnNoise())
+}
+
+func TestAMergedPersonLosesNoMoreThanTwoIDsDidAndThenAsOnePatient(t *testing.T) {
+	t.Parallel()
+	jobs, mostByKeptID, mostByBoth := map[string]historyJob{}, 0.0, 0.0
+	for seed := range uint64(patientHistories) {
+		byKeptID, byBoth := runMergedHistory(seed, "", jobs)
+		if mostByKeptID, mostByBoth = max(mostByKeptID, byKeptID), max(mostByBoth, byBoth); byKeptID > 1 || byBoth > 2 {
+			t.Errorf("seed %d: the kept ID loses %g of its days' spend, and the person %g of both IDs'", seed, byKeptID, byBoth)
+		}
+	}
+	if mostByKeptID < 0.99 || mostByBoth < 1 {
+		t.Errorf("the histories are too mild: they lose at most %g and %g of the spend", mostByKeptID, mostByBoth)
+	}
+	for _, mistake := range []string{"a merge adds up both IDs' places", "a merge adds up both IDs' days", "a merged ID keeps its rows"} {
+		lost := 0.0
+		for seed := uint64(0); seed < 5*patientHistories && lost <= justOverOne; seed++ {
+			lost, _ = runMergedHistory(seed, mistake, jobs)
+		}
+		if lost <= justOverOne {
 			t.Errorf("no history shows the mistake that %s", mistake)
 		}
 	}

@@ -21,7 +21,8 @@ from session import SETTLE_SECONDS
 from truth import Truth
 
 SHARED_TABLES = 2147483647  # the user who buys them
-ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
+ROW_CHANGES = {"load", "append", "load_patients", "erase", "merge", "retire"}
+ERASURE_NOTE = "were erased or merged after"
 # A Gaussian count is this many half-widths from the truth less than once in ten billion times.
 SLACK = 3.4
 # A half-width is whole, so it is 0 even for noise that is now and then 2. This many scales are as rare.
@@ -301,8 +302,12 @@ class Checker:
             if any(change["kind"] == "retire" and change["to"] >= answer["from"] for _, change in confirmed):
                 self.broken("retired_served", reply)
             pinned = release["data_version"]
+            is_noted = any(ERASURE_NOTE in note for note in answer.get("notes", []))
+            self.tally["answers from before an erasure"] += is_noted
             for rule, version in (("wrong_value", pinned), ("stale_value", max(pinned, confirmed[-1][0]))):
                 misses, inside = compare(answer, request["sql"], truth.at(version, request))
+                if misses and is_noted and (rule == "stale_value" or source_of(answer) == "shared"):
+                    misses = outside_of_erasures(answer, request, truth, version, misses)
                 if misses:
                     self.broken(rule, f"at version {version}, {misses[:4]}: {reply | {'answer': None}}")
                     break
@@ -447,6 +452,19 @@ def compare(answer: dict[str, Any], sql: str, truth: list[tuple]) -> tuple[list[
         # A job keeps the schema that it was sent under, which may lack the newer facilities.
         misses += [(key, "missing") for key in exact if not any(part.startswith("N") for part in key)]
     return misses, inside
+
+
+def outside_of_erasures(
+    answer: dict[str, Any], request: dict[str, Any], truth: Truth, version: int, misses: list[Any]
+) -> list[Any]:
+    """Returns those of an answer's misses at a version that no erasure or merge explains."""
+    pinned = answer["receipt"]["release"]["data_version"]
+    if source_of(answer) != "shared":  # it is right at its pin, so no load may have changed what it reads
+        return misses if truth.was_loaded(pinned, version, request) else []
+    # Each day's shared table is from some time since that day's last load.
+    above, _ = compare(answer, request["sql"], truth.at(version, request, with_erased=True))
+    too_high = {miss[:2] for miss in above if miss[1] == "missing" or miss[1] > (miss[3] or 0)}
+    return [miss for miss in misses if miss[:2] in too_high or miss[1] < (miss[3] or 0)]
 
 
 def report(folder: Path, planting: bool = False) -> bool:

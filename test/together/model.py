@@ -96,6 +96,7 @@ class Rows:
     def __init__(self) -> None:
         self.parts: dict[tuple[str, str], dict[Any, tuple]] = defaultdict(dict)  # by table and source
         self.erased: set[int] = set()
+        self.kept: dict[int, int] = {}  # for each ID that was merged into another
         self.shown: dict[int, str] = {}  # whose row of a patient the table of patients shows
 
     def visible(self, name: str) -> set[tuple[str, tuple]]:
@@ -109,18 +110,29 @@ class Rows:
 
     def apply(self, change: dict[str, Any]) -> None:
         if change["kind"] == "erase":
-            self.erased.update(change["patients"])
+            self._erase(change["patients"])
+        elif change["kind"] == "merge":  # of patients who have only visits, and too few to meet a limit
+            self.kept |= dict(change["pairs"])
             for part in self.parts.values():
-                _remove(part, lambda row: row[0] in self.erased)
+                part |= {key: self._as_kept(row) for key, row in part.items() if row[0] in self.kept}
+            self._erase([*change["patients"], *self.erased])
         elif change["kind"] != "retire":  # no later job may read a retired day, so its rows can stay
             self._load(change)
+
+    def _as_kept(self, row: tuple) -> tuple:
+        return self._as_kept((self.kept[row[0]], *row[1:])) if row[0] in self.kept else row
+
+    def _erase(self, patients: list[int]) -> None:
+        self.erased.update(self._as_kept((patient,))[0] for patient in patients)
+        for part in self.parts.values():
+            _remove(part, lambda row: row[0] in self.erased)
 
     def _load(self, change: dict[str, Any]) -> None:
         table, kind = change["table"], change["kind"]
         part = self.parts[table, change["source"]]
         if kind == "replace":
             _remove(part, lambda row: "day" not in COLUMNS[table] or change["from"] <= row[1] <= change["to"])
-        for row in map(tuple, change["rows"]):
+        for row in map(self._as_kept, map(tuple, change["rows"])):
             key = {"patients": row[0], "enrolment": row, "labs": (row[0], row[2])}.get(table, row[2])
             if kind == "delete":
                 part.pop(key, None)

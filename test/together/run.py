@@ -28,7 +28,18 @@ from cluster import Cluster
 from faults import BY_NAME, MAJOR, MINOR, Faults
 from projects import Projects
 from session import Session
-from stewards import Backfiller, Dataset, Feed, Gatekeeper, Keeper, Misdater, Outsider, Registry, TokenFeed
+from stewards import (
+    Backfiller,
+    Dataset,
+    Feed,
+    Gatekeeper,
+    Keeper,
+    Merger,
+    Misdater,
+    Outsider,
+    Registry,
+    TokenFeed,
+)
 
 VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
 
@@ -59,6 +70,7 @@ def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset
         ([Keeper(session, dataset, "keeper") for dataset in datasets], 3),
         (misdaters, 2),
         ([Backfiller(session, dataset, "backfiller") for dataset in datasets], 4),
+        ([Merger(session, dataset, "merger") for dataset in datasets], 6),
         ([Gatekeeper(session, datasets[0], analysts)], 1),
     ]
     for clients, pause in paced:

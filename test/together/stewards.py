@@ -358,6 +358,33 @@ class Backfiller(Steward):
         self.load("replace", table, rows(second[:-1]), second[0], second[-1], beyond_limit=rows(second[-1:]))
 
 
+class Merger(Steward):
+    """Sends new patients under three IDs each, merges those on two nights, and goes on sending all three."""
+
+    def step(self) -> None:
+        people = [[PATIENTS * 10 + next(_keys) for _ in range(3)] for _ in range(6)]
+        days = model.days("2026-01-03", "2026-01-08")
+
+        def send(first: int) -> None:
+            rows = [
+                (patient, days[first + place], next(_keys), "F2", "routine", 5)
+                for ids in people
+                for place, patient in enumerate(ids)
+            ]
+            self.load("append", "visits", rows, days[0], days[-1])
+
+        send(0)
+        for old, kept in random.choice([[(0, 1), (1, 2)], [(1, 2), (0, 1)], [(0, 2), (1, 0)]]):
+            pairs, patients = [(ids[old], ids[kept]) for ids in people], [random.choice(people)[0]]
+            lines = "".join(f"{first},{second}\n" for first, second in pairs)
+            pairs_file = self.session.write("from,into\n" + lines, ".pairs.csv")
+            erased_file = self.session.write(f"patient_id\n{patients[0]}\n", ".csv")
+            words = "--pairs", pairs_file, "--erase", erased_file, "--shared-ids"
+            change = {"kind": "merge", "pairs": pairs, "patients": patients}
+            self.change(change, "patient", "merge", self.dataset.name, *words)
+        send(3)
+
+
 class Gatekeeper:
     """Shuts one analyst out, by a rule or by revoking their token, and lets them in again."""
 

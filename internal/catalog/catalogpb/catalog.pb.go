@@ -3122,7 +3122,9 @@ type CommitLoad struct {
 	// The catalog.IDs.Owner of the IDs that id_form describes.
 	IdsOf string `protobuf:"bytes,140,opt,name=ids_of,json=idsOf,proto3" json:"ids_of,omitempty"`
 	// The load was held, and a steward has accepted it.
-	Accepts       bool `protobuf:"varint,141,opt,name=accepts,proto3" json:"accepts,omitempty"`
+	Accepts bool `protobuf:"varint,141,opt,name=accepts,proto3" json:"accepts,omitempty"`
+	// Only an erasure has one, and only once every node has release 6.
+	Listing       *Listing `protobuf:"bytes,170,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3290,6 +3292,83 @@ func (x *CommitLoad) GetAccepts() bool {
 	return false
 }
 
+func (x *CommitLoad) GetListing() *Listing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+// See catalog.Listing.
+type Listing struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SparesTotals bool                   `protobuf:"varint,1,opt,name=spares_totals,json=sparesTotals,proto3" json:"spares_totals,omitempty"`
+	Listed       uint32                 `protobuf:"varint,2,opt,name=listed,proto3" json:"listed,omitempty"`
+	MostListed   uint32                 `protobuf:"varint,3,opt,name=most_listed,json=mostListed,proto3" json:"most_listed,omitempty"`
+	// The two hashes of each pair in turn. They are secret.
+	Merged        []uint64 `protobuf:"fixed64,4,rep,packed,name=merged,proto3" json:"merged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listing) Reset() {
+	*x = Listing{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listing) ProtoMessage() {}
+
+func (x *Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Listing) GetSparesTotals() bool {
+	if x != nil {
+		return x.SparesTotals
+	}
+	return false
+}
+
+func (x *Listing) GetListed() uint32 {
+	if x != nil {
+		return x.Listed
+	}
+	return 0
+}
+
+func (x *Listing) GetMostListed() uint32 {
+	if x != nil {
+		return x.MostListed
+	}
+	return 0
+}
+
+func (x *Listing) GetMerged() []uint64 {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
+}
+
 // See catalog.Delivery.
 type Delivery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3315,7 +3394,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3406,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3419,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -3442,7 +3521,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3533,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3546,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -3526,7 +3605,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3617,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3630,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3604,7 +3683,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3695,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3708,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3692,7 +3771,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3783,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3796,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -3795,7 +3874,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3886,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3899,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -3872,7 +3951,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3963,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3976,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -3959,7 +4038,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4050,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4063,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -4028,7 +4107,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4119,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4132,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -4083,7 +4162,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4174,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4187,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -4142,7 +4221,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4233,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4246,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -4196,7 +4275,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4287,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4300,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -4254,7 +4333,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4345,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4358,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -4323,7 +4402,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4414,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4427,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -4383,7 +4462,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4474,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4487,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -4431,7 +4510,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4522,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4535,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -4486,7 +4565,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4577,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4590,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -4550,7 +4629,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4641,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4654,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4630,7 +4709,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4721,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4734,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4675,7 +4754,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4766,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4779,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -4724,7 +4803,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4815,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4828,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -4805,7 +4884,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4896,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +4909,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -5141,7 +5220,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xdf\x04\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\x93\x05\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -5163,8 +5242,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bmax_loss\x18G \x01(\rR\amaxLoss\x124\n" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOf\x12\x19\n" +
-	"\aaccepts\x18\x8d\x01 \x01(\bR\aacceptsB\x0f\n" +
-	"\r_base_version\"\xd3\x02\n" +
+	"\aaccepts\x18\x8d\x01 \x01(\bR\aaccepts\x122\n" +
+	"\alisting\x18\xaa\x01 \x01(\v2\x17.ration.catalog.ListingR\alistingB\x0f\n" +
+	"\r_base_version\"\x7f\n" +
+	"\aListing\x12#\n" +
+	"\rspares_totals\x18\x01 \x01(\bR\fsparesTotals\x12\x16\n" +
+	"\x06listed\x18\x02 \x01(\rR\x06listed\x12\x1f\n" +
+	"\vmost_listed\x18\x03 \x01(\rR\n" +
+	"mostListed\x12\x16\n" +
+	"\x06merged\x18\x04 \x03(\x06R\x06merged\"\xd3\x02\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
@@ -5310,7 +5396,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(ChangeProject_Step)(0),   // 1: ration.catalog.ChangeProject.Step
@@ -5348,29 +5434,30 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Checkpoint)(nil),        // 33: ration.catalog.Checkpoint
 	(*Configure)(nil),         // 34: ration.catalog.Configure
 	(*CommitLoad)(nil),        // 35: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 36: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 37: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 38: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 39: ration.catalog.Parcel
-	(*Tally)(nil),             // 40: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 41: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 42: ration.catalog.Arrange
-	(*Settle)(nil),            // 43: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 44: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 45: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 46: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 47: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 48: ration.catalog.Barrier
-	(*Restore)(nil),           // 49: ration.catalog.Restore
-	(*RotateKey)(nil),         // 50: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 51: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 52: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 53: ration.catalog.Node
-	(*Members)(nil),           // 54: ration.catalog.Members
-	(*Batch)(nil),             // 55: ration.catalog.Batch
-	(*Outcome)(nil),           // 56: ration.catalog.Outcome
-	(*Exchange)(nil),          // 57: ration.catalog.Exchange
-	nil,                       // 58: ration.catalog.Settle.DisksEntry
+	(*Listing)(nil),           // 36: ration.catalog.Listing
+	(*Delivery)(nil),          // 37: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 38: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 39: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 40: ration.catalog.Parcel
+	(*Tally)(nil),             // 41: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 42: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 43: ration.catalog.Arrange
+	(*Settle)(nil),            // 44: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 45: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 46: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 47: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 48: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 49: ration.catalog.Barrier
+	(*Restore)(nil),           // 50: ration.catalog.Restore
+	(*RotateKey)(nil),         // 51: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 52: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 53: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 54: ration.catalog.Node
+	(*Members)(nil),           // 55: ration.catalog.Members
+	(*Batch)(nil),             // 56: ration.catalog.Batch
+	(*Outcome)(nil),           // 57: ration.catalog.Outcome
+	(*Exchange)(nil),          // 58: ration.catalog.Exchange
+	nil,                       // 59: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	12, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -5380,16 +5467,16 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	31, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	34, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	35, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	41, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	42, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	47, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	48, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	50, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	52, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	43, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	44, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	46, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	49, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	42, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	43, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	48, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	49, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	51, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	53, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	44, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	45, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	47, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	50, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	22, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
 	21, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
 	23, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
@@ -5397,14 +5484,14 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	13, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	16, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	15, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	51, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	52, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
 	14, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
 	5,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
 	32, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
 	33, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	37, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	38, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
 	26, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	38, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	39, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
 	27, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
 	28, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
 	6,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
@@ -5417,7 +5504,7 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	9,  // 41: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
 	10, // 42: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
 	11, // 43: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	42, // 44: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	43, // 44: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
 	18, // 45: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
 	13, // 46: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
 	16, // 47: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
@@ -5427,23 +5514,24 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	20, // 51: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
 	24, // 52: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
 	35, // 53: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	56, // 54: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	57, // 54: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
 	17, // 55: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	36, // 56: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	56, // 57: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	40, // 58: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	36, // 59: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	39, // 60: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	53, // 61: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	54, // 62: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	58, // 63: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	45, // 64: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	2,  // 65: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	37, // 56: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	57, // 57: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	41, // 58: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	37, // 59: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	36, // 60: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
+	40, // 61: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	54, // 62: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	55, // 63: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	59, // 64: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	46, // 65: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 66: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -5493,14 +5581,14 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ChangeProject)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[55].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -146,6 +146,12 @@ func (c Counter) noisyCounts(l *Ladder) (counts Census, variances [Top + 1]float
 	return counts, variances
 }
 
+// NoisyPatients returns the noisy count of all who have a class. It may be shown wherever a shape may.
+func (c Counter) NoisyPatients(l *Ladder) int {
+	counts, _ := c.noisyCounts(l)
+	return counts[None+1]
+}
+
 // orAbove returns the number of patients in each class or above.
 func (c Census) orAbove() Census {
 	for class := Top - 1; class > None; class-- {

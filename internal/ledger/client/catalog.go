@@ -109,7 +109,10 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 			Settings: pb.EncodeOrdered(settingsOf(view, dataset)), SettingsVersion: dataset.SettingsVersion, Closed: dataset.Closed != 0,
 		}
 		if !slices.Contains(view.Forks.ClosedDatasets, dataset.ID) { // without a load, nothing is charged
-			change.Changes = dayChanges(dataset, after)
+			change.Changes = dayChanges(view, dataset, after)
+		}
+		if erasures := dataset.Erasures; erasures.Last != 0 && view.Allows(catalog.Release060) {
+			change.Erasures = &pb.Erasures{Last: erasures.Last, Horizon: erasures.Horizon}
 		}
 		if dataset.HasPaidForShapes() {
 			change.ShapesPayment = &pb.ShapesPayment{Version: dataset.ShapesFrom, PartsPerMillion: dataset.ShapesFee()}
@@ -150,12 +153,23 @@ func tokensEnd(view *catalog.View, id uint32, version uint64) (millis int64) {
 	return millis
 }
 
-func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
+// tablesChangedBy returns a load's DayChange.Changes. A shard that is far behind doesn't hear of every old load, so each of those counts for all tables.
+func tablesChangedBy(load catalog.Load, view *catalog.View, dataset *catalog.Dataset) *pb.Tables {
+	switch {
+	case !view.Allows(catalog.Release060) || load.Version <= dataset.ForgottenUpTo():
+		return nil
+	case load.Kind.Withdraws(): // DatasetChange.Erasures says which answers an erasure ends
+		return &pb.Tables{}
+	}
+	return &pb.Tables{Positions: []uint32{uint32(load.Table)}}
+}
+
+func dayChanges(view *catalog.View, dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
 	for _, load := range dataset.LoadsAfter(after) {
 		changes = append(changes, &pb.DayChange{
 			First: int32(load.Changed().First), Last: int32(load.Changed().Last), Version: load.Version, Appends: load.Appends || load.IsUndated(),
 			Withdraws: load.CreatesNoDay(), Retires: load.Retires(),
-			Spared: dataset.ColumnsSparedBy(load.Table, load.Version),
+			Spared: dataset.ColumnsSparedBy(load.Table, load.Version), Changes: tablesChangedBy(load, view, dataset),
 		})
 	}
 	for _, unlock := range dataset.EarlyUnlocks {

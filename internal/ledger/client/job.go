@@ -42,6 +42,8 @@ type Request struct {
 	Sampler   uint32
 	// Data is the newest of the job's days that the node knows of.
 	Data Pin
+	// Tables has the positions of those that its answer follows from. If it is nil, any load of its days ends the reuse of that answer.
+	Tables []uint32
 	// Plan is the hash of the logical plan. It is nil for a job from before format 3, and for one that ended uncharged before release 0.5.0.
 	Plan []byte
 	// Meanings is MeaningsOf the view that it was planned under. A home with a later one turns a new job away.
@@ -190,6 +192,9 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 	if r.Project != nil { // a job that waits must not outlast it, even if the catalog is too ill to end it
 		ends := r.Project.Ends.UnixMilli()
 		job.ProjectVersion, job.UntilMillis = r.Project.Changed, min(cmp.Or(job.UntilMillis, ends), ends)
+	}
+	if r.Tables != nil {
+		job.Reads = &pb.Tables{Positions: r.Tables}
 	}
 	return job
 }

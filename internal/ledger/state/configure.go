@@ -32,7 +32,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		}
 		hadShare := d.book.Settings().GetPatientPercent() > 0
 		d.book.Configure(settingsIn(change))
-		d.settingsVersion, d.isClosed, d.forfeits = change.SettingsVersion, change.Closed, change.Forfeits
+		d.settingsVersion, d.isClosed, d.forfeits, d.erasures = change.SettingsVersion, change.Closed, change.Forfeits, change.Erasures
 		for _, days := range change.Changes {
 			if days.Version > change.ShapesPayment.GetVersion() { // a later retirement spares no day its fee
 				d.payForShapes(change.ShapesPayment)
@@ -70,7 +70,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 // prepareNeighbours gives a balance to each of the shard's days that a wide claim on any shard's loaded days can charge.
 func (d *Dataset) prepareNeighbours() {
 	prepared := slicing.AllDays.First
-	for _, number := range slices.Sorted(maps.Keys(d.loads.runs)) {
+	for _, number := range slices.Sorted(maps.Keys(d.loads.lasts)) {
 		days := chargeableBy(number.Days())
 		days.First, prepared = max(days.First, prepared), days.Last
 		d.book.Prepare(days)
@@ -115,7 +115,7 @@ func (s *Shard) isOutdated(claim *pb.Claim) bool {
 	if len(claim.Slice) == 0 {
 		return false
 	}
-	_, fold := s.datasets[claim.Dataset].loads.newest(claim.Days())
+	fold := s.datasets[claim.Dataset].loads.folds.newest(claim.Days())
 	return fold > claim.Version || claim.Version > s.catalogVersion || claim.Version < s.fork.GetThrough()
 }
 

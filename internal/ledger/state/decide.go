@@ -213,7 +213,7 @@ func (s *Shard) leaveQueue(record *pb.Record, state pb.State) {
 			s.store.Delete(storageKey(key, prefixCandidate))
 		}
 	}
-	record.State, record.Job.Fingerprint, record.Job.NoiseSize = state, nil, 0
+	record.State, record.Job.Fingerprint, record.Job.Reads, record.Job.NoiseSize = state, nil, nil, 0
 	record.Job.DataHistory, record.Job.Alikes, record.Job.Scales, record.Job.Searches = 0, nil, nil, nil
 	record.Job.Wholes, record.Job.Whole, record.Job.Meanings, record.Job.ProjectVersion = nil, nil, 0, 0
 	if s.format != FormatV1 {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/day"
@@ -9,66 +10,103 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
-// loadVersions has the versions of the last load and the last fold of each day. It covers every shard's days, since a home pins them all.
+// loadVersions has the versions of some last loads of each day. It covers every shard's days, since a home pins them all.
 // The store keeps a load only while some day has its version, so neither grows with the number of loads.
 type loadVersions struct {
-	runs    map[day.Run]*runVersions
-	uses    map[uint64]int // how many places in runs have each version
+	lasts, folds dayVersions
+	// A load that names the tables which it changes is in byTable for each, and any other is in ofAllTables.
+	byTable     map[uint32]*dayVersions
+	ofAllTables dayVersions
+
+	uses    map[uint64]int // how many places in all of those have each version
 	retired *day.Day       // the last day that is retired
 }
 
+// dayVersions has a version for each day.
+type dayVersions map[day.Run]*runVersions
+
 type runVersions struct {
-	loads, folds       [day.RunDays]uint64
-	lastLoad, lastFold uint64 // the largest of those
+	days   [day.RunDays]uint64
+	newest uint64 // the largest of those
+}
+
+// set gives some days a version, and reports each that it replaces.
+func (v *dayVersions) set(days day.Range, version uint64, replace func(old uint64)) {
+	if *v == nil {
+		*v = dayVersions{}
+	}
+	for number, part := range days.Runs() {
+		if (*v)[number] == nil {
+			(*v)[number] = new(runVersions)
+		}
+		run, first := (*v)[number], number.Days().First
+		for of := part.First; of <= part.Last; of++ {
+			replace(run.days[of-first])
+			run.days[of-first] = version
+		}
+		run.newest = slices.Max(run.days[:])
+	}
+}
+
+// newest returns the largest version of any of some days.
+func (v dayVersions) newest(days day.Range) (version uint64) {
+	for number, part := range days.Runs() {
+		run, first := v[number], number.Days().First
+		switch from, to := part.First-first, part.Last-first+1; {
+		case run == nil:
+		case to-from == day.RunDays:
+			version = max(version, run.newest)
+		default:
+			version = max(version, slices.Max(run.days[from:to]))
+		}
+	}
+	return version
 }
 
 // add notes a load, and returns the versions that no day has any longer.
 func (l *loadVersions) add(load *pb.DayChange) (unused []uint64) {
-	if l.runs == nil {
-		l.runs, l.uses = map[day.Run]*runVersions{}, map[uint64]int{}
+	if l.uses == nil {
+		l.byTable, l.uses = map[uint32]*dayVersions{}, map[uint64]int{}
 	}
 	if load.Retires {
 		l.retired = new(day.Day(load.Last))
 	}
-	set := func(version *uint64) {
-		l.uses[load.Version]++
-		if l.uses[*version]--; l.uses[*version] <= 0 {
-			delete(l.uses, *version)
-			if *version != 0 {
-				unused = append(unused, *version)
-			}
-		}
-		*version = load.Version
+	changed := []*dayVersions{&l.lasts}
+	if !load.Appends {
+		changed = append(changed, &l.folds)
 	}
-	for number, part := range ledger.Days(load.First, load.Last).Runs() {
-		if l.runs[number] == nil {
-			l.runs[number] = new(runVersions)
-		}
-		run, first := l.runs[number], number.Days().First
-		for of := part.First; of <= part.Last; of++ {
-			set(&run.loads[of-first])
-			if !load.Appends {
-				set(&run.folds[of-first])
+	if load.Changes == nil {
+		changed = append(changed, &l.ofAllTables)
+	}
+	for _, table := range load.Changes.GetPositions() {
+		l.byTable[table] = cmp.Or(l.byTable[table], new(dayVersions))
+		changed = append(changed, l.byTable[table])
+	}
+	for _, versions := range changed {
+		versions.set(ledger.Days(load.First, load.Last), load.Version, func(old uint64) {
+			l.uses[load.Version]++
+			if l.uses[old]--; l.uses[old] <= 0 {
+				if delete(l.uses, old); old != 0 {
+					unused = append(unused, old)
+				}
 			}
-		}
-		run.lastLoad, run.lastFold = slices.Max(run.loads[:]), slices.Max(run.folds[:])
+		})
 	}
 	return unused
 }
 
-// newest returns the versions of the last load and the last fold of any of some days.
-func (l *loadVersions) newest(days day.Range) (load, fold uint64) {
-	for number, part := range days.Runs() {
-		run, first := l.runs[number], number.Days().First
-		switch from, to := part.First-first, part.Last-first+1; {
-		case run == nil:
-		case to-from == day.RunDays:
-			load, fold = max(load, run.lastLoad), max(fold, run.lastFold)
-		default:
-			load, fold = max(load, slices.Max(run.loads[from:to])), max(fold, slices.Max(run.folds[from:to]))
+// lastChange returns the version of the last load that may have changed some tables on any of some days. Nil stands for all tables.
+func (l *loadVersions) lastChange(tables *pb.Tables, days day.Range) uint64 {
+	if tables == nil {
+		return l.lasts.newest(days)
+	}
+	version := l.ofAllTables.newest(days)
+	for _, table := range tables.Positions {
+		if own := l.byTable[table]; own != nil {
+			version = max(version, own.newest(days))
 		}
 	}
-	return load, fold
+	return version
 }
 
 func openLoads(store kv.Store, dataset uint32) (loads loadVersions) {
@@ -99,8 +137,7 @@ func (s *Shard) forgetLoads(dataset uint32) {
 // DataVersion returns the version of the newest load of any of a claim's days,
 // which determines the version of every one of them.
 func (s *Shard) DataVersion(claim *pb.Claim) uint64 {
-	version, _ := s.datasets[claim.Dataset].loads.newest(claim.Days())
-	return version
+	return s.datasets[claim.Dataset].loads.lasts.newest(claim.Days())
 }
 
 // IsRetired reports whether one of a claim's days is retired. All count as such while their dataset is closed.

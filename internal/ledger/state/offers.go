@@ -18,10 +18,11 @@ const mostOffers = 900_000
 
 var offerSeed = maphash.MakeSeed()
 
-// repeats records an offer, and reports whether it is known to equal the last under its key.
-func (o offers) repeats(key []byte, offered accuracy) bool {
+// repeats records an offer, and reports whether it is known to equal the last under its key, with no erasure or fork between the two.
+func (o offers) repeats(key []byte, offered accuracy, lastErasure, lastFork uint64) bool {
 	var buffer [128]byte
 	text := binary.BigEndian.AppendUint64(append(append(buffer[:0], byte(len(key))), key...), uint64(offered.cost))
+	text = binary.AppendUvarint(binary.AppendUvarint(text, lastErasure), lastFork)
 	for _, numbers := range [...][]float64{{offered.noiseSize}, offered.scales.GetGaussian(), offered.scales.GetLaplace()} {
 		text = binary.AppendUvarint(text, uint64(len(numbers)))
 		for _, number := range numbers {

@@ -76,6 +76,7 @@ type Dataset struct {
 	charges         chargeLog
 	steppedMillis   int64
 	settingsVersion uint64
+	erasures        *pb.Erasures  // as in a DatasetChange
 	isClosed        bool          // as in a DatasetChange
 	forfeits        []*pb.Forfeit // likewise
 	shapesPaid      uint64        // as in the DatasetHeader
@@ -123,7 +124,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
-		d.isClosed, d.forfeits, d.shapesPaid = stored.Closed, stored.Forfeits, stored.ShapesPaid
+		d.isClosed, d.forfeits, d.shapesPaid, d.erasures = stored.Closed, stored.Forfeits, stored.ShapesPaid, stored.Erasures
 		d.restores, d.exactRestores = stored.Restores, stored.ExactRestores
 		for _, use := range stored.SharedUses {
 			d.sharedUses[use.Key] = use.Jobs
@@ -189,7 +190,7 @@ func (s *Shard) Savepoint() {
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
 			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, ExactRestores: d.exactRestores, SharedUses: d.SharedUses(), Closed: d.isClosed,
-			Forfeits: d.forfeits, ShapesPaid: d.shapesPaid,
+			Forfeits: d.forfeits, ShapesPaid: d.shapesPaid, Erasures: d.erasures,
 		})
 	}
 	s.outcomes.savepoint()

@@ -59,7 +59,7 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 		return apitypes.Dataset{}, err
 	}
 	settings := budget.DefaultSettings()
-	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent}
+	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent, SurvivesErasures: s.Catalog.View().Allows(catalog.Release060)}
 	settings.Immediate = declared.Unlock == schema.Immediate
 	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, declared, settings)
 	if err == nil && s.Catalog.View().SharesNames(dataset) {

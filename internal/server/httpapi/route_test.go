@@ -109,6 +109,7 @@ var access = map[string]string{
 	"POST /v1/datasets/{name}/reclaim":               "steward",
 	"DELETE /v1/datasets/{name}":                     "steward",
 	"GET /v1/datasets/{name}/erasure":                "steward",
+	"POST /v1/datasets/{name}/erasure/trial":         "steward",
 	"POST /v1/datasets/{name}/erasure":               "steward",
 	"GET /v1/datasets/{name}/sources":                everyone,
 	"POST /v1/datasets/{name}/sources":               "steward",

@@ -16,6 +16,7 @@ import (
 	"ration/internal/query/free"
 	"ration/internal/schema"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/upload"
 )
 
 func (s *Server) addSharingRoutes() {
@@ -43,6 +44,9 @@ func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
+	if change.AfterErasure == apitypes.KeepTotals && !s.Catalog.View().Allows(catalog.Release060) {
+		return apitypes.SharedTables{}, upload.ErrUpgrading
+	}
 	before, declared := dataset, dataset.Schema
 	dataset, err = s.Catalog.Configure(catalog.Setting(c.context(), "the shared tables of "+declared.Name), c.user.Name, declared.Name, func(settings *budget.Settings) error {
 		if err := applySharing(before, settings, change); err != nil {
@@ -67,6 +71,13 @@ func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change api
 	settings.Sharing = cmp.Or(settings.Sharing, &budget.Sharing{})
 	sharing := settings.Sharing
 	sharing.Percent = *cmp.Or(change.Percent, &sharing.Percent)
+	switch change.AfterErasure {
+	case "":
+	case apitypes.KeepTotals, apitypes.EndTotals:
+		sharing.SurvivesErasures = change.AfterErasure == apitypes.KeepTotals
+	default:
+		return fmt.Errorf("after an erasure, totals either keep or end, and not %.80q", change.AfterErasure)
+	}
 	for _, name := range change.Drop {
 		if shared, err := free.ParseSharedTable(name, dataset); err == nil {
 			name = shared.Name

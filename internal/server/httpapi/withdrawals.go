@@ -21,11 +21,24 @@ func (s *Server) addWithdrawalRoutes() {
 		summary: "Say whether all erased and retired rows have left every node and the vault.",
 	}, func(c *call, _ *catalog.Dataset, _ none) error { return s.Catalog.Confirm(c.context()) })
 
-	handleWithdrawal(s, route{
+	handleLongStep(s, route{
 		name: "erasePatients", method: http.MethodPost, path: "/v1/datasets/{name}/erasure", request: apitypes.EraseRequest{},
-		summary: "Erase patients from every table, and keep them out of later loads. Safe to repeat.",
-	}, func(c *call, dataset *catalog.Dataset, request apitypes.EraseRequest) error {
-		return loads.Erase(c.context(), c.user, dataset, request)
+		summary: "Erase patients from every table and keep them out of later loads, and merge IDs. Safe to repeat.",
+	}, func(c *call, dataset *catalog.Dataset, request apitypes.EraseRequest) (status apitypes.Erasure, _ error) {
+		outcome, err := loads.Erase(c.context(), c.user, dataset, request)
+		if err == nil {
+			status = s.Segments.Purge(c.context(), dataset.ID)
+			status.Outcome = &outcome
+		}
+		return status, err
+	})
+
+	handleLongStep(s, route{
+		name: "tryErasure", method: http.MethodPost, path: "/v1/datasets/{name}/erasure/trial", request: apitypes.EraseRequest{},
+		summary: "Say what an erasure or a merge would do, and change nothing.",
+		query:   []parameter{{"count_rows", "Also count the rows that a merge would move and drop, which takes as long as the merge.", false}},
+	}, func(c *call, dataset *catalog.Dataset, request apitypes.EraseRequest) (apitypes.ErasureOutcome, error) {
+		return loads.TryErasure(c.context(), c.user, dataset, request, c.request.URL.Query().Get("count_rows") == "true")
 	})
 
 	handleWithdrawal(s, route{
@@ -111,9 +124,18 @@ func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
 }
 
 // handleWithdrawal adds a steward's endpoint that takes a step, and then says how far the dataset's last withdrawal has come.
-// A step may wait for long, so it takes none of admission's places for reads.
 func handleWithdrawal[In any](s *Server, r route, step func(*call, *catalog.Dataset, In) error) {
-	r.roles, r.response, r.wait, r.timeout = catalog.Steward, apitypes.Erasure{}, bulkWait, uploadTimeout
+	handleLongStep(s, r, func(c *call, dataset *catalog.Dataset, request In) (apitypes.Erasure, error) {
+		if err := step(c, dataset, request); err != nil {
+			return apitypes.Erasure{}, err
+		}
+		return s.Segments.Purge(c.context(), dataset.ID), nil
+	})
+}
+
+// handleLongStep adds a steward's endpoint whose step may wait for long, and so takes none of admission's places for reads.
+func handleLongStep[In, Out any](s *Server, r route, step func(*call, *catalog.Dataset, In) (Out, error)) {
+	r.roles, r.response, r.wait, r.timeout = catalog.Steward, *new(Out), bulkWait, uploadTimeout
 	r.query = append(r.query, watchParameter)
 	s.add(r, func(c *call) error {
 		defer s.steps.begin(c)()
@@ -127,12 +149,13 @@ func handleWithdrawal[In any](s *Server, r route, step func(*call, *catalog.Data
 			return err
 		}
 		dataset, err := s.dataset(c)
-		if err == nil {
-			err = step(c, dataset, request)
-		}
 		if err != nil {
 			return err
 		}
-		return c.reply(apitypes.NewReply(http.StatusOK, s.Segments.Purge(c.context(), dataset.ID)))
+		reply, err := step(c, dataset, request)
+		if err != nil {
+			return err
+		}
+		return c.reply(apitypes.NewReply(http.StatusOK, reply))
 	})
 }

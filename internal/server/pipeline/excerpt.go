@@ -63,6 +63,12 @@ func (p prepared) stricterWholes(tried client.Search) client.Search {
 	return client.Search{}
 }
 
+// outlivesItsLoads reports whether an answer is stored, and the catalog has forgotten the loads that it read. It may still be in use, if all later ones were of other tables.
+func (c *Config) outlivesItsLoads(draw *client.Draw) bool {
+	dataset := c.Catalog.View().DatasetByID(draw.Request.Dataset)
+	return draw.Stored != nil && dataset != nil && draw.Data.Version < dataset.ForgottenUpTo()
+}
+
 // excerpt returns nil if the job is to go on as any other. A node that is busy, or cannot read the whole answer, gives an error, since that is no reason to pay.
 func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (*freeAnswer, error) {
 	if whole.Stored == nil {
@@ -73,7 +79,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 		return nil, nil
 	}
 	var paid client.Answer
-	notes := append(dataNotes(p.dataset, p.Plan), excerptNote)
+	notes := p.notesOfFree(excerptNote, whole.Data.Version)
 	if err == nil {
 		paid, err = s.readAnswer(ctx, *whole.Stored, time.Time{})
 	}
@@ -139,7 +145,7 @@ func (w worker) addExcerpt(ctx context.Context, job *client.Request, whole *clie
 
 // excerptWaiting is excerpt for a job that has waited, perhaps through an update of its schema.
 func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *client.Draw) (free *freeAnswer, err error) {
-	if _, err := w.pinnedData(ctx, whole); err != nil { // so that the notes are those of its data
+	if _, err := w.pinnedData(ctx, whole); err != nil && !w.outlivesItsLoads(whole) { // so that the notes are those of its data
 		return nil, err
 	}
 	request, p, err := w.prepareAgain(ctx, &client.Job{Request: *job})

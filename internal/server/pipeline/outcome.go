@@ -106,6 +106,9 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		if err != nil {
 			return Outcome{}, known(err)
 		}
+		if stored, given, err = s.withErasureNote(ctx, stored, given); err != nil {
+			return Outcome{}, err
+		}
 		outcome.Answer = given.JSON
 		outcome.Receipt, err = s.receiptFor(ctx, user, dataset, stored, given)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"ration/internal/admission"
@@ -182,6 +183,18 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 	return claim
 }
 
+// tablesRead returns a job's client.Request.Tables.
+func (p prepared) tablesRead() (positions []uint32) {
+	if p.release < catalog.Release060 {
+		return nil
+	}
+	for _, read := range p.Reads() {
+		positions = append(positions, uint32(read.Table))
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
 // giantCells returns a job's client.Request.Cells.
 func giantCells(plan *query.Plan) int {
 	if plan.Cells <= scan.MaxCells030 {
@@ -202,7 +215,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 	return &client.Request{
 		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: giantCells(p.Plan),
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings, Project: p.project,
-		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
+		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset), Tables: p.tablesRead(),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
 		Fingerprint: p.fingerprintIn(p.release), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
@@ -212,6 +225,9 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 // replan returns the plan of a charged job, with the noise that it was priced for.
 func (s *Service) replan(ctx context.Context, draw *client.Draw) (plan *query.Plan, err error) {
 	dataset, err := s.pinnedData(ctx, draw)
+	if errors.Is(err, client.ErrOtherData) && s.outlivesItsLoads(draw) {
+		dataset, err = s.datasetAsPlanned(ctx, &client.Job{Request: draw.Request})
+	}
 	if err != nil {
 		return nil, err
 	}

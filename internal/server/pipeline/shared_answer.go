@@ -166,7 +166,7 @@ func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, to
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	err = s.Admission.Cores.Compute(ctx, m.Time, func() {
 		derived.Purchases, derived.Keys = m.Names()
-		free = newFreeAnswer(p.dataset, derived, m.Release(totals, append(dataNotes(p.dataset, p.Plan), sharedNote)...), m.ChargedMillis())
+		free = newFreeAnswer(p.dataset, derived, m.Release(totals, p.notesOfFree(sharedNote, m.OldestVersion())...), m.ChargedMillis())
 	})
 	if err != nil || len(derived.Purchases) > mostDerivedBytes || free.isLarge() && !storesFreeAnswers(s.Catalog.View()) {
 		return nil, err

@@ -55,6 +55,9 @@ func forAnalysts(all []apitypes.SharedTable, settings *budget.Settings) []apityp
 func (s *Service) sharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
 	sharing, days := dataset.Settings.GetSharing(), dataset.LoadedDays()
 	list := apitypes.SharedTables{Percent: sharing.GetPercent(), Forbidden: append([]string{}, sharing.GetForbidden()...), SharedTables: []apitypes.SharedTable{}}
+	if list.AfterErasure = apitypes.EndTotals; sharing.GetSurvivesErasures() {
+		list.AfterErasure = apitypes.KeepTotals
+	}
 	if !sharing.GetHasOrdered() {
 		return list, nil
 	}

@@ -48,6 +48,9 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 	if c.accepts == 0 && dataset.UndoesLoadAfter(load, c.Begun) {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
+	if dataset.Aliases.ChangedSince(c.Begun) { // its rows of the old IDs may have gone to buckets that would leave them out
+		return stop(apitypes.CodeLoadConflict, "patients of %s were merged after this load began, so it changed nothing: run it again", dataset.Schema.Name)
+	}
 	return cmp.Or(c.checkLoader(dataset), c.checkReading(dataset))
 }
 
@@ -161,6 +164,9 @@ func (t *trial) checkLostDays() error {
 // checkReach refuses a load that may be meant to change stored rows which it can't remove. They would count beside their corrections.
 func (t *trial) checkReach() error {
 	switch {
+	case t.unreached != nil && t.unreached.IsRekeyed:
+		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the key of a stored row of %s, apart from an ID that was merged, so it may be that row or a further one; "+
+			"load those whole days without --append, --correct or --delete, or give --append --repeats keep if it is a further one", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
 	case t.unreached != nil && t.unreached.IsAnothers:
 		return stop(apitypes.CodeUnsureRepeats, "the key of a row of %s is on another patient's stored row of %s, and a key names one row of a source; "+
 			"to give that row to this patient, first remove it with --delete. If they are two rows, export a key that differs between patients, "+

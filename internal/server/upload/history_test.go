@@ -92,7 +92,7 @@ func (h *history) run(steps int) {
 	h.loaded(load.File(h.Context(), h.client, "members", h.write(nil), load.Options{Table: "others", From: h.dayOf(0), To: h.dayOf(0) + 2}))
 	h.check(h.send(plainLoad{last: h.lastPeriod}))
 	h.stored()
-	rare := []func(){h.retire, h.erase, h.erase, h.extend, h.extend, h.extend, h.rename, h.vouch, h.vouch, h.vouch}
+	rare := []func(){h.retire, h.erase, h.erase, h.mergeIDs, h.mergeIDs, h.extend, h.extend, h.extend, h.rename, h.vouch, h.vouch, h.vouch}
 	for step, draw := range h.random.Perm(steps) {
 		if draw < len(rare) {
 			rare[draw]()
@@ -136,7 +136,33 @@ func (h *history) erase() {
 	h.header = "id"
 	_, err := load.Erase(h.Context(), h.client, "members", h.write([]string{strconv.Itoa(patient + 1), ""}), load.EraseOptions{})
 	h.check(err)
+	patient += h.movedBy[patient]
 	h.erased, h.copies = append(h.erased, patient), where(h.copies, func(c plainCopy) bool { return c.patient() != patient })
+}
+
+func (h *history) mergeIDs() {
+	from, into := h.random.IntN(plainPatients), h.random.IntN(plainPatients)
+	isGivenAway := h.movedBy[from] != 0 && from+h.movedBy[from] != into+h.movedBy[into]
+	h.header = "from,into"
+	_, err := load.Erase(h.Context(), h.client, "members", "", load.EraseOptions{Pairs: h.write([]string{fmt.Sprint(from+1, ",", into+1), ""})})
+	if isGivenAway {
+		h.equal(apitypes.HasCode(err, apitypes.CodeBadPair), true)
+		return
+	}
+	h.check(err)
+	h.check(h.merge(from, into, h.stored))
+	h.outcomes["merged"]++
+}
+
+// idFor returns one of the IDs under which a sender may have a row's patient.
+func (h *history) idFor(r plainRow, l plainLoad) int {
+	switch {
+	case h.kind == "patients" && l.Delete: // which follows no merge
+		return r.patient() + 1
+	case h.hasKey && strings.Contains(h.key, "id") || h.random.IntN(2) == 0:
+		return r.firstID() + 1
+	}
+	return r.patient() + 1
 }
 
 func (h *history) extend() {
@@ -197,6 +223,12 @@ func (h *history) randomLoad() plainLoad {
 			h.serials %= plainPatients
 		}
 		r := plainRow{serial: h.serials*len(modelSources) + source, code: h.random.IntN(h.updates + 1), added: h.updates}
+		r.movedBy = h.movedBy[r.firstID()]
+		for _, other := range slices.Concat(own, l.file) {
+			if h.kind == "patients" && other.patient() == r.patient() { // whose serial stands for the key
+				r.serial, r.movedBy = other.serial, other.movedBy
+			}
+		}
 		if h.place(&r); len(l.file) < 12 && !slices.ContainsFunc(l.file, func(other plainRow) bool { return other.serial == r.serial }) {
 			l.file = append(l.file, r)
 		}
@@ -218,7 +250,7 @@ func (h *history) send(l plainLoad) error {
 	}
 	var rows []string
 	for _, r := range l.file {
-		rows = append(rows, fmt.Sprintf("%d,%s,%d,%d,c%d,%d-03-01,%d-09-30,V%[3]d", r.patient()+1, h.dayOf(r.first), r.serial, r.edition, r.code,
+		rows = append(rows, fmt.Sprintf("%d,%s,%d,%d,c%d,%d-03-01,%d-09-30,V%[3]d", h.idFor(r, l), h.dayOf(r.first), r.serial, r.edition, r.code,
 			firstModelYear+r.first, firstModelYear+r.last)+strings.Repeat(",true", mostUpdates))
 	}
 	l.From, l.To, l.Undated = h.dayOf(l.first), h.dayOf(l.last+1)-1, h.kind == "patients"
@@ -274,7 +306,14 @@ func (h *history) storedOn(of day.Day, period int) (copies []plainCopy) {
 		}
 		periodOf := func(code int) int { return (day.Date(2015, 1, 1) + day.Day(code)).Time().Year() - firstModelYear }
 		added := len(where(codes[6:], func(code int) bool { return code >= 0 }))
-		copies = append(copies, plainCopy{plainRow{codes[0], codes[1], codes[2], periodOf(codes[3]), periodOf(codes[4]), added}, period})
+		r := plainRow{codes[0], codes[1], codes[2], periodOf(codes[3]), periodOf(codes[4]), added, 0}
+		r.movedBy = h.movedBy[r.firstID()]
+		for other, earlier := range copies {
+			if (earlier.patient() == r.patient()) != (rows.Patients[other] == rows.Patients[i]) {
+				h.Fatalf("%v and %v are stored for the patients %d and %d", earlier, r, rows.Patients[other], rows.Patients[i])
+			}
+		}
+		copies = append(copies, plainCopy{r, period})
 	}
 	return copies
 }

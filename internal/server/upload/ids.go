@@ -59,9 +59,9 @@ func checkListedIDs(dataset *catalog.Dataset, source string, request apitypes.Er
 	}
 	switch senders := &dataset.Senders; {
 	case source != "" && !senders.Knows(source):
-		return refuse("%s has no source %s whose IDs are known, so nobody was erased; check the name, or declare the source", dataset.Schema.Name, source)
+		return refuse("%s has no source %s whose IDs are known, so nothing was done; check the name, or declare the source", dataset.Schema.Name, source)
 	case source == "" && senders.HasOwnIDs() && !request.SharedIDs:
-		return refuse("some sources of %s have patient IDs of their own, so nobody was erased; say whose the list has, with --source or --shared-ids", dataset.Schema.Name)
+		return refuse("some sources of %s have patient IDs of their own, so nothing was done; say whose the list has, with --source or --shared-ids", dataset.Schema.Name)
 	}
 	for _, owner := range dataset.Senders.Owners() {
 		if request.Restore && owner != dataset.IDsOf(source).Owner && !slices.Contains(request.WithIDsOf, owner) {

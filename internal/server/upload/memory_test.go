@@ -75,6 +75,9 @@ func forBucket(dataset *catalog.Dataset, load catalog.Load) bucket.Load {
 		Table: dataset.Schema.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Rules: load.Rules, Seed: load.Seed, Stamp: load.ID,
 		Revisions: dataset.RevisionsUpTo(dataset.Revision), Reread: func(of day.Day) []int { return dataset.RereadColumns(load.Table, of) },
 	}
+	if dataset.Aliases != nil {
+		applied.WasMerged = dataset.Aliases.IsKept
+	}
 	for _, parcel := range load.Parcels {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
 	}
@@ -91,6 +94,11 @@ func (m *memoryStore) Try(_ context.Context, dataset *catalog.Dataset, load cata
 		trial.KeyTwice, err = state.FindKeyTwice(applied, m)
 	}
 	return []segmentstore.Trial{trial}, err
+}
+
+func (m *memoryStore) LookUp(_ context.Context, dataset *catalog.Dataset, asked bucket.Lookup) ([]bucket.Findings, error) {
+	found, err := m.state.Load().LookUp(dataset.Schema, asked, m)
+	return []bucket.Findings{found}, err
 }
 
 // catchUp applies the loads that were committed since the last call. No update may have come after them.

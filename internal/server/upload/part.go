@@ -65,7 +65,8 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 	}
 	var parcels []catalog.Parcel
 	var files [][]byte
-	cut := func() { parcels, files, err = t.cutIntoParcels(dataset, part.First, received.Bytes()) }
+	merged := map[uint64]uint64{}
+	cut := func() { parcels, files, err = t.cutIntoParcels(dataset, part.First, received.Bytes(), merged) }
 	if ended := s.admission.Cores.Compute(ctx, time.Duration(part.SizeBytes)*byteTime, cut); ended != nil {
 		return reply, ended
 	} else if err != nil {
@@ -82,11 +83,17 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 	if err := puts.Wait(); err != nil {
 		return reply, explain(err)
 	}
-	return apitypes.UploadReply{Part: s.seal(t, parcels)}, nil
+	for from, into := range merged {
+		if !isToken(user) {
+			reply.Merged = append(reply.Merged, apitypes.Pair{From: from, Into: into})
+		}
+	}
+	reply.Part = s.seal(t, parcels)
+	return reply, nil
 }
 
-// cutIntoParcels returns a parcel for each bucket, without its name, and that parcel's file.
-func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []byte) (parcels []catalog.Parcel, files [][]byte, err error) {
+// cutIntoParcels returns a parcel for each bucket, without its name, and that parcel's file. It adds to merged the pairs that the rows have followed.
+func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []byte, merged map[uint64]uint64) (parcels []catalog.Parcel, files [][]byte, err error) {
 	table, buckets := t.table(dataset), segmentstore.Buckets(dataset)
 	byBucket, days := make([][]bucket.DayRows, len(buckets)), day.Range{First: first, Last: first - 1}
 	for len(body) > 0 {
@@ -112,6 +119,7 @@ func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []b
 			}
 			continue
 		}
+		followMerges(&rows, t.Kind, dataset.Aliases, merged)
 		for i, share := range deal(rows, buckets) {
 			if len(share.Patients) > 0 {
 				byBucket[i] = append(byBucket[i], share)

@@ -17,7 +17,8 @@ type plainTable struct {
 	firstPeriod, lastPeriod int // loaded, and not retired
 	copies                  []plainCopy
 	erased                  []int
-	updates                 int // each adds a column and a code
+	movedBy                 [plainPatients]int // from each ID to the one that merges have kept
+	updates                 int                // each adds a column and a code
 	// hasUnnamedParts says that the rows with no source may have come in several files.
 	hasUnnamedParts bool
 	// misread has the periods that their sources have not replaced since an update of how rows are known, for which nobody has vouched.
@@ -37,9 +38,11 @@ type plainRow struct {
 	edition, code int
 	first, last   int // periods
 	added         int // how many of the added columns have a value
+	movedBy       int // as in the table, for its first ID
 }
 
-func (r plainRow) patient() int   { return r.serial / len(modelSources) % plainPatients }
+func (r plainRow) firstID() int   { return r.serial / len(modelSources) % plainPatients }
+func (r plainRow) patient() int   { return r.firstID() + r.movedBy }
 func (r plainRow) source() string { return modelSources[r.serial%len(modelSources)] }
 
 // A plainCopy is a row in one of its periods.
@@ -251,4 +254,39 @@ func (p *plainTable) accept(l plainLoad, after []plainCopy) (dropped int, _ erro
 	p.copies, p.hasUnnamedParts = after, p.hasUnnamedParts || l.Source == "" && !l.replaces()
 	p.misread = slices.DeleteFunc(p.misread, l.clears)
 	return len(missing), nil
+}
+
+// merge checks the copies that a merge of two IDs has left, and takes them for the table's.
+func (p *plainTable) merge(from, into int, stored func() []plainCopy) error {
+	from, into = from+p.movedBy[from], into+p.movedBy[into]
+	for id := range p.movedBy {
+		if id+p.movedBy[id] == from {
+			p.movedBy[id] = into - id
+		}
+	}
+	staying := where(p.copies, func(c plainCopy) bool { return c.patient() != from || from == into })
+	coming := minus(p.copies, staying)
+	for i := range coming {
+		coming[i].movedBy = p.movedBy[coming[i].firstID()]
+	}
+	if slices.Contains(p.erased, from) || slices.Contains(p.erased, into) {
+		p.erased, coming, staying = append(p.erased, into), nil, where(staying, func(c plainCopy) bool { return c.patient() != into })
+	}
+	if p.kind == "patients" { // a source has one row of each
+		coming = where(coming, func(c plainCopy) bool {
+			return !slices.ContainsFunc(staying, func(own plainCopy) bool { return own.patient() == into && own.source() == c.source() })
+		})
+	}
+	p.copies = stored()
+	added := minus(p.copies, staying)
+	if lost, strange := minus(staying, p.copies), minus(added, coming); len(lost)+len(strange) > 0 {
+		return fmt.Errorf("it lost %v, and added %v", lost, strange)
+	}
+	missing := minus(coming, added)
+	for _, c := range coming {
+		if now := taken(p.copies, c); now > p.places || now < p.places && slices.Contains(missing, c) && !slices.Contains(missing, plainCopy{c.plainRow, c.period - 1}) {
+			return fmt.Errorf("%v passes the limit, or had room", c)
+		}
+	}
+	return nil
 }

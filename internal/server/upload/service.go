@@ -33,6 +33,8 @@ type Store interface {
 	Confirm(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) error
 	// Try says, for each bucket and each of the load's days, what the load would do after the dataset's loads.
 	Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]segmentstore.Trial, error)
+	// LookUp says what each bucket has of some patients, after the dataset's loads.
+	LookUp(ctx context.Context, dataset *catalog.Dataset, asked bucket.Lookup) ([]bucket.Findings, error)
 	// GiveUpLostFiles lets the load replace days of which every copy is lost.
 	GiveUpLostFiles(ctx context.Context, dataset uint32, load catalog.Load) error
 	// ConfirmFiles fails with segmentstore.ErrUnavailable if there is no vault, and some of a dataset's rows are out of reach.

@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"net/http"
 
-	"golang.org/x/sync/errgroup"
-
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
@@ -18,37 +16,15 @@ import (
 
 // A withdrawal is a load that only takes rows away. The node takes all of its steps, and no guard applies.
 type withdrawal struct {
-	steward *catalog.User
-	dataset uint32
-	kind    bucket.Kind
-	// An erasure has patients. It may settle the form of their IDs, as the load whose ticket hashed them would.
-	patients []uint64
-	hashedBy *candidate
-	restore  bucket.Restore
+	steward  *catalog.User
+	dataset  uint32
+	kind     bucket.Kind
+	erasure  *erasure // only of the kind Erase
+	isDryRun bool
 	// days returns the days to cover, if the withdrawal directly follows a dataset's loads.
 	days func(*catalog.Dataset) day.Range
 	// check, if it is set, must pass for the view whose loads the withdrawal directly follows.
 	check func(*catalog.View) error
-}
-
-// Erase removes some patients from a dataset for good. It returns once no job can be charged for their rows.
-func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, request apitypes.EraseRequest) error {
-	if len(request.Patients) == 0 || len(request.Patients) > apitypes.MaxErasedPatients {
-		return apitypes.Errorf(http.StatusBadRequest, "bad_request", "an erasure names 1 to %d patients", apitypes.MaxErasedPatients)
-	}
-	_, t, err := s.open(ctx, steward, dataset, request.Load)
-	if err != nil {
-		return err
-	}
-	if err := checkListedIDs(s.catalog.View().DatasetByID(dataset.ID), t.Source, request); err != nil {
-		return err
-	}
-	hashedBy := &candidate{ticket: t, user: steward, request: apitypes.CommitRequest{IDForm: request.IDForm}}
-	w := withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: (*catalog.Dataset).OpenDays}
-	if request.Restore {
-		w.restore = bucket.RestoreAll
-	}
-	return s.withdraw(ctx, w)
 }
 
 // Retire removes the rows of all days up to one. It returns once no job can be charged on those days.
@@ -112,78 +88,64 @@ func (s *Service) decideWithdrawal(ctx context.Context, w withdrawal) (load cata
 	}
 }
 
-// attempt makes a withdrawal into a new load, tries it, and commits it. The trial shows that every bucket can apply it.
-func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load, err error) {
+// startAttempt returns the newest view and its dataset, if a withdrawal may follow that one's loads.
+func (s *Service) startAttempt(ctx context.Context, w withdrawal) (*catalog.View, *catalog.Dataset, error) {
 	if err := s.catalog.Confirm(ctx); err != nil {
-		return load, err
+		return nil, nil, err
 	}
 	view := s.catalog.View()
 	dataset := view.DatasetByID(w.dataset)
-	if dataset.IsDeleted() {
-		return load, errDeleted
+	switch {
+	case dataset.IsDeleted():
+		return nil, nil, errDeleted
+	case w.days(dataset).Len() == 0:
+		return nil, nil, apitypes.Errorf(http.StatusConflict, "nothing_loaded", "%s has no loaded day", dataset.Schema.Name)
+	case dataset.KeepsBlocks():
+		return nil, nil, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, `the rows of %s have yet to migrate: see "ration status"`, dataset.Schema.Name)
+	case w.check != nil:
+		return view, dataset, w.check(view)
 	}
-	if w.days(dataset).Len() == 0 {
-		return load, apitypes.Errorf(http.StatusConflict, "nothing_loaded", "%s has no loaded day", dataset.Schema.Name)
-	}
-	if dataset.KeepsBlocks() {
-		return load, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, `the rows of %s have yet to migrate: see "ration status"`, dataset.Schema.Name)
-	}
-	if w.check != nil {
-		if err := w.check(view); err != nil {
-			return load, err
-		}
-	}
-	var form []byte
-	var idsOf string
-	if w.hashedBy != nil {
-		if form, err = w.hashedBy.newIDForm(dataset); err != nil {
-			return load, err
-		}
-		idsOf = dataset.IDsOf(w.hashedBy.Source).Owner
+	return view, dataset, nil
+}
+
+// attempt makes a withdrawal into a new load, tries it, and commits it. The trial shows that every bucket can apply it.
+func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load, _ error) {
+	view, dataset, err := s.startAttempt(ctx, w)
+	if err != nil {
+		return load, err
 	}
 	var id [8]byte
 	rand.Read(id[:])
-	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind, Restore: w.restore}}
+	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind}}
 	if w.kind == bucket.TakeCensus {
 		rand.Read(load.Seed[:])
 	}
-	if w.kind == bucket.Erase {
-		load.Rules = bucket.DrawsRoom
-		if load.Parcels, err = s.putErasure(ctx, dataset, load, w.patients); err == nil {
-			err = s.store.Confirm(ctx, dataset, load)
+	trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version}
+	if e := w.erasure; e != nil {
+		if trial.IDForm, trial.IDsOf, err = e.newIDForm(dataset); err == nil {
+			err = e.plan(ctx, s.store, view, dataset, true)
 		}
+		if err != nil {
+			return load, cmp.Or(ctx.Err(), err)
+		}
+		trial.Listing, err = e.listing, e.addTo(ctx, &load, s.store, dataset)
 	}
 	var trials []segmentstore.Trial
 	if err == nil {
 		trials, err = s.store.Try(ctx, dataset, load)
 	}
-	if err == nil && givesUpFiles(trials) {
-		err = cmp.Or[error](s.store.GiveUpLostFiles(ctx, dataset.ID, load), &catalog.Error{Code: catalog.CodeOvertaken})
+	if err == nil && w.erasure != nil {
+		w.erasure.noteMoved(dataset, trials)
 	}
-	if err == nil {
-		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version, IDForm: form, IDsOf: idsOf}
+	switch {
+	case err != nil || w.isDryRun:
+	case givesUpFiles(trials):
+		err = cmp.Or[error](s.store.GiveUpLostFiles(ctx, dataset.ID, load), &catalog.Error{Code: catalog.CodeOvertaken})
+	default:
 		if load.Version, err = s.catalog.CommitDelivery(ctx, w.steward.Name, dataset.Schema.Name, load, trial); !isOvertaken(err) {
 			return load, err
 		}
 	}
 	s.store.Discard(dataset, load) // it was never proposed, or its only proposal can never succeed
 	return load, cmp.Or(ctx.Err(), err)
-}
-
-// putErasure stores a parcel for every bucket, also for one that has none of the patients.
-func (s *Service) putErasure(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, patients []uint64) ([]catalog.Parcel, error) {
-	buckets := segmentstore.Buckets(dataset)
-	parcels := make([]catalog.Parcel, len(buckets))
-	puts, ctx := errgroup.WithContext(ctx)
-	puts.SetLimit(parallelPuts)
-	for i, hashes := range buckets {
-		puts.Go(func() (err error) {
-			var salt [32]byte
-			rand.Read(salt[:])
-			parcel := catalog.Parcel{FirstHash: hashes.First, LastHash: hashes.Last, Days: load.Days}
-			parcels[i], err = s.store.Put(ctx, dataset, load, parcel, bucket.EncodeErasure(patients, hashes, salt))
-			return err
-		})
-	}
-	return parcels, puts.Wait()
 }

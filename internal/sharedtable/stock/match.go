@@ -2,6 +2,7 @@ package stock
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -104,6 +105,15 @@ func (m *Match) ChargedMillis() (newest int64) {
 		newest = max(newest, p.answer.Millis)
 	}
 	return newest
+}
+
+// OldestVersion returns the version of the data that the match's oldest purchase read.
+func (m *Match) OldestVersion() uint64 {
+	oldest := uint64(math.MaxUint64)
+	for _, p := range m.purchases {
+		oldest = min(oldest, p.version)
+	}
+	return oldest
 }
 
 // Totals returns the cells of each of a match's places. After an error, the next Match does without those that could not be read.

@@ -232,7 +232,7 @@ func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 			continue
 		}
 		bought := free.Purchase{Shared: shared, Cost: p.cost, Variance: p.variance}
-		if of.Bought = append(of.Bought, bought); !dataset.HasErasedSince(p.version) {
+		if of.Bought = append(of.Bought, bought); !dataset.HasEndedTotals(p.version) {
 			of.Usable, of.usable = append(of.Usable, bought), append(of.usable, p)
 		}
 	}

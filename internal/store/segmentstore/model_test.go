@@ -107,7 +107,7 @@ func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind
 		}
 		data := must(bucket.EncodeParcel(dataset.Schema.Tables[0], bucket.ParcelHeader{Load: load.ID, Hashes: hashes, Days: days}, sent))
 		if kind == bucket.Erase {
-			data = bucket.EncodeErasure(erased, hashes, [32]byte{byte(load.ID), byte(len(load.Parcels))})
+			data = bucket.EncodeErasure(erased, nil, hashes, [32]byte{byte(load.ID), byte(len(load.Parcels))})
 		}
 		parcel, err := s.Put(s.ctx, dataset, load, catalog.Parcel{FirstHash: hashes.First, LastHash: hashes.Last, Days: days}, data)
 		if err != nil {

@@ -167,6 +167,8 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 		s.endLease(request.Dataset, request.Load)
 	case verb == segmentstorepb.FileRequest_TRY:
 		reply.Data, err = s.serveTry(ctx, request, keys)
+	case verb == segmentstorepb.FileRequest_LOOK_UP:
+		reply.Data, err = serveLookup(ctx, s, request)
 	case verb == segmentstorepb.FileRequest_SEAL:
 		if named, err = s.serveSeal(ctx, request, keys); err == nil || errors.Is(err, errNoRoom) {
 			s.lackedRoom.Store(err != nil)

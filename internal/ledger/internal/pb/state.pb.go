@@ -464,8 +464,10 @@ type Job struct {
 	Cells uint32 `protobuf:"varint,62,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The version of the catalog that last changed its project, which its home must have. Only a job that is new to its home needs it.
 	ProjectVersion uint64 `protobuf:"varint,120,opt,name=project_version,json=projectVersion,proto3" json:"project_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those that its answer follows from. Absent if any load of its days may change that, and while some node has release 0.5.0.
+	Reads         *Tables `protobuf:"bytes,170,opt,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -692,6 +694,13 @@ func (x *Job) GetProjectVersion() uint64 {
 		return x.ProjectVersion
 	}
 	return 0
+}
+
+func (x *Job) GetReads() *Tables {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
 }
 
 // Derived is an answer that was worked out from released ones.
@@ -2026,7 +2035,9 @@ type Original struct {
 	// Those of its job, if that had any.
 	Scales *Scales `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
 	// That of the draw. See Pin.
-	DataHistory   uint64 `protobuf:"fixed64,7,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
+	DataHistory uint64 `protobuf:"fixed64,7,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
+	// That of the draw too, or 0 if its question names that version.
+	DataVersion   uint64 `protobuf:"varint,170,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2106,6 +2117,13 @@ func (x *Original) GetScales() *Scales {
 func (x *Original) GetDataHistory() uint64 {
 	if x != nil {
 		return x.DataHistory
+	}
+	return 0
+}
+
+func (x *Original) GetDataVersion() uint64 {
+	if x != nil {
+		return x.DataVersion
 	}
 	return 0
 }
@@ -2403,7 +2421,8 @@ type DatasetHeader struct {
 	Closed        bool         `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	Forfeits      []*Forfeit   `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	// The version of the ShapesPayment that was made, or 0.
-	ShapesPaid    uint64 `protobuf:"varint,90,opt,name=shapes_paid,json=shapesPaid,proto3" json:"shapes_paid,omitempty"`
+	ShapesPaid    uint64    `protobuf:"varint,90,opt,name=shapes_paid,json=shapesPaid,proto3" json:"shapes_paid,omitempty"`
+	Erasures      *Erasures `protobuf:"bytes,170,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2532,13 @@ func (x *DatasetHeader) GetShapesPaid() uint64 {
 		return x.ShapesPaid
 	}
 	return 0
+}
+
+func (x *DatasetHeader) GetErasures() *Erasures {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
 }
 
 // Batch is one log entry.
@@ -3803,7 +3829,9 @@ type DatasetChange struct {
 	// Set if the dataset got its shapes after it was created, which takes release 0.6.0 on every node.
 	ShapesPayment *ShapesPayment `protobuf:"bytes,90,opt,name=shapes_payment,json=shapesPayment,proto3" json:"shapes_payment,omitempty"`
 	// All that are pending or open, in order.
-	Projects      []*budget.Project `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
+	Projects []*budget.Project `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
+	// Absent while some node has release 0.5.0.
+	Erasures      *Erasures `protobuf:"bytes,170,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3904,6 +3932,13 @@ func (x *DatasetChange) GetShapesPayment() *ShapesPayment {
 func (x *DatasetChange) GetProjects() []*budget.Project {
 	if x != nil {
 		return x.Projects
+	}
+	return nil
+}
+
+func (x *DatasetChange) GetErasures() *Erasures {
+	if x != nil {
+		return x.Erasures
 	}
 	return nil
 }
@@ -4037,7 +4072,9 @@ type DayChange struct {
 	// The load only takes rows away. It gives the days a version, and opens none that is not loaded.
 	Withdraws bool `protobuf:"varint,70,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	// No job on a day up to the last is ever charged again.
-	Retires       bool `protobuf:"varint,71,opt,name=retires,proto3" json:"retires,omitempty"`
+	Retires bool `protobuf:"varint,71,opt,name=retires,proto3" json:"retires,omitempty"`
+	// Absent if answers about any table may change, and while some node has release 0.5.0.
+	Changes       *Tables `protobuf:"bytes,170,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4128,6 +4165,111 @@ func (x *DayChange) GetRetires() bool {
 	return false
 }
 
+func (x *DayChange) GetChanges() *Tables {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// Tables has some tables' positions in their schema.
+type Tables struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []uint32               `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tables) Reset() {
+	*x = Tables{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tables) ProtoMessage() {}
+
+func (x *Tables) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tables.ProtoReflect.Descriptor instead.
+func (*Tables) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Tables) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// Erasures has two fields of a catalog.Erasures.
+type Erasures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Horizon       uint64                 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures) Reset() {
+	*x = Erasures{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures) ProtoMessage() {}
+
+func (x *Erasures) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
+func (*Erasures) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Erasures) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Erasures) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 type Unlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -4139,7 +4281,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4293,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4306,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -4203,7 +4345,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4357,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4370,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -4271,7 +4413,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4425,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4438,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -4324,7 +4466,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4478,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4491,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -4379,7 +4521,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4533,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4546,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -4432,7 +4574,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4586,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4599,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -4485,7 +4627,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4639,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4652,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -4556,7 +4698,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd4\a\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x82\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4589,7 +4731,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"moved_from\x18= \x01(\rH\x00R\tmovedFrom\x88\x01\x01\x12\x12\n" +
 	"\x04mark\x18< \x01(\rR\x04mark\x12\x14\n" +
 	"\x05cells\x18> \x01(\rR\x05cells\x12'\n" +
-	"\x0fproject_version\x18x \x01(\x04R\x0eprojectVersionB\r\n" +
+	"\x0fproject_version\x18x \x01(\x04R\x0eprojectVersion\x12,\n" +
+	"\x05reads\x18\xaa\x01 \x01(\v2\x15.ration.ledger.TablesR\x05readsB\r\n" +
 	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xc7\x02\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
@@ -4701,7 +4844,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vtold_epochs\x18\x01 \x03(\x06R\n" +
 	"toldEpochs\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x06R\x06epochs\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xf9\x01\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x9d\x02\n" +
 	"\bOriginal\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -4711,7 +4854,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xa2\x06\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistory\x12\"\n" +
+	"\fdata_version\x18\xaa\x01 \x01(\x04R\vdataVersionJ\x04\b\x05\x10\x06\"\xa2\x06\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4739,7 +4883,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\x97\x03\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\xcd\x03\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
@@ -4753,7 +4897,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
 	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\x12\x1f\n" +
 	"\vshapes_paid\x18Z \x01(\x04R\n" +
-	"shapesPaid\"\x95\x01\n" +
+	"shapesPaid\x124\n" +
+	"\berasures\x18\xaa\x01 \x01(\v2\x17.ration.ledger.ErasuresR\berasures\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -4849,7 +4994,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breissued\x18\x03 \x01(\bR\breissued\x12*\n" +
 	"\x11access_changed_at\x18Z \x01(\x04R\x0faccessChangedAt\x12!\n" +
-	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\x89\x03\n" +
+	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xbf\x03\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x1a\n" +
@@ -4860,14 +5005,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
 	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\x12C\n" +
 	"\x0eshapes_payment\x18Z \x01(\v2\x1c.ration.ledger.ShapesPaymentR\rshapesPayment\x122\n" +
-	"\bprojects\x18x \x03(\v2\x16.ration.budget.ProjectR\bprojects\"U\n" +
+	"\bprojects\x18x \x03(\v2\x16.ration.budget.ProjectR\bprojects\x124\n" +
+	"\berasures\x18\xaa\x01 \x01(\v2\x17.ration.ledger.ErasuresR\berasures\"U\n" +
 	"\rShapesPayment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"I\n" +
 	"\aForfeit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x11R\x04last\"\xe5\x01\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\"\x97\x02\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
@@ -4876,7 +5022,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aappends\x18( \x01(\bR\aappends\x12\x16\n" +
 	"\x06spared\x18) \x03(\rR\x06spared\x12\x1c\n" +
 	"\twithdraws\x18F \x01(\bR\twithdraws\x12\x18\n" +
-	"\aretires\x18G \x01(\bR\aretires\"r\n" +
+	"\aretires\x18G \x01(\bR\aretires\x120\n" +
+	"\achanges\x18\xaa\x01 \x01(\v2\x15.ration.ledger.TablesR\achanges\"&\n" +
+	"\x06Tables\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\rR\tpositions\"8\n" +
+	"\bErasures\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"r\n" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +
@@ -4927,7 +5079,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -4972,102 +5124,108 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*ShapesPayment)(nil),   // 40: ration.ledger.ShapesPayment
 	(*Forfeit)(nil),         // 41: ration.ledger.Forfeit
 	(*DayChange)(nil),       // 42: ration.ledger.DayChange
-	(*Unlock)(nil),          // 43: ration.ledger.Unlock
-	(*Allowance)(nil),       // 44: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 45: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 46: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 47: ration.ledger.Shipped
-	(*Scales)(nil),          // 48: ration.ledger.Scales
-	(*Search)(nil),          // 49: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 50: ration.budget.Verdict
-	(budget.Crowding)(0),    // 51: ration.budget.Crowding
-	(*budget.Project)(nil),  // 52: ration.budget.Project
-	(*budget.Step)(nil),     // 53: ration.budget.Step
+	(*Tables)(nil),          // 43: ration.ledger.Tables
+	(*Erasures)(nil),        // 44: ration.ledger.Erasures
+	(*Unlock)(nil),          // 45: ration.ledger.Unlock
+	(*Allowance)(nil),       // 46: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 47: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 48: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 49: ration.ledger.Shipped
+	(*Scales)(nil),          // 50: ration.ledger.Scales
+	(*Search)(nil),          // 51: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 52: ration.budget.Verdict
+	(budget.Crowding)(0),    // 53: ration.budget.Crowding
+	(*budget.Project)(nil),  // 54: ration.budget.Project
+	(*budget.Step)(nil),     // 55: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	48, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	49, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	50, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	51, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	49, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
-	49, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
-	4,  // 8: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
-	10, // 9: ration.ledger.Derived.stored:type_name -> ration.ledger.Draw
-	50, // 10: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 11: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 12: ration.ledger.Record.state:type_name -> ration.ledger.State
-	10, // 13: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
-	14, // 14: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	11, // 15: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 16: ration.ledger.Record.original:type_name -> ration.ledger.JobKey
-	2,  // 17: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	9,  // 18: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 19: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 20: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 21: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	17, // 22: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	19, // 23: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
-	2,  // 24: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	21, // 25: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
-	22, // 26: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	48, // 27: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
-	25, // 28: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	16, // 29: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	37, // 30: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	44, // 31: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	21, // 32: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	51, // 33: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
-	14, // 34: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 35: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	41, // 36: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
-	28, // 37: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	31, // 38: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 39: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	35, // 40: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 41: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 42: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 43: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	36, // 44: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	43, // 45: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	29, // 46: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	32, // 47: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	33, // 48: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 49: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	47, // 50: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	4,  // 51: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
-	51, // 52: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
-	5,  // 53: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 54: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 55: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 56: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 57: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 58: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 59: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 60: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 61: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	34, // 62: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 63: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	32, // 64: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 65: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 66: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	39, // 67: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	38, // 68: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	37, // 69: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	44, // 70: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	42, // 71: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	41, // 72: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
-	40, // 73: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
-	52, // 74: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
-	53, // 75: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	46, // 76: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	48, // 77: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	51, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	51, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	43, // 8: ration.ledger.Job.reads:type_name -> ration.ledger.Tables
+	4,  // 9: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
+	10, // 10: ration.ledger.Derived.stored:type_name -> ration.ledger.Draw
+	52, // 11: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 12: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 13: ration.ledger.Record.state:type_name -> ration.ledger.State
+	10, // 14: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
+	14, // 15: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	11, // 16: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 17: ration.ledger.Record.original:type_name -> ration.ledger.JobKey
+	2,  // 18: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	9,  // 19: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 20: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 21: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 22: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	17, // 23: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
+	19, // 24: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
+	2,  // 25: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
+	21, // 26: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
+	22, // 27: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
+	50, // 28: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	25, // 29: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	16, // 30: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	37, // 31: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	46, // 32: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	21, // 33: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
+	53, // 34: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	14, // 35: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 36: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	41, // 37: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
+	44, // 38: ration.ledger.DatasetHeader.erasures:type_name -> ration.ledger.Erasures
+	28, // 39: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	31, // 40: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 41: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	35, // 42: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 43: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 44: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 45: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	36, // 46: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	45, // 47: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	29, // 48: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	32, // 49: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	33, // 50: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 51: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	49, // 52: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	4,  // 53: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
+	53, // 54: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	5,  // 55: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 56: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 57: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 58: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 59: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 60: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 61: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 62: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 63: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	34, // 64: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 65: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	32, // 66: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 67: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 68: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	39, // 69: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	38, // 70: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	37, // 71: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	46, // 72: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	42, // 73: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	41, // 74: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
+	40, // 75: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
+	54, // 76: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
+	44, // 77: ration.ledger.DatasetChange.erasures:type_name -> ration.ledger.Erasures
+	43, // 78: ration.ledger.DayChange.changes:type_name -> ration.ledger.Tables
+	55, // 79: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	48, // 80: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	50, // 81: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -5103,7 +5261,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

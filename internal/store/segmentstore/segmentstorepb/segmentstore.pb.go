@@ -53,6 +53,8 @@ const (
 	FileRequest_CONFIRM_LOSS FileRequest_Verb = 21
 	// Fail if you have lately taken a step of the load, or if CONFIRM_LOSS would.
 	FileRequest_CONFIRM_IDLE FileRequest_Verb = 30
+	// Answer the bucket.Lookup in data, as gob, for the state after a version. It needs release 0.6.0.
+	FileRequest_LOOK_UP FileRequest_Verb = 40
 )
 
 // Enum value maps for FileRequest_Verb.
@@ -73,6 +75,7 @@ var (
 		20: "CONFIRM_PURGE",
 		21: "CONFIRM_LOSS",
 		30: "CONFIRM_IDLE",
+		40: "LOOK_UP",
 	}
 	FileRequest_Verb_value = map[string]int32{
 		"UNSPECIFIED":   0,
@@ -90,6 +93,7 @@ var (
 		"CONFIRM_PURGE": 20,
 		"CONFIRM_LOSS":  21,
 		"CONFIRM_IDLE":  30,
+		"LOOK_UP":       40,
 	}
 )
 
@@ -786,7 +790,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\n" +
 	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
 	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\x12$\n" +
-	"\x0ehas_slab_fault\x18\b \x01(\bR\fhasSlabFault\"\xe5\x04\n" +
+	"\x0ehas_slab_fault\x18\b \x01(\bR\fhasSlabFault\"\xf2\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
@@ -804,7 +808,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x04load\x18\v \x01(\x06R\x04load\x12\x16\n" +
 	"\x06offset\x18\f \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"most_bytes\x18\r \x01(\x03R\tmostBytes\"\xcc\x01\n" +
+	"most_bytes\x18\r \x01(\x03R\tmostBytes\"\xd9\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -821,7 +825,8 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x04SHIP\x10\v\x12\x11\n" +
 	"\rCONFIRM_PURGE\x10\x14\x12\x10\n" +
 	"\fCONFIRM_LOSS\x10\x15\x12\x10\n" +
-	"\fCONFIRM_IDLE\x10\x1e\"C\n" +
+	"\fCONFIRM_IDLE\x10\x1e\x12\v\n" +
+	"\aLOOK_UP\x10(\"C\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x12\n" +

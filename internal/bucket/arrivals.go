@@ -1,0 +1,121 @@
+package bucket
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+// An erasure with the rule Merges first appends the rows that its parcels bring from other IDs. journal/merges.md has the argument.
+
+// takeIn returns the State with a bucket's arriving rows, and a Tally of Stored and Dropped rows for each table. It writes no segment.
+func (s *State) takeIn(erasure Load, arrivals Transfer, files Files) (_ *State, byTable []Tally, _ error) {
+	for _, table := range erasure.Revisions[0].Tables {
+		load := erasure.appendingTo(table, s.storedDays(table))
+		a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, arrivals: arrivals, tallies: make([]Tally, load.Days.Len())}
+		if load.Days.Len() > 0 {
+			if err := a.apply(s); err != nil {
+				return nil, nil, err
+			}
+			s = a.state
+		}
+		var sum Tally
+		for _, tally := range a.tallies {
+			sum.Stored, sum.Dropped = sum.Stored+tally.Stored, sum.Dropped+tally.Dropped
+		}
+		byTable = append(byTable, sum)
+	}
+	return s, byTable, nil
+}
+
+// appendingTo returns the part of a merge that appends to one table, which has rows only within some days. No two tables share a draw.
+func (l *Load) appendingTo(table *schema.Schema, days day.Range) Load {
+	load := *l
+	if load.Table, load.Kind, load.Rules, load.Days = table, AppendRepeats, UsualRules, days; !table.IsUndated() {
+		load.Days = days.Intersect(l.Days)
+	}
+	seed := sha256.Sum256(appendUint32s(slices.Clone(l.Seed[:]), uint32(table.Position)))
+	copy(load.Seed[:], seed[:])
+	return load
+}
+
+// storedDays spans a table's segments. Which those are follows from the loads' ranges.
+func (s *State) storedDays(table *schema.Schema) day.Range {
+	keys := slices.DeleteFunc(s.partKeys(), func(key partKey) bool { return key.table != table.Position })
+	switch {
+	case len(keys) == 0:
+		return noDays
+	case table.IsUndated():
+		return day.UndatedRange
+	}
+	return day.Range{First: keys[0].run.Days().First, Last: keys[len(keys)-1].run.Days().Last}
+}
+
+// eachRunOfArrivals is eachRun for a merge. It passes over the runs that have no segment, from which no row can come.
+func (a *applier) eachRunOfArrivals(visit func(run day.Run, days day.Range, sent []DayRows) error) error {
+	table := a.load.Table.Position
+	for run, days := range a.load.Days.Runs() {
+		if a.before.parts[partKey{table, run}] == nil {
+			continue
+		}
+		sent := make([]DayRows, days.Len())
+		for i := range sent {
+			sent[i] = a.arrivals[tableDay{table, days.First + day.Day(i)}]
+			sent[i].Day = days.First + day.Day(i)
+		}
+		if err := visit(run, days, sent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeInPatients is storePatients for a merge. A source has one row of a patient, and the kept ID's stays.
+// An arriving row has its old ID as its key. Among several from one source, the lowest key wins.
+func takeInPatients(e *editor, before, reserved openDay, sent DayRows, numbers []uint32) (taken int64) {
+	type place struct{ number, source uint32 }
+	var receives RowSet
+	var positions []int32
+	for position, number := range numbers {
+		if number < ofErased {
+			receives.Add(int(number))
+			positions = append(positions, int32(position))
+		}
+	}
+	isTaken, stored := map[place]bool{}, slices.Concat(before, reserved).filter(func(number uint32) bool { return receives.Has(int(number)) })
+	for position, number := range stored.Patients {
+		isTaken[place{number, at(stored.Sources, position)}] = true
+	}
+	slices.SortFunc(positions, func(a, b int32) int { return cmp.Compare(at(sent.Keys, int(a)), at(sent.Keys, int(b))) })
+	positions = slices.DeleteFunc(positions, func(position int32) bool {
+		own := place{numbers[position], at(sent.sources, int(position))}
+		wasTaken := isTaken[own]
+		isTaken[own] = true
+		return wasTaken
+	})
+	arriving := appendRows(segment.Rows{}, &segment.Rows{Patients: numbers, Sources: sent.sources, Keys: sent.Patients, Values: sent.Codes}, positions)
+	shown, waiting := promote(before, reserved.with(arriving).joined())
+	e.set(Undated, before, shown)
+	e.set(reserveDay, reserved, waiting)
+	return int64(len(positions))
+}
+
+// withoutMerges is for loads that can't be applied. It takes each merge for a load of every table's loaded days, and then a plain erasure.
+func withoutMerges(later []Load, loaded []day.Range) (loads []Load) {
+	for _, load := range later {
+		for i := 0; load.follows(Merges) && i < len(load.Revisions[0].Tables); i++ {
+			for _, days := range loaded {
+				if part := load.appendingTo(load.Revisions[0].Tables[i], days); part.Table.IsUndated() == (days == day.UndatedRange) && part.Days.Len() > 0 {
+					loads = append(loads, part)
+				}
+			}
+		}
+		load.Rules &^= Merges
+		loads = append(loads, load)
+	}
+	return loads
+}

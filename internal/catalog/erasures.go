@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// Shared tables and paid answers count the patients as they were at their charge. They may stay in use after
+// erasures and merges, until those have named too many patients. journal/paid-totals.md has the argument.
+
+// MostListedPercent is the part of a dataset's patients whom later lists may name before a paid total ends.
+const MostListedPercent = 1
+
+// Erasures says which of a dataset's paid totals its erasures have ended. A merge is an erasure too.
+type Erasures struct {
+	// Last is the version of the last one, or 0.
+	Last uint64
+	// Horizon is that of the last whose earlier totals are ended for good, or 0. It never falls.
+	Horizon uint64
+	// spared has, in order, each that ended no total merely by taking place. Older Views share it.
+	spared []sparingErasure
+}
+
+type sparingErasure struct {
+	version    uint64
+	listed     int
+	unixMillis int64
+}
+
+// A Listing is what the catalog learns of one erasure. It names no erased patient.
+type Listing struct {
+	// SparesTotals is false if all earlier totals end. The two numbers are then 0.
+	SparesTotals bool
+	// Listed counts the IDs and pairs that no earlier list had. A total ends once those since its charge are above MostListed.
+	Listed, MostListed int
+	// Merged is secret.
+	Merged []Pair
+}
+
+func encodeListing(l *Listing) *catalogpb.Listing {
+	if l == nil {
+		return nil
+	}
+	encoded := &catalogpb.Listing{SparesTotals: l.SparesTotals, Listed: uint32(l.Listed), MostListed: uint32(l.MostListed)}
+	for _, pair := range l.Merged {
+		encoded.Merged = append(encoded.Merged, pair.From, pair.Into)
+	}
+	return encoded
+}
+
+// decodeListing takes an erasure with none, as an earlier release made them, for one that ends all totals.
+func decodeListing(encoded *catalogpb.Listing) Listing {
+	l := Listing{SparesTotals: encoded.GetSparesTotals(), Listed: int(encoded.GetListed()), MostListed: int(encoded.GetMostListed())}
+	for hashes := encoded.GetMerged(); len(hashes) >= 2; hashes = hashes[2:] {
+		l.Merged = append(l.Merged, Pair{From: hashes[0], Into: hashes[1]})
+	}
+	return l
+}
+
+// With returns the Erasures after one more.
+func (e Erasures) With(l Listing, version uint64, at time.Time) Erasures {
+	if e.Last = version; !l.SparesTotals {
+		e.Horizon = version
+		return e
+	}
+	e.spared = append(slices.Clip(e.spared), sparingErasure{version, l.Listed, at.UnixMilli()})
+	listed := 0
+	for _, one := range slices.Backward(e.sparedAfter(e.Horizon)) {
+		if listed += one.listed; listed > l.MostListed {
+			e.Horizon = one.version
+			break
+		}
+	}
+	return e
+}
+
+func (e Erasures) sparedAfter(version uint64) []sparingErasure {
+	first, _ := slices.BinarySearchFunc(e.spared, version+1, func(one sparingErasure, version uint64) int { return cmp.Compare(one.version, version) })
+	return e.spared[first:]
+}
+
+// Listed returns how many IDs and pairs the lists have named since the oldest total that is still in use could be charged.
+func (e Erasures) Listed() (listed int) {
+	for _, one := range e.sparedAfter(e.Horizon) {
+		listed += one.listed
+	}
+	return listed
+}
+
+// HorizonTime returns the time of the erasure at the Horizon, if that is one which spared totals at first.
+func (e Erasures) HorizonTime() (at time.Time) {
+	if later := e.sparedAfter(e.Horizon - 1); len(later) > 0 && later[0].version == e.Horizon {
+		at = time.UnixMilli(later[0].unixMillis).UTC()
+	}
+	return at
+}
+
+// HaveOutdated reports whether a total that read the data of one version has outlived an erasure by another.
+func (e Erasures) HaveOutdated(read, now uint64) bool {
+	later := e.sparedAfter(read)
+	return len(later) > 0 && later[0].version <= now
+}
+
+// HasErasedSince reports whether patients were erased or merged after a version.
+func (d *Dataset) HasErasedSince(version uint64) bool { return d.Erasures.Last > version }
+
+// HasEndedTotals reports whether erasures have put out of use a shared table or an answer that read the data of a version.
+func (d *Dataset) HasEndedTotals(read uint64) bool {
+	return read < d.Settings.OldestTotals(d.Erasures.Last, d.Erasures.Horizon)
+}

@@ -1,0 +1,51 @@
+package pipeline
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"ration/internal/canonical"
+	"ration/internal/ledger/client"
+)
+
+// erasureNote is on each free answer that rests on a charge from before an erasure or a merge. It says "1%" for catalog.MostListedPercent.
+const erasureNote = "Some patients were erased or merged after this answer's totals were paid for, and it still counts them as they were. They are at most about 1% of the dataset's patients."
+
+// notesOfFree returns the notes of an answer that is worked out from released ones, of which the oldest read the data of a version.
+func (p prepared) notesOfFree(origin string, oldest uint64) []string {
+	notes := append(dataNotes(p.dataset, p.Plan), origin)
+	if p.dataset.HasErasedSince(oldest) {
+		notes = append(notes, erasureNote)
+	}
+	return notes
+}
+
+// withErasureNote adds the note to a reused answer that needs it. That follows from the job's record, so a retry has the
+// same bytes. The job that it returns has the paid answer as its whole one, so that its receipt names both.
+func (s *Service) withErasureNote(ctx context.Context, stored job, given client.Answer) (job, client.Answer, error) {
+	if stored.State != client.Reused || stored.Draw.Whole != nil || stored.Draw.Purchases != nil {
+		return stored, given, nil
+	}
+	if s.awaitCatalog(ctx, stored.CatalogVersion) != nil {
+		return stored, given, client.ErrFinishing
+	}
+	if !s.Catalog.View().DatasetByID(stored.Dataset).Erasures.HaveOutdated(stored.Draw.Data.Version, stored.CatalogVersion) {
+		return stored, given, nil
+	}
+	noted, draw, text := *stored.Job, *stored.Draw, withNote(given.JSON, erasureNote)
+	noted.Draw, draw.Whole = &draw, &client.StoredAnswer{SHA256: given.SHA256}
+	return job{Job: &noted}, client.Answer{JSON: text, SHA256: sha256.Sum256(text)}, nil
+}
+
+// withNote returns a released answer with one more note. Such an answer ends with its notes if it has any, and otherwise with a text.
+func withNote(answer []byte, note string) []byte {
+	opened, hasNotes := bytes.CutSuffix(answer, []byte("]}"))
+	if opened = slices.Clip(opened); hasNotes {
+		opened = append(opened, ',')
+	} else {
+		opened = append(slices.Clip(answer[:len(answer)-1]), `,"notes":[`...)
+	}
+	return append(canonical.AppendString(opened, note), "]}"...)
+}

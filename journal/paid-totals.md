@@ -1,0 +1,28 @@
+# Paid totals through a night's upkeep
+
+## The problem
+
+One opt-out ended every shared table and every reuse, and no day could buy its tables again. In a trial that threw away 75% of a cap. A newborn in the table of patients ended the reuse of answers that don't read that table.
+
+## After an erasure or a merge
+
+**Shared tables and earlier answers stay in use, with a note, until the lists since their charge name over 1% of the patients.**
+
+- **Privacy.** They were released, and giving them again is post-processing. Ending them protects nobody: it has analysts pay for a second draw on almost the same rows.
+- **What the 1% counts.** Each ID that was not erased before, and each pair that was not one person before. That follows from the lists, and from no row, so a steward can send the whole list each night.
+  When totals end shows roughly how long the lists were. Like the times of loads, those lengths are outside the guarantee.
+- **The number of patients** is the sum of the buckets' noisy counts in the lowest class, which [the reserve for shapes](shapes.md#why-it-holds) treats as published. A bucket with no shapes uses a low estimate from its noisy bound on numbers.
+  The exact number would let one patient decide when totals end.
+- **The catalog decides.** The entry has the list's length and the 1%. From those each node finds the same *horizon*: the newest erasure whose lists since then are too long. It never moves back.
+- **The note follows from public facts:** that an erasure lies between the charge and the job. It is on every day, whoever had rows there.
+- **A reused answer gets its note when it is read,** from its record's version of the catalog, so a retry has the same bytes. Its receipt is that of an excerpt, which names both answers' hashes. No verifier changes.
+
+## After a load of another table
+
+A shard filed each draw under its question and the newest load of its days. It now uses the newest load of those days *in the tables that the plan reads*. Two jobs with one fingerprint and one such version have the same rows.
+
+| Option | Verdict |
+|---|---|
+| The node works out that version, and sends it with the job | It is out of date for a job that has waited, and for a node that is a moment behind. Those would pay. |
+| **The job names its tables, and each shard keeps versions by table** | Chosen. A load that is logged without a table, as by an earlier release, counts for all of them. So answers from before an upgrade are still found. |
+| Put the horizon into that version | Once it moves every night, it would end all reuse every night. So each draw notes its own version, and a search passes over those behind the horizon. |

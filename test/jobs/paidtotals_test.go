@@ -1,0 +1,113 @@
+package jobs
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/testing/clustertest"
+)
+
+const erasureNote = "were erased or merged after"
+
+// asks runs a job that may be free, and checks its rows, whether it paid, and whether it has the note about erasures.
+func (c *clinic) asks(sql, want string) *client.Job {
+	c.t.Helper()
+	request := c.request(sql, last(1, quarter), "1000")
+	if sql == countByCode { // no shared table counts as accurate enough for more
+		request.Rho = "1"
+	}
+	job, err := c.Admin.Query(c.t.Context(), request)
+	clustertest.Must(c.t, err)
+	got := fmt.Sprint(job.Rows, " ", map[bool]string{false: "paid", true: "free"}[job.Reused])
+	if bytes.Contains(job.Raw, []byte(erasureNote)) {
+		got += ", with the note"
+	}
+	if got != want {
+		c.t.Errorf("%s: got %s; want %s", sql, got, want)
+	}
+	return job
+}
+
+func TestPaidTotalsOutliveErasuresOfUpToAHundredthOfThePatients(t *testing.T) {
+	const patients, top = "SELECT COUNT(DISTINCT id) FROM clinic", "SELECT code, COUNT(DISTINCT id) FROM clinic GROUP BY code"
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1, Shards: 2, Vault: "file://" + t.TempDir()}), t}
+	c.Run("dataset", "create", c.file(schemaOf("immediate", firstColumns)))
+	c.Run(c.load("id,date,code\n"+numbered(1, 1050, "$old,2024-03-30,A"), last(1, quarter))...)
+	c.Run("dataset", "shared-tables", "clinic", "--declare", "count by code", "--rho", "5000")
+	isShared := func() error {
+		if quote, err := c.Admin.Quote(t.Context(), c.request(countByCode, last(1, quarter), "1")); err != nil || !quote.FromSharedTables {
+			return fmt.Errorf("no shared table: %s %w", quote.NotFree, err)
+		}
+		return nil
+	}
+	clustertest.Await(t, isShared)
+	erase := func(first, last int) []string {
+		return []string{"erase", "clinic", "--patients", c.file("id\n" + numbered(first, last, "$old"))}
+	}
+	jobs := []*client.Job{c.asks(patients, "[[1050]] paid"), c.asks(patients, "[[1050]] free"), c.asks(top, "[[A 1050] [B 0] [<nil> 0]] paid")}
+	unnoted := c.stored(jobs[1].ID)
+
+	c.prints("stay in use, with a note. With this list they have outlived up to 4 patients and pairs, of the 10", erase(1, 4)...)
+	c.prints("outlived up to 6 patients", erase(1, 6)...)
+	jobs = append(jobs, c.asks(patients, "[[1050]] free, with the note"), c.asks(countByCode, "[[A 1050] [B 0] [<nil> 0]] free, with the note"),
+		c.asks(top+" ORDER BY 2 DESC LIMIT 1", "[[A 1050]] free, with the note"), c.asks(visitsAndPatients+" WHERE code = 'A'", "[[1044 1044]] paid"))
+	noted := c.stored(jobs[3].ID)
+
+	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "end")
+	c.prints("This ends all shared tables and reusable answers. To keep", append(erase(7, 7), "--dry-run")...)
+	c.asks(top, "[[A 1044] [B 0] [<nil> 0]] paid")
+	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "keep")
+	c.asks(top, "[[A 1044] [B 0] [<nil> 0]] free")
+
+	c.prints("outlived up to 10 patients", c.merge(numbered(101, 104, "$old,$new"))...)
+	c.Stop(1)
+	c.Restart(1)
+	c.asks(patients, "[[1050]] free, with the note")
+	c.prints("This ends the shared tables and reusable answers that were paid for before", erase(7, 7)...)
+	c.prints("outlived up to 8 patients", append(erase(7, 8), "--dry-run")...)
+	jobs = append(jobs, c.asks(patients, "[[1043]] paid"), c.asks(patients, "[[1043]] free"),
+		c.asks(visitsAndPatients+" WHERE code = 'A'", "[[1044 1044]] free, with the note"))
+	if isShared() == nil {
+		t.Error("the shared table has outlived 11 patients and pairs")
+	}
+
+	c.prints("since its 11 patients and pairs are over the 10", erase(8, 18)...)
+	c.asks(patients, "[[1032]] paid")
+	if !bytes.Equal(c.stored(jobs[1].ID), unnoted) || !bytes.Equal(c.stored(jobs[3].ID), noted) {
+		t.Errorf("retries got %s and %s", c.stored(jobs[1].ID), c.stored(jobs[3].ID))
+	}
+	c.passesAudit(jobs...)
+}
+
+func TestReuseEndsOnlyWithALoadOfATableThatIsRead(t *testing.T) {
+	t.Parallel()
+	const visits, enrolled = "SELECT COUNT(DISTINCT patient_id) FROM visits", "SELECT COUNT(*) FROM enrolment"
+	p := startMemberPlan(t, 1)
+	paysFor := func(want ...string) {
+		t.Helper()
+		var paid []string
+		for _, sql := range []string{visits, visitsBySex, enrolled} {
+			answer := p.ask(sql, bothYears...)
+			if p.answers += answer; !strings.Contains(answer, `"reused":true`) {
+				paid = append(paid, sql)
+			}
+		}
+		if fmt.Sprint(paid) != fmt.Sprint(want) {
+			t.Errorf("%q paid, and not %q", paid, want)
+		}
+	}
+	paysFor(visits, visitsBySex, enrolled)
+	p.load("patients", "patient_id,sex\n7,F\n", "--append")
+	paysFor(visitsBySex)
+	p.load("enrolment", spans, bothYears...)
+	paysFor(enrolled)
+	p.Stop(1)
+	p.Restart(1)
+	p.load("visits", "patient_id,day,urgent\n7,2026-05-01,f\n", "--append", "--from", "2026-05-01", "--to", "2026-05-01")
+	paysFor(visits, visitsBySex)
+	p.audit()
+}
