@@ -60,7 +60,8 @@ type Client struct {
 	authorization []string
 	retryFor      time.Duration
 
-	idsAreNew bool // see ForNewIDs
+	idsAreNew    bool   // see ForNewIDs
+	viewsProject string // see ForViewsOf
 }
 
 // New checks config and returns a client. It makes no connection yet.

@@ -12,6 +12,13 @@ import (
 // View is a saved query.
 type View = apitypes.View
 
+// ForViewsOf returns a client whose SaveView, SaveCohort and View are about a project's views. It shares c's connections.
+func (c *Client) ForViewsOf(project string) *Client {
+	other := *c
+	other.viewsProject = project
+	return &other
+}
+
 // SaveView saves a query on a dataset as one of the caller's views. With replace, it may take the place of another definition.
 func (c *Client) SaveView(ctx context.Context, dataset, name, sql string, replace bool) error {
 	quoted := func(name string) string { return syntax.Token{Kind: syntax.QuotedNameToken, Text: name}.String() }
@@ -19,11 +26,11 @@ func (c *Client) SaveView(ctx context.Context, dataset, name, sql string, replac
 	if replace {
 		statement = "CREATE OR REPLACE VIEW "
 	}
-	_, err := c.Query(ctx, JobRequest{SQL: statement + quoted(dataset) + "." + quoted(name) + " AS\n" + sql, From: FromWhere, To: FromWhere})
+	_, err := c.Query(ctx, JobRequest{SQL: statement + quoted(dataset) + "." + quoted(name) + " AS\n" + sql, From: FromWhere, To: FromWhere, Project: c.viewsProject})
 	return err
 }
 
-// Views lists the caller's views, without their definitions.
+// Views lists the caller's views and their projects', without their definitions.
 func (c *Client) Views(ctx context.Context) ([]View, error) {
 	list, err := call[apitypes.ViewList](ctx, c, request{method: http.MethodGet, path: "/v1/views"})
 	return list.Views, err
@@ -31,7 +38,8 @@ func (c *Client) Views(ctx context.Context) ([]View, error) {
 
 // View returns one of the caller's views. The dataset may be empty if only one has a view of that name.
 func (c *Client) View(ctx context.Context, dataset, name string) (View, error) {
-	return call[View](ctx, c, request{method: http.MethodGet, path: "/v1/views/" + url.PathEscape(name), query: url.Values{"dataset": {dataset}}})
+	query := url.Values{"dataset": {dataset}, "project": {c.viewsProject}}
+	return call[View](ctx, c, request{method: http.MethodGet, path: "/v1/views/" + url.PathEscape(name), query: query})
 }
 
 // AtlasCohort has the queries of a cohort definition.

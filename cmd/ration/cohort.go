@@ -25,6 +25,7 @@ func newCohortCreate() *cobra.Command {
 	}
 	path := command.Flags().String("atlas", "", "the `FILE` of JSON that ATLAS exported")
 	replace := command.Flags().Bool("replace", false, "replace the views if they have another definition")
+	project := command.Flags().String("project", "", "save the views for the project with this `NAME`")
 	onlyPrints := command.Flags().Bool("sql", false, "print the cohort's SQL, and save nothing")
 	_ = command.MarkFlagRequired("atlas") // it fails only for an unknown flag
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
@@ -35,7 +36,7 @@ func newCohortCreate() *cobra.Command {
 		}
 		cohort, err := cluster.CompileAtlas(command.Context(), dataset, definition)
 		if err == nil && !*onlyPrints {
-			err = cluster.SaveCohort(command.Context(), dataset, name, cohort, *replace)
+			err = cluster.ForViewsOf(*project).SaveCohort(command.Context(), dataset, name, cohort, *replace)
 		}
 		if err != nil {
 			return err

@@ -17,7 +17,7 @@ func init() {
 }
 
 func newViewList() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List your views", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List your views and your projects'", Args: cobra.NoArgs}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		views, err := cluster.Views(command.Context())
 		if err != nil {
@@ -30,21 +30,22 @@ func newViewList() *cobra.Command {
 			}
 			var rows [][]string
 			for _, view := range views {
-				rows = append(rows, []string{view.Name, view.Dataset})
+				rows = append(rows, []string{view.Name, view.Dataset, view.Project})
 			}
-			printTable(w, []string{"VIEW", "DATASET"}, rows)
+			printTable(w, []string{"VIEW", "DATASET", "PROJECT"}, rows)
 		})
 	})
 }
 
 func newViewShow() *cobra.Command {
 	command := &cobra.Command{Use: "show [DATASET.]NAME", Short: "Print a view's columns and its query", Args: cobra.ExactArgs(1)}
+	project := command.Flags().String("project", "", "show a view of the project with this `NAME`")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		dataset, name, isQualified := strings.Cut(args[0], ".")
 		if !isQualified {
 			dataset, name = "", dataset
 		}
-		view, err := cluster.View(command.Context(), dataset, name)
+		view, err := cluster.ForViewsOf(*project).View(command.Context(), dataset, name)
 		if err != nil {
 			return err
 		}

@@ -1,5 +1,5 @@
 # Checks ration.R against the cluster in RATION_URL, which must hold visits for
-# the first week of December 2026. SILENT_URL must take connections and never reply.
+# the first week of December 2026, and a project "flu" on those days. SILENT_URL must take connections and never reply.
 # `go test ./test/clients` runs it.
 source("ration.R")
 
@@ -16,6 +16,9 @@ stopifnot(
   jsonlite::fromJSON(attr(answer, "raw"))$receipt$job == attr(answer, "id"),
   attr(ask(rho = 1.2345e-5), "charged") == 1.2345e-5
 )
+
+paid <- ask(rho = 1e-5, project = "flu")
+stopifnot(jsonlite::fromJSON(attr(paid, "raw"))$receipt$request$project == "flu")
 
 set.seed(1)
 first <- ration_new_id()

@@ -4,6 +4,7 @@ package apitypes
 type View struct {
 	Dataset string       `json:"dataset"`
 	Name    string       `json:"name"`
+	Project string       `json:"project,omitempty" doc:"Absent if the view is your own."`
 	SQL     string       `json:"sql,omitempty" doc:"Not in a list."`
 	Columns []ViewColumn `json:"columns,omitempty" doc:"Not in a list, nor if a later change has broken the view."`
 }
@@ -14,7 +15,7 @@ type ViewColumn struct {
 	Type string `json:"type" doc:"As in SQL."`
 }
 
-// ViewList has an analyst's views, in order of name.
+// ViewList has an analyst's views, and then those of each of their projects, in order of name.
 type ViewList struct {
 	Views []View `json:"views"`
 }

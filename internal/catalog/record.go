@@ -150,6 +150,9 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		if save := change.ChangeViews.Save; save != nil {
 			r.Kind, r.Dataset = "save_view", c.View().DatasetByID(save.Dataset).Schema.Name
 		}
+		if id := change.ChangeViews.Project; id != 0 {
+			r.Project = &apitypes.ChangedProject{ID: id, Name: change.ChangeViews.ProjectName}
+		}
 	case *catalogpb.Entry_ChangeProject:
 		describeProjectChange(&r, change.ChangeProject)
 	case *catalogpb.Entry_Restate:

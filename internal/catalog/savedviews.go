@@ -1,12 +1,9 @@
 package catalog
 
 import (
-	"cmp"
-	"context"
 	"maps"
 	"regexp"
 	"slices"
-	"sync/atomic"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/query/syntax"
@@ -21,7 +18,7 @@ const (
 )
 
 const (
-	// MaxSavedViews bounds the views that one analyst has at a time.
+	// MaxSavedViews bounds the views that one analyst or project has at a time.
 	MaxSavedViews = 2000
 	// The log keeps every change for good, so one analyst's changes may have maxViewLogBytes in all. Each counts as at least leastViewLogBytes.
 	maxViewLogBytes, leastViewLogBytes = 64 << 20, 1 << 10
@@ -32,14 +29,14 @@ var savedViewName = regexp.MustCompile(`^[\pL_][\pL\pM\pN_]{0,62}$`)
 // A SavedView is a query that an analyst has named. journal/views.md says how jobs use it.
 type SavedView struct {
 	syntax.View
-	// MayHaveChanged is false only if its name has never had another definition.
-	MayHaveChanged bool
+	// mayHaveChanged is false only if its name has never had another definition.
+	mayHaveChanged bool
 
 	datasetID uint32
 	reads     []string // the names of the views that it reads itself, which are of the same dataset
 }
 
-// SavedViews are one analyst's. A nil *SavedViews is that of an analyst who has never had any.
+// SavedViews are one analyst's, or one project's. A nil *SavedViews is that of an owner who has never had any.
 type SavedViews struct {
 	// version is that of their last change.
 	version    uint64
@@ -48,34 +45,6 @@ type SavedViews struct {
 	logBytes   int
 	hasDropped bool
 }
-
-// savedViewList has the SavedViews of a View.
-type savedViewList struct {
-	savedViews map[uint32]*SavedViews // by the user's ID
-}
-
-// SavedViewsOf returns a user's views.
-func (l *savedViewList) SavedViewsOf(user *User) *SavedViews {
-	return cmp.Or(user.draft, l.savedViews[user.ID])
-}
-
-// drafts numbers them downwards from the top, so that none has the version of another, or of any saved views.
-var drafts atomic.Uint64
-
-// DraftViews returns a user's views as they would be after a change. It saves nothing.
-func (v *View) DraftViews(user *User, change *catalogpb.ChangeViews) (*SavedViews, error) {
-	return v.SavedViewsOf(user).after(change, v.DatasetByID(change.GetSave().GetDataset()), -drafts.Add(1))
-}
-
-// WithDraft returns a copy of the user who has some views from DraftViews, or with nil their saved ones.
-func (u *User) WithDraft(views *SavedViews) *User {
-	own := *u
-	own.draft = views
-	return &own
-}
-
-// Len returns their number.
-func (s *SavedViews) Len() int { return s.count }
 
 // Version returns that of the last change, or 0.
 func (s *SavedViews) Version() uint64 {
@@ -122,21 +91,6 @@ func (s *SavedViews) All() (all []SavedView) {
 	return all
 }
 
-// ChangeViews saves or drops some of a user's views. The caller has checked a saved view's definition.
-func (c *Catalog) ChangeViews(ctx context.Context, user *User, change *catalogpb.ChangeViews) (version uint64, err error) {
-	change.User = user.ID
-	return c.obey(ctx, user.Name, c.View(), &catalogpb.Entry{Change: &catalogpb.Entry_ChangeViews{ChangeViews: change}})
-}
-
-func (v *draft) changeViews(change *catalogpb.ChangeViews) error {
-	next, err := v.savedViews[change.User].after(change, v.DatasetByID(change.GetSave().GetDataset()), v.Version)
-	if err == nil {
-		v.savedViews = cloned(v.savedViews)
-		v.savedViews[change.User] = next
-	}
-	return err
-}
-
 // after returns a changed copy. The dataset is that of a view to be saved.
 func (s *SavedViews) after(change *catalogpb.ChangeViews, dataset *Dataset, version uint64) (*SavedViews, error) {
 	next := new(SavedViews)
@@ -167,11 +121,11 @@ func (s *SavedViews) save(dataset *Dataset, change *catalogpb.SaveView) error {
 	case !savedViewName.MatchString(saved.Name):
 		return refuse(CodeInvalid, "a view's name has up to 63 letters, digits and underscores, and does not start with a digit")
 	case earlier != nil && !change.Replace && earlier.SQL != saved.SQL:
-		return refuse(CodeViewExists, "you already have a view named %s: write CREATE OR REPLACE VIEW, or choose another name", saved.Name)
+		return refuse(CodeViewExists, "there is already a view named %s: write CREATE OR REPLACE VIEW, or choose another name", saved.Name)
 	case earlier == nil && s.count == MaxSavedViews:
-		return refuse(CodeTooManyViews, "you may have %d views: drop some", MaxSavedViews)
+		return refuse(CodeTooManyViews, "an analyst or a project may have %d views: drop some", MaxSavedViews)
 	case s.logBytes > maxViewLogBytes:
-		return refuse(CodeTooManyViews, "you have saved all the %d MiB of definitions that one analyst may: write the query with WITH", maxViewLogBytes>>20)
+		return refuse(CodeTooManyViews, "an analyst or a project may save %d MiB of definitions in all: write the query with WITH", maxViewLogBytes>>20)
 	}
 	for _, name := range saved.reads {
 		if s.Named(saved.Dataset, name) == nil {
@@ -179,7 +133,7 @@ func (s *SavedViews) save(dataset *Dataset, change *catalogpb.SaveView) error {
 		}
 	}
 	if earlier != nil {
-		saved.MayHaveChanged = earlier.MayHaveChanged || earlier.SQL != saved.SQL
+		saved.mayHaveChanged = earlier.mayHaveChanged || earlier.SQL != saved.SQL
 		s.remove(*earlier)
 	}
 	s.byName[saved.Name], s.count = append(slices.Clip(s.byName[saved.Name]), saved), s.count+1
@@ -236,7 +190,7 @@ func (s *SavedViews) remove(gone SavedView) {
 // dropViewsOf drops everybody's views of a dataset that has been deleted.
 func (v *draft) dropViewsOf(dataset uint32) {
 	v.savedViews = cloned(v.savedViews)
-	for user, own := range v.savedViews {
+	for owner, own := range v.savedViews {
 		next := *own
 		next.byName, next.version, next.hasDropped = cloned(own.byName), v.Version, true
 		for _, saved := range own.All() {
@@ -245,7 +199,7 @@ func (v *draft) dropViewsOf(dataset uint32) {
 			}
 		}
 		if next.count < own.count {
-			v.savedViews[user] = &next
+			v.savedViews[owner] = &next
 		}
 	}
 }
@@ -256,8 +210,13 @@ func unknownView(name string) error {
 
 // viewSubjects names the views that a change is about. Two of one name count as one, since a drop need not give a dataset.
 func viewSubjects(entry *catalogpb.Entry) (subjects []string) {
-	for _, name := range viewNames(entry.GetChangeViews()) {
-		subjects = append(subjects, "the view "+name+" of "+entry.Actor)
+	change := entry.GetChangeViews()
+	for _, name := range viewNames(change) {
+		owner := entry.Actor
+		if change.Project != 0 {
+			owner = "the project " + change.ProjectName
+		}
+		subjects = append(subjects, "the view "+name+" of "+owner)
 	}
 	return subjects
 }

@@ -84,8 +84,9 @@ type User struct {
 
 	// Until is when the token that Authenticate accepted expires. It is zero if that is never.
 	Until time.Time
-	// draft, in a copy from WithDraft, takes the place of the user's saved views.
-	draft *SavedViews
+	// project is that of a copy from InProject, and draft that of one from WithDraft.
+	project string
+	draft   Draft
 }
 
 // Token is what the cluster keeps of a bearer token.

@@ -1,5 +1,6 @@
 from __future__ import annotations
 
+import json
 from pathlib import Path
 
 import pandas as pd
@@ -63,7 +64,7 @@ def test_an_analyst_lists_datasets_tables_and_columns(
 def test_an_analyst_saves_lists_and_reads_a_view(client: ration.Client) -> None:
     saved = client.query("CREATE VIEW people AS SELECT DISTINCT patient_id FROM visits")
     assert saved.attrs["notes"] == ["Saved the view people."]
-    assert client.views().to_numpy().tolist() == [["people", "visits"]]
+    assert client.views().fillna("").to_numpy().tolist() == [["people", "visits", ""]]
     days = {"start": "2026-12-01", "end": "2026-12-02"}
     assert list(client.query("SELECT COUNT(*) AS n FROM people", rho=0.001, **days)) == [
         "n",
@@ -73,6 +74,24 @@ def test_an_analyst_saves_lists_and_reads_a_view(client: ration.Client) -> None:
 
     client.query("DROP VIEW people")
     assert client.views().empty
+
+
+def test_a_project_pays_for_a_job_on_its_view(client: ration.Client, cluster: Cluster) -> None:
+    terms = ["--dataset=visits", "--from=2026-12-01", "--to=2026-12-02", "--approval=IRB 8", "--ends=1d"]
+    cluster.run("project", "create", "flu", "--rho=0.003", "--members=admin", *terms)
+    member = ration.Client(cluster.urls, cluster.admin_token)
+    member.query("CREATE VIEW women AS SELECT age FROM visits WHERE sex = 'F'", project="flu")
+    assert member.views().to_numpy().tolist() == [["women", "visits", "flu"]]
+
+    def ask(asker: ration.Client) -> ration.Job:
+        sql = "SELECT COUNT(*) FROM women"
+        return asker.run(sql, start="2026-12-01", end="2026-12-02", rho=0.002, reuse=False, project="flu")
+
+    assert json.loads(ask(member).raw)["receipt"]["request"]["project"] == "flu"
+    for asker, code in (member, "reserve_spent"), (client, "not_in_project"):
+        with pytest.raises(ration.RefusedError) as refusal:
+            ask(asker)
+        assert refusal.value.reason.code == code
 
 
 DEATHS = """

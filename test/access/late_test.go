@@ -176,10 +176,17 @@ func TestNoRouteUndoesAnythingIfItsRequestsArriveLate(t *testing.T) {
 	d.overtaken("changeSharing", words("dataset shared-tables clinic --percent 50")...)
 	d.overtaken("expectSources", words("source expect clinic north --table labs_secret")...)
 	d.overtaken("declareIDs", words("source declare clinic west --ids own")...)
+	project := func(name string) []string {
+		return slices.Concat(words("project create "+name+" --dataset clinic --part 0.1 --members admin --approval IRB --ends 1d"), onToday)
+	}
+	d.Run(project("lasting")...)
+	d.overtaken("changeMembers", words("project members lasting --add ada")...)
+	d.overtaken("createProject", project("brief")...)
+	d.overtaken("endProject", words("project end brief")...)
 	for _, opposite := range []string{
 		"user token ada --replace", "user set ada --role analyst", "user sign-on --off", "dataset access clinic --user admin",
 		"dataset policy clinic --limit ada=0", "dataset shared-tables clinic --percent 0", "source expect clinic north --table labs_secret --never",
-		"source declare clinic west --ids shared",
+		"source declare clinic west --ids shared", "project members lasting --remove ada",
 	} {
 		d.Run(words(opposite)...)
 	}

@@ -3,6 +3,7 @@ package jobs
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,6 +32,16 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 		requests = append(requests, client.JobRequest{SQL: string(example[1]), From: day.Date(2025, 1, 1), To: day.Date(2026, 12, 31), Rho: "0.0005", Daily: true})
 	}
 
+	quotes := func() (all []client.Quote) {
+		for _, request := range requests {
+			request.Daily = false
+			quote, err := cluster.Admin.Quote(t.Context(), request)
+			clustertest.Must(t, err)
+			all = append(all, quote)
+		}
+		return all
+	}
+	beforeAnyLoad := quotes()
 	load("visits")
 	load("prescriptions")
 	if _, err := cluster.Admin.Query(t.Context(), requests[0]); !apitypes.HasCode(err, "day_not_loaded") || !strings.Contains(err.Error(), "in labs") {
@@ -42,6 +53,11 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 		t.Errorf("before patients is loaded, got %v", err)
 	}
 	cluster.Run("load", "health", filepath.Join(folder, "patients.csv"), "--table", "patients")
+	for i, now := range quotes() { // only the price of time differs, with the engine
+		if was := beforeAnyLoad[i]; was.RunsNow || was.From != now.From || math.Abs(float64(was.Cost)/float64(now.Cost)-1) > 0.03 {
+			t.Errorf("analysis %d had the quote %+v before any load, and now has %+v", i+1, was, now)
+		}
+	}
 
 	// A job that has waited for budget is planned again from what the ledger stored.
 	large := requests[4]

@@ -155,3 +155,65 @@ func TestAQuoteOnDaysThatAreNotLoadedIsTheirLaterPrice(t *testing.T) {
 		t.Errorf("a quote on retired days gets %v", err)
 	}
 }
+
+func TestAProjectsMembersShareItsViews(t *testing.T) {
+	s := startSeasonal(t)
+	analyst := func(name string) *client.Client {
+		credential, err := s.Admin.AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
+		clustertest.Must(t, err)
+		return s.Through(2).WithToken(credential.Token)
+	}
+	ada, bob := analyst("ada"), analyst("bob")
+	s.Run("project", "create", "flu", "--dataset", "health", "--from", earlyDay.String(), "--to", lateDay.String(), "--part", "0.5",
+		"--members", "admin,ada", "--approval", "IRB 8", "--ends", "1d")
+	expect := func(as *client.Client, id, project, sql string, status int, part string) []byte {
+		t.Helper()
+		reply := submit(t, as, id, inProject(project, overBothDays(sql)), status)
+		if !bytes.Contains(reply.Body, []byte(part)) {
+			t.Errorf("%s got %s, and not %q", sql, reply.Body, part)
+		}
+		return reply.Body
+	}
+	const count, early = "SELECT COUNT(*) FROM chosen", "SELECT patient_id, code FROM visits WHERE day = '2025-12-17'"
+	s.Run("query", "--project", "flu", "CREATE VIEW chosen AS "+early)
+	first := expect(ada, "first", "flu", count, http.StatusOK, `"rows":[[1]]`)
+	expect(ada, "outside", "", count, http.StatusNotFound, "no table")
+	expect(bob, "stranger", "flu", count, http.StatusForbidden, "not_in_project")
+	expect(bob, "drop", "flu", "DROP VIEW chosen", http.StatusNotFound, "unknown_project")
+	if views, err := bob.Views(t.Context()); err != nil || len(views) != 0 {
+		t.Errorf("a stranger has %v, %v", views, err)
+	}
+	if view, err := bob.ForViewsOf("flu").View(t.Context(), "", "chosen"); err == nil {
+		t.Errorf("a stranger reads %v", view)
+	}
+	if listed, shown := s.Run("view", "list"), s.Run("view", "show", "chosen", "--project", "flu"); !strings.Contains(listed, "flu") || !strings.Contains(shown, early) {
+		t.Errorf("a member sees %s and %s", listed, shown)
+	}
+
+	// A member's own views are in reach too, but neither hide the project's nor become part of them.
+	expect(ada, "own", "", "CREATE VIEW mine AS SELECT patient_id FROM visits", http.StatusOK, "Saved the view mine.")
+	expect(ada, "both", "flu", "SELECT COUNT(*) FROM mine WHERE patient_id NOT IN (SELECT patient_id FROM chosen)", http.StatusOK, `"rows":[[1]]`)
+	expect(ada, "leans", "flu", "CREATE VIEW leans AS SELECT * FROM mine", http.StatusNotFound, "other members")
+	expect(ada, "same", "", "CREATE VIEW chosen AS "+early, http.StatusOK, "Saved")
+	expect(ada, "agree", "flu", count, http.StatusOK, `"rows":[[1]]`)
+	expect(s.Admin, "wider", "flu", "CREATE OR REPLACE VIEW chosen AS SELECT patient_id, code FROM visits", http.StatusOK, "for the project flu")
+	expect(ada, "differ", "flu", count, http.StatusBadRequest, "each have a view")
+	expect(ada, "gone", "", "DROP VIEW chosen", http.StatusOK, "")
+	expect(ada, "second", "flu", count, http.StatusOK, `"rows":[[2]]`)
+
+	// The rules are the reader's.
+	s.Run("dataset", "access", "health", "--table", "visits", "--column", "code", "--user", "admin")
+	expect(s.Admin, "coded", "flu", count+" WHERE code = 'B'", http.StatusOK, `"rows":[[1]]`)
+	expect(ada, "coded", "flu", count+" WHERE code = 'B'", http.StatusForbidden, "access_denied")
+	s.Run("dataset", "access", "health", "--table", "visits", "--column", "code", "--everyone")
+
+	s.Run("project", "members", "flu", "--remove", "ada")
+	expect(ada, "first", "flu", count, http.StatusOK, string(first))
+	expect(ada, "late", "flu", count, http.StatusForbidden, "not_in_project")
+	s.Run("project", "end", "flu")
+	expect(s.Admin, "late", "flu", "DROP VIEW chosen", http.StatusBadRequest, "not open")
+	s.Run("view", "show", "chosen", "--project", "flu")
+	if failures := verifiers(t, s.Cluster, "health", nil, first); strings.Join(failures, "") != "" {
+		t.Errorf("the verifiers say %q", failures)
+	}
+}

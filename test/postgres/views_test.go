@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"strings"
 	"testing"
 
 	"ration/internal/schema"
@@ -70,4 +71,30 @@ func TestAChangeOfViewsIsPartOfItsTransaction(t *testing.T) {
 	if f.expect(own, "ROLLBACK", ""); inside != women || f.number(own, "SELECT COUNT(*) FROM c") != men || men == women {
 		t.Errorf("in its transaction, a view of %d women has %d rows", women, inside)
 	}
+}
+
+func TestASessionsProjectPaysAndLendsItsViews(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.Run("project", "create", "flu", "--dataset", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--rho", "150", "--members", "ada", "--approval", "IRB 8", "--ends", "1d")
+	c := f.connect(1, "SET ration.rho = 100")
+	const listed = "SELECT viewname FROM pg_views ORDER BY 1"
+	f.expect(c, "BEGIN; CREATE VIEW own AS SELECT age"+week+"; SET ration.project = flu; CREATE VIEW women AS SELECT age"+week+"AND sex = 'F'; RESET ration.project; COMMIT", "")
+	f.expect(c, "SELECT COUNT(*) FROM women", "42P01")
+	alone := f.texts(c, listed)
+	f.expect(c, "SET ration.project = flu", "")
+	if both := f.texts(c, listed); alone != "own" || both != "own women" {
+		t.Errorf("the views are %q, and in the project %q", alone, both)
+	}
+	f.number(c, "SELECT COUNT(*) FROM women WHERE age >= $1", 65)
+	project, err := f.Admin.Project(t.Context(), "flu")
+	if clustertest.Must(t, err); project.Left[0].Rho.String() != "50" {
+		t.Errorf("the project has %+v left", project.Left)
+	}
+	if _, err := f.exec(c, "SELECT COUNT(*) FROM own"); err == nil || !strings.Contains(err.Error(), "has 50 left") {
+		t.Errorf("a job that passes the reserve gets %v", err)
+	}
+	f.expect(c, "SET ration.project = ''", "")
+	f.number(c, "SELECT COUNT(*) FROM own")
+	f.expectSpent("200")
 }

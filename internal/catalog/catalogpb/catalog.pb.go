@@ -1267,12 +1267,15 @@ func (x *ChangeProject) GetEndsUnixMillis() int64 {
 	return 0
 }
 
-// Saves one of a user's views, or drops some.
+// Saves one of a user's views or of their project's, or drops some.
 type ChangeViews struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
-	Save          *SaveView              `protobuf:"bytes,2,opt,name=save,proto3" json:"save,omitempty"`
-	Drop          *DropViews             `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
+	Save  *SaveView              `protobuf:"bytes,2,opt,name=save,proto3" json:"save,omitempty"`
+	Drop  *DropViews             `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	// Both are unset if the views are the user's own.
+	Project       uint64 `protobuf:"varint,4,opt,name=project,proto3" json:"project,omitempty"`
+	ProjectName   string `protobuf:"bytes,5,opt,name=project_name,json=projectName,proto3" json:"project_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1329,20 @@ func (x *ChangeViews) GetDrop() *DropViews {
 		return x.Drop
 	}
 	return nil
+}
+
+func (x *ChangeViews) GetProject() uint64 {
+	if x != nil {
+		return x.Project
+	}
+	return 0
+}
+
+func (x *ChangeViews) GetProjectName() string {
+	if x != nil {
+		return x.ProjectName
+	}
+	return ""
 }
 
 type SaveView struct {
@@ -5076,11 +5093,13 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\f\n" +
 	"\bWITHDRAW\x10\x02\x12\x0f\n" +
 	"\vSET_MEMBERS\x10\x03\x12\a\n" +
-	"\x03END\x10\x04\"~\n" +
+	"\x03END\x10\x04\"\xbb\x01\n" +
 	"\vChangeViews\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12,\n" +
 	"\x04save\x18\x02 \x01(\v2\x18.ration.catalog.SaveViewR\x04save\x12-\n" +
-	"\x04drop\x18\x03 \x01(\v2\x19.ration.catalog.DropViewsR\x04drop\"z\n" +
+	"\x04drop\x18\x03 \x01(\v2\x19.ration.catalog.DropViewsR\x04drop\x12\x18\n" +
+	"\aproject\x18\x04 \x01(\x04R\aproject\x12!\n" +
+	"\fproject_name\x18\x05 \x01(\tR\vprojectName\"z\n" +
 	"\bSaveView\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

@@ -88,6 +88,8 @@ func (p *parser) view(source *FromItem) *Common {
 	switch {
 	case len(found) == 0 || found[0].IsToday():
 		return nil
+	case len(found) > 1 && found[0].Dataset == found[1].Dataset:
+		Refuse(AmbiguousName, source.Offset, "you and the project each have a view named %s: drop yours, with a DROP VIEW that names no project", source.Alias)
 	case len(found) > 1:
 		Refuse(AmbiguousName, source.Offset, "you have views of this name in %s and %s: name one, as in FROM %[1]s.%[3]s", found[0].Dataset, found[1].Dataset, source.Alias)
 	case slices.Contains(x.open, found[0]):

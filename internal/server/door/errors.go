@@ -24,6 +24,7 @@ var catalogStatuses = map[string]int{
 	catalog.CodeUnknownUser:    http.StatusNotFound,
 	catalog.CodeUnknownDataset: http.StatusNotFound,
 	catalog.CodeUnknownView:    http.StatusNotFound,
+	catalog.CodeUnknownProject: http.StatusNotFound,
 	catalog.CodeProjectExists:  http.StatusConflict,
 	catalog.CodeViewExists:     http.StatusConflict,
 	catalog.CodeViewInUse:      http.StatusConflict,

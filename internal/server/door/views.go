@@ -19,32 +19,41 @@ import (
 
 var errNoAccess = apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
 
-// Define runs a CREATE VIEW or a DROP VIEW of the caller's. It charges nothing, and its outcome has no days and no rows.
+// Define runs a CREATE VIEW or a DROP VIEW of the caller's, or of their project's. It charges nothing, and its outcome has no days and no rows.
 // Statements with the same ID and text apply once. It changes nothing unless isWanted says that its caller is still there.
 func (c Checks) Define(ctx context.Context, id, sql string, isWanted func() bool) (pipeline.Outcome, error) {
 	view, change, err := c.changeOf(ctx, sql)
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
-	user, note := catalog.ActorOf(ctx), "You no longer have any view that this statement names."
-	if change.Save != nil {
-		note = "Saved the view " + change.Save.Name + "."
-	}
+	user := catalog.ActorOf(ctx)
 	if !isWanted() { // its caller may since have made a later change, which the view has
 		return pipeline.Outcome{}, context.Canceled
 	}
-	order := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", user.ID, id, sql))
+	order := sha256.Sum256(fmt.Appendf(nil, "%d %q %q%s", user.ID, id, sql, change.ProjectName))
 	version, err := c.Catalog.ChangeViews(catalog.WithOrder(ctx, catalog.Order{ID: order[:], Seen: view.Version}), user, change)
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
 	c.Admission.Stored(ctx, len(sql))
-	answer, _ := json.Marshal(map[string][]string{"columns": {}, "rows": {}, "intervals": {}, "notes": {note}}) // texts can't fail
+	answer, _ := json.Marshal(map[string][]string{"columns": {}, "rows": {}, "intervals": {}, "notes": {noteOn(change)}}) // texts can't fail
 	return pipeline.Outcome{Job: apitypes.Job{ID: id, State: apitypes.Answered}, Answer: answer}, c.Witness.AwaitViews(ctx, version)
 }
 
+func noteOn(change *catalogpb.ChangeViews) string {
+	switch {
+	case change.Save == nil && change.Project == 0:
+		return "You no longer have any view that this statement names."
+	case change.Save == nil:
+		return "The project " + change.ProjectName + " no longer has any view that this statement names."
+	case change.Project == 0:
+		return "Saved the view " + change.Save.Name + "."
+	}
+	return "Saved the view " + change.Save.Name + " for the project " + change.ProjectName + "."
+}
+
 // Draft returns the caller's views as Define would leave them. It saves nothing.
-func (c Checks) Draft(ctx context.Context, sql string) (*catalog.SavedViews, error) {
+func (c Checks) Draft(ctx context.Context, sql string) (catalog.Draft, error) {
 	view, change, err := c.changeOf(ctx, sql)
 	if err != nil {
 		return nil, err
@@ -64,7 +73,11 @@ func (c Checks) changeOf(ctx context.Context, sql string) (*catalog.View, *catal
 	if err != nil {
 		return nil, nil, err
 	}
-	view, change := c.Catalog.View(), new(catalogpb.ChangeViews)
+	view := c.Catalog.View()
+	change, err := view.NewViewChange(catalog.ActorOf(ctx))
+	if err != nil {
+		return nil, nil, err
+	}
 	if definition.Query != "" {
 		change.Save, err = c.checkView(ctx, view, catalog.ActorOf(ctx), definition)
 		return view, change, err
@@ -78,7 +91,7 @@ func (c Checks) changeOf(ctx context.Context, sql string) (*catalog.View, *catal
 
 // viewsOf returns a user's views for a query that is only checked or described, where any date can be today's.
 func viewsOf(view *catalog.View, user *catalog.User) syntax.Views {
-	return view.SavedViewsOf(user).Finder().On(pipeline.Today().String())
+	return view.ViewsFor(user).Finder().On(pipeline.Today().String())
 }
 
 // checkView returns what to save of a CREATE VIEW, if its query makes sense in what the user may see of its dataset.

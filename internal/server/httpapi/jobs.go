@@ -83,11 +83,11 @@ func (s *Server) submitJob(c *call) error {
 		return err
 	}
 	if syntax.IsDefinition(request.SQL) {
-		return c.replyOutcome(s.checks().Define(c.context(), id, request.SQL, func() bool { return c.request.Context().Err() == nil }))
+		return c.replyOutcome(s.checks().Define(c.inProject(request.Project), id, request.SQL, func() bool { return c.request.Context().Err() == nil }))
 	}
 	outcome, err := s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {
-		outcome, err = s.checks().Browse(c.context(), request.SQL)
+		outcome, err = s.checks().Browse(c.inProject(request.Project), request.SQL)
 		outcome.ID = id
 	}
 	return c.replyOutcome(outcome, err)

@@ -52,7 +52,7 @@ func (s *session) jobCommand(q question) (command, error) {
 }
 
 // checkDescribed refuses a query whose columns have changed since the client was told of them, as PostgreSQL does.
-func (s *session) checkDescribed(q question, described []query.Column, meanings uint64) error {
+func (s *session) checkDescribed(q question, described []query.Column, meanings meanings) error {
 	view := s.Catalog.View()
 	if !q.implied.holdsIn(view) { // another dataset has since taken the tables' names
 		return errOtherColumns
@@ -67,7 +67,7 @@ func (s *session) checkDescribed(q question, described []query.Column, meanings 
 	return err
 }
 
-func (s *session) answer(q question, columns []query.Column, meanings uint64) ([]row, error) {
+func (s *session) answer(q question, columns []query.Column, meanings meanings) ([]row, error) {
 	wanted, interrupt := context.WithCancel(s.wanted)
 	defer interrupt()
 	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {

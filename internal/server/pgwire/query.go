@@ -34,7 +34,7 @@ func (s *session) compute(sql tokens, work func()) error {
 func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
 	var fault error
 	q := parsedQuery{tokens: sql}
-	views := s.Catalog.View().SavedViewsOf(s.user).Finder().On(s.today().String())
+	views := s.Catalog.View().ViewsFor(s.user).Finder().On(s.today().String())
 	ended := s.compute(sql, func() { q.tree, fault = syntax.ParseWith(sql.String(), views) })
 	if err := cmp.Or(ended, fault); err != nil {
 		return q, err

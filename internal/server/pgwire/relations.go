@@ -22,7 +22,7 @@ func holds(dataset *schema.Dataset, name string) bool {
 // relations lists the tables, lookups and views that the user may query, by namespace and name.
 // One is in public if its name alone finds it, and otherwise under its dataset's name.
 func (s *session) relations(view *catalog.View, withViewsColumns bool) (all []pgcatalog.Relation, err error) {
-	views := view.SavedViewsOf(s.user)
+	views := view.ViewsFor(s.user)
 	for _, dataset := range view.Datasets() {
 		visible := dataset.VisibleTo(s.user)
 		for _, name := range namesIn(visible) {

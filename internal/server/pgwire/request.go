@@ -44,7 +44,7 @@ func (s *session) enter() error {
 		return refusal
 	}
 	s.request = &request{Request: admitted, ctx: catalog.WithActor(ctx, user)}
-	if s.drafts != nil {
+	if s.showProject(); s.drafts != nil {
 		s.showDrafts()
 	}
 	return nil
@@ -65,6 +65,7 @@ func (s *session) admitMessage(size int) error {
 		}
 	}
 	s.request.messages++
+	s.showProject()
 	// Each byte may become a token.
 	return cmp.Or(s.request.Receiving(s.request.ctx, int64(size)), s.Admission.Grow(s.request.ctx, int64(tokenBytes*size)))
 }
@@ -76,6 +77,7 @@ func (s *session) admitStatement() error {
 		}
 	}
 	s.request.hasRun = true
+	s.showProject()
 	return nil
 }
 

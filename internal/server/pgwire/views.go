@@ -31,24 +31,25 @@ func (s *session) definitionCommand(sql tokens) (command, error) {
 		if s.inTransaction || s.hasMoreStatements || s.drafts != nil {
 			return nil, s.draft(text)
 		}
-		return nil, s.define(text)
+		return nil, s.define(text, s.user.ProjectName())
 	}}, nil
 }
 
-func (s *session) define(sql string) error {
-	_, err := s.Define(s.request.ctx, rand.Text(), sql, func() bool { return s.wanted.Err() == nil && !s.counted.HasHungUp() })
+func (s *session) define(sql, project string) error {
+	ctx := catalog.WithActor(s.request.ctx, s.user.InProject(project))
+	_, err := s.Define(ctx, rand.Text(), sql, func() bool { return s.wanted.Err() == nil && !s.counted.HasHungUp() })
 	return err
 }
 
 // A draft is a change of views that waits for its transaction to commit. Until then only its own session sees it.
 type draft struct {
 	kept
-	sql   string
-	views *catalog.SavedViews // with this change and the earlier ones
+	sql, project string
+	views        catalog.Draft // with this change and the earlier ones
 }
 
 func (s *session) draft(sql string) (err error) {
-	d := &draft{sql: sql}
+	d := &draft{sql: sql, project: s.user.ProjectName()}
 	if d.views, err = s.Draft(s.request.ctx, sql); err != nil {
 		return err
 	}
@@ -63,12 +64,23 @@ func (s *session) draft(sql string) (err error) {
 
 // showDrafts gives the session's user the views that its transaction has made.
 func (s *session) showDrafts() {
-	var views *catalog.SavedViews
+	var views catalog.Draft
 	if len(s.drafts) > 0 {
 		views = s.drafts[len(s.drafts)-1].views
 	}
-	if s.user = s.user.WithDraft(views); s.request != nil {
-		s.request.ctx = catalog.WithActor(s.request.ctx, s.user)
+	s.actAs(s.user.WithDraft(views))
+}
+
+// showProject gives the session's user the views of the project that is set.
+func (s *session) showProject() {
+	if name := s.settings.get("ration.project"); name != s.user.ProjectName() {
+		s.actAs(s.user.InProject(name))
+	}
+}
+
+func (s *session) actAs(user *catalog.User) {
+	if s.user = user; s.request != nil {
+		s.request.ctx = catalog.WithActor(s.request.ctx, user)
 	}
 }
 
@@ -89,7 +101,7 @@ func (s *session) saveDrafts() error {
 	drafts := s.drafts
 	s.keepDrafts(0)
 	for i, d := range drafts {
-		if err := s.define(d.sql); err != nil {
+		if err := s.define(d.sql, d.project); err != nil {
 			told := *s.explain(err)
 			if i > 0 {
 				told.message += fmt.Sprintf(" (the transaction's first %d changes of views are saved, and the rest may not be)", i)
@@ -101,6 +113,11 @@ func (s *session) saveDrafts() error {
 }
 
 // meanings changes whenever one of the session's queries may come to mean something else.
-func (s *session) meanings(view *catalog.View) uint64 {
-	return view.Meanings() + view.SavedViewsOf(s.user).Version()
+type meanings struct {
+	schemas uint64
+	views   catalog.ScopeVersion
+}
+
+func (s *session) meanings(view *catalog.View) meanings {
+	return meanings{view.Meanings(), view.ViewsFor(s.user).Version()}
 }

@@ -33,7 +33,7 @@ type planKey struct {
 	schema   *schema.Dataset
 	// viewsOf and viewsVersion name the views of a user who has had any, unless the definitions are given.
 	viewsOf      uint32
-	viewsVersion uint64
+	viewsVersion catalog.ScopeVersion
 	today        day.Day
 	definitions  string
 }

@@ -9,17 +9,25 @@ import (
 	"ration/internal/ledger/scheduler"
 )
 
+// checkMember refuses a request for a project that the user is not in.
+func checkMember(view *catalog.View, user *catalog.User, name string) *apitypes.Error {
+	if name == "" {
+		return nil
+	} else if project := view.ProjectNamed(name); project != nil && project.Has(user) {
+		return nil
+	}
+	return apitypes.Errorf(http.StatusForbidden, scheduler.CodeNotInProject, `You are in no project named %.80q. List yours with: ration project list`, name)
+}
+
 // checkProject refuses a request that its project can't pay for, whatever that has left. The shards check it again at the charge.
 func checkProject(view *catalog.View, user *catalog.User, r resolved) *apitypes.Error {
-	if r.asked.Project == "" {
-		return nil
+	if refusal := checkMember(view, user, r.asked.Project); refusal != nil || r.asked.Project == "" {
+		return refusal
 	}
 	refuse := func(status int, format string, args ...any) *apitypes.Error {
 		return apitypes.Errorf(status, scheduler.CodeNotInProject, format, args...)
 	}
 	switch project := view.ProjectNamed(r.asked.Project); {
-	case project == nil || !project.Has(user):
-		return refuse(http.StatusForbidden, `You are in no project named %.80q. List yours with: ration project list`, r.asked.Project)
 	case project.HasEnded() || time.Now().After(project.Ends):
 		return refuse(http.StatusUnprocessableEntity, "The project %s ended at %s. Send the job without it, or ask the steward for another.", project.Name, project.Ends.Format(time.RFC3339))
 	case project.State == apitypes.ProjectPending:

@@ -40,8 +40,8 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 	}
 	key, r := keyOfPlan(view, request), resolved{asked: request}
 	key.today = request.Today
-	if own := view.SavedViewsOf(user); own != nil {
-		key.viewsOf, key.viewsVersion = user.ID, own.Version()
+	if user = user.InProject(request.Project); hasHadViews(view, user) {
+		key.viewsOf, key.viewsVersion = user.ID, view.ViewsFor(user).Version()
 	}
 	if kept := s.plans.find(view, key); kept != nil && kept.dataset.HiddenFrom(user) == nil {
 		return kept.as(request), nil
@@ -111,8 +111,8 @@ func planStatement(view *catalog.View, statement *query.Statement, dataset *cata
 // This is the one check of a steward's rules, and it comes before anything else looks at a query.
 func permitted(view *catalog.View, user *catalog.User, statement *query.Statement) (*catalog.Dataset, error) {
 	dataset, refusal := DatasetWith(view, user, statement.Tables()...)
-	if refusal != nil {
-		return nil, notInCatalog{version: view.Version, refusal: refusal}
+	if refusal != nil { // the name may be that of a project's view
+		return nil, notInCatalog{version: view.Version, refusal: cmp.Or(checkMember(view, user, user.ProjectName()), refusal)}
 	}
 	if err := denial(user, dataset, statement); err != nil {
 		return nil, err

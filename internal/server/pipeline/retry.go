@@ -51,14 +51,16 @@ func (s *Service) retryOfRefused(
 func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error) (*client.Job, error) {
 	isConflict, isDenied := errors.Is(refusal, client.ErrConflict), apitypes.HasCode(refusal, apitypes.CodeAccessDenied)
 	mayFollowTime := (lacksRange(request) || syntax.MayReadClock(request.SQL)) && !apitypes.HasCode(refusal, CodeNoRange) && !apitypes.HasCode(refusal, syntax.BadSyntax)
+	// A project's views are out of sight of a user who has left it.
+	hasViews := func() bool { return request.Project != "" || hasHadViews(s.Catalog.View(), user) }
 	// Given a range, retryOfRefused has asked all of its shards, but only for a job with today's views.
-	if !isConflict && !isDenied && (!isRefusal(refusal) || !mayFollowTime && !lacksRange(request) && s.Catalog.View().SavedViewsOf(user) == nil) {
+	if !isConflict && !isDenied && (!isRefusal(refusal) || !mayFollowTime && !lacksRange(request) && !hasViews()) {
 		return nil, refusal
 	}
 	if isConflict { // the job may have come through a node with a newer catalog
 		s.Catalog.Refresh(ctx)
 	}
-	if view := s.Catalog.View(); !mayFollowTime && !view.MeaningsHaveChanged() && view.SavedViewsOf(user) == nil {
+	if !mayFollowTime && !s.Catalog.View().MeaningsHaveChanged() && !hasViews() {
 		return nil, refusal
 	}
 	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)

@@ -24,7 +24,7 @@ func parse(request apitypes.JobRequest, sharer query.Sharer) (*query.Statement, 
 
 // parseFor reads a user's query with their views as they are, and with a date for CURRENT_DATE. It returns the definitions that it has met, even with an error.
 func parseFor(view *catalog.View, user *catalog.User, sql string, today day.Day, sharer query.Sharer) (_ *query.Statement, met []syntax.View, _ error) {
-	find := view.SavedViewsOf(user).Finder()
+	find := view.ViewsFor(user).Finder()
 	if find == nil && !syntax.MayReadClock(sql) {
 		statement, err := query.ParseSharing(sql, nil, sharer)
 		return statement, nil, err
@@ -88,11 +88,15 @@ func (s *Service) prepareCurrent(ctx context.Context, view *catalog.View, user *
 	if doubt := s.Accounts.ConfirmDays(ctx, user, days); doubt != nil {
 		return prepared{resolved: resolved{asked: p.asked}}, doubt
 	}
-	now := s.Catalog.View()
-	if now.SavedViewsOf(user).Version() != view.SavedViewsOf(user).Version() || p.followsLoads && now.Version != view.Version {
+	now, reader := s.Catalog.View(), user.InProject(request.Project)
+	if now.ViewsFor(reader).Version() != view.ViewsFor(reader).Version() || p.followsLoads && now.Version != view.Version {
 		return s.prepareWith(ctx, now, user, request)
 	}
 	return p, err
+}
+
+func hasHadViews(view *catalog.View, user *catalog.User) bool {
+	return view.ViewsFor(user) != catalog.Scope{}
 }
 
 func isSaved(v syntax.View) bool { return !v.IsToday() }
@@ -100,7 +104,6 @@ func isSaved(v syntax.View) bool { return !v.IsToday() }
 // viewsMayHaveChanged reports whether a resolved request may have been sent before with other definitions.
 func viewsMayHaveChanged(view *catalog.View, user *catalog.User, asked apitypes.JobRequest) bool {
 	return slices.ContainsFunc(asked.Views, func(read syntax.View) bool {
-		saved := view.SavedViewsOf(user).Named(read.Dataset, read.Name)
-		return isSaved(read) && (saved == nil || saved.MayHaveChanged)
+		return isSaved(read) && view.ViewsFor(user.InProject(asked.Project)).MayHaveChanged(read)
 	})
 }

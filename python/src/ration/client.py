@@ -232,13 +232,19 @@ class Client:
         return columns_frame(*found[0])
 
     def views(self) -> pd.DataFrame:
-        """Lists the views that you have saved with query("CREATE VIEW ..."). It is free."""
+        """Lists your views and your projects', which query("CREATE VIEW ...") saves. It is free."""
         return pd.DataFrame(
-            json.loads(self._nodes.send("GET", "/v1/views"))["views"], columns=["name", "dataset"]
+            json.loads(self._nodes.send("GET", "/v1/views"))["views"], columns=["name", "dataset", "project"]
         )
 
     def create_cohort(
-        self, dataset: str, name: str, *, atlas: str | os.PathLike[str], replace: bool = False
+        self,
+        dataset: str,
+        name: str,
+        *,
+        atlas: str | os.PathLike[str],
+        replace: bool = False,
+        project: str | None = None,
     ) -> str:
         """Saves the ATLAS definition in a JSON file as the views name and name_attrition. It is free.
 
@@ -250,7 +256,7 @@ class Client:
             _log.warning("%s", note)
         for view, sql in ((name, cohort["sql"]), (f"{name}_attrition", cohort["attrition_sql"])):
             names = ".".join('"' + part.replace('"', '""') + '"' for part in (dataset, view))
-            self.run(f"CREATE {'OR REPLACE ' if replace else ''}VIEW {names} AS\n{sql}")
+            self.run(f"CREATE {'OR REPLACE ' if replace else ''}VIEW {names} AS\n{sql}", project=project)
         return str(cohort["sql"])
 
     def _datasets(self) -> list[Dataset]:

@@ -1,0 +1,203 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/query/syntax"
+)
+
+// A viewOwner is a user or a project, by ID.
+type viewOwner struct {
+	user    uint32
+	project uint64
+}
+
+func ownerOf(change *catalogpb.ChangeViews) viewOwner {
+	if change.Project != 0 {
+		return viewOwner{project: change.Project}
+	}
+	return viewOwner{user: change.User}
+}
+
+// savedViewList has the SavedViews of a View.
+type savedViewList struct {
+	savedViews map[viewOwner]*SavedViews
+}
+
+// InProject returns the user as a request that names a project has them: they read its views beside their own, and change only its.
+// The name may be empty.
+func (u *User) InProject(name string) *User {
+	if u.project == name {
+		return u
+	}
+	own := *u
+	own.project = name
+	return &own
+}
+
+// ProjectName returns what InProject was given.
+func (u *User) ProjectName() string { return u.project }
+
+// A Scope has the views that a user's query can read.
+type Scope struct {
+	Own, Projects *SavedViews
+}
+
+// ViewsFor returns a user's scope. It has a project's views only if they are a member.
+func (v *View) ViewsFor(user *User) Scope {
+	scope := Scope{Own: v.viewsOf(user, viewOwner{user: user.ID})}
+	if user.project != "" {
+		if project := v.ProjectNamed(user.project); project != nil && project.Has(user) {
+			scope.Projects = v.viewsOf(user, viewOwner{project: project.ID})
+		}
+	}
+	return scope
+}
+
+func (v *View) viewsOf(user *User, owner viewOwner) *SavedViews {
+	return cmp.Or(user.draft[owner], v.savedViews[owner])
+}
+
+// A ScopeVersion changes whenever its Scope does. It is zero if there have never been any views in that.
+type ScopeVersion struct{ own, projects uint64 }
+
+// Version returns the scope's.
+func (s Scope) Version() ScopeVersion { return ScopeVersion{s.Own.Version(), s.Projects.Version()} }
+
+// Finder returns the views for the parser, or nil if there have never been any.
+// Neither owner's hides the other's: if their definitions of a name differ, it finds both, and the parser refuses the query.
+func (s Scope) Finder() syntax.Views {
+	own, projects := s.Own.Finder(), s.Projects.Finder()
+	if projects == nil {
+		return own
+	}
+	return func(dataset, name string) []syntax.View {
+		found := projects(dataset, name)
+		for _, view := range own.Find(dataset, name) {
+			if !slices.Contains(found, view) {
+				found = append(found, view)
+			}
+		}
+		return found
+	}
+}
+
+// All returns the project's views, and then those of the user's own that have other names.
+func (s Scope) All() []SavedView {
+	own := slices.DeleteFunc(s.Own.All(), func(saved SavedView) bool { return s.Projects.Named(saved.Dataset, saved.Name) != nil })
+	return append(s.Projects.All(), own...)
+}
+
+// MayHaveChanged is false only if a view's name has never had another definition in the scope.
+func (s Scope) MayHaveChanged(view syntax.View) bool {
+	isSaved := false
+	for _, views := range []*SavedViews{s.Own, s.Projects} {
+		if saved := views.Named(view.Dataset, view.Name); saved != nil && saved.mayHaveChanged || saved == nil && views != nil && views.hasDropped {
+			return true
+		} else if saved != nil {
+			isSaved = true
+		}
+	}
+	return !isSaved
+}
+
+// A Draft has some owners' views as changes that are not yet saved would leave them.
+type Draft map[viewOwner]*SavedViews
+
+// Len returns the number of views in it.
+func (d Draft) Len() (count int) {
+	for _, views := range d {
+		count += views.count
+	}
+	return count
+}
+
+// drafts numbers them downwards from the top, so that none has the version of another, or of any saved views.
+var drafts atomic.Uint64
+
+// DraftViews returns a user's draft with one more change. It saves nothing.
+func (v *View) DraftViews(user *User, change *catalogpb.ChangeViews) (Draft, error) {
+	next, err := v.viewsAfter(v.viewsOf(user, ownerOf(change)), change, -drafts.Add(1))
+	if err != nil {
+		return nil, err
+	}
+	draft := cloned(user.draft)
+	draft[ownerOf(change)] = next
+	return draft, nil
+}
+
+// WithDraft returns a copy of the user for whom a draft, which may be nil, takes the place of saved views.
+func (u *User) WithDraft(draft Draft) *User {
+	own := *u
+	own.draft = draft
+	return &own
+}
+
+// NewViewChange returns a change that is yet to be filled in: of the views of a user's project, or else of their own.
+func (v *View) NewViewChange(user *User) (*catalogpb.ChangeViews, error) {
+	change := &catalogpb.ChangeViews{User: user.ID}
+	if user.project == "" {
+		return change, nil
+	}
+	project := v.ProjectNamed(user.project)
+	if project == nil || !project.Has(user) {
+		return nil, notInProject(user.project)
+	}
+	change.Project, change.ProjectName = project.ID, project.Name
+	return change, nil
+}
+
+func notInProject(name string) error {
+	return refuse(CodeUnknownProject, "You are in no project named %.80q. List yours with: ration project list", name)
+}
+
+// ChangeViews saves or drops some views. The caller has checked a saved view's definition.
+func (c *Catalog) ChangeViews(ctx context.Context, user *User, change *catalogpb.ChangeViews) (version uint64, err error) {
+	return c.obey(ctx, user.Name, c.View(), &catalogpb.Entry{Change: &catalogpb.Entry_ChangeViews{ChangeViews: change}})
+}
+
+func (v *draft) changeViews(change *catalogpb.ChangeViews) error {
+	next, err := v.viewsAfter(v.savedViews[ownerOf(change)], change, v.Version)
+	if err == nil {
+		v.savedViews = cloned(v.savedViews)
+		v.savedViews[ownerOf(change)] = next
+	}
+	return err
+}
+
+func (v *View) viewsAfter(views *SavedViews, change *catalogpb.ChangeViews, version uint64) (*SavedViews, error) {
+	if change.Project != 0 {
+		if err := v.checkProjectsViews(views, change); err != nil {
+			return nil, err
+		}
+	}
+	return views.after(change, v.DatasetByID(change.GetSave().GetDataset()), version)
+}
+
+// checkProjectsViews keeps the meaning of a project's views the same for all of its members.
+func (v *View) checkProjectsViews(views *SavedViews, change *catalogpb.ChangeViews) error {
+	project, save := v.ProjectByID(change.Project), change.Save
+	switch {
+	case project == nil || !slices.Contains(project.Members, change.User):
+		return notInProject(change.ProjectName)
+	case project.State != apitypes.ProjectOpen:
+		return refuse(CodeInvalid, "the project %s is not open, so its views stay as they are", project.Name)
+	case save == nil:
+		return nil
+	case save.Dataset != project.Dataset:
+		return refuse(CodeInvalid, "the project %s is for %s, and this view is of another dataset", project.Name, v.DatasetByID(project.Dataset).Schema.Name)
+	case v.DatasetsWith(save.Name) != nil: // even one that only other members can see
+		return refuse(CodeViewExists, "a project's view can't be named %s: choose another name", save.Name)
+	}
+	for _, name := range save.Reads {
+		if views.Named(v.DatasetByID(project.Dataset).Schema.Name, name) == nil {
+			return refuse(CodeUnknownView, "%s is not a view of the project %s, so its other members can't read it: save that for the project first", name, project.Name)
+		}
+	}
+	return nil
+}
