@@ -176,7 +176,7 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 		}
 		if stored.Revoked {
 			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited, " +
-				"or its analyst lost access to something that it reads, or a steward began to delete the dataset or to move it to lanes, or some of its days were retired, or its project ended. Nothing was charged."}
+				"or its analyst lost access to something that it reads, or a steward began to delete the dataset or to move it to lanes, or its project ended, or some of its days were retired. Nothing was charged."}
 		}
 		return &apitypes.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
 	}

@@ -54,7 +54,7 @@ class Terms(TypedDict, total=False):
     """Counts a patient in at most so many groups, the first that they reach."""
     daily: bool
     """Pays the daily price on the days that are read, and no wide charge on those around them."""
-    project: str
+    project: str | None
     """One of your projects, whose reserve pays in place of the common budget."""
     patience: float | timedelta
     """How long the job may wait for budget, in seconds. Default: a day."""
