@@ -24,6 +24,7 @@ func TestTheSecurityLogHasEverySignInRefusalAndReadAtBothDoors(t *testing.T) {
 	c.expect(ada, openQuery, "answered")
 	c.expect(ada, snooping, "raw_rows")
 	c.expect(ada, "CREATE VIEW mine AS SELECT sex FROM visits", "answered")
+	c.expect(auditor, snooping, "wrong_role")
 	c.send(ada, "POST /v1/quote", job("SELECT '"+bob+"' FROM nowhere"))
 	c.send(ada, "GET /v1/security-log?token="+ada, nil)
 	c.psql("ada", ada, openQuery)
@@ -66,7 +67,7 @@ func TestTheSecurityLogHasEverySignInRefusalAndReadAtBothDoors(t *testing.T) {
 	for _, want := range []string{
 		"http sign_in ada false", "http read ada false " + openQuery, "http refusal ada false raw_rows " + snooping,
 		"http change ada false CREATE VIEW mine AS SELECT sex FROM visits", "http refusal ada false unknown_dataset SELECT '[token]' FROM nowhere",
-		"http refusal ada false wrong_role", "http change admin false", "http refusal bob true token_revoked",
+		"http refusal ada false wrong_role", "http refusal aud false wrong_role " + snooping, "http change admin false", "http refusal bob true token_revoked",
 		"postgres sign_in ada false", "postgres read ada false " + openQuery, "postgres refusal ada false raw_rows " + snooping, "postgres read ada false " + script,
 		"postgres refusal false unknown_token", "postgres refusal bob true token_revoked", "stop false",
 	} {

@@ -120,7 +120,7 @@ func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []
 			copies++
 		}
 	}
-	if 2*copies <= m.replicas {
+	if 2*copies <= m.fewestVoters() {
 		failf("entry %d of shard %d is applied with %d synced copies", index, shard, copies)
 	}
 	batch := pb.DecodeEntry(data)

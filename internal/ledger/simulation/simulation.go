@@ -126,6 +126,7 @@ type shape struct {
 	reckless      bool
 	sliced        bool            // see RunWithSlices
 	sharePercent  int64           // see RunWithWideCharges
+	resizes       bool            // see RunWithResizes, in which replicas changes
 	losesSite     bool            // see RunWithLostSite
 	checksWaiting bool            // see RunWithChecks
 	sharing       *budget.Sharing // see RunWithSharedTables
@@ -138,6 +139,9 @@ func shardOf(group core.GroupID) int { return catalog.ShardOf(group.Base()) }
 // found draws a cluster and starts it. A node may crash meanwhile.
 func (w *world) found() {
 	w.shards, w.replicas = pick(w, 1, 2, 3, 3, 4), pick(w, 3, 3, 3, 5)
+	if w.resizes {
+		w.replicas = manyReplicas
+	}
 	w.logFileBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
 	w.firstNodes = w.replicas + pick(w, 0, 1, 2, 3)
 	first := &site{}

@@ -29,6 +29,7 @@ var (
 	checkedSeedCount = flag.Uint64("checked-seeds", 40, "how many seeds to run with connections, and with waiting jobs that need checks")
 	paymentSeedCount = flag.Uint64("payment-seeds", 30, "how many seeds to run in which the dataset pays for shapes")
 	projectSeedCount = flag.Uint64("project-seeds", 24, "how many seeds to run with projects")
+	resizeSeedCount  = flag.Uint64("resize-seeds", 12, "how many seeds to run in which the number of replicas changes")
 	failures         = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced           = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
 )
@@ -79,6 +80,8 @@ func TestCheckedSeeds(t *testing.T) { runSeeds(t, RunWithChecks, *checkedSeedCou
 func TestPaymentSeeds(t *testing.T) { runSeeds(t, RunWithPayment, *paymentSeedCount) }
 
 func TestProjectSeeds(t *testing.T) { runSeeds(t, RunWithProjects, *projectSeedCount) }
+
+func TestResizeSeeds(t *testing.T) { runSeeds(t, RunWithResizes, *resizeSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

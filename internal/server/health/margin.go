@@ -40,9 +40,16 @@ func margin(view *catalog.View, addresses map[transport.NodeID]string, reports [
 	for group := range view.Placement {
 		supports = append(supports, votes(group, reports))
 	}
-	supports = append(supports, copies(answerstore.Layout(view), reports, Report.hasItsAnswers)...)
-	for _, rows := range segmentstore.Layouts(view) {
-		supports = append(supports, copies(rows, reports, func(r Report) bool { return r.hasItsRows(view) })...)
+	hasItsRows := func(r Report) bool { return r.hasItsRows(view) }
+	lacksAny := func(node catalog.Node) bool {
+		r := reports[node.ID-1]
+		return !r.IsReady() || !r.hasItsAnswers() || !hasItsRows(r)
+	}
+	if slices.ContainsFunc(view.NodesIn(catalog.Active), lacksAny) { // or the layouts, which are dear on many nodes, would change nothing
+		supports = append(supports, copies(answerstore.Layout(view), reports, Report.hasItsAnswers)...)
+		for _, rows := range segmentstore.Layouts(view) {
+			supports = append(supports, copies(rows, reports, hasItsRows)...)
+		}
 	}
 	now := view.Survives(addresses)
 	for _, s := range supports {

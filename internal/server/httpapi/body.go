@@ -55,6 +55,7 @@ func (c *call) readBody(limitBytes int64) ([]byte, error) {
 	if c.body != nil {
 		return c.body, nil
 	}
+	c.trail.hasBody = true
 	if c.request.ContentLength > limitBytes {
 		return nil, &http.MaxBytesError{Limit: limitBytes}
 	}

@@ -10,9 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/securitylog"
 )
 
 // busyNode passes every job to a function.
@@ -88,5 +92,18 @@ func TestABusyNodeRunsAJobThatAnotherCannot(t *testing.T) {
 		if reply := f.ask("analyst", "PUT /v1/jobs/a", countJob); !bytes.Equal(reply.Body, cannedAnswer.Body) || f.jobs.id != "a" {
 			t.Errorf("%s: got %s", name, reply.Body)
 		}
+	}
+}
+
+func TestAJobThatIsPassedOnIsLoggedOnceWithItsAddress(t *testing.T) {
+	f := newFixture(t)
+	f.SecurityLog = securitylog.Open(securitylog.Config{Disk: vfs.NewMem(), Dir: "security", Logger: f.Logger})
+	defer f.SecurityLog.Close()
+	f.withDeputy(&recordingJobs{})
+	f.ask("analyst", "PUT /v1/jobs/passed-on", countJob)
+	f.Nodes.(*transport.Transport).Serve(transport.SecurityLog, f.SecurityLog.Serve)
+	export := string(f.ask("auditor", "GET /v1/security-log?kind=read&partial=true", "").Body)
+	if strings.Count(export, "passed-on") != 1 || !strings.Contains(export, `"address":"192.0.2.1:`) || !strings.Contains(export, `"sql":"SELECT`) {
+		t.Errorf("got %s", export)
 	}
 }

@@ -73,6 +73,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			err = handler(c)
 		}
 		if err != nil {
+			c.findSQL(r)
 			_ = c.reply(s.explain(c, err).Reply()) // it never fails
 		}
 	}

@@ -11,14 +11,16 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query/syntax"
+	"ration/internal/server/door"
 	"ration/internal/server/securitylog"
 )
 
 // A trail is what the security log needs to know of a call, besides its request.
 type trail struct {
-	sql    string
-	status int    // 0 if the handler wrote its own reply
-	reason []byte // the body of a reply that is no success
+	sql     string
+	hasBody bool   // it has been read, or that has been tried
+	status  int    // 0 if the handler wrote its own reply
+	reason  []byte // the body of a reply that is no success
 }
 
 // record notes a call that has ended. A job that was passed on is noted by the node that knows its address.
@@ -63,10 +65,18 @@ func kindOf(r route, status int) string {
 	return apitypes.EventChange
 }
 
-// sqlIn is for a job that is passed on unread.
+// findSQL reads a job that is refused before its handler has, as for its sender's role. Admission counts that against them.
+func (c *call) findSQL(r route) {
+	if _, takesJob := r.request.(apitypes.JobRequest); takesJob && c.user != nil && c.admitted != nil && !c.trail.hasBody && c.request.ContentLength > 0 {
+		body, _ := c.readBody(door.MaxRequestBytes) // the refusal stands either way
+		_ = c.server.Admission.Cores.Compute(c.ctx, time.Duration(len(body))*decodeTime, func() { c.trail.sql = sqlIn(body) })
+	}
+}
+
+// sqlIn is for a job that is not otherwise decoded here.
 func sqlIn(body []byte) string {
 	var job struct{ SQL string }
-	_ = json.Unmarshal(body, &job) // the other node refuses it
+	_ = json.Unmarshal(body, &job) // the event then has none
 	return job.SQL
 }
 
