@@ -24,7 +24,15 @@ a cluster of three that survives another failure.`,
 		if err != nil {
 			return fmt.Errorf("%q is not a number of replicas", args[0])
 		}
-		if err := cluster.SetReplicas(command.Context(), replicas); err != nil {
+		status, err := cluster.Status(command.Context())
+		if err != nil {
+			return err
+		}
+		change := cluster.RaiseReplicas // which nodes that are yet to be upgraded know too
+		if replicas < status.Replicas {
+			change = cluster.SetReplicas
+		}
+		if err := change(command.Context(), replicas); err != nil {
 			return err
 		}
 		return printResult(command, map[string]int{"replicas": replicas}, func(w io.Writer) {
