@@ -55,18 +55,21 @@ func replace(args []*Node) *Node {
 	return apply(f, Text, Coerce(args[0], Text))
 }
 
-// likeEscape rewrites a pattern of LIKE that has an ESCAPE, as one whose escape is the backslash.
 func likeEscape(args []*Node) *Node {
-	written, escape := pattern(args[0]), pattern(args[1])
-	if written.Value.IsNull() || escape.Value.IsNull() {
-		return NewConstant(Null, Text, written.Offset)
-	} else if utf8.RuneCountInString(escape.Value.text) > 1 {
-		syntax.Refuse(syntax.WrongType, escape.Offset, "ESCAPE takes one character, or '' for none")
+	return NewConstant(WithBackslashes(pattern(args[0]).Value, pattern(args[1]).Value, args[1].Offset), Text, args[0].Offset)
+}
+
+// WithBackslashes rewrites a pattern of LIKE that has an ESCAPE, as one whose escape is the backslash.
+func WithBackslashes(written, escape Value, offset int) Value {
+	if written.IsNull() || escape.IsNull() {
+		return Null
+	} else if utf8.RuneCountInString(escape.text) > 1 {
+		syntax.Refuse(syntax.WrongType, offset, "ESCAPE takes one character, or '' for none")
 	}
 	var plain strings.Builder
 	isEscaped := false
-	for _, c := range written.Value.text {
-		if !isEscaped && string(c) == escape.Value.text {
+	for _, c := range written.text {
+		if !isEscaped && string(c) == escape.text {
 			isEscaped = true
 			continue
 		}
@@ -77,9 +80,9 @@ func likeEscape(args []*Node) *Node {
 		isEscaped = false
 	}
 	if isEscaped {
-		syntax.Refuse(syntax.WrongType, written.Offset, "a pattern cannot end with its escape character: write that twice")
+		syntax.Refuse(syntax.WrongType, offset, "a pattern cannot end with its escape character: write that twice")
 	}
-	return NewConstant(String(plain.String()), Text, written.Offset)
+	return String(plain.String())
 }
 
 // commonPattern matches only regular expressions that mean the same to Go and to PostgreSQL.

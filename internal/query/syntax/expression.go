@@ -338,14 +338,20 @@ func (p *parser) typeName() string {
 		p.expect("precision")
 	} else if name == "character" && p.accept("varying") {
 		name = "varchar"
-	} else if name == "timestamp" && p.second().is("time") && (p.peek().is("with") || p.peek().is("without")) {
+	}
+	return p.withZone(cmp.Or(typeNames[name], name))
+}
+
+// withZone reads any WITH TIME ZONE or WITHOUT TIME ZONE after the name of a type.
+func (p *parser) withZone(name string) string {
+	if name == "timestamp" && p.second().is("time") && (p.peek().is("with") || p.peek().is("without")) {
 		if p.take().is("with") {
 			name, p.isNew = "timestamptz", true
 		}
 		p.expect("time")
 		p.expect("zone")
 	}
-	return cmp.Or(typeNames[name], name)
+	return name
 }
 
 func (p *parser) castTo(value *Expr) *Expr {
@@ -353,6 +359,7 @@ func (p *parser) castTo(value *Expr) *Expr {
 	if e.Text = p.typeName(); p.accept("(") {
 		e.Args = p.list(e.Args)
 		p.expect(")")
+		e.Text = p.withZone(e.Text)
 	}
 	if p.ofCatalog && p.second().is("]") && p.accept("[") {
 		p.take()

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -46,6 +47,9 @@ func (p *parser) clock() *Expr {
 		}
 	case t.text != "current_timestamp":
 		return nil
+	}
+	if rest := p.tokens[p.next+1:]; length == 1 && kind != "date" && rest[0].is("(") && rest[1].kind == number && rest[2].is(")") {
+		length = 4
 	}
 	found := p.expansion.find.Find("", todayName)
 	if len(found) == 0 {
@@ -93,7 +97,13 @@ func isMoment(e *Expr) bool { return e.Kind == Cast && e.Text == Moment }
 // castOfTime respells the cast of a moment, or of a text with a time of day, to a date or a timestamp. The session's zone is UTC:
 // PostgreSQL's door has written the times of any other as local ones.
 func (p *parser) castOfTime(cast *Expr) *Expr {
-	if cast.Text != "date" && cast.Text != "timestamp" && cast.Text != "timestamptz" || len(cast.Args) > 1 {
+	isTimestamp, unit := cast.Text == "timestamp" || cast.Text == "timestamptz", time.Microsecond
+	if size := cast.Args[len(cast.Args)-1]; isTimestamp && len(cast.Args) == 2 && size.Kind == Number { // the places of its seconds
+		if places, err := strconv.Atoi(size.Text); err == nil {
+			cast.Args, p.isNew, unit = cast.Args[:1], true, max(unit, time.Duration(math.Pow10(9-places)))
+		}
+	}
+	if cast.Text != "date" && !isTimestamp || len(cast.Args) > 1 {
 		return cast
 	}
 	value, isLater := cast.Args[0], false
@@ -103,13 +113,13 @@ func (p *parser) castOfTime(cast *Expr) *Expr {
 		if cast.Text == "timestamptz" { // the other types ignore a zone
 			parsed = parsed.UTC()
 		}
-		if cast.Text != "date" {
-			parsed = parsed.Round(time.Microsecond)
+		if isTimestamp {
+			parsed = parsed.Round(unit)
 		}
 		cast.Args[0] = p.node(String, value.Offset, parsed.Format(time.DateOnly))
 		isLater, p.isNew = parsed.Format("15:04:05.999999") != "00:00:00", true
 	}
-	if isLater && cast.Text != "date" {
+	if isLater && isTimestamp {
 		return p.node(Cast, cast.Offset, Moment, cast)
 	}
 	return cast

@@ -1,8 +1,10 @@
 package syntax
 
 import (
+	"cmp"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -16,10 +18,23 @@ var similarPattern = regexp.MustCompile(`\[[^]]*]|[%_.^$\\]`)
 func (p *parser) similar(subject *Expr, offset int) *Expr {
 	p.expect("to")
 	pattern := p.expr(membership + 1)
-	if pattern.Kind != String || p.peek().is("escape") {
-		Refuse(Unsupported, pattern.Offset, "write this pattern as one quoted text with no ESCAPE, as in SIMILAR TO '(E10|E11)%%'")
+	parts, escape := similarPattern, token{kind: text}
+	if p.accept("escape") {
+		escape, p.isNew = p.take(), true
 	}
-	pattern.Text = "^(" + similarPattern.ReplaceAllStringFunc(pattern.Text, func(part string) string {
+	if pattern.Kind != String || escape.kind != text || len(escape.text) > 1 || escape.text != "" && inBrackets(pattern.Text, escape.text) {
+		Refuse(Unsupported, pattern.Offset, "write this pattern as one quoted text, with no escape inside brackets, as in SIMILAR TO '(E10|E11)%%'")
+	}
+	if escape.text != "" {
+		parts = regexp.MustCompile(regexp.QuoteMeta(escape.text) + `.?|` + parts.String())
+	}
+	pattern.Text = "^(" + parts.ReplaceAllStringFunc(pattern.Text, func(part string) string {
+		if plain, isEscaped := strings.CutPrefix(part, escape.text); isEscaped && escape.text != "" {
+			if plain == "_" || plain == "%" {
+				return plain
+			}
+			return `\` + cmp.Or(plain, `\`) // as in PostgreSQL; the planner refuses any that may mean something else to it
+		}
 		switch part {
 		case "%":
 			return ".*"
@@ -31,6 +46,10 @@ func (p *parser) similar(subject *Expr, offset int) *Expr {
 		return part
 	}) + ")$"
 	return p.node(Operator, offset, "~", subject, pattern)
+}
+
+func inBrackets(pattern, text string) bool {
+	return slices.ContainsFunc(similarPattern.FindAllString(pattern, -1), func(part string) bool { return part[0] == '[' && strings.Contains(part, text) })
 }
 
 // overlaps reads the rest of (start, end) OVERLAPS (start, end). A period lacks its last day unless that is also its first,

@@ -30,25 +30,6 @@ func namesCatalog(sql tokens) bool {
 	return false
 }
 
-// withoutDecoration drops what means nothing here: the catalog's schema before a function or a type, OPERATOR() around an operator, and COLLATE.
-func withoutDecoration(sql tokens) (plain tokens) {
-	for len(sql) > 0 {
-		if rest, ok := sql.cut("operator", "(", pgcatalog.CatalogSchema, "."); ok && rest.at(1).Is(")") {
-			plain, sql = append(plain, word(rest[0].Text), syntax.Token{Spaced: true}), rest[2:]
-		} else if rest, ok := sql.cut("collate"); ok && len(rest) > 0 { // the catalog's names sort as under C
-			rest, _ = rest.cut(pgcatalog.CatalogSchema, ".")
-			plain, sql = append(plain, syntax.Token{Spaced: true}), rest[min(1, len(rest)):]
-		} else if name := sql.at(2); isName(sql[0]) && sql.at(1).Is(".") && isName(name) &&
-			(sql[0].Text == pgcatalog.CatalogSchema || sql[0].Text == pgcatalog.InformationSchema && sql.at(3).Is("(")) {
-			name.Spaced = true
-			plain, sql = append(plain, name), sql[3:]
-		} else {
-			plain, sql = append(plain, sql[0]), sql[1:]
-		}
-	}
-	return plain
-}
-
 // catalogQuery parses a query that reads the catalog, or no table at all. It returns nil for any other statement.
 func (s *session) catalogQuery(sql tokens) (tree *syntax.Select, err error) {
 	isOfCatalog := namesCatalog(sql)
@@ -56,7 +37,7 @@ func (s *session) catalogQuery(sql tokens) (tree *syntax.Select, err error) {
 		return nil, nil
 	}
 	ended := s.compute(sql, func() {
-		tree, err = syntax.ParseCatalog(forPlanner(withoutDecoration(sql)).String(), syntax.Views(nil).On(s.today().String()))
+		tree, err = syntax.ParseCatalog(forPlanner(sql).String(), syntax.Views(nil).On(s.today().String()))
 	})
 	if !isOfCatalog && ended == nil && (err != nil || tree.Tables != nil || tree.Statistic != nil) {
 		return nil, nil

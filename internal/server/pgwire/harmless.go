@@ -10,7 +10,6 @@ import (
 var fixedSettings = map[string]string{
 	"server_version": serverVersion, "server_version_num": "180000", "server_encoding": "UTF8", "integer_datetimes": "on", "is_superuser": "off",
 	"in_hot_standby": "off", "max_identifier_length": strconv.Itoa(maxNameBytes), "max_index_keys": "32", "max_function_args": "100", "block_size": "8192",
-	"session_authorization": "",
 }
 
 // harmlessSettings are what tools set, and no answer depends on. Ration takes no locks, writes no rows and has a planner of its own.
@@ -31,7 +30,7 @@ var harmlessSettings = map[string]string{
 
 // withPostgresSettings adds both kinds to those that matter.
 func withPostgresSettings(own map[string]setting) map[string]setting {
-	all := map[string]setting{"role": {"none", oneOf("none")}}
+	all := map[string]setting{"role": {"none", oneOf("none")}, "session_authorization": {"", nil}}
 	for name, value := range fixedSettings {
 		all[name] = setting{value, nil}
 	}

@@ -98,7 +98,7 @@ func (p parameters) withStandIns(uses map[int]use) (sql tokens) {
 
 // findPlaces fills in the open types and the places of a query's uses.
 func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error {
-	sql, usesAt := forPlanner(withoutDecoration(sql)), map[int]int{}
+	sql, usesAt := forPlanner(sql), map[int]int{}
 	for i, token := range sql {
 		if token.Kind == syntax.ParameterToken {
 			usesAt[i], _ = strconv.Atoi(token.Text)

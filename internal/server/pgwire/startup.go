@@ -52,6 +52,7 @@ func (s *session) start() error {
 	if err := s.authenticate(hello.Parameters["user"]); err != nil {
 		return err
 	}
+	s.settings.put("session_authorization", s.user.Name, false)
 	if err := s.settings.start(hello.Parameters); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ration/internal/query/syntax"
+	"ration/internal/server/pgwire/pgcatalog"
 )
 
 // tokens is a statement, or a part of one. A parameter's value is always one token of text, so it can never be read as SQL.
@@ -99,10 +100,34 @@ func split(sql string) (statements []tokens, err error) {
 	return statements, err
 }
 
-// forPlanner respells what drivers write and the planner does not read: a cast count of rows or end of a frame, and arrays.
+// withoutDecoration drops what means nothing here: the catalog's schema before a name, OPERATOR() around an operator, and COLLATE "C".
+func withoutDecoration(sql tokens) tokens {
+	plain, space := make(tokens, 0, len(sql)), syntax.Token{Spaced: true}
+	for len(sql) > 0 {
+		operator, isOperator := sql.cut("operator", "(")
+		operator, _ = operator.cut(pgcatalog.CatalogSchema, ".")
+		collation, isCollation := sql.cut("collate")
+		collation, _ = collation.cut(pgcatalog.CatalogSchema, ".")
+		switch name := sql.at(2); {
+		case isOperator && operator.at(0).Kind == syntax.SymbolToken && operator.at(1).Is(")"):
+			plain, sql = append(plain, space, operator[0], space), operator[2:]
+		case isCollation && isName(collation.at(0)) && slices.Contains([]string{"default", "C", "POSIX"}, collation[0].Text):
+			plain, sql = append(plain, space), collation[1:]
+		case isName(sql[0]) && sql.at(1).Is(".") && isName(name) &&
+			(sql[0].Text == pgcatalog.CatalogSchema || sql[0].Text == pgcatalog.InformationSchema && sql.at(3).Is("(")):
+			name.Spaced = true
+			plain, sql = append(plain, name), sql[3:]
+		default:
+			plain, sql = append(plain, sql[0]), sql[1:]
+		}
+	}
+	return plain
+}
+
+// forPlanner respells what drivers write and the planner does not read: decoration, a cast count of rows or end of a frame, and arrays.
 func forPlanner(sql tokens) tokens {
 	plain := make(tokens, 0, len(sql))
-	for len(sql) > 0 {
+	for sql = withoutDecoration(sql); len(sql) > 0; {
 		first, previous := sql[0], plain.at(len(plain)-1)
 		if count, ok := rowCount(previous, first, sql[1:]); ok {
 			plain, sql = append(plain, count), sql[1:].afterCasts()

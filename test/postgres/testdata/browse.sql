@@ -58,7 +58,8 @@ SELECT oid, typname, typlen, typcategory, typtype, typarray, format_type(oid, NU
 WHERE oid IN (16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 30, 114, 194, 700, 701, 705, 1007, 1009, 1033, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700,
   2202, 2205, 2206, 2249, 2277, 2278, 2950, 3220, 3802, 4089, 4096) ORDER BY 1;
 
--- In the forms of RPostgres, RPostgreSQL and psycopg
+-- In the forms of SQLAlchemy 2.1, RPostgres, RPostgreSQL and psycopg
+SELECT nspname FROM pg_namespace WHERE nspname NOT LIKE 'pg/_' || '%' ESCAPE '/' AND nspname OPERATOR(~) '^p' COLLATE "default";
 SELECT table_schema, table_name FROM information_schema.tables WHERE TRUE AND (table_schema = ANY(current_schemas(true))) AND (table_schema <> 'pg_catalog')
 ORDER BY table_type, table_name;
 SELECT column_name FROM (SELECT *, rank() OVER (ORDER BY nr) AS rnr FROM (SELECT nr, schemas[nr] AS table_schema

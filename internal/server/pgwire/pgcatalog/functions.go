@@ -132,6 +132,9 @@ var functions = map[string]function{
 	"&":    {[]uint32{oid, oid}, 2, whole, NoRelations, func(_ *machine, args []expr.Value) any { return int(args[0].Int() & args[1].Int()) }},
 	"|":    {[]uint32{oid, oid}, 2, whole, NoRelations, func(_ *machine, args []expr.Value) any { return int(args[0].Int() | args[1].Int()) }},
 	"like": likeness(false), "ilike": likeness(true),
+	"like_escape": ofTexts(2, 2, func(m *machine, pattern, escape, _ string) any {
+		return m.join([]string{expr.WithBackslashes(expr.String(pattern), expr.String(escape), syntax.Nowhere).Text()}, "")
+	}),
 	"quote_ident":   ofTexts(1, 1, func(m *machine, s, _, _ string) any { return m.join([]string{quoted(s)}, "") }),
 	"quote_literal": ofTexts(1, 1, func(m *machine, s, _, _ string) any { return m.join([]string{literals(s)}, "") }),
 	"trim":          trimmed, "btrim": trimmed,
