@@ -38,6 +38,8 @@ func TestTimesOfDayMeanWhatTheyDoInPostgreSQL(t *testing.T) {
 		"visit_date >= '2024-01-02'::pg_catalog.date AND visit_date::text COLLATE \"C\" OPERATOR(pg_catalog.<) '2024-01-05'",
 		"to_char(visit_date, 'MM_DD') SIMILAR TO '01#_0(1|2)' ESCAPE '#' OR to_char(visit_date, 'MM.DD') SIMILAR TO '01#_03|01#.04' ESCAPE '#'",
 		"visit_date <= CURRENT_TIMESTAMP(3) - " + ago,
+		"visit_date BETWEEN DATE '2024-01-02' + INTERVAL '1 hour' AND DATE '2024-01-05' + INTERVAL '1 day' - INTERVAL '1 second'",
+		"visit_date + INTERVAL '-90 minutes' < '2024-01-05' AND visit_date > DATE '2024-01-03' - INTERVAL '48 hours' AND visit_date <> '2024-01-03'::date + INTERVAL '23:59:59'",
 		"visit_date >= now() - " + ago,
 		"visit_date < CAST(CURRENT_TIMESTAMP - " + ago + " AS date)",
 		"visit_date >= CURRENT_DATE - " + ago,
@@ -60,6 +62,8 @@ func TestTimesOfDayMeanWhatTheyDoInPostgreSQL(t *testing.T) {
 	if want := f.number(c, count+"AND visit_date <= '2024-01-02'"); err != nil || string(rows[0][0]) != strconv.FormatInt(want, 10) {
 		t.Errorf("a parameter with a time of day gives %s and %v, not %d", rows, err, want)
 	}
+	f.expect(c, count+"AND visit_date < now() - INTERVAL '24 hours'", "0A000")
+	f.expect(c, "RESET timezone;"+count+"AND visit_date < now() - INTERVAL '24 hours'", "")
 	f.expect(c, count+"AND visit_date > now() - INTERVAL '36 hours'", "42804")
 	f.expect(c, count+"AND EXTRACT(epoch FROM now() - visit_date) > 0", "0A000")
 }

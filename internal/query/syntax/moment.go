@@ -130,6 +130,14 @@ var mirrored = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">"
 // binary returns an operator of two operands, of which one may be a moment.
 func (p *parser) binary(offset int, operator string, left, right *Expr) *Expr {
 	plain := func(operator string, args ...*Expr) *Expr { return p.node(Operator, offset, operator, args...) }
+	if span := hoursIn(right); span != 0 && (operator == "+" || operator == "-") {
+		if operator == "-" {
+			span = -span
+		}
+		if moved := p.movedByHours(left, span, offset); moved != nil {
+			return moved
+		}
+	}
 	switch {
 	case isMoment(left) == isMoment(right):
 	case isMoment(left) && (operator == "+" || operator == "-") && right.Find(func(e *Expr) bool { return e.Kind == Cast && e.Text == "interval" }) != nil:
@@ -145,6 +153,41 @@ func (p *parser) binary(offset int, operator string, left, right *Expr) *Expr {
 		return plain("<=", left, right.Args[0])
 	}
 	return plain(operator, left, right)
+}
+
+var hoursPattern = regexp.MustCompile(`(?i)^(?:(-?\d{1,6}) (h)(?:our|r)s?|(-?\d{1,6}) (m)in(?:ute)?s?|(-?\d{1,6}) (s)ec(?:ond)?s?|(\d\d)(:)([0-5]\d)(:)([0-5]\d(?:\.\d{1,6})?))$`)
+
+// hoursIn returns the length of an interval such as '24 hours', '1 second' or '23:59:59', and 0 for any other expression.
+func hoursIn(e *Expr) time.Duration {
+	if e.Kind != Cast || e.Text != "interval" || len(e.Args) > 1 || e.Args[0].Kind != String {
+		return 0
+	}
+	match := hoursPattern.FindStringSubmatch(strings.ToLower(e.Args[0].Text))
+	if match == nil {
+		return 0
+	} else if match[7] != "" {
+		match[8], match[10], match[11] = "h", "m", match[11]+"s"
+	}
+	span, _ := time.ParseDuration(strings.Join(match[1:], "")) // the pattern has matched it
+	return span
+}
+
+// movedByHours returns nil if the day of the result would depend on a moment's time.
+func (p *parser) movedByHours(from *Expr, span time.Duration, offset int) *Expr {
+	const day, shortestDay = 24 * time.Hour, 22 * time.Hour
+	days, isLater := int(math.Floor(float64(span)/float64(day))), span%day != 0
+	isOfNoZone := from.Kind == Cast && (from.Text == "date" || from.Text == "timestamp")
+	if isMoment(from) && isLater {
+		return nil
+	} else if isMoment(from) {
+		from, isLater = from.Args[0], true
+	}
+	p.isNew, p.countsHours = true, p.countsHours || span.Abs() >= shortestDay && !isOfNoZone
+	moved := p.node(Operator, offset, "+", from, p.node(Cast, offset, "interval", p.node(String, offset, strconv.Itoa(days)+" days")))
+	if isLater {
+		return p.node(Cast, offset, Moment, moved)
+	}
+	return moved
 }
 
 var timeFormat = regexp.MustCompile(`(?i)^YYYY-MM-DD( HH24:MI(:SS(\.US|\.MS)?)?)?$`)

@@ -20,7 +20,7 @@ func parse(sql string, views Views, ofCatalog bool) (statement *Select, err erro
 	statement = p.wholeQuery()
 	statement.Digest, statement.Overlaps = digestOf(p.tokens), p.periodEnds
 	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
-	statement.ReadsClock, statement.IsNew = p.readsClock, p.isNew || p.readsClock
+	statement.ReadsClock, statement.IsNew, statement.CountsHours = p.readsClock, p.isNew || p.readsClock, p.countsHours
 	if statement.Statistic = p.statistic; p.statistic != nil {
 		p.statistic.checkAlone(statement, p.described)
 	}
@@ -70,11 +70,11 @@ type parser struct {
 	described *FromItem
 
 	// See the fields of Select.
-	tables            []*FromItem
-	counted           []*Expr
-	periodEnds        map[*Expr][]*Expr
-	flat              bool
-	readsClock, isNew bool
+	tables                         []*FromItem
+	counted                        []*Expr
+	periodEnds                     map[*Expr][]*Expr
+	flat                           bool
+	readsClock, isNew, countsHours bool
 }
 
 // is reports whether t is the given keyword or symbol.

@@ -30,6 +30,8 @@ type Select struct {
 	Flat bool
 	// ReadsClock says that it has CURRENT_DATE or the like, and IsNew that it has a form which release 0.5.0 cannot parse or plan.
 	ReadsClock, IsNew bool
+	// CountsHours says that it takes every day to have 24, which is wrong in a zone that changes its clocks.
+	CountsHours bool
 	// Overlaps has the four ends of each OVERLAPS as they were written, by the CASE that spells it.
 	Overlaps map[*Expr][]*Expr
 	// Statistic is set if the statement is SELECT * FROM a statistic. From is then the relation that it takes.

@@ -39,6 +39,9 @@ func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
 	if err := cmp.Or(ended, fault); err != nil {
 		return q, err
 	}
+	if zone := s.settings.get("timezone"); q.tree.CountsHours && fixedZone(zone) == nil {
+		return q, refuse(stateUnsupported, "in the time zone %.80q, days may differ in length: write the interval in days, or SET timezone = 'UTC'", zone)
+	}
 	if q.tree.ReadsClock {
 		if _, err := zoneOf(s.settings.get("timezone")); err != nil {
 			return q, err
