@@ -86,6 +86,7 @@ class Analyst:
         """Redefines a view. The request that reads it has the written-out query too, for the checker."""
         view, visits = f"dear_{dataset}_{threading.get_ident()}", f"{dataset}.visits"
         definition = f"SELECT * FROM {visits} WHERE cost <> {random.randrange(6)}"
+        definition += random.choice(["", " AND day < CURRENT_DATE + 36500"])
         path = f"/v1/jobs/view-{next(self.numbers)}"
         body, status = {"sql": f"CREATE OR REPLACE VIEW {view} AS {definition}"}, 0
         while status in UNDECIDED and self.session.in_time():

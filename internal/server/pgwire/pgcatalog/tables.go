@@ -41,7 +41,7 @@ var tables = sync.OnceValue(func() map[string]*table {
 		if fields[0] == "#" {
 			continue
 		}
-		oid, _ := strconv.Atoi(fields[1]) // a test compares the file with PostgreSQL's catalog
+		oid, _ := strconv.Atoi(fields[1]) // 0 for a view
 		t := &table{name: fields[0], oid: uint32(oid), places: map[string]int{}}
 		for i, field := range fields[2:] {
 			name, kind, _ := strings.Cut(field, ":")
