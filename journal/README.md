@@ -226,6 +226,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A second door, for PostgreSQL's clients](postgres-door.md)
 - [Trying the PostgreSQL door as analysts would](postgres-trial.md)
 - [What a statement means at PostgreSQL's door](postgres-meaning.md)
+- [PostgreSQL's catalog, and what dashboards send](postgres-catalog.md)
 - [Saved views](views.md)
 - [A package, an image and Kubernetes](packages.md)
 

@@ -31,8 +31,7 @@ A value becomes one quoted token, made by the planner's own lexer. So a job's st
 
 ## The catalog
 
-psql's `\d NAME` sends ten queries, with joins, unions and subqueries. Evaluating them needs a second SQL engine. Guessing from table names would answer an unknown query with
-a false empty result. So `catalog.sql` holds the queries as PostgreSQL 18 logged them, and a query must match one in all but its values. The price is that a client's new version may need new entries.
+At first each known query was matched by its shape, to spare a second engine. Every new client then failed, so [queries are now evaluated](postgres-catalog.md).
 
 ## Ports
 

@@ -34,4 +34,4 @@ A table that comes later does not take a view's name.
 - A job that uses a view waits for one round trip of the catalog's group, which jobs share.
 - Each such job stores its definitions, in the ledger's compressed pages.
 - The catalog keeps every change for good, so an analyst may save 64 MiB of definitions in all.
-- A change is not part of a PostgreSQL transaction.
+- In a PostgreSQL transaction, a change [is a draft until it commits](postgres-catalog.md#views-in-a-transaction).

@@ -29,7 +29,9 @@ func TestARetryKeepsTheDateOfItsFirstTry(t *testing.T) {
 		if next := f.answered(2, "next", onDay(11)); next.Reused || *next.From != 1 || *next.To != 11 {
 			t.Errorf("on the next day, a new job is %+v", next.Job)
 		}
-		f.wantSpent("0.5") // on day 0
+		if scans := f.scans.Load(); scans != 2 {
+			t.Errorf("two jobs took %d scans", scans)
+		}
 	}
 }
 
