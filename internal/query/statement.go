@@ -133,12 +133,12 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 	if s.tree.IsNew && !bound.rules.Has(expr.Sampler060) {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "this query needs release 0.6.0 on every node")
 	}
-	if s.ReadsOnlyLookups(dataset) {
-		syntax.Refuse(syntax.OnlyPublic, syntax.Nowhere, "a query of lookups or declared values alone is exact and free, so it has no quote or dry run: run it with \"ration query\" or psql")
-	}
-	if table := s.onlyTable(dataset); table != nil {
+	if table := s.onlyTable(dataset); table != nil && s.asValueList(dataset) == nil {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound
+	}
+	if s.ReadsOnlyLookups(dataset) {
+		syntax.Refuse(syntax.OnlyPublic, syntax.Nowhere, "a query of lookups or declared values alone is exact and free, so it has no quote or dry run: run it with \"ration query\" or psql")
 	}
 	bound.Query = tree.Bind(s.tree, dataset, &bound.rules, bound.pauser.count)
 	bound.normalForm = sha256.Sum256(fmt.Append(nil, bound.flat, bound.Query)) // a flat statement lists more groups

@@ -58,6 +58,18 @@ func TestTimesOfDayMeanWhatTheyDoInPostgreSQL(t *testing.T) {
 			}
 		}
 	}
+	// HTTP has no session, so the planner must tell a date from a timestamp itself.
+	web := f.Through(1).WithToken(f.token)
+	for _, from := range []string{"visits", "(SELECT patient_id, visit_date FROM visits GROUP BY 1, 2) v"} {
+		request := client.JobRequest{SQL: "SELECT COUNT(*) FROM " + from + " WHERE " + conditions[0], From: client.FromWhere, To: client.FromWhere, Rho: "1"}
+		if job, err := web.Query(t.Context(), request); err != nil || *job.From != f.days.First+1 || *job.To != f.days.First+4 {
+			t.Errorf("%s: got %+v, %v", request.SQL, job, err)
+		}
+		request.SQL = "SELECT COUNT(*) FROM (SELECT date_trunc('day', visit_date) AS visit_date FROM " + from + ") t WHERE " + conditions[0]
+		if _, err := web.Query(t.Context(), request); err == nil || !strings.Contains(err.Error(), "cast it") {
+			t.Errorf("%s: got %v", request.SQL, err)
+		}
+	}
 	rows, err := f.withValues(c, count+"AND visit_date < $1", "2024-01-02 09:13:22.5", pgtype.TimestampOID)
 	if want := f.number(c, count+"AND visit_date <= '2024-01-02'"); err != nil || string(rows[0][0]) != strconv.FormatInt(want, 10) {
 		t.Errorf("a parameter with a time of day gives %s and %v, not %d", rows, err, want)

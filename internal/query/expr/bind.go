@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -142,9 +143,12 @@ func (b Binder) operator(e *syntax.Expr) *Node {
 		}
 	}
 	if e.Text == "in" {
-		return b.in(b.Bind(e.Args[0]), e.Args[1:])
+		return b.in(e.Args[0], e.Args[1:])
 	}
 	args := b.all(e.Args)
+	if slices.Contains(comparisons, e.Text) {
+		args[0], args[1] = b.besideDate(args[0], e.Args[1], args[1]), b.besideDate(args[1], e.Args[0], args[0])
+	}
 	switch e.Text {
 	case "and", "or":
 		for i := range args {
@@ -192,6 +196,21 @@ func (b Binder) operator(e *syntax.Expr) *Node {
 	return arithmetic(e.Text, args[0], args[1])
 }
 
+var comparisons = []string{"=", "<>", "<", "<=", ">", ">=", "is distinct from"}
+
+// besideDate drops the time of day from a quoted text that is compared with a date, as PostgreSQL does.
+// If the other side may be a timestamp, the text stays as it is, and is refused.
+func (b Binder) besideDate(n *Node, other *syntax.Expr, bound *Node) *Node {
+	if n.Type != Untyped || bound.Type != Date || len(n.Value.text) <= dateLength || !cmp.Or(b.OfQuery, b.Rules).Has(Sampler060) {
+		return n
+	}
+	_, _, hasTime := syntax.ParseTime(n.Value.text)
+	if !hasTime || !isForm(other, syntax.Cast, "date") && other.Find(IsTimestamp) != nil {
+		return n
+	}
+	return NewConstant(String(n.Value.text[:dateLength]), Untyped, n.Offset)
+}
+
 // maxPatternBytes bounds the work of one match or format.
 const maxPatternBytes = 256
 
@@ -227,14 +246,14 @@ func member(n *Node, constants []*Node, set ...Value) *Node {
 	return build(in)
 }
 
-func (b Binder) in(subject *Node, list []*syntax.Expr) *Node {
-	set := make([]Value, 0, len(list))
+func (b Binder) in(tested *syntax.Expr, list []*syntax.Expr) *Node {
+	subject, set := b.Bind(tested), make([]Value, 0, len(list))
 	var constants, others []*Node
 	for _, e := range list {
 		if e.Kind == syntax.String && subject.Type == Text {
 			b.spend(e, 1+len(e.Text)/bytesPerStep)
 			set = append(set, String(e.Text))
-		} else if item := b.Bind(e); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && (!subject.Type.IsNumber() || item.Type <= subject.Type) {
+		} else if item := b.besideDate(b.Bind(e), tested, subject); item.Op == Constant && !item.Value.IsNull() && subject.Type != Untyped && (!subject.Type.IsNumber() || item.Type <= subject.Type) {
 			item = Coerce(item, subject.Type)
 			set, constants = append(set, item.Value), append(constants, item)
 		} else {
