@@ -53,3 +53,18 @@ Nodes of 0.5.0 only ever raise the number, so it falls only after the upgrade. I
 - It needs a node's credentials, whose holder could already speak as that node. No token would do, since a cluster without a majority can't know which are revoked.
 - The word travels only in a call to a running process, and nothing stores or repeats it. So it can't reach a later boot, or come back with a snapshot. That replaces the file in `data_dir`.
 - A node takes the word for all only while it abstains, and the command names each node that did.
+
+## The margin
+
+`survives` was a fact about the layout. It is now the least that any group or stripe has left: a group's ready voters beyond its majority, and a stripe's ready keepers beyond one.
+A new field would have left every existing alert on the old one reading "two" with two dead, and on a healthy cluster the two agree. While data moves it can be too low, since copies in their old places don't count.
+
+With a vault at 1 s a call, the status's reads of the ledger timed out, and every silent shard was said to have no majority. A node now says that only if it hears from no leader, and the status names the vault's delay.
+
+## What was tried
+
+- On real processes under load, with every job answered and each day's spend checked: a spare that takes over, stands down and stays; two dead of five replaced; and five replicas lowered to three with two dead.
+- One round of `test/together` with `stand_in`, `resize` and a kill: 2,509 jobs beside 68 erasures and some 700 loads broke no rule. The longest wait was 4.3 s, on a machine with a load of 70.
+- The simulation moves shards between five replicas and three among its other faults. It doesn't run the healer, whose rule has a table of cases.
+- `cluster replace` at first knew only the nodes in `RATION_URL`, all of which it may remove. It now adds the new ones.
+- The word for one named machine was first taken only by a node that abstained. A node that has just started doesn't say so yet, and would have dropped it. So only `--all` has that rule.

@@ -36,3 +36,9 @@ An attacker has two aims: to push old events out, and to hide one request among 
 **An erasure does not rewrite it.** The cluster gets only keyed hashes of the IDs, and could not find every spelling in free text. And a steward who could erase from it could hide an attempt.
 An ID in it shows that somebody typed that ID, and not that the patient has rows: the refusal is the same either way. Masking every literal was the other option, and would leave
 `WHERE patient_id = ?`, from which nobody can tell the patient. Events end by age, which an operator sets, and that bounds how long an erased patient's ID can stay.
+
+## What it costs
+
+Three nodes with a vault in a folder answered 302 of the cheapest jobs a second, under the real cap, on a busy machine. In a profile of 15 s of one node, noting events took 2 of 598 samples, and writing them 9.
+So the log takes about 2% of the processor for such a job, and a fifth of that is on its path. `BenchmarkAJobsEvent` gives 1 µs to note an event and 9 µs in all, with warm caches.
+An event took 245 bytes. The export had all 6,044 jobs, and took 0.3 s.

@@ -101,7 +101,7 @@ func TestPages(t *testing.T) {
 	b.signIn(addUser("on-call", "operator"))
 	b.expect("#cluster", "3 of 3", "4 of 4", "catalog")
 	cluster.Kill(3)
-	b.expect("#cluster", "2 of 3", "3 down", "4 of 4")
+	b.expect("#cluster", "2 of 3", "3 down", "4 of 4", "node 3 is down – start it")
 	b.screenshot("cluster")
 	cluster.Kill(2)
 	b.expect("#cluster", "No majority", "4 of 4 shards grant no budget")

@@ -41,7 +41,7 @@ function describe(status) {
       stopped > 0 && el("p", `${stopped} of ${count(shards.length, "shard")} grant no budget, so jobs on their days are neither charged nor answered.`),
       lacksMajority(catalog) && el("p", "Users, datasets, loads and nodes cannot be changed."),
       el("p", "Start the nodes that are down, or restore the network. Work then goes on by itself.")),
-    !status.healthy && notice("warn", problems.map((problem) => el("p", problem))),
+    !status.healthy && notice("warn", (status.problem_details ?? problems.map((text) => ({ text }))).map(({ text, remedy }) => el("p", text, remedy && el("span.muted", ` – ${remedy}`)))),
     el("div.figures",
       figure("Nodes up", `${up.size} of ${nodes.length}`, count(new Set(nodes.map((node) => node.zone)).size, "zone")),
       figure("Shards with a leader", `${shards.filter((shard) => shard.leader).length} of ${shards.length}`, `${count(status.replicas, "replica")} each`),
@@ -66,7 +66,7 @@ function describe(status) {
 function nodeBadge(node) {
   if (!node.up) return badge("bad", node.state === "active" ? "down" : `${node.state}, down`);
   if (node.not_ready) return el("span", { title: node.not_ready }, badge("warn", "not ready"));
-  return badge(node.state === "active" ? "good" : "warn", node.state === "active" ? "up" : node.state);
+  return badge(["active", "spare"].includes(node.state) ? "good" : "warn", node.state === "active" ? "up" : node.state);
 }
 
 function memberBadge(member, group, up) {
