@@ -40,11 +40,10 @@ Taking the variance at the estimate fails where noise has pushed that to 0. A cu
 
 ## Fits
 
-A survey of the means centres the terms and scales them to equal spread. Five passes of Newton's method follow. Each releases the score and the curvature, but only two pay for the curvature, and a later one is used only if its noise is negligible.
-So with no noise it is the usual method, and agrees with R's `glm` to 2% of a standard error. Passes are averaged by their precision, unless a score is more than noise explains.
+A survey of the means centres the terms and scales them to equal spread. Five passes of Newton's method follow. Each releases the score and the curvature, but only three pay for the curvature's entries.
+With no noise it is the usual method, and agrees with R's `glm` to 2% of a standard error. Passes are averaged by their precision, unless a score is more than noise explains.
 The bounds widen as the noise becomes small beside the sampling error, so the weights become 1.
 At first that looked only at the score. The curvature's noise then grew with the cost, and a Poisson model of 2,000 patients had intervals up to five times too wide at ρ = 30,000. So they widen only while that noise stays under 2% too.
-On that cohort, intervals are 6% narrower than with no noise at every ρ from 25 to 10⁷. The likely cause, which is not mended, is that their curvature is from the third step, before the fit has settled.
 
 A public guess at the curvature would save about a third of the cost. But intervals would then be too narrow for correlated covariates, with nothing to show it.
 
@@ -59,8 +58,37 @@ These were tried on one cohort of 20,000 with 42 terms and 1,300 events. Each fi
 | Only the variances trust them | 0.16 | 0.17, and swinging |
 | A step that went too far shortens the next (kept) | 0.15 | 0.15 |
 
-I expected the score's noise to be the limit. It was the curvature: a stale or noisy one makes the steps swing. Poisson intervals are still too wide, probably since the cut curvature is too low.
+I expected the score's noise to be the limit. It was the curvature: a stale or noisy one makes the steps swing.
 The effect first kept the model's weights in its last pass. Its rates were then those of a healthier population, and held the truth in 88% to 92% of 200 cohorts.
+
+## What 5,000 cohorts showed
+
+The benchmark kept each intermediate value of its whole population, which came to 14 GB for two million patients. That is the likely end of a run that gave no result. It now draws the population in parts,
+and takes patients in blocks, with six tests to a byte. All seven statistics of 200,000 patients take 1.1 s of a core. A test compares every pass with the engines' naive twin.
+
+Intervals were 6% too narrow on one small cohort, and Poisson's far too wide on large ones. Both came from one stale curvature, read at a step when the intercept was off. These changes add up, for a Poisson model of 42 terms at ρ = 0.3, in 100 to 400 cohorts of 20,000:
+
+| Change | Held | Width, against no noise | What was still wrong |
+|---|---|---|---|
+| None | 98.6% | 1.76 | The intercept held in 79% |
+| Every pass reads the curvature's total, and a rare outcome's cut applies to the residual too | 95.7% | 1.28 | Age was 0.8 deviations too high, and held in 83% |
+| Every pass reads its means too, and only centred entries are averaged | 96.2% | 1.18 | At ρ = 0.1, strong effects shrank by 0.8 deviations |
+| What a short step leaves of the score is carried on, and the last step is whole | 96.0% | 1.18 | They shrink by 0.25 |
+
+The means were the larger gain, which I had not expected. Patients at risk are older and sicker, so the uncentred matrix has one large eigenvalue, which the removal of noise shrank. The total and the means take about 8% of the score's cost.
+
+A screenshot then showed what 42 terms had hidden. In a model of five or six, the few patients with a rare covariate get a weight of about a tenth, and the score's variance goes with its square. These are a covariate that 2% have, in 500 cohorts:
+
+| | Logistic | Linear | Poisson |
+|---|---|---|---|
+| One dispersion for all terms | 100%, at 2.4 times the width | 99.4%, 2.8 | 97.8%, 2.6 |
+| Each test's variance allows for its patients' weight | 96.0%, 1.3 | 95.6%, 2.0 | 89.6%, 1.6 |
+| A test's step follows the curve of the mean | 96.0%, 1.3 | | 96.6%, 1.75 |
+
+The first had hidden a bias: noise moves such a coefficient by 1 or more, and from either side a straight step on an exponential lands too high.
+
+Two faults were outside the fits. A standardised difference ignored the error of its divisor, so that of age held in 92.6%. And **a curve counted patients who were censored on its last day as at risk for half of the last step.**
+A cohort that caps its times has most of them there, and a risk of 3.1% came out as 4.4%. The benchmark could not see that, since its truth is the same method's. A test of a quote's accuracy did.
 
 ## What is left
 

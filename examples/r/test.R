@@ -20,6 +20,25 @@ stopifnot(
 paid <- ask(rho = 1e-5, project = "flu")
 stopifnot(jsonlite::fromJSON(attr(paid, "raw"))$receipt$request$project == "flu")
 
+# A view is saved as a query is sent, and each statistic is a data frame.
+invisible(ration_query("CREATE OR REPLACE VIEW people AS SELECT DISTINCT ON (patient_id) patient_id, age, sex, readmitted, age >= 65 AS old,
+                        DATE '2026-12-08' - visit_date AS days FROM visits ORDER BY patient_id, visit_date, age, sex, readmitted"))
+statistic <- function(call) ration_query(paste("SELECT * FROM", call), from = "2026-12-01", to = "2026-12-07", rho = 2e-4)
+follow_up <- "time => days, event => readmitted"
+table_one <- statistic("table_one(people, by => old, covariates => (age, sex))")
+curves <- statistic(paste("kaplan_meier(people, by => old, every => 7,", follow_up, ")"))
+rates <- statistic(paste("incidence_rate(people, by => old,", follow_up, ")"))
+effect <- statistic(paste("adjusted_effect(people, treatment => old, covariates => sex,", follow_up, ")"))
+model <- statistic("logistic_regression(people, outcome => readmitted, covariates => (age, sex))")
+stopifnot(
+  identical(table_one$characteristic[1:4], c("patients", "patients", "age", "age")),
+  identical(table_one$old[1:2], c(FALSE, TRUE)), is.na(table_one$level[1]), is.na(table_one$smd[1]),
+  identical(names(curves), c("old", "day", paste0(rep(c("at_risk", "survival", "risk"), each = 3), c("", "_low", "_high")), "log_rank_p")),
+  nrow(rates) == 2, is.na(rates$rate_ratio[1]), rates$rate_ratio_high[1] == Inf,
+  identical(effect$outcome, "readmitted"), effect$rate_ratio_low <= effect$rate_ratio_high,
+  identical(model$term[1:3], c("intercept", "age", "sex")), identical(model$level[3], "M"), all(model$odds_ratio_low <= model$odds_ratio_high)
+)
+
 set.seed(1)
 first <- ration_new_id()
 set.seed(1)

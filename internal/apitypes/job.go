@@ -181,7 +181,7 @@ type Quote struct {
 	Available        privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
 	DailyCost        privacy.Rho   `json:"daily_cost,omitempty" doc:"For a job with a wide charge: what the same noise costs each day that is read, at the daily price with no slice."`
 	Saving           float64       `json:"saving,omitempty" doc:"For a job that lowers its limits: how many times as much the same accuracy would cost without them."`
-	Hint             string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
+	Hint             string        `json:"hint,omitempty" doc:"How to get more for the same cost, or what accuracy to expect of a statistic."`
 	Errors           []ColumnError `json:"errors"`
 	Notes            []string      `json:"notes,omitempty"`
 	Reused           bool          `json:"reused,omitempty" doc:"An earlier answer would do, so it would be free. Cost is then the price of a new one."`

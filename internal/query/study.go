@@ -172,8 +172,7 @@ func (pass *studyPass) partOf(ask privacy.Ask) privacy.Ask {
 	if target, err := ask.Error.Float64(); err == nil {
 		passes := pass.method.Passes()
 		last := passes[len(passes)-1]
-		_, perPatient := pass.method.Accuracy()
-		pass.halfWidth = target * float64(ask.MinGroupSize) / perPatient * pass.Bound / last.Bound * math.Sqrt(last.Share/pass.Share)
+		pass.halfWidth = target * float64(ask.MinGroupSize) / pass.method.Accuracy().PerPatient * pass.Bound / last.Bound * math.Sqrt(last.Share/pass.Share)
 	}
 	return own
 }
@@ -197,6 +196,14 @@ func (r *studyRows) combine(parts []*Plan) *Plan {
 	p.addWorkOfParts()
 	p.digest = sha256.Sum256(append(p.digest[:], p.normalForm[:]...))
 	return p
+}
+
+// Expectation says what accuracy a statistic will have. It is empty for any other plan.
+func (p *Plan) Expectation() string {
+	if form, isStudy := p.form.(*answer.Study); isStudy {
+		return form.Expectation(p.Noises)
+	}
+	return ""
 }
 
 // PartAfter returns the part to run after some have given their results. That of a statistic follows from their noisy totals.

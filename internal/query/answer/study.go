@@ -2,6 +2,7 @@ package answer
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -86,13 +87,31 @@ func shortened(x float64) float64 {
 
 // Errors is that of Form. It gives the noise alone, of the main column.
 func (s *Study) Errors(noises []privacy.Noise) []ColumnError {
-	main, perPatient := s.Method.Accuracy()
 	return s.errors(func(column int) *float64 {
-		if s.Columns[column].Name != main || s.GroupSize == 0 {
+		if s.Columns[column].Name != s.Method.Accuracy().Column || s.GroupSize == 0 {
 			return nil
 		}
-		return new(shortened(study.Deviations * perPatient * noises[len(noises)-1].Scale / float64(s.GroupSize)))
+		return new(shortened(s.mainNoise(noises)))
 	})
+}
+
+func (s *Study) mainNoise(noises []privacy.Noise) float64 {
+	return study.Deviations * s.Method.Accuracy().PerPatient * noises[len(noises)-1].Scale / float64(s.GroupSize)
+}
+
+// Expectation says how wide an interval to expect in the main column.
+func (s *Study) Expectation(noises []privacy.Noise) string {
+	if s.GroupSize == 0 {
+		return "To see what accuracy this buys, give the patients that you expect in a group, as min_group_size."
+	}
+	a, noise := s.Method.Accuracy(), s.mainNoise(noises)
+	sampling := study.Deviations * a.Spread / math.Sqrt(float64(s.GroupSize))
+	rough := func(x float64) string {
+		short, _ := strconv.ParseFloat(strconv.FormatFloat(x, 'e', 1, 64), 64) // it reads what it wrote
+		return strconv.FormatFloat(short, 'f', -1, 64)
+	}
+	return fmt.Sprintf("With %d patients in a group, expect an interval of about ± %s in %s, if %s. Sampling alone would give ± %s, and noise alone ± %s.",
+		s.GroupSize, rough(math.Hypot(noise, sampling)), a.Column, a.Supposing, rough(sampling), rough(noise))
 }
 
 // PicksRows is that of Form.

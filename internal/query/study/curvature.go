@@ -57,39 +57,40 @@ type curvature struct {
 
 // update takes in a pass's reading. The drift since the last pass is for a total of 1.
 func (c *curvature) update(next reading, drift float64) {
-	const worthwhile = 0.05 // a part of the average
-	part := 1.0
 	if c.entries != nil && next.noise > 0 {
-		c.scale(next.total / c.total)
-		c.drift += float64(drift * next.total)
-		part = 1 - next.noise/(c.noise+square(c.drift)+next.noise)
-	}
-	if c.total, c.means = next.total, next.means; part < worthwhile {
-		return
-	}
-	trace := c.total * square(c.constant)
-	for j, row := range next.entries {
-		for k := 0; part < 1 && k < len(row); k++ {
-			row[k] = float64(part*row[k]) + float64((1-part)*c.entries[j][k])
+		by := next.total / c.total
+		noise := float64(c.noise * square(by))
+		drift = float64(c.drift*by) + float64(drift*next.total)
+		kept := next.noise / (noise + square(drift) + next.noise)
+		for j, row := range next.entries {
+			for k := range row {
+				row[k] = float64((1-kept)*row[k]) + float64(kept*by*c.entries[j][k])
+			}
 		}
+		next.noise, c.drift = float64(square(1-kept)*next.noise)+float64(square(kept)*noise), kept*drift
+	}
+	c.reading = next
+	c.decompose()
+}
+
+// stretch multiplies the spread of each term. The axes stay as they are until decompose.
+func (c *curvature) stretch(by []float64) {
+	for j, row := range c.entries {
+		for k := range row {
+			row[k] *= by[j] * by[k]
+		}
+	}
+}
+
+func (c *curvature) decompose() {
+	const rounding, flatPart, flatDeviations = 1e-7, 0.3, 5
+	trace := float64(c.total * square(c.constant))
+	for j, row := range c.entries {
 		trace += row[j]
 	}
-	c.entries, c.noise, c.drift = next.entries, float64(square(part)*next.noise)+float64(square(1-part)*c.noise), (1-part)*c.drift
-
-	const rounding, flatPart, flatDeviations = 1e-7, 0.3, 5
 	c.reach = 2 * math.Sqrt(float64(len(c.entries))*c.noise)
 	c.axes = drawnTogether(axesOf(c.entries), c.noise, flatPart*c.reach)
 	c.edge = max(flatPart*c.reach, flatDeviations*math.Sqrt(c.noise), rounding*math.Abs(trace), math.SmallestNonzeroFloat32)
-}
-
-func (c *curvature) scale(by float64) {
-	for j, row := range c.entries {
-		for k := range row {
-			row[k] *= by
-		}
-		c.axes[j].value *= by
-	}
-	c.noise, c.drift, c.edge, c.reach = c.noise*square(by), c.drift*by, c.edge*by, c.reach*by
 }
 
 // drawnTogether undoes the way in which noise drives a matrix's eigenvalues apart. Those within a width of each other count as one band.
@@ -141,6 +142,18 @@ func (c *curvature) times(step []float64) []float64 {
 		}
 	}
 	return product
+}
+
+// samplingOf returns the variance of the score in some direction, if it is the curvature's but for a part along each term.
+func (c *curvature) samplingOf(direction, parts []float64) float64 {
+	variance, scaled := float64(c.total*square(float64(c.constant*direction[0])+dot(c.means, direction[1:]))), slices.Clone(direction[1:])
+	for j, part := range parts {
+		scaled[j] *= math.Sqrt(part)
+	}
+	for _, a := range c.axes {
+		variance += float64(max(a.value, c.edge) * square(dot(a.direction, scaled)))
+	}
+	return variance
 }
 
 // spreadOf returns the variance of a step in the predictor, among the patients as the curvature weighs them.

@@ -80,12 +80,16 @@ func (k *curves) Row([]Noisy) Row {
 		ending = choose(k.competing.value, number(hadCompeting), ending)
 	}
 	step := apply(cohort.FloorDivide, apply(cohort.Greatest, apply(cohort.Subtract, k.time.value, number(1)), number(0)), number(k.every))
-	place := choose(k.endsInTime(), digits(choose(k.event.value, number(hadEvent), ending), len(k.root), step), number(int64(k.steps)))
+	// Many patients are censored on the very last day, where a cohort caps its times. They have outlasted the step, and not just half of it.
+	ending = choose(k.event.value, number(hadEvent), ending)
+	isWithin := apply(cohort.Less, k.time.value, choose(apply(cohort.Equal, ending, number(censored)), number(k.until), number(k.until+1)))
+	place := choose(isWithin, digits(ending, len(k.root), step), number(int64(k.steps)))
 	return Row{Cell: choose(k.isKnown(), digits(k.by.index(), k.endings()*len(k.root), place), null), Weigh: k.weigh}
 }
 
-// Accuracy is for the last step, if few patients are censored before it.
-func (k *curves) Accuracy() (string, float64) { return "risk", k.pass.Bound / one / one }
+func (k *curves) Accuracy() Accuracy {
+	return Accuracy{"risk", k.pass.Bound / one / one, math.Sqrt(usualRisk * (1 - usualRisk)), "it is a tenth at the last step, and few are censored before that"}
+}
 
 func (k *curves) Columns() []Column {
 	columns := append(k.by.columns(), Column{Name: "day", Type: expr.Integer}, estimated("at_risk"), estimated("survival"), estimated("risk"))

@@ -98,6 +98,20 @@ func (d design) weight(s scaling, values []*cohort.Expr) *cohort.Expr {
 	return apply(cohort.Divide, number(wholeWeight*most), apply(cohort.Greatest, sum(squares), number(most)))
 }
 
+// weightParts returns, for each term but the constant, about what weight the patients who decide its coefficient have, against a usual patient's.
+// The few who pass a rare test have long terms, and so a low weight. The score's variance goes with its square, and the curvature only with the weight.
+func (d design) weightParts(s scaling, means []float64, length float64) (parts []float64) {
+	const usualWeight = 0.9
+	others := float64(len(d.terms)-1) / square(length)
+	weightAt := func(scaled int64) float64 { return min(1, 1/(usualWeight*(square(float64(scaled)/radius)+others))) }
+	for j := 1; j < len(d.terms); j++ {
+		if parts = append(parts, 1); d.terms[j].isTest() {
+			parts[j-1] = float64((1-means[j])*weightAt(s.slopes[j]-s.shifts[j])) + float64(means[j]*weightAt(s.shifts[j]))
+		}
+	}
+	return parts
+}
+
 // raw returns coefficients of the terms' values, given those of the scaled terms in units of the radius.
 func (s scaling) raw(coefficients []float64) []float64 {
 	raw := make([]float64, len(coefficients))

@@ -53,10 +53,9 @@ func newEffect(c *call) Method {
 func (e *effect) Passes() []Pass { return append(slices.Clip(e.passes), e.last) }
 func (e *effect) MostRows() int  { return len(e.outcomes) }
 
-// Accuracy is for an outcome that a tenth of the patients have, and a ratio near 1.
-func (e *effect) Accuracy() (string, float64) {
-	const usualRisk, usualWeight = 0.1, 0.7
-	return "rate_ratio", 2 / (usualRisk * usualWeight * one)
+func (e *effect) Accuracy() Accuracy {
+	const usualWeight, usualSquare = 0.7, 0.6
+	return Accuracy{"rate_ratio", 2 / (usualRisk * usualWeight * one), math.Sqrt(2*usualSquare/usualRisk) / usualWeight, "it is near 1, and a tenth have the outcome"}
 }
 
 // weights returns those of an outcome's values.

@@ -1,6 +1,11 @@
 package study
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"ration/internal/portable"
+)
 
 // A fit is what a model's passes so far have told. Its vectors are of the scaled terms, in units of the radius.
 type fit struct {
@@ -10,6 +15,8 @@ type fit struct {
 	room   int64
 	// magnified multiplies each patient's curvature.
 	magnified int64
+	// weightParts has design.weightParts.
+	weightParts []float64
 	// skew is the slope of the curvature's logarithm in the predictor, for a usual patient.
 	skew     float64
 	patients estimate
@@ -80,6 +87,7 @@ func (m *model) surveyFit(survey Noisy) *fit {
 		}
 	}
 	f.scaling, f.coefficients = m.scalingOf(means, deviations, f.length), make([]float64, len(m.terms))
+	f.weightParts = m.weightParts(f.scaling, means, f.length)
 	f.skew, f.curvature.constant = m.skewAt(start), float64(f.slopes[0])/radius
 	f.coefficients[0] = start * radius / float64(f.slopes[0])
 	return f
@@ -125,8 +133,8 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	}
 
 	// A step is short along an axis whose curvature is lost in the noise, and leaves the rest to later ones. The last is whole, or it would shrink every effect.
-	least := max(c.edge, c.reach)
-	if number == len(m.scoreWeights)-1 {
+	least, isLast := max(c.edge, c.reach), number == len(m.scoreWeights)-1
+	if isLast {
 		least = c.edge
 	}
 	step := c.inverse(f.score, least)
@@ -137,17 +145,42 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 			step[j] = limit(step[j], mostStep/max(reach, 1/f.length))
 		}
 		step[j] = limit(step[j], math.MaxFloat32)
-		f.coefficients[j] += step[j]
 	}
 	for j, taken := range c.times(step) {
 		if f.score[j] -= taken; !isWhole {
 			f.score[j] = 0
 		}
 	}
-	// A step spreads the patients' predictors, which raises the mean of a rare outcome. The constant makes up for that at once.
-	back := float64(f.skew * c.spreadOf(step) / 2 / c.constant)
-	f.coefficients[0], step[0] = f.coefficients[0]-back, step[0]-back
+	m.bend(f, step)
+	for j := range step {
+		f.coefficients[j] += step[j]
+	}
+	if isLast {
+		c.decompose()
+	}
 	f.lastStep, f.noise = step, float64(part*noise)+float64((c.noise+square(c.drift))*dot(step, step))
+}
+
+// bend allows for the curve of the mean, which Newton's step takes for a straight line. Noise can move a rare test's coefficient by 1 or more,
+// so a straight step would leave it too high, and the curvature with it.
+func (m *model) bend(f *fit, step []float64) {
+	const least = 0.25 // part of a mean that one step leaves
+	c, ofNumbers, stretches := &f.curvature, slices.Clone(step), slices.Repeat([]float64{1}, len(step)-1)
+	for j := 1; j < len(step) && math.Abs(f.skew) > 0.01; j++ {
+		if !m.terms[j].isTest() {
+			continue
+		}
+		slope, shift := float64(f.slopes[j])/radius, float64(float64(f.shifts[j])/radius)
+		share, change := min(max((c.means[j-1]+shift)/slope, 0), 1), float64(step[j]*slope)
+		// These multiply the means of those who pass the test, and of the others.
+		with, without := max(least, 1+float64(f.skew*(1-share)*change)), max(least, 1-float64(f.skew*share*change))
+		bent := portable.Log(with/without) / f.skew
+		step[0] += (portable.Log(without)/f.skew + float64(share*change) + (bent-change)*shift/slope) / c.constant
+		step[j], ofNumbers[j], stretches[j-1] = bent/slope, 0, math.Sqrt(with*without)
+	}
+	// A step in a number spreads the patients' predictors, which raises the mean of a rare outcome. The constant makes up for that.
+	step[0] -= f.skew * c.spreadOf(ofNumbers) / 2 / c.constant
+	c.stretch(stretches)
 }
 
 // drift returns about how far the last step has moved an entry of the curvature, for a total of 1.
@@ -156,7 +189,7 @@ func (m *model) drift(f *fit) float64 {
 		return 0
 	}
 	spread := f.curvature.spreadOf(f.lastStep)
-	return 2 * (float64(math.Abs(f.skew)*math.Sqrt(spread)) + spread/2) / (square(f.length) * float64(len(m.terms)))
+	return 2 * (float64(math.Abs(f.skew)*math.Sqrt(spread)) + float64(spread/2)) / (square(f.length) * float64(len(m.terms)))
 }
 
 // shorten cuts a step back if the last one went too far, since the true curvature is then greater that way. It reports whether it did.
@@ -178,7 +211,7 @@ func (f *fit) estimateOf(combination []float64) estimate {
 	c := &f.curvature
 	moved := c.inverse(combination, c.edge)
 	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total
-	e := estimate{dot(combination, f.coefficients), dispersion * dot(combination, moved), f.noise * dot(moved, moved)}
+	e := estimate{dot(combination, f.coefficients), float64(dispersion * c.samplingOf(moved, f.weightParts)), float64(f.noise * dot(moved, moved))}
 	e.noise += float64(c.onFlatAxes(combination) * square(unseenEffect*f.length))
 	if f.isMoving {
 		e.sampling += square(dot(combination, f.lastStep) / 2)

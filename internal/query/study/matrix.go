@@ -39,12 +39,15 @@ func axesOf(matrix [][]float64) []axis {
 				turn := func(x, y *float64) {
 					*x, *y = cosine*(*x-float64(tangent**y)), cosine*(*y+float64(tangent**x))
 				}
-				for k := range a {
-					turn(&a[k][p], &a[k][q])
-				}
+				shift := float64(tangent * a[p][q])
+				pp, qq := a[p][p]-shift, a[q][q]+shift
 				for k := range a {
 					turn(&a[p][k], &a[q][k])
 					turn(&axes[p].direction[k], &axes[q].direction[k])
+				}
+				a[p][p], a[q][q], a[p][q], a[q][p] = pp, qq, 0, 0
+				for k, row := range a {
+					row[p], row[q] = a[p][k], a[q][k]
 				}
 				hasTurned = true
 			}

@@ -75,7 +75,7 @@ func newModel(d design, f *family, part float64) *model {
 		weight := int64(math.Sqrt(share.score/share.curvature) * curvatureBound / (mostResidual * radius))
 		scoreBound := float64(weight) * mostResidual
 		later.Bound = math.Sqrt(square(curvatureBound) + square(scoreBound*radius) + square(scoreBound*spreadWeight) +
-			square(float64(weight)*mostCurvature*totalWeight) + square(float64(weight)*mostCurvature*momentWeight*radius))
+			square(float64(weight)*mostCurvature*totalWeight) + square(float64(weight)*(mostCurvature*momentWeight*radius)))
 		later.Share = part * (share.score + share.curvature)
 		m.passes, m.scoreWeights = append(m.passes, later), append(m.scoreWeights, weight)
 	}

@@ -111,6 +111,18 @@ func TestCurvesAgreeWithR(t *testing.T) {
 	agree(t, []float64{(risk.High - risk.Low) / 2 / 1.96}, want[last:], 0.01)
 }
 
+func TestPatientsWhoseTimeWasCutAtTheCurvesEndAreAtRiskForAllOfItsLastStep(t *testing.T) {
+	t.Parallel()
+	c := studytest.NewCohort(20_000, rand.New(rand.NewPCG(5, 6)))
+	for p, days := range c.Time.Values {
+		if days > 360 {
+			c.Time.Values[p], c.Event.Values[p] = 360, 0
+		}
+	}
+	want := inR(t, `show(1 - summary(survfit(Surv(days, event) ~ 1, d), times = c(180, 360))$surv)`, c.Time, c.Event)
+	agree(t, valuesOf(exactly("kaplan_meier", map[string][]float64{"every": {180}, "until": {360}}, c.Time.As("time"), c.Event.As("event")), "risk", 0, 1), want, 0.005)
+}
+
 func TestRegressionsAgreeWithR(t *testing.T) {
 	t.Parallel()
 	c := studytest.NewCohort(6000, rand.New(rand.NewPCG(6, 6)))

@@ -66,9 +66,9 @@ func (r *rates) Row([]Noisy) Row {
 	return Row{Cell: cell, Values: []*cohort.Expr{r.hasEvent(), r.time.value}, Weigh: r.weigh}
 }
 
-// Accuracy is for patients who are all followed to the end.
-func (r *rates) Accuracy() (string, float64) {
-	return "rate", r.per * daysInYear / float64(r.until) / one
+func (r *rates) Accuracy() Accuracy {
+	ifAll := r.per * daysInYear / float64(r.until)
+	return Accuracy{"rate", ifAll / one, ifAll * math.Sqrt(usualRisk), "a tenth have the event, and all are followed to the end"}
 }
 
 func (r *rates) Columns() []Column {

@@ -16,16 +16,16 @@ func newRegression(familyOf func(*call) *family) func(*call) Method {
 func (r regression) Passes() []Pass { return r.passes }
 func (r regression) MostRows() int  { return len(r.terms) }
 
-// Accuracy is that of a test which half of the patients pass, if the outcome is one that a tenth have.
-func (r regression) Accuracy() (string, float64) {
-	const usualMean, deviationOfTest = 0.1, 0.5
-	residualUnit, _ := r.units(1)
-	curvature := 1.0
+// Accuracy takes all the patients for one group.
+func (r regression) Accuracy() Accuracy {
+	const deviationOfTest, usualSpread = 0.5, 1.0 / 8
+	curvature, spread, outcome := 1.0, usualSpread, "the outcome's deviation is an eighth of its range"
 	if r.ratio != "" {
-		curvature = usualMean
+		curvature, spread, outcome = usualRisk, 1/math.Sqrt(usualRisk), "a tenth have the outcome"
 	}
+	residualUnit, _ := r.units(1)
 	score := 1 / (float64(r.scoreWeights[len(r.scoreWeights)-1]) * residualUnit * radius)
-	return "coefficient", r.scale * score * r.usualLength() / (curvature * deviationOfTest)
+	return Accuracy{"coefficient", r.scale * score * r.usualLength() / (curvature * deviationOfTest), r.scale * (spread / deviationOfTest), "it is that of a test which half of them pass, and " + outcome}
 }
 
 func (r regression) Columns() []Column {

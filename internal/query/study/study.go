@@ -24,9 +24,20 @@ type Method interface {
 	// The planner calls it before the job runs, with passes that have no Vector, for a Row of the same form.
 	Row(earlier []Noisy) Row
 	Result(passes []Noisy) Table
-	// Accuracy returns the main column. In a group of n patients, its noise is about perPatient/n times that of the last pass.
-	Accuracy() (column string, perPatient float64)
+	Accuracy() Accuracy
 }
+
+// Accuracy is what to expect of a Method's main column, before any row is read.
+type Accuracy struct {
+	Column string
+	// In a group of n patients, the column's noise is about PerPatient/n times that of the last pass, and its sampling error has the deviation Spread/√n.
+	PerPatient, Spread float64
+	// Supposing is what those take for granted about the patients.
+	Supposing string
+}
+
+// usualRisk is the share of patients who are supposed to have an outcome.
+const usualRisk = 0.1
 
 // A Pass is one reading of the patients. Its totals are, for each cell in turn, the number of patients, the sum of each value, and then the Partial sums.
 type Pass struct {

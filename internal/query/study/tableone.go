@@ -123,12 +123,12 @@ func (t *tableOne) Row([]Noisy) Row { return Row{Cell: t.by.index(), Values: t.v
 func (t *tableOne) MostRows() int   { return t.pass.Released }
 
 // Accuracy is that of a share. Its sum has the noise, and its divisor adds at most half of that, or more if it leaves out NULLs.
-func (t *tableOne) Accuracy() (string, float64) {
+func (t *tableOne) Accuracy() Accuracy {
 	variance := 1.25
 	if slices.ContainsFunc(t.characteristics, func(c characteristic) bool { return c.MayBeNull }) {
 		variance++
 	}
-	return "value", math.Sqrt(variance) / one
+	return Accuracy{"value", math.Sqrt(variance) / one, 0.5, "it is a share near a half"}
 }
 
 func (t *tableOne) Columns() []Column {
@@ -146,10 +146,11 @@ func (t *tableOne) Columns() []Column {
 
 // A summary is one characteristic's mean in one group.
 type summary struct {
-	mean     estimate
-	variance float64 // among the patients
-	value    Cell
-	sd       Cell
+	mean estimate
+	// variance is among the patients. For a number, doubt is the variance of that estimate.
+	variance, doubt float64
+	value           Cell
+	sd              Cell
 }
 
 // missingLevel is the level of a characteristic's NULLs.
@@ -243,7 +244,7 @@ func meanOf(sum, noise float64, patients estimate) estimate {
 	return estimate{value: mean, noise: (float64(noise) + float64(square(mean)*patients.noise)) / square(patients.value)}
 }
 
-var unmeasurable = summary{estimate{value: math.NaN(), noise: math.Inf(1)}, math.Inf(1), unknown, unknown}
+var unmeasurable = summary{estimate{value: math.NaN(), noise: math.Inf(1)}, math.Inf(1), 0, unknown, unknown}
 
 func ofShare(count, noise float64, patients estimate) summary {
 	if !isMeasurable(patients) {
@@ -258,7 +259,7 @@ func summariseShare(p estimate, patients float64) summary {
 	likely := min(max(p.value, least), 1-least)
 	variance := likely * (1 - likely)
 	p.sampling = variance / patients
-	return summary{p, variance, share(p.value, patients, p.noise), unknown}
+	return summary{p, variance, 0, share(p.value, patients, p.noise), unknown}
 }
 
 func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
@@ -288,12 +289,13 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 	mean := estimate{low + float64((place.value+0.5)*width), variance / patients.value, place.noise * square(width)}
 	root := func(x float64) float64 { return math.Sqrt(max(0, x)) * width }
 	ends := spread.normal()
-	return summary{mean, variance, mean.normal().within(low, float64(c.High)/float64(c.Scale)), between(root(spread.value), root(ends.Low), root(ends.High))}
+	return summary{mean, variance, (spread.sampling + spread.noise) * square(square(width)), mean.normal().within(low, float64(c.High)/float64(c.Scale)), between(root(spread.value), root(ends.Low), root(ends.High))}
 }
 
 // standardised returns the difference between two means, in units of their pooled deviation.
 func standardised(s, first summary) Cell {
 	pooled := (s.variance + first.variance) / 2
 	difference := (s.mean.value - first.mean.value) / math.Sqrt(pooled)
-	return estimate{difference, (s.mean.sampling + first.mean.sampling) / pooled, (s.mean.noise + first.mean.noise) / pooled}.normal()
+	ofDivisor := square(difference/(4*pooled)) * (s.doubt + first.doubt)
+	return estimate{difference, (s.mean.sampling+first.mean.sampling)/pooled + float64(ofDivisor), (s.mean.noise + first.mean.noise) / pooled}.normal()
 }

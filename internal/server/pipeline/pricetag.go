@@ -51,7 +51,7 @@ func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p pr
 		return
 	}
 	column := p.ColumnOfOneValue()
-	if column == nil {
+	if quote.Hint = p.Expectation(); column == nil || quote.Hint != "" {
 		return
 	}
 	_ = s.Admission.Plan(ctx, func(planning *admission.Planning) error { // a quote is of use without its hint
