@@ -72,16 +72,18 @@ func TestIntervalsOfOuterQueriesAndExtremesHold(t *testing.T) {
 	const tries, byAge = 200, "(SELECT age, COUNT(*) FILTER (WHERE age > 99) n FROM visits GROUP BY 1) t"
 	data := clinicData(3, 40)
 	for sql, bounded := range map[string]bool{
-		"SELECT 100.0 * n / SUM(n) OVER () FROM " + bySex:                       true,
-		"SELECT n - LEAD(n) OVER (ORDER BY sex) FROM " + bySex:                  true,
-		"SELECT MIN(n) FROM " + byAge:                                           true,
-		"SELECT SUM(ABS(n)) FROM " + byAge + " WHERE age < 99":                  true,
-		"SELECT MAX(AVG(age)) OVER () FROM visits GROUP BY stay":                true,
-		"SELECT MAX(cost) FROM visits WHERE age = 50":                           true,
-		"SELECT COUNT(*) FROM " + byAge + " WHERE n > 0":                        false,
-		"SELECT RANK() OVER (ORDER BY n) FROM " + byAge + " ORDER BY age":       false,
-		"SELECT n FROM codes LEFT JOIN " + bySex + " ON n % 4 = weight":         false,
-		"SELECT SUM(n) FROM (SELECT n FROM " + byAge + " ORDER BY n LIMIT 5) t": false,
+		"SELECT 100.0 * n / SUM(n) OVER () FROM " + bySex:                                                true,
+		"SELECT n - LEAD(n) OVER (ORDER BY sex) FROM " + bySex:                                           true,
+		"SELECT MIN(n) FROM " + byAge:                                                                    true,
+		"SELECT SUM(ABS(n)) FROM " + byAge + " WHERE age < 99":                                           true,
+		"SELECT MAX(AVG(age)) OVER () FROM visits GROUP BY stay":                                         true,
+		"SELECT (SELECT SUM(n) FROM " + bySex + " WHERE sex >= s.sex) FROM (VALUES ('F'), ('M')) s(sex)": true,
+		"SELECT (SELECT SUM(n) FROM " + bySex + " WHERE n > s.least) FROM (VALUES (3), (9)) s(least)":    false,
+		"SELECT MAX(cost) FROM visits WHERE age = 50":                                                    true,
+		"SELECT COUNT(*) FROM " + byAge + " WHERE n > 0":                                                 false,
+		"SELECT RANK() OVER (ORDER BY n) FROM " + byAge + " ORDER BY age":                                false,
+		"SELECT n FROM codes LEFT JOIN " + bySex + " ON n % 4 = weight":                                  false,
+		"SELECT SUM(n) FROM (SELECT n FROM " + byAge + " ORDER BY n LIMIT 5) t":                          false,
 	} {
 		plan, misses := data.plan(t, sql, privacy.Ask{Rho: "1"}), 0
 		truth, _ := data.exactly(t, sql).Rows[0][0].(float64)

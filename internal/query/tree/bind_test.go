@@ -115,7 +115,7 @@ func TestRefusalsPointAtThePlaceAndSayWhatToWrite(t *testing.T) {
 		{"SELECT COUNT(*) FROM visits WHERE ▸LAG(age) OVER (PARTITION BY patient_id) > 1", syntax.Misplaced, "subquery"},
 		{"SELECT COUNT(*) FROM visits, generate_series(1, ▸age)", syntax.Unsupported, "BETWEEN"},
 		{"WITH ▸RECURSIVE t AS (SELECT 1) SELECT COUNT(*) FROM visits", syntax.Unsupported, "generate_series"},
-		{"SELECT (SELECT SUM(b.n) FROM " + counts + " b WHERE b.sex < a.sex) FROM (SELECT ▸sex, SUM(age) FROM visits GROUP BY 1) a ORDER BY a.sum", syntax.Subquery, "window"},
+		{"SELECT (SELECT b.n FROM " + counts + " b WHERE b.sex < a.sex ORDER BY b.n LIMIT 1) FROM (SELECT ▸sex, SUM(age) FROM visits GROUP BY 1) a ORDER BY a.sum", syntax.Subquery, "window"},
 		{"SELECT a.n - b.n FROM " + counts + " a▸, " + counts + " b", syntax.TooLarge, "equal columns"},
 	} {
 		before, after, _ := strings.Cut(c.sql, "▸")

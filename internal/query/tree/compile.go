@@ -159,7 +159,7 @@ func (cc *compiler) compileCondition(l *layout, offset int, conditions ...*Expr)
 }
 
 func refuseLateral(offset int) {
-	syntax.Refuse(syntax.Subquery, offset, "a correlated subquery cannot aggregate, sort or number the rows of a noisy result or a public table: "+
+	syntax.Refuse(syntax.Subquery, offset, "a correlated subquery can give totals of a noisy result, but cannot group, sort or number its rows, nor total a public table's: "+
 		"join it to a subquery with GROUP BY, or use a window function")
 }
 

@@ -112,6 +112,9 @@ func (cc *stepCompiler) project(s *step, expressions []*Expr) []formula {
 }
 
 func (cc *stepCompiler) stepOf(r *Relation, rows func(*Aggregate) int) *step {
+	if r.isLateralTotal() {
+		return cc.lateralStep(r, rows)
+	}
 	// It starts as its inputs side by side, with the rows of the first.
 	s, inputs := &step{}, make([]*step, len(r.Inputs))
 	for i, input := range r.Inputs {

@@ -113,7 +113,7 @@ func (sim *simplifier) push(r *Relation, conditions []*Expr, padded bool) *Relat
 			}
 			return passes
 		})
-		r.Inputs[0] = sim.push(r.Inputs[0], below, padded && r.Op != Group)
+		r.Inputs[0] = sim.pushUnderTotal(r, below, padded && r.Op != Group)
 		if r.Op == Compute && !padded {
 			return sim.inline(r)
 		}
