@@ -3,6 +3,7 @@ package console_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -96,6 +97,40 @@ func TestChangesUnderAnOpenTab(t *testing.T) {
 		other.run()
 		other.expect("#replaced", "asked at ± 100, and not at ± 30")
 	})
+
+	run("takes-the-form-to-another-node", func(f *form, g *gateway) {
+		const sql = "SELECT COUNT(*) FROM visits WHERE age % 10 = 4 / 2 -- #1"
+		f.set("#sql", sql)
+		f.expect("#price", "Cost")
+		g.fail(noMajority, "PUT")
+		f.sendInVain()
+		f.do(chromedp.Evaluate[chromedp.Void](`{ addEventListener("click", (event) => event.preventDefault()); }`))
+		f.click("#unknown a")
+		link, err := chromedp.Run(f.ctx, chromedp.Evaluate[[]string](`((a) => [a.origin, a.href])(document.querySelector("#unknown a"))`))
+		clustertest.Must(f.t, err)
+		other := openTab(f.t, chromium, link[0])
+		other.do(chromedp.Evaluate[chromedp.Void](fmt.Sprintf("void (location = %q)", link[1])))
+		other.signIn(f.token)
+		other.await(fmt.Sprintf(`document.querySelector("#sql").value === %q && location.hash === "#/query"`, sql))
+	})
+
+	for name, provoke := range map[string]string{"download": `document.querySelector("#csv").click()`, "focus": `dispatchEvent(new Event("focus"))`} {
+		run("reads-an-answer-again-at-a-"+name, func(f *form, _ *gateway) {
+			column := map[string]string{"download": "sex", "focus": "region"}[name]
+			f.set("#sql", "SELECT "+column+", COUNT(*) FROM visits GROUP BY 1")
+			f.run()
+			f.expect("#price", "Ask again")
+			_, err := cluster.Admin.SetAccess(f.t.Context(), "visits", client.Rule{Column: column})
+			clustertest.Must(f.t, err)
+			f.onceVisible("#answer", provoke)
+			f.expect("#withheld", "no longer readable")
+			if saved, _ := os.ReadDir(f.downloads); len(saved) > 0 {
+				f.t.Errorf("it saved %v", saved)
+			}
+			_, err = cluster.Admin.SetAccess(f.t.Context(), "visits", client.Rule{Column: column, Everyone: true})
+			clustertest.Must(f.t, err)
+		})
+	}
 
 	run("says-that-an-answer-is-no-longer-readable", func(f *form, _ *gateway) {
 		f.set("#sql", oldPatients)

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"ration/client"
 	"ration/internal/lab/synth"
 	"ration/internal/testing/clustertest"
@@ -46,6 +48,12 @@ func TestTheStewardsForms(t *testing.T) {
 		b.set("#unlock [name=to]", "2024-01-01")
 		b.write("#unlock [name=percent]", "7,5")
 		b.submit("#unlock", "must be a number from 0.01 to 100")
+	})
+
+	run("offer-no-revoked-user", func(b *tab, _ *gateway, analyst string) {
+		cluster.Run("user", "revoke", analyst)
+		b.do(chromedp.Reload())
+		b.await(`((names) => names.includes("admin") && !names.includes("` + analyst + `"))([...document.querySelectorAll("#shares option")].map((option) => option.value))`)
 	})
 
 	run("save-once-on-a-double-click", func(b *tab, _ *gateway, _ string) {

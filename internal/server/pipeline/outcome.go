@@ -175,8 +175,7 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 				"or its days were loaded again after a column that it reads had gained values, or no node has the memory for it any more. Nothing was charged. Send it again with a new ID."}
 		}
 		if stored.Revoked {
-			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited, " +
-				"or its analyst lost access to something that it reads, or a steward began to delete the dataset or to move it to lanes, or its project ended, or some of its days were retired. Nothing was charged."}
+			return &apitypes.Reason{Code: "cancelled", Message: whyWithdrawn(stored, dataset) + " Nothing was charged."}
 		}
 		return &apitypes.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
 	}
@@ -188,6 +187,22 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 		return &apitypes.Reason{Code: "expired", Message: "The job's patience ran out, and nothing was charged. The last reason for its wait: " + reason.Message}
 	}
 	return reason
+}
+
+// whyWithdrawn names the causes that can have ended a job's wait. The ledger keeps none, so it rules out those that the dataset has never had.
+func whyWithdrawn(stored *client.Job, dataset *catalog.Dataset) string {
+	switch {
+	case dataset == nil:
+	case dataset.IsDeleted():
+		return "The job ended while it waited, and its dataset has been deleted."
+	case dataset.IsRetired(stored.Claim.Days.First):
+		return "The job ended while it waited, and some of its days were retired."
+	case dataset.ShapesFrom > max(dataset.Created, stored.Revision()):
+		return "While the job waited, a steward moved its dataset to lanes, unless its analyst's token or access had ended before."
+	case stored.Claim.Project != 0:
+		return "While the job waited, its project ended, or its analyst's token or access did."
+	}
+	return "While the job waited, its token was revoked or expired, or its analyst lost access to something that it reads."
 }
 
 const howToPay = " To pay for a new answer, send the query as a new job with reuse off (--reuse=false, or SET ration.reuse = off)."

@@ -6,6 +6,7 @@ import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
 import { paidPrice } from "./price.js";
+import { figuresOf } from "./study.js";
 import { askLedger, cancelJob, retryMillis, whyUnreadable } from "./verdict.js";
 import { currentMark, ownCopiesOf, recall } from "./work.js";
 
@@ -98,13 +99,25 @@ const endedCard = (job) => el("section.card", { id: job.state }, el("h2", `Job $
 const withheldCard = (job) => el("section.card", { id: "withheld" }, el("h2", `Job ${job.id} `, stateBadge(job.state)),
   notice("warn", el("p", "Answered, and no longer readable."), el("p", inConsoleWords(job.reason.message))));
 
-// recheckAnswer takes away the answer that a place shows, if that has become unreadable.
+// reread takes an answer's card away if that has become unreadable, and reports whether it stays.
+async function reread(shown, signal) {
+  try {
+    const job = await askLedger("GET", shown.jobID, { signal });
+    if (job.withheld) shown.replaceWith(withheldCard(job));
+    return !job.withheld;
+  } catch (error) {
+    if (!whyUnreadable(error)) throw error;
+    shown.replaceWith(notice("info", whyUnreadable(error)));
+    return false;
+  }
+}
+
+// recheckAnswer does that for the answer that a place shows, once a node can tell.
 export async function recheckAnswer(place, signal) {
   const shown = place.querySelector("#answer");
   while (shown?.isConnected) {
     try {
-      const job = await askLedger("GET", shown.jobID, { signal });
-      return job.withheld && shown.replaceWith(withheldCard(job));
+      return await reread(shown, signal);
     } catch (error) {
       if (!error.retryable) return;
       await sleep(retryMillis);
@@ -120,23 +133,33 @@ export function answerCard(job, dummy) {
 
   const sql = dummy ?? job.receipt.request.sql;
   const picture = el("div");
-  const choice = select(measures.map((index) => job.columns[index]), () => draw(), { ariaLabel: "Column to chart" });
-  const draw = () => fill(picture, plot(job, sql, keys, measures[choice.selectedIndex]));
-  if (measures.length > 0 && job.rows.length > 0) draw();
+  const figures = Object.entries(figuresOf(job, keys) ?? {});
+  if (figures.length === 0) figures.push(...measures.map((index) => [job.columns[index], () => plot(job, sql, keys, index)]));
+  const choice = select(figures.map(([name]) => name), () => draw(), { ariaLabel: "Column to chart" });
+  const draw = () => fill(picture, figures[choice.selectedIndex][1]());
+  if (figures.length > 0 && job.rows.length > 0) draw();
+
+  const problem = el("div.stack");
+  // The analyst may have lost the right to read the answer since the page did.
+  const save = (extension, content) => reread(shown).then(
+    (isReadable) => isReadable && fill(problem) && download(`${job.id}.${extension}`, content()),
+    (error) => fill(problem, notice("bad", `Nothing was saved, since the answer can't be read again. ${error.message}`)));
 
   const cost = job.reused ? "An earlier answer, free" : `Charged ${describeCharge(job.charged, job)}`;
-  return el("section.card", { id: dummy ? "dummy" : "answer", jobID: job.id },
+  const shown = el("section.card", { id: dummy ? "dummy" : "answer", jobID: job.id },
     el("div.row",
       el("h2", dummy ? ["Dry run ", badge("warn", "dummy data")] : "Answer"),
-      measures.length > 1 && job.rows.length > 0 && choice,
-      !dummy && button("CSV", () => download(`${job.id}.csv`, toCSV(job, measures)), { id: "csv" }),
-      !dummy && button("JSON with receipt", () => download(`${job.id}.json`, job.raw))),
+      figures.length > 1 && job.rows.length > 0 && choice,
+      !dummy && button("CSV", () => save("csv", () => toCSV(job, measures)), { id: "csv" }),
+      !dummy && button("JSON with receipt", () => save("json", () => job.raw))),
+    problem,
     describeQuestion(sql, job),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
     answerTable(job, measures),
     job.rows.length > mostRows && el("p.muted.small", `The first ${number(mostRows)} of ${count(job.rows.length, "row")}. The CSV has them all.`),
     !dummy && el("p.muted.small", `${cost}. `, !job.reused && paidPrice(job.id), `Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
+  return shown;
 }
 
 // mayBeEmpty returns the indexes of the rows that a note lists, as in "Rows that may be empty, counted from 1: 3, 7-25."

@@ -19,6 +19,7 @@ export const onSilence = (watcher) => (silenceWatcher = watcher);
 export const inConsoleWords = (message) => message
   .replace("check RATION_TOKEN", "check that you pasted all of it")
   .replace(" with the same ID and a longer wait", "")
+  .replace(" This ID stays refused, so try again under a new one.", "")
   .replace(/ with (the same|a new) ID/g, "");
 
 // Failure is a refusal, or a cluster that is unavailable. Its status is 0 if the node didn't answer.

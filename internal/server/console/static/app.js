@@ -1,6 +1,7 @@
 // Signing in, and the choice of page. A page is an async function of
-// { user, argument, signal } that returns its content; signal aborts when the user leaves it.
+// { user, argument, handed, signal } that returns its content; signal aborts when the user leaves it.
 
+import { recheckAnswer } from "./answer.js";
 import { currentToken, get, onRefusedToken, retryPauseMillis, signedIn, signIn, signOut } from "./api.js";
 import { budgetPage } from "./budget.js";
 import { clusterPage } from "./cluster.js";
@@ -42,7 +43,7 @@ async function show() {
     learnNodes(signal);
     user.is = (...roles) => roles.some((role) => user.roles.includes(role));
     const allowed = pages.filter((page) => user.is(...page.roles));
-    const [, name, argument] = location.hash.split("/").map(decodeURIComponent);
+    const [, name, argument, handed] = location.hash.split("/").map(decodeURIComponent);
     const page = allowed.find((page) => page.name === name) ?? allowed[0];
 
     document.title = page ? `${page.title} · Ration` : "Ration";
@@ -50,7 +51,7 @@ async function show() {
     fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), user.issuer && copyTokenButton(), signOutButton);
     if (!page) return fill(main, notice("info", `The console has no page for ${user.name}, whose role is ${user.roles.join(" and ") || "none"}. Use this token with the ration command.`));
     fill(main, el("p.muted", "Loading…"));
-    fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
+    fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, handed, signal })));
   } catch (error) {
     if (signal.aborted) return;
     // The banner says all this of a node that is silent.
@@ -106,6 +107,7 @@ onRefusedToken((failure) => {
   showSignIn(failure.message);
 });
 addEventListener("hashchange", show);
+addEventListener("focus", () => recheckAnswer(main, visit.signal));
 // The browser may keep a page that was left, and bring it back when somebody else has signed in.
 addEventListener("pagehide", clear);
 addEventListener("pageshow", show);

@@ -2,9 +2,8 @@
 
 import { call, jobPath, newID } from "./api.js";
 import { button, el, fill, notice, select, showFailure } from "./dom.js";
+import { quotedName } from "./format.js";
 import { tablesOf } from "./schema.js";
-
-const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
 // atlasImport returns a form, or nothing unless some dataset has OMOP's tables.
 export function atlasImport(datasets, signal) {
@@ -21,7 +20,7 @@ export function atlasImport(datasets, signal) {
     if (!view || file.files.length === 0) return fill(outcome, notice("bad", "Choose a file, and give the cohort a name."));
     const cohort = await call("POST", `/v1/datasets/${encodeURIComponent(chosen)}/atlas`, { body: { definition: await file.files[0].text() }, signal });
     for (const [saved, sql] of [[view, cohort.sql], [`${view}_attrition`, cohort.attrition_sql]]) {
-      await call("PUT", jobPath(newID()), { body: { sql: `${verb} VIEW ${quoted(chosen)}.${quoted(saved)} AS\n${sql}` }, signal });
+      await call("PUT", jobPath(newID()), { body: { sql: `${verb} VIEW ${quotedName(chosen)}.${quotedName(saved)} AS\n${sql}` }, signal });
     }
     fill(outcome,
       notice("info", `Saved the views ${view} and ${view}_attrition.`),

@@ -28,7 +28,7 @@ export async function budgetPage({ user, argument, signal }) {
       heading.after(problem);
     });
     audit.disabled = false;
-  }, { id: "audit", title: "Check it offline with: ration audit verify" });
+  }, { id: "audit", title: "Check it offline, against the answers that analysts saved as JSON: ration audit verify FILE --answers ANSWERS" });
   const heading = el("div.row", el("h1", `Budget of ${name}`), datasets.length > 1 && choice, oversees && audit);
   if (loaded.length === 0) return [heading, card("No days are loaded", el("p.muted", "A steward loads them with ", el("code", "ration load"), "."))];
 

@@ -14,6 +14,9 @@ export const rho = formatter({ maximumFractionDigits: 12, useGrouping: false });
 
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+export const quotedName = (name) => `"${name.replaceAll('"', '""')}"`;
+export const quotedText = (text) => `'${text.replaceAll("'", "''")}'`;
+
 // Days are handled as seconds at midnight UTC, which is what charts take.
 export const daySeconds = 86400;
 export const secondsOf = (date) => Date.parse(date) / 1000;

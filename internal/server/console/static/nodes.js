@@ -22,6 +22,15 @@ function handOver() {
   return unwanted.length > 0 ? `#/query/${unwanted.join(",")}` : location.hash;
 }
 
+// A link that is followed from the query page also takes the form along, as it is by then. A browser sends no server that part of a URL.
+function link(url, hash) {
+  function takeForm() {
+    const { draft } = ownWork();
+    if (draft && document.getElementById("query")) this.hash = `#/query/${hash.split("/")[2] ?? ""}/${encodeURIComponent(JSON.stringify(draft))}`;
+  }
+  return el("a", { href: `${url}/${hash}`, onpointerdown: takeForm, onclick(event) { takeForm.call(this); leaveNoToken(event); } }, url);
+}
+
 // Signing out at the next node can't reach this one's storage, to which Back would return.
 function leaveNoToken({ ctrlKey, metaKey, shiftKey }) {
   if (!ctrlKey && !metaKey && !shiftKey) signOut();
@@ -37,7 +46,7 @@ export function linksToOthers() {
   const others = (JSON.parse(sessionStorage.getItem(urlsKey)) ?? []).filter((url) => /^https?:/.test(url) && !`${url}/`.startsWith(`${location.origin}/`));
   // Each user starts somewhere else in the list, so that they don't all turn to one node.
   const first = Math.floor(Math.random() * others.length);
-  const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => el("a", { href: `${url}/${hash}`, onclick: leaveNoToken }, url));
+  const links = [...others.slice(first), ...others.slice(0, first)].slice(0, mostLinks).map((url) => link(url, hash));
   return links.length > 0 && el("p.row", "You can sign in at another node:", links);
 }
 

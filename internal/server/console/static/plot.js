@@ -4,7 +4,7 @@ import { axis, chart, color, dayAxis, daySeries, letterPixels, numberAxis } from
 import { el, fill, select } from "./dom.js";
 import { daySeconds, estimate, secondsOf } from "./format.js";
 
-const lineColors = ["#2f74d9", "#d9730d", "#1a9a6c", "#c2418f", "#7d5bd6", "#8a8f1c", "#1b9cb5", "#d14343"];
+export const lineColors = ["#2f74d9", "#d9730d", "#1a9a6c", "#c2418f", "#7d5bd6", "#8a8f1c", "#1b9cb5", "#d14343"];
 // Past this, bars and their whiskers run together, so groups are shown a page at a time.
 const barsPerPage = 60;
 
@@ -47,7 +47,7 @@ function areConsecutive(dates, sql) {
 }
 
 // paged draws at most size items at a time, in pages of equal length, with a choice of page.
-function paged(items, size, labelOf, draw) {
+export function paged(items, size, labelOf, draw) {
   const pageCount = Math.ceil(items.length / size);
   if (pageCount <= 1) return draw(items);
   const length = Math.ceil(items.length / pageCount);
@@ -75,18 +75,24 @@ function padded(_plot, low, high) {
 }
 
 function lines(name, dates, groups) {
-  const [data, series, bands] = [[dates.map(secondsOf)], [daySeries], []];
-  for (const [label, members] of groups) {
+  const { options, data } = bandedLines(dates.map(secondsOf), daySeries, groups.map(([label, members]) => {
     const byDate = new Map(members.map((point) => [point.date, point]));
-    const ordered = dates.map((date) => (byDate.get(date)?.value === null ? undefined : byDate.get(date)));
-    const dots = ordered.includes(undefined) && { points: { show: true } }; // a value between two breaks has no line
+    return [label || name, dates.map((date) => (byDate.get(date)?.value === null ? undefined : byDate.get(date)))];
+  }));
+  return chart(`${name} over time, with 95% bands`, { ...options, axes: [dayAxis(), numberAxis()] }, data);
+}
+
+// bandedLines returns a chart's options but for its axes, and its data. Each line is a label, and a point or undefined for each place.
+export function bandedLines(places, placeSeries, labelled, style) {
+  const [data, series, bands] = [[places], [placeSeries], []];
+  for (const [label, points] of labelled) {
+    const dots = points.includes(undefined) && { points: { show: true } }; // a value between two breaks has no line
     const stroke = lineColors[bands.length];
     bands.push({ series: [series.length + 2, series.length + 1], fill: `${stroke}33` });
-    series.push({ label: label || name, stroke, width: 2, ...dots, value: (_plot, _value, _series, index) => describe(ordered[index]) }, edge, edge);
-    data.push(...columnsOf(ordered));
+    series.push({ label, stroke, width: 2, ...dots, ...style, value: (_plot, _value, _series, index) => describe(points[index]) }, { ...edge, ...style }, { ...edge, ...style });
+    data.push(...columnsOf(points));
   }
-  const options = { series, bands, scales: { y: { range: padded } }, axes: [dayAxis(), numberAxis()], cursor: { points: { show: false } } };
-  return chart(`${name} over time, with 95% bands`, options, data);
+  return { options: { series, bands, scales: { y: { range: padded } }, cursor: { points: { show: false } } }, data };
 }
 
 function bars(name, points) {

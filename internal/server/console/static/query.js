@@ -3,6 +3,7 @@
 import { answerCard, describeCharge, follow, recheckAnswer } from "./answer.js";
 import { call, listDatasets, retryPauseMillis, sleep } from "./api.js";
 import { atlasImport } from "./atlas.js";
+import { conceptSearch } from "./concepts.js";
 import { watchReadability } from "./dates.js";
 import { badge, button, card, el, facts, fill, notice, showFailure } from "./dom.js";
 import { dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
@@ -20,9 +21,10 @@ const patiences = { 600: "10 minutes", 86400: "1 day", 2592000: "30 days" };
 const typingPauseMillis = 250;
 
 // Only a click on Run ever submits a job. A page that is opened again reads how its job stands.
-// The argument lists the jobs that another node's page has yet to cancel.
-export async function queryPage({ argument, signal }) {
-  if (argument) {
+// The argument lists the jobs that another node's page has yet to cancel, and handed is that page's form.
+export async function queryPage({ argument, handed, signal }) {
+  if (argument || handed) {
+    if (handed) remember({ draft: readDraft(handed) ?? recall().draft });
     for (const id of argument.split(",")) if (/^[\w.:@+=~-]{1,128}(!\d+)?$/.test(id)) cancelJob(id, () => {});
     history.replaceState(null, "", "#/query");
   }
@@ -57,7 +59,7 @@ export async function queryPage({ argument, signal }) {
     for (const name in changes) {
       if (name in inputs && inputs[name].value !== draft[name]) inputs[name].value = draft[name];
     }
-    inputs.size.disabled = draft.kind !== "error";
+    inputs.size.disabled = !takesSize(draft);
     requote();
   }
 
@@ -129,6 +131,12 @@ export async function queryPage({ argument, signal }) {
     fill(dummy);
     fill(result, el("p.muted", "Running…"));
     return AbortSignal.any([signal, (running = new AbortController()).signal]);
+  }
+
+  function insert(text) {
+    inputs.sql.setRangeText(text, inputs.sql.selectionStart, inputs.sql.selectionEnd, "end");
+    inputs.sql.focus();
+    edit({ sql: inputs.sql.value });
   }
 
   function askAgain() {
@@ -246,8 +254,9 @@ export async function queryPage({ argument, signal }) {
           el("label", "From", inputs.from), el("label", "To", inputs.to),
           el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience), payer.label),
         problems.from, problems.to, problems.amount, problems.size,
-        datasets.map(describeDataset),
-        atlasImport(datasets, signal)),
+        conceptSearch(datasets, insert, signal),
+        atlasImport(datasets, signal),
+        datasets.map(describeDataset)),
       card("Before you pay", price)),
     replaced,
     dummy,
@@ -256,6 +265,8 @@ export async function queryPage({ argument, signal }) {
 }
 
 const isDefinition = (sql) => /^(?:\s|--.*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:create|drop)\b/i.test(sql);
+// With a statistic, the size of a group also lets a quote say what accuracy a cost buys.
+const takesSize = ({ sql, kind }) => kind === "error" || /\b(table_one|incidence_rate|kaplan_meier|adjusted_effect|\w+_regression)\s*\(/i.test(sql);
 const isAnswered = (job) => job.state === "answered";
 const idsOf = (jobs) => jobs.map(({ id }) => id).join(" ");
 const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
@@ -281,13 +292,25 @@ function choice(id, titles) {
 }
 
 function request({ sql, from, to, kind, amount, size, patience, daily, project }) {
-  const least = kind === "error" && size.trim() ? readNumber(size) : undefined;
+  const least = takesSize({ sql, kind }) && size.trim() ? readNumber(size) : undefined;
   return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience), daily: daily || undefined, project: project || undefined };
 }
 
+const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", size: "", patience: "86400" };
+
+// readDraft takes from a link only what the form shows. Anybody can write one.
+function readDraft(text) {
+  try {
+    const given = JSON.parse(text);
+    const draft = Object.fromEntries(Object.entries(blank).map(([name, usual]) => [name, typeof given[name] === "string" ? given[name] : usual]));
+    return Object.hasOwn(costKinds, draft.kind) && Object.hasOwn(patiences, draft.patience) ? draft : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
 function firstDraft(dataset) {
-  const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", size: "", patience: "86400" };
-  if (!dataset) return blank;
+  if (!dataset) return { ...blank };
   const { from, to } = dataset.loaded.at(-1);
   const { name, columns = [] } = tablesOf(dataset.schema)[0];
   const source = name === dataset.name ? name : `${dataset.name}.${name}`;

@@ -6,6 +6,10 @@ import { count, number, percent as formatPercent, rho, rough } from "./format.js
 import { howToWrite, numberField, readCount, readNumber } from "./numbers.js";
 import { catalogVersion, change as order, form, insist } from "./steward.js";
 
+// A lower order gives nothing back, so the days that were bought before it have more.
+const spentBeyond = ({ rho: ordered, days, spent }) =>
+  ordered > 0 && days > 0 && spent > 1.01 * ordered * days && el("div.muted.small", `from now on; ${rough(spent / days)} a day so far`);
+
 // sharedCards returns the list of the dataset at path, and for a steward the forms that change it,
 // which call changed. It also returns a function that reads the list again.
 export async function sharedCards(path, { cap, mayChange, changed, signal }) {
@@ -24,7 +28,7 @@ export async function sharedCards(path, { cap, mayChange, changed, signal }) {
     if (!edited.has(forbidden)) forbidden.value = (prefilled = sharing.forbidden).join(", ");
     problem.replaceChildren();
     const drop = (name) => button("Drop", () => change({ drop: [name] }).catch(showFailure(problem)), { ariaLabel: `Drop ${name}` });
-    const row = (t) => [el("code", t.name), t.source, rough(t.rho), number(t.days), rough(t.spent), t.jobs > 0 ? number(t.jobs) : "–", mayChange && t.source === "declared" && drop(t.name)];
+    const row = (t) => [el("code", t.name), t.source, [rough(t.rho), spentBeyond(t)], number(t.days), rough(t.spent), t.jobs > 0 ? number(t.jobs) : "–", mayChange && t.source === "declared" && drop(t.name)];
     refill(list,
       table([["Shared table", "wide"], "Origin", ["A day (ρ)", "number"], ["Days", "number"], ["Spent in all (ρ)", "number"], ["Jobs answered", "number"], ""],
         sharing.shared_tables.map(row), "No shared table is declared, and demand has chosen none."),
@@ -62,7 +66,7 @@ export async function sharedCards(path, { cap, mayChange, changed, signal }) {
     async function declare() {
       const read = terms();
       await change({ declare: [{ name: name.value, ...read }] });
-      return `Each day spends ρ = ${rho(read.rho)} on it.`;
+      return `Each day spends ρ = ${rho(read.rho)} on it, unless it has spent more already.`;
     }
     return form("declare", "Declare a shared table", { Name: name, "ρ a day": cost, "Newest days": days }, "Declare", declare,
       price, el("p.muted.small", "It is bought at once for the days that are loaded, and that cannot be undone."));

@@ -9,7 +9,7 @@ import { howToWrite, numberField, readNumber } from "./numbers.js";
 // They call changed after each change.
 export async function stewardCards(path, days, changed, signal) {
   const [policy, { users }] = await Promise.all([get(`${path}/policy`, signal), get("/v1/users", signal)]);
-  const analysts = users.filter((user) => user.roles.includes("analyst")).map((user) => user.name);
+  const analysts = users.filter((user) => user.roles.includes("analyst") && user.tokens.length > 0).map((user) => user.name);
   const shares = sharesCard(path, policy, analysts, changed, signal);
   return { cards: el("div.halves", unlockCard(path, days, changed, signal), shares.card), reread: shares.reread };
 }
