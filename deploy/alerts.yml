@@ -110,6 +110,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A source's load of {{ $labels.dataset }} was stopped, and waits for a steward."
+      - alert: RationFolderUnfinished
+        expr: max by (dataset) (ration_unfinished_tables) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A folder is half loaded into {{ $labels.dataset }}, so joins and waiting jobs on its days are held up."
       - alert: RationVaultOutage
         expr: max(ration_vault_outage_seconds) > 0
         for: 1m

@@ -22,7 +22,8 @@ A charge pins the newest load of its days that its shard knows.
 1. If that is the load that the job's own node saw, the node has checked the plan against the tables still to come. It refuses with 503 a plan that reads one of them on such days, together with any other table.
 2. Otherwise, and for every waiting job, the shard's leader makes the pin. It makes none while the catalog has such days unfinished, or while it lacks a later load of them. It knows no tables, so it also holds back a job that reads only one.
 
-The same source's next load replaces the list, so a steward can always end the wait. A source's own token can't start one, since one hospital could then stop everybody's jobs. Its folder can be seen half done, as a late source's days can.
+At first the source's next load replaced the list. A tester showed that the next night's extract then let the mixture through for good. Now only a load of those days takes them off it, and only a replacement if one was due.
+The status and an alert name what is left after a minute. A source's own token can't start such a wait, since one hospital could then stop everybody's jobs. Its folder can be seen half done, as a late source's days can.
 
 ## New Year
 

@@ -309,7 +309,9 @@ func (f *folderLoad) commit(ctx context.Context) error {
 		}
 		for _, later := range f.tables[i+1:] {
 			if later.ticket.LoadedDays > 0 { // jobs can't read its new days anyway
-				t.laterTables = append(t.laterTables, apitypes.LaterTable{Table: later.outcome.Table, From: later.days.First, To: later.days.Last})
+				t.laterTables = append(t.laterTables, apitypes.LaterTable{
+					Table: later.outcome.Table, From: later.days.First, To: later.days.Last, Replaces: !later.options.Append && !later.options.Correct && !later.options.Delete,
+				})
 			}
 		}
 		var report *Report

@@ -128,14 +128,15 @@ type CommitRequest struct {
 	Restore        string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
 	MaxLoss        trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
-	LaterTables    []LaterTable    `json:"later_tables,omitempty" doc:"Loaded days that the next loads of the same folder will change. Until the source's next load, no job joins them to other tables."`
+	LaterTables    []LaterTable    `json:"later_tables,omitempty" doc:"Loaded days that the next loads of the same folder will change. Until loads of those days have come, no job joins them to other tables."`
 }
 
 // A LaterTable is a load that is to follow another.
 type LaterTable struct {
-	Table string  `json:"table"`
-	From  day.Day `json:"from"`
-	To    day.Day `json:"to"`
+	Table    string  `json:"table"`
+	From     day.Day `json:"from"`
+	To       day.Day `json:"to"`
+	Replaces bool    `json:"replaces,omitempty" doc:"It neither appends nor corrects."`
 }
 
 // LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.

@@ -45,8 +45,8 @@ type Dataset struct {
 	Closed uint64
 	// IsPaying says that the last closing was not for a deletion, but to pay for shapes.
 	IsPaying bool
-	// Folders has, by source, what is left of each folder that a steward is loading.
-	Folders map[uint32]LaterTables
+	// Unfinished is what is left of the folders that stewards have begun to load.
+	Unfinished LaterTables
 	// Forfeits are those of every restart of a shard.
 	Forfeits []Forfeit
 
@@ -60,6 +60,7 @@ type Dataset struct {
 	received      *received // nil until a load is held
 
 	lastLoad      uint64 // its version, whatever its kind
+	lastFinishing uint64 // the version of the last that took anything off Unfinished
 	lastBlockLoad uint64 // its version, once the dataset has begun to migrate
 }
 

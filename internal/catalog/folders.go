@@ -1,38 +1,39 @@
 package catalog
 
 import (
-	"maps"
+	"fmt"
 	"slices"
+	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/day"
-	"ration/internal/schema"
 )
 
 // A folder's tables are committed one by one. A job that came between two commits would join one export's rows to another's.
 // So each commit names the loaded days that the later ones will change, and jobs on those wait for the last.
 
-// LaterTables are the loads that are to follow one of a folder.
+// LaterTables are loads that are to follow those of a folder that have been committed.
 type LaterTables []laterTable
 
 type laterTable struct {
-	table int
-	days  day.Range
+	table    int
+	days     day.Range
+	replaces bool // and so no append makes up for it
+
+	// These are of the load that named it.
+	source     uint32
+	unixMillis int64
 }
 
 // LaterTablesOf finds the tables that a request names, each once.
 func (d *Dataset) LaterTablesOf(named []apitypes.LaterTable) (later LaterTables) {
-	for _, n := range named {
-		if table := slices.IndexFunc(d.Schema.Tables, func(t *schema.Schema) bool { return t.Name == n.Table }); table >= 0 && !later.Has(table) {
-			later = append(later, laterTable{table, day.Range{First: n.From, Last: n.To}})
+	for table := range d.Schema.Tables {
+		if i := slices.IndexFunc(named, func(n apitypes.LaterTable) bool { return n.Table == d.Schema.Tables[table].Name }); i >= 0 {
+			later = append(later, laterTable{table: table, days: day.Range{First: named[i].From, Last: named[i].To}, replaces: named[i].Replaces})
 		}
 	}
 	return later
-}
-
-// Has reports whether a table is among them.
-func (l LaterTables) Has(table int) bool {
-	return slices.ContainsFunc(l, func(t laterTable) bool { return t.table == table })
 }
 
 // Change reports whether they change any of some days of a table.
@@ -44,39 +45,77 @@ func (t laterTable) touches(days day.Range) bool {
 	return t.days == day.UndatedRange || t.days.Intersect(days).Len() > 0
 }
 
+const laterTableNumbers = 4
+
 func (l LaterTables) encode() (numbers []int32) {
 	for _, t := range l {
-		numbers = append(numbers, int32(t.table), int32(t.days.First), int32(t.days.Last))
+		numbers = append(numbers, int32(t.table), int32(t.days.First), int32(t.days.Last), map[bool]int32{true: 1}[t.replaces])
 	}
 	return numbers
 }
 
 func decodeLaterTables(numbers []int32) (later LaterTables) {
-	for ; len(numbers) >= 3; numbers = numbers[3:] {
-		later = append(later, laterTable{int(numbers[0]), day.Range{First: day.Day(numbers[1]), Last: day.Day(numbers[2])}})
+	for ; len(numbers) >= laterTableNumbers; numbers = numbers[laterTableNumbers:] {
+		later = append(later, laterTable{table: int(numbers[0]), days: day.Range{First: day.Day(numbers[1]), Last: day.Day(numbers[2])}, replaces: numbers[3] != 0})
 	}
 	return later
 }
 
-// noteFolder records what is to follow a load. So any other load of the same source ends the wait for a folder that has stopped.
-func (d *Dataset) noteFolder(load Load) {
-	folders := map[uint32]LaterTables{}
-	maps.Copy(folders, d.Folders)
-	if folders[load.Source] = load.Later; load.Later == nil {
-		delete(folders, load.Source)
+// after returns what is still to come after a load.
+func (l LaterTables) after(load Load) (left LaterTables) {
+	for _, t := range l {
+		isOwn := load.Kind == bucket.ReplaceAll || load.Source == t.source && (load.Kind == bucket.Replace || !t.replaces && !load.Kind.Withdraws())
+		if isDone := load.Kind == bucket.Retire && t.days != day.UndatedRange || isOwn && load.Table == t.table; !isDone {
+			left = append(left, t)
+			continue
+		}
+		for _, rest := range []day.Range{{First: load.Days.Last + 1, Last: t.days.Last}, {First: t.days.First, Last: load.Days.First - 1}} {
+			if own := t; rest.Intersect(t.days).Len() > 0 && (load.Kind != bucket.Retire || rest.First > load.Days.Last) {
+				own.days = rest.Intersect(t.days)
+				left = append(left, own)
+			}
+		}
 	}
-	d.Folders = folders
+	for _, t := range load.Later {
+		t.source, t.unixMillis = load.Source, load.unixMillis
+		left = append(slices.DeleteFunc(left, func(old laterTable) bool {
+			old.unixMillis = t.unixMillis
+			return old == t
+		}), t)
+	}
+	return left
 }
 
 // IsAmidFolder reports whether a version of some days may have only a part of a folder. It errs towards yes for as long as a folder is being loaded.
 func (d *Dataset) IsAmidFolder(days day.Range, version uint64) bool {
 	touches := func(t laterTable) bool { return t.touches(days) }
-	for _, later := range d.Folders {
-		if slices.ContainsFunc(later, touches) {
-			return true
+	if slices.ContainsFunc(d.Unfinished, touches) {
+		return true
+	}
+	// A folder may have ended since that version, with a load that the asker has yet to hear of.
+	newest, _ := d.Version(days)
+	return newest > version && d.lastFinishing > version
+}
+
+// noteFolder records what a load leaves unfinished.
+func (d *Dataset) noteFolder(load Load) {
+	left := d.Unfinished.after(load)
+	if slices.ContainsFunc(d.Unfinished, func(t laterTable) bool { return !slices.Contains(left, t) }) {
+		d.lastFinishing = load.Version
+	}
+	d.Unfinished = left
+}
+
+// StoppedFolders describes the tables and days that no load has reached a minute after the last of their folder.
+func (d *Dataset) StoppedFolders(now time.Time) (left []string) {
+	for _, t := range d.Unfinished {
+		if name := d.Schema.Tables[t.table].Name; now.Sub(time.UnixMilli(t.unixMillis)) <= time.Minute {
+			continue
+		} else if t.days == day.UndatedRange {
+			left = append(left, name)
+		} else {
+			left = append(left, fmt.Sprintf("%s for %s", name, t.days))
 		}
 	}
-	// The folder may have ended since that version, with a load that the asker has yet to hear of.
-	newest, _ := d.Version(days)
-	return newest > version && slices.ContainsFunc(d.Loads, func(l Load) bool { return l.Version >= version && slices.ContainsFunc(l.Later, touches) })
+	return left
 }

@@ -204,8 +204,8 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 		d.noteWithdrawal(load, decodeListing(change.Listing))
 	} else {
 		d.recordFeedDays(load, sender, tallies)
-		d.noteFolder(load)
 	}
+	d.noteFolder(load)
 	d.add(load, isMeasured)
 }
 

@@ -219,6 +219,9 @@ func TestNoJobJoinsTheTablesOfAFolderThatIsHalfLoadedAgain(t *testing.T) {
 	}}); err == nil || !strings.Contains(err.Error(), "1 of the folder's 4 tables") {
 		t.Fatal(err)
 	}
+	// Neither the next night's rows nor a replacement of some of the days makes up for the rest.
+	c.Run("load", "omop", writeFolder(t, map[string]string{"drug_exposure.csv": drugHeader + "901\t7000000000000000001\t2026-12-02\t\t\t\t\n"}), "--from", "2026-11-30", "--to", "2026-12-02", "--append")
+	c.Run("load", "omop", writeFolder(t, map[string]string{"drug_exposure.tsv": files["drug_exposure.tsv"]}), "--from", "2023-03-10", "--to", "2023-03-12")
 	c.Kill(1)
 	c.Restart(1)
 	c.AwaitServing(1)
@@ -229,12 +232,13 @@ func TestNoJobJoinsTheTablesOfAFolderThatIsHalfLoadedAgain(t *testing.T) {
 		t.Errorf("a new job got %v", err)
 	}
 	c.mustCount(300, "drug_exposure WHERE quantity < 7", "2026-11-30")
-	c.Run(append([]string{"dataset", "unlock", "omop", "--fraction", "1"}, night...)...)
+	c.Run("dataset", "unlock", "omop", "--fraction", "1", "--from", "2026-12-01", "--to", "2026-12-02")
 	clustertest.Await(t, func() error {
-		if waiting, err := c.Admin.Submit(t.Context(), "waits", large, 0); err != nil || waiting.State == apitypes.Waiting && waiting.Reason.Code != "data_unavailable" {
-			return fmt.Errorf("the job is %+v, with %w", waiting, err)
+		waiting, err := c.Admin.Submit(t.Context(), "waits", large, 0)
+		if err == nil && waiting.State == apitypes.Waiting && waiting.Reason.Code != "data_unavailable" {
+			return fmt.Errorf("the job is %s", waiting.Raw)
 		}
-		return nil
+		return err
 	})
 
 	c.mustLoad(wholeExport, c.AdminToken, next, wholeRange...)

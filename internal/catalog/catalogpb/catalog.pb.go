@@ -3403,7 +3403,7 @@ type Delivery struct {
 	// See bucket.Load. Each has the first and the last day of its ranges in turn, and is empty until every node has release 5.
 	Order     []int32 `protobuf:"zigzag32,10,rep,packed,name=order,proto3" json:"order,omitempty"`
 	ShortDays []int32 `protobuf:"zigzag32,11,rep,packed,name=short_days,json=shortDays,proto3" json:"short_days,omitempty"`
-	// See catalog.LaterTables. It has each one's table, first day and last day in turn.
+	// See catalog.LaterTables. It has each one's table, first day, last day, and 1 if it replaces, in turn.
 	LaterTables   []int32 `protobuf:"zigzag32,40,rep,packed,name=later_tables,json=laterTables,proto3" json:"later_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

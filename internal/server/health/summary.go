@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -23,6 +24,10 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		if held := dataset.Held.Open(); len(held) > 0 {
 			status.Warnings = append(status.Warnings, fmt.Sprintf(`%s has held loads (%d, the oldest from %s), whose rows are missing until a steward settles them: see "ration source held %[1]s"`,
 				dataset.Schema.Name, len(held), held[0].SourceName))
+		}
+		if left := dataset.StoppedFolders(time.Now()); left != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("a folder's load into %s has not reached %s, so joins and waiting jobs on those days are held up: "+
+				"if it has stopped, a steward must run it again, or load those days of each table", dataset.Schema.Name, strings.Join(left, ", ")))
 		}
 		for _, expected := range dataset.Expectations() {
 			if late := dataset.Late(expected, time.Now()); late.Days > 0 {

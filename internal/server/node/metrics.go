@@ -99,6 +99,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.answerCheck.Missing() > 0), nil)
 	for _, dataset := range view.Datasets() {
 		gauge("held_loads", "Loads by sources' tokens that were stopped, and wait for a steward.", float64(len(dataset.Held.Open())), prometheus.Labels{"dataset": dataset.Schema.Name})
+		gauge("unfinished_tables", "Runs of a table's days that a folder's load has not reached for a minute.", float64(len(dataset.StoppedFolders(time.Now()))), prometheus.Labels{"dataset": dataset.Schema.Name})
 		for _, expected := range dataset.Expectations() {
 			gauge("source_late_days", "Recent days that an expected source has not loaded in time.", float64(dataset.Late(expected, time.Now()).Days),
 				prometheus.Labels{"dataset": dataset.Schema.Name, "table": dataset.Schema.Tables[expected.Table].Name, "source": expected.Source})

@@ -61,14 +61,12 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 
 // checkFolders refuses a plan that would join the rows of a folder's first tables to those that its other tables are about to replace.
 func checkFolders(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Error {
-	for _, later := range dataset.Folders {
-		stale := slices.IndexFunc(reads, func(read query.TableDays) bool { return later.Change(read.Table, read.Days) })
-		if stale >= 0 && slices.ContainsFunc(reads, func(read query.TableDays) bool { return !later.Has(read.Table) }) {
-			return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, "A folder is being loaded into %s, and has not reached %s yet. "+
-				"Retry with the same ID. If that load has stopped, a steward must run it again.", dataset.Schema.Name, dataset.Schema.Tables[reads[stale].Table].Name)
-		}
+	stale := slices.IndexFunc(reads, func(read query.TableDays) bool { return dataset.Unfinished.Change(read.Table, read.Days) })
+	if stale < 0 || !slices.ContainsFunc(reads, func(read query.TableDays) bool { return read.Table != reads[stale].Table }) {
+		return nil
 	}
-	return nil
+	return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, "A folder is being loaded into %s, and has not reached %s yet. "+
+		"Retry with the same ID. If that load has stopped, a steward must run it again.", dataset.Schema.Name, dataset.Schema.Tables[reads[stale].Table].Name)
 }
 
 // checkSpans refuses a read whose first year lacks some source's spans. Later years don't matter, since a span counts in the first year that it shares with the range.
