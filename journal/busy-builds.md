@@ -18,7 +18,7 @@ Whether a seat rests follows from requests alone, and it rests alike in its work
 
 ## Why a busy machine no longer causes overruns
 
-1. **Each seat has its own allowance, and time counts in rounds** of at most 4 ms. A round ends when every seat has had that much, and no seat goes more than three rounds ahead. So a stall of any seat, however long, uses up at most one round.
+1. **Each seat has its own allowance, and only the slowest seat's time counts.** No seat goes more than 3 to 12 ms ahead of that one. So a stall of any seat, however long, uses up no more than that.
    Which seat loses its processor follows from other programs, and seats pause and wait alike whatever they do.
 2. **All work that is long is on a seat.** The loops over the patients' numbers were not, so their stalls counted. They were 30% of a build's longest path on the standard mix's visits, which have 3 million numbers in a bucket.
 3. **The allowance has a part that seats can't divide,** for those loops and for a single segment. A bucket with few slots for each number gets few seats. Segments are dealt to the seats by their size, since data grows with the years.
@@ -26,7 +26,16 @@ Whether a seat rests follows from requests alone, and it rests alike in its work
 5. **An overrun raises the allowance** of that bucket's later builds of the same kind, by the factor that it has just shown. That is halved after each week without one. So a slow disk or processor shows about once a week, and not at each load.
    A restart forgets it.
 
+### A second reading
+
+A build's end still followed its work, with no overrun, if the node had other goroutines to run. With an allowance of 100 ms, work of 10, 40 and 70 ms ended after 510, 527 and 603. An idle seat gave way to them every 8 µs, and counted that time. A task did neither.
+Now both give way once for each quantum that counts, and once after each task. The same trial gives 600, 601 and 607, within a spread of 30.
+
+A long step was taken for a stall, so its excess went straight into the build's time. The thread's own clock now tells the two apart. My first mend of that showed the steps the other way round, since a long one gave way only once.
+
 ### What is left
+
+If every processor is wanted, the time of the goroutines that read segments adds to the build's. That follows the files' sizes, which are padded unless they are small.
 
 An overrun is still not paid for. It takes a processor or a disk that is 1.5 times slower than the busiest that was measured, or a stall of a goroutine that reads for the seats. That goroutine's time must count, since a segment's size follows its rows.
 

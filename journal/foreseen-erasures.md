@@ -11,14 +11,15 @@ At the first long tick after such a trial has ended, its keeper does two more th
 - It notes that the trial has left no work. Scans after the commit then wait for short ticks, as after a night's load.
 - If it has slabs of the bucket, and jobs have lately wanted any, it builds those of the trial's state. No job gets them. They go after two minutes, with the next set, or with any erasure's files.
 
-The build after the commit takes that set as it is, if its segments' names, layout and shape are the same. Otherwise it derives from it, or builds as before.
+The build after the commit takes that set as it is, if its segments' names, layout and shape are the same. After a merge the shape differs, so it derives from that set, if that is in memory.
 
 ## What its time shows
 
 1. **Both steps begin at a long tick,** so they show no more of the trial's end than a scan's wait did.
-2. **The build has the shape from before the erasure,** which jobs have already felt. An erasure leaves the counts as they are, so that shape has room. No count of a load that is not committed shows.
+2. **The build has the shape from before the erasure,** which jobs have already felt. An erasure leaves the counts as they are, so that shape has room. A [merge](merges.md) can raise one patient for each pair, and the number of pairs is public. So it gets as many more of the tallest lanes, up to 2,048.
+   The allowance uses the earlier bound on the patients' numbers. No count of a load that is not committed shows.
 3. **It is a build like any other,** with the same allowance. Only a steward can cause one.
-4. **Whether its set is taken is public.** Names follow from the load's stamp, and are the same exactly if the trial's input was.
+4. **Whether its set is used is public.** That is only if its load was committed directly after those that the trial saw. Comparing names alone would show whether a load in between had changed a row.
 
 | Option | Why not |
 |---|---|

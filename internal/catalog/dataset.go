@@ -80,6 +80,9 @@ type Load struct {
 	Steward string // who committed it
 	// Delivery has no parcels if the load was of day blocks.
 	Delivery
+	// These two are set only for an erasure's trial: whether it will never be committed, and how many pairs of IDs it merges.
+	IsDryRun bool  `json:",omitempty"`
+	Pairs    int32 `json:",omitempty"`
 
 	unixMillis int64
 	covered    day.Range   // see Changed

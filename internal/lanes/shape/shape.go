@@ -26,6 +26,18 @@ func (s Shape) Slots() (slots int) {
 	return slots
 }
 
+// With returns the shape with room for so many more patients, in slabs whose heights are no lower than any of its own.
+func (s Shape) With(patients int, heights []int) Shape {
+	more := Tier{heights, (patients + circuit.Lanes - 1) / circuit.Lanes}
+	if more.Slabs == 0 {
+		return s
+	}
+	if len(s) > 0 && slices.Equal(s[0].Heights, heights) {
+		more.Slabs, s = more.Slabs+s[0].Slabs, s[1:]
+	}
+	return append(Shape{more}, s...)
+}
+
 // Shape returns slabs that have room for all of the bucket's patients, if all of the dataset's rows are on these days.
 // The days must be public, as the range of all loads is.
 func (c Counter) Shape(l *Ladder, days day.Range) Shape {

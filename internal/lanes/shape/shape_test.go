@@ -81,3 +81,13 @@ func TestShapeFollowsFromTheNoisyCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareLanesAreOfTheTallestSlabs(t *testing.T) {
+	tall, low := []int{9}, []int{3}
+	for _, tiers := range []Shape{{{tall, 1}, {low, 5}}, {{low, 5}}} {
+		got := tiers.With(513, tall)
+		if got.Slots() != tiers.Slots()+2*512*9 || len(got) != 2 || got[0].Heights[0] != 9 || len(tiers.With(0, tall)) != len(tiers) {
+			t.Errorf("%v becomes %v", tiers, got)
+		}
+	}
+}

@@ -129,6 +129,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 			return load, cmp.Or(ctx.Err(), err)
 		}
 		trial.Listing, err = e.listing, e.addTo(ctx, &load, s.store, dataset)
+		load.IsDryRun, load.Pairs = w.isDryRun, int32(len(e.request.Pairs)-e.outcome.AlreadyMerged)
 	}
 	var trials []segmentstore.Trial
 	if err == nil {

@@ -16,18 +16,18 @@ const (
 	mostAllowances = 8
 	// The work of such a crew ends at a multiple of overrunTick from its start.
 	overrunTick = time.Second
-	// A longer quantum has lost its processor meanwhile. If all that counted, a busy machine would bring the work nearer to its allowance.
+	// A longer quantum has lost its processor meanwhile, unless its thread's own clock says otherwise. That time does not count.
 	longestQuantum = 3 * admission.Quantum
-	// An allowance is counted in about so many rounds, of at most longestRound. No seat has more than leadRounds in one.
-	rounds, longestRound, leadRounds = 128, 4 * time.Millisecond, 3
+	// No seat gets further ahead of the slowest than one of leadParts of the allowance, within these bounds.
+	leadParts, shortestLead, longestLead = 32, 3 * time.Millisecond, 12 * time.Millisecond
 )
 
 // A Crew hides the time of work that follows rows for which nobody has paid. Its seats hold turns on the cores, and spin whenever
 // they have no task. They leave when each has had the allowance, or if the work has not ended by then, the first
 // of 2, 4 and 8 allowances by which it has.
 //
-// Time counts in short rounds, each of which ends when all seats have had it. So while a busy machine holds up one seat, and the
-// task that the others wait for, they use up nothing. journal/slabs-in-nodes.md has the argument.
+// Only the slowest seat's time counts, and the others wait for it. So while a busy machine holds up one seat, and the task that
+// the others need, they use up next to nothing. journal/busy-builds.md has the argument.
 type Crew struct {
 	Cores     *admission.Cores
 	Progress  *Progress
@@ -39,17 +39,19 @@ type Crew struct {
 	ended chan struct{} // is closed when the work has
 
 	mutex       sync.Mutex
-	had         []time.Duration // by each seat, in this round
-	roundEnded  chan struct{}
-	used, limit time.Duration
-	isOver      bool
+	had         []time.Duration // by each seat
+	used, limit time.Duration   // used is the least of those
+	// advanced is closed and replaced once used reaches nextNotice.
+	advanced   chan struct{}
+	nextNotice time.Duration
+	isOver     bool
 }
 
 // Run calls work, which gives all that it computes to Do, and waits for disks and nodes by itself. A failure takes as long as a success.
 // The time counts against the context's user.
 func (c *Crew) Run(ctx context.Context, work func() error) error {
 	c.tasks, c.ended, c.limit = make(chan func(func() bool)), make(chan struct{}), c.Allowance
-	c.had, c.roundEnded = make([]time.Duration, c.Seats), make(chan struct{})
+	c.had, c.advanced = make([]time.Duration, c.Seats), make(chan struct{})
 	began := time.Now()
 	var seats sync.WaitGroup
 	for seat := range c.Seats {
@@ -78,12 +80,17 @@ func (c *Crew) sit(ctx context.Context, seat int) {
 	turn := c.Cores.Turn(ctx)
 	defer turn.End()
 	var p *pace
-	var counted, unrested time.Duration
+	var counted, unrested, unyielded time.Duration
+	var clock threadClock
 	spins, left := c.Allowance > 0, c.Allowance*time.Duration(c.Seats)+admission.Quantum
 	pause := func(time.Duration) error {
-		worked := min(p.worked-counted, longestQuantum)
+		worked := p.worked - counted
+		if worked > longestQuantum {
+			worked = min(worked, max(longestQuantum, clock.sinceStart()))
+		}
 		counted, unrested = p.worked, unrested+worked
-		if others := c.count(seat, worked); others != nil {
+		had, others := c.count(seat, worked)
+		for ; others != nil && ctx.Err() == nil; _, others = c.count(seat, 0) {
 			c.Leisure.without(turn, func() {
 				select {
 				case <-others:
@@ -96,12 +103,17 @@ func (c *Crew) sit(ctx context.Context, seat int) {
 			c.Leisure.rest(ctx, turn)
 		}
 		spins = c.spins()
-		runtime.Gosched()
-		return turn.Yield(left)
+		// Other goroutines get the processor once for each quantum that counts. Or else they could show how long the work's steps are.
+		for unyielded += worked; unyielded >= admission.Quantum; unyielded -= admission.Quantum {
+			runtime.Gosched()
+		}
+		err := turn.Yield(left + had) // so that the slowest seat is the first to get a core
+		clock = startThreadClock()
+		return err
 	}
 	begin := func() {
 		err := turn.Yield(left)
-		p, counted = startPace(c.Progress, c.Allowance, pause), 0
+		p, counted, clock = startPace(c.Progress, c.Allowance, pause), 0, startThreadClock()
 		p.err = err
 	}
 	defer c.Leisure.sit()()
@@ -109,9 +121,10 @@ func (c *Crew) sit(ctx context.Context, seat int) {
 		select {
 		case task := <-c.tasks:
 			task(p.proceed)
+			p.endQuantum() // so that the next task is handed in soon. Their number follows from no row.
+			unyielded += admission.Quantum
 		default:
-			spin(about(spinStep))
-			runtime.Gosched() // or else the goroutines that read for it would wait for a processor
+			spin(about(spinStep)) // which gives way to other goroutines only as often as a task does
 		}
 	}
 	for {
@@ -130,24 +143,15 @@ func (c *Crew) sit(ctx context.Context, seat int) {
 	}
 }
 
-// count adds some time of one seat. If that is now too far ahead of another, it returns a channel that is closed when it may go on.
-func (c *Crew) count(seat int, worked time.Duration) <-chan struct{} {
+// count adds some time of one seat, and returns all that it has had. If that is too far ahead, it must wait for a channel and ask again.
+func (c *Crew) count(seat int, worked time.Duration) (had time.Duration, others <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.spinsLocked() {
-		return nil
+		return 0, nil
 	}
 	c.had[seat] += worked
-	round, least := max(admission.Quantum, min(c.Allowance/rounds, longestRound)), slices.Min(c.had)
-	if least < round {
-		if c.had[seat] >= leadRounds*round {
-			return c.roundEnded
-		}
-		return nil
-	}
-	clear(c.had)
-	close(c.roundEnded)
-	if c.used, c.roundEnded = c.used+least, make(chan struct{}); c.used >= c.limit {
+	if c.used = slices.Min(c.had); c.used >= c.limit {
 		select {
 		case <-c.ended:
 			c.isOver = true
@@ -155,7 +159,15 @@ func (c *Crew) count(seat int, worked time.Duration) <-chan struct{} {
 			c.limit *= 2
 		}
 	}
-	return nil
+	lead := max(shortestLead, min(c.Allowance/leadParts, longestLead))
+	if c.used >= c.nextNotice || !c.spinsLocked() {
+		close(c.advanced)
+		c.advanced, c.nextNotice = make(chan struct{}), c.used+lead/4
+	}
+	if c.spinsLocked() && c.had[seat] >= c.used+lead {
+		others = c.advanced
+	}
+	return c.had[seat], others
 }
 
 func (c *Crew) spins() bool {

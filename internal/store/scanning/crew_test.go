@@ -67,7 +67,7 @@ func TestASeatThatLosesItsProcessorBringsTheWorkNoNearerToItsAllowance(t *testin
 			return nil
 		})
 	})
-	if err != nil || lost > (1+leadRounds)*longestQuantum {
+	if err != nil || lost > shortestLead+2*longestQuantum {
 		t.Errorf("it gave %v, and the stall used %v of %v", err, lost, allowance)
 	}
 }

@@ -41,6 +41,9 @@ func (p *pace) proceed() bool {
 	return p.err == nil
 }
 
+// endQuantum has the next call of proceed pause.
+func (p *pace) endQuantum() { p.quantum = time.Since(p.start) }
+
 // delay hides when the rows so far have ended.
 func (p *pace) delay(jitters ...time.Duration) { workOff(privacy.Delay(jitters...), spin, p.proceed) }
 

@@ -281,7 +281,9 @@ func (k slabKeeper) rowsAt(ctx context.Context, dataset *catalog.Dataset, b buck
 	if err != nil {
 		return nil, err
 	}
-	return rowsOf(shown, k.filesOf(ctx, dataset, b, base), layout, tiers, leftOut), nil
+	rows := rowsOf(shown, k.filesOf(ctx, dataset, b, base), layout, tiers, leftOut)
+	rows.Follows = func(tried slabstore.State) bool { return follows(dataset, at.version, tried) }
+	return rows, nil
 }
 
 func rowsOf(shown *scannable, files *bucketFiles, layout *slab.Layout, tiers shape.Shape, leftOut []day.Range) *slabstore.Rows {

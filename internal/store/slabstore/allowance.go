@@ -14,7 +14,7 @@ const (
 	allowedPerWord = 50 * time.Nanosecond
 	// For each slot and column, in each pass over its table.
 	allowedPerValue   = 5 * time.Nanosecond
-	allowedPerSegment = 500 * time.Microsecond
+	allowedPerSegment = time.Millisecond
 	// For each slot in each pass, if there are four times as many patients as have their counts in a core's cache.
 	allowedPerMiss, cachedPatients = 100 * time.Nanosecond, 1 << 19
 	// For each of the bucket's patient numbers, in each pass. The seats can't divide this.
@@ -33,17 +33,15 @@ const (
 func (b *site) allowance(seats, words int) time.Duration {
 	divided, undivided := time.Duration(0), leastAllowance
 	for table, declared := range b.Layout.Tables {
-		slots, passes := 0, len(slab.Passes(b.Layout, b.Shape, table, words))
+		passes, read := len(slab.Passes(b.Layout, b.Shape, table, words)), len(b.Segments[table])-b.kept[table]
+		all, slots := b.slots(table)
 		for _, tier := range b.Shape {
-			slots += tier.Slabs * circuit.Lanes * tier.Heights[table]
 			divided += time.Duration(tier.Slabs*circuit.Lanes) * allowedPerLane
 		}
-		read := len(b.Segments[table]) - b.kept[table]
 		if b.kept[table] > 0 {
 			for _, place := range b.Layout.Places(table) {
-				divided += time.Duration(slots/circuit.Lanes*place.Bits) * allowedPerDerived
+				divided += time.Duration(all/circuit.Lanes*place.Bits) * allowedPerDerived
 			}
-			slots = slots * rereadWeight * read / len(b.Segments[table])
 		}
 		divided += time.Duration(slots*b.Layout.RowWords(table)) * allowedPerWord
 		decoding := time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue + time.Duration((1+passes)*read)*allowedPerSegment
@@ -59,6 +57,27 @@ func (b *site) allowance(seats, words int) time.Duration {
 		divided += time.Duration(b.set.sizeBytes()/circuit.VectorBytes) * allowedPerWritten
 	}
 	return divided/time.Duration(seats) + undivided
+}
+
+// slots returns those of a table, and how many of them are taken to get a row from a segment.
+func (b *site) slots(table int) (all, read int) {
+	for _, tier := range b.Shape {
+		all += tier.Slabs * circuit.Lanes * tier.Heights[table]
+	}
+	if b.kept[table] == 0 {
+		return all, all
+	}
+	return all, all * rereadWeight * (len(b.Segments[table]) - b.kept[table]) / len(b.Segments[table])
+}
+
+// likelyWords returns the working memory that the allowance expects to be used.
+func (b *site) likelyWords() (most int) {
+	for table := range b.Layout.Tables {
+		if _, read := b.slots(table); len(b.Segments[table]) > 0 {
+			most = max(most, read*b.Layout.RowWords(table))
+		}
+	}
+	return most
 }
 
 const (

@@ -40,6 +40,10 @@ type Rows struct {
 	Segments [][]Segment // by table, the oldest first
 	// Lost has, for each table, the days that have been given up or left out.
 	Lost [][]day.Range
+	// MorePatients adds to Patients, for a trial. It is not paid for, so no allowance follows from it.
+	MorePatients int
+	// Follows, if set, reports whether these rows come from a trial's state, by no loads or by further ones.
+	Follows func(tried State) bool
 }
 
 // A Segment is opened once for each pass over its table.
@@ -140,7 +144,7 @@ func (b *site) run(seats, words int) (allowances int, _ error) {
 		return 0, fmt.Errorf("%w: %w", errNoRoom, err)
 	}
 	defer release()
-	fresh := [][]byte{working}
+	fresh := [][]byte{working[:min(words, b.likelyWords())*wordBytes]}
 	for _, c := range b.set.columns {
 		fresh = append(fresh, asBytes(c.vectors))
 	}
@@ -261,7 +265,7 @@ type source struct {
 	part int
 }
 
-func (s source) Patients() int { return s.Rows.Patients }
+func (s source) Patients() int { return s.Rows.Patients + s.MorePatients }
 
 // Owners leaves out a segment that can't be read. So one lost file stops only the jobs on its days.
 func (s source) Owners(table int, use func([]uint32)) error {

@@ -22,7 +22,7 @@ func (b *site) findBase() (release func()) {
 	b.kept = make([]int, len(b.Segments))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, set := range append(slices.Clone(s.sets[b.set.state.Bucket]), s.foreseen[b.set.state.Bucket]) {
+	for _, set := range append(slices.Clone(s.sets[b.set.state.Bucket]), s.foreseenFor(b.set.state.Bucket, b.Rows)) {
 		if set == nil || set.file != nil || !b.Layout.Extends(set.layout) {
 			continue
 		}
@@ -35,11 +35,24 @@ func (b *site) findBase() (release func()) {
 			b.base, b.kept, most = set, kept, all
 		}
 	}
-	if b.base == nil {
+	if b.base == nil || b.readsMost() {
+		b.base = nil
+		clear(b.kept)
 		return func() {}
 	}
 	b.base.users++
 	return func() { s.Release(b.base) }
+}
+
+// readsMost reports whether most slots are taken to get their rows from segments. Most patients may then change their lanes, which is slower than a whole build.
+func (b *site) readsMost() bool {
+	balance := 0
+	for table, segments := range b.Segments {
+		if all, read := b.slots(table); len(segments) > 0 {
+			balance += 2*read - all
+		}
+	}
+	return balance > 0
 }
 
 // keptOf returns how many of a table's first segments can be taken from a set.

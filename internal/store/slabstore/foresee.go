@@ -44,8 +44,8 @@ func (s *Store) Foresee(ctx context.Context, order Order) {
 // adopt gives a state the set of a trial, and reports whether that has just its rows, in just its shape.
 func (s *Store) adopt(state State, rows *Rows) bool {
 	s.mutex.Lock()
-	set := s.foreseen[state.Bucket]
-	isSame := set != nil && state.Trial == 0 && set.users == 0 && set.isOf(rows)
+	set := s.foreseenFor(state.Bucket, rows)
+	isSame := set != nil && set.users == 0 && set.isOf(rows)
 	if isSame {
 		delete(s.foreseen, state.Bucket)
 		set.state = state
@@ -53,6 +53,14 @@ func (s *Store) adopt(state State, rows *Rows) bool {
 	}
 	s.mutex.Unlock()
 	return isSame
+}
+
+// foreseenFor returns the set of the trial that some rows follow from, or nil. Which segments any other has alike would follow the rows. It needs the mutex.
+func (s *Store) foreseenFor(b Bucket, rows *Rows) *Set {
+	if set := s.foreseen[b]; set != nil && rows.Follows != nil && rows.Follows(set.state) {
+		return set
+	}
+	return nil
 }
 
 func (set *Set) isOf(rows *Rows) bool {
