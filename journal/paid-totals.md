@@ -25,4 +25,5 @@ A shard filed each draw under its question and the newest load of its days. It n
 |---|---|
 | The node works out that version, and sends it with the job | It is out of date for a job that has waited, and for a node that is a moment behind. Those would pay. |
 | **The job names its tables, and each shard keeps versions by table** | Chosen. A load that is logged without a table, as by an earlier release, counts for all of them. So answers from before an upgrade are still found. |
+| Pass over each draw whose version a rollback has made ambiguous | Written first, and wrong: a replica that remembers an equal offer skips it, while another replaces the draw that it passes over. [The question's name](../internal/ledger/state/vintage.go) now keeps histories apart. |
 | Put the horizon into that version | Once it moves every night, it would end all reuse every night. So each draw notes its own version, and a search passes over those behind the horizon. |

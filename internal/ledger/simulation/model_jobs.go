@@ -224,7 +224,7 @@ func (m *model) checkBinding(j *job, record *pb.Record, draw *pb.Draw) {
 	for _, b := range m.blocksOf(j.claim) {
 		least = max(least, b.boundLoad)
 	}
-	if draw.DataVersion < least {
+	if draw.DataVersion < least && (record.Original == nil || !m.upkeep.mayReuse(j, draw.DataVersion, least)) {
 		failf("%v is answered from version %d, after load %d was in force", j, draw.DataVersion, least)
 	}
 }

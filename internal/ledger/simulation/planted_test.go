@@ -132,7 +132,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/client/binding.go", "replaced > 0 {", "replaced > version {",
 	}},
 	"reuse of replaced rows": {{
-		"ledger/state/reuse.go", "AppendUint64(text, version)", "AppendUint64(text, 0)",
+		"ledger/state/reuse.go", "AppendUint64(text, rows.filed)", "AppendUint64(text, 0)",
 	}, {
 		"ledger/state/reuse.go", "history != job.DataHistory", "false",
 	}},
@@ -212,6 +212,12 @@ var plantedPaymentBugs = map[string][]patch{
 		{"catalog/shapes.go", "d.Closed == 0 || d.Closed > change.Begun", "false"},
 		{"catalog/load.go", "cmp.Or(v.checkTrial(d, change), v.checkCensus(d, change))", "v.checkCensus(d, change)"},
 	},
+}
+
+// plantedUpkeepBugs show only in RunWithUpkeep.
+var plantedUpkeepBugs = map[string][]patch{
+	"an answer outlives every erasure":    {{"ledger/state/vintage.go", "v.versionOf(original) < v.oldest || ", ""}},
+	"a load is taken for another table's": {{"ledger/client/catalog.go", "uint32(load.Table)}", "uint32(load.Table + 1)}"}},
 }
 
 // plantedSiteBugs show only in runs that lose a site.
@@ -297,6 +303,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	maps.Copy(bugs, plantedSliceBugs)
 	maps.Copy(bugs, plantedWideBugs)
 	maps.Copy(bugs, plantedProjectBugs)
+	maps.Copy(bugs, plantedUpkeepBugs)
 	maps.Copy(bugs, plantedSiteBugs)
 	maps.Copy(bugs, plantedAimedBugs)
 	maps.Copy(bugs, plantedCheckBugs)
@@ -320,6 +327,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestCheckedSeeds$"
 			case plantedPaymentBugs[name] != nil:
 				run = "-run=^TestPaymentSeeds$"
+			case plantedUpkeepBugs[name] != nil:
+				run = "-run=^TestUpkeepSeeds$"
 			case plantedSiteBugs[name] != nil:
 				run = "-run=^TestLostSiteSeeds$"
 			case plantedProjectBugs[name] != nil:
@@ -330,7 +339,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-project-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-project-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000", "-upkeep-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

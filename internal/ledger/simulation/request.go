@@ -64,7 +64,7 @@ func (r *request) submit(j *job) (*client.Job, error) {
 		ID: j.id.text, Dataset: datasetID, Claim: j.claim.Budget(), Text: j.text,
 		Sampler: uint32(r.model.noteSubmission(r.token, j)), Plan: j.text,
 		Data: client.Pin{Version: version, History: dataset.History(version)}, Patience: j.patience,
-		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost),
+		Fingerprint: fmt.Append(nil, j.claim.First, j.claim.Last), Reuse: j.reuse, NoiseSize: 1 / float64(j.claim.Cost), Tables: r.upkeep.tablesOf(j),
 	}
 	if id := j.claim.Project; id != 0 {
 		if planned.Project = r.view.ProjectByID(id); planned.Project == nil || planned.Project.State == apitypes.ProjectPending {

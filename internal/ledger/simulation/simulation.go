@@ -112,6 +112,7 @@ type world struct {
 	model    *model
 	vault    *vault    // nil in a run without one
 	projects *projects // likewise
+	upkeep   *upkeep   // likewise
 }
 
 // shape is what stays the same through a run.

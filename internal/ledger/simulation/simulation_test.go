@@ -30,6 +30,7 @@ var (
 	paymentSeedCount = flag.Uint64("payment-seeds", 30, "how many seeds to run in which the dataset pays for shapes")
 	projectSeedCount = flag.Uint64("project-seeds", 24, "how many seeds to run with projects")
 	resizeSeedCount  = flag.Uint64("resize-seeds", 12, "how many seeds to run in which the number of replicas changes")
+	upkeepSeedCount  = flag.Uint64("upkeep-seeds", 16, "how many seeds to run with erasures, and with answers that outlive them")
 	failures         = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced           = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
 )
@@ -76,6 +77,8 @@ func TestLostSiteSeeds(t *testing.T) { runSeeds(t, RunWithLostSite, *siteSeedCou
 func TestAimedSeeds(t *testing.T) { runSeeds(t, RunAimed, *aimedSeedCount) }
 
 func TestCheckedSeeds(t *testing.T) { runSeeds(t, RunWithChecks, *checkedSeedCount) }
+
+func TestUpkeepSeeds(t *testing.T) { runSeeds(t, RunWithUpkeep, *upkeepSeedCount) }
 
 func TestPaymentSeeds(t *testing.T) { runSeeds(t, RunWithPayment, *paymentSeedCount) }
 

@@ -123,6 +123,7 @@ func (w *world) work(duration time.Duration) {
 
 func (w *world) act() {
 	w.projects.act()
+	w.upkeep.act()
 	if w.sliced && w.chance(w.commandChance/2) {
 		w.plotFoldBehindHold()
 	}
@@ -187,6 +188,7 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 	w.drawSlice(j.claim)
 	w.drawWide(j)
 	w.projects.draw(j)
+	w.upkeep.draw(j)
 	w.drawHazards(j)
 	w.jobs, id.jobs = append(w.jobs, j), append(id.jobs, j)
 	return j

@@ -51,43 +51,20 @@ func (s *Shard) accuracyOfOriginal(original *pb.Original, other accuracy) accura
 	return accuracy{original.Cost, ledger.NoiseSize(noises), pb.NewScales(privacy.ScalesOf(noises))}
 }
 
-// lastChangeFor returns the version of the last load that may have changed a job's answer. An erasure that spares totals is none.
-func (d *Dataset) lastChangeFor(job *pb.Job) uint64 {
-	return d.loads.lastChange(job.Reads, job.Claim.Days())
-}
-
-// versionOf returns the version of the data that one of the draws for a job's question read.
-func (d *Dataset) versionOf(original *pb.Original, job *pb.Job) uint64 {
-	if original.DataVersion != 0 {
-		return original.DataVersion
-	}
-	return d.lastChangeFor(job)
-}
-
-// inUse returns those of the draws for a job's question that no erasure has ended, and whose data can't be of a lost history.
-func (d *Dataset) inUse(originals []*pb.Original, job *pb.Job, fork *pb.Fork) []*pb.Original {
-	oldest := d.book.Settings().OldestTotals(d.erasures.GetLast(), d.erasures.GetHorizon())
-	// Days that were all retired or unloaded at an erasure did not get its version.
-	oldest = min(oldest, d.loads.lasts.newest(job.Claim.Days()))
-	return slices.DeleteFunc(originals, func(original *pb.Original) bool {
-		return d.versionOf(original, job) < oldest || fork.GetAfter() < original.DataVersion && original.DataVersion <= fork.GetThrough()
-	})
-}
-
 // questionOf names what a job asks, under one of its fingerprints, of the rows that it reads as they are now. It may return nil.
 func (s *Shard) questionOf(job *pb.Job, fingerprint []byte) []byte {
-	version := s.datasets[job.Claim.Dataset].lastChangeFor(job)
+	rows := vintageOf(job, s.datasets[job.Claim.Dataset], s.fork)
 	if fingerprint == nil {
-		if version > job.DataVersion {
+		if rows.now > job.DataVersion {
 			return nil
 		}
 		return job.Question
 	}
 	var buffer [64]byte
 	text := binary.BigEndian.AppendUint32(append(buffer[:0], fingerprint...), job.Claim.Dataset)
-	text = binary.BigEndian.AppendUint64(text, version)
-	if version > s.fork.GetAfter() && version <= s.fork.GetThrough() { // a lost load may have had this version
-		text = binary.BigEndian.AppendUint64(text, s.fork.Through)
+	text = binary.BigEndian.AppendUint64(text, rows.filed)
+	if rows.fork != 0 {
+		text = binary.BigEndian.AppendUint64(text, rows.fork)
 	}
 	question := sha256.Sum256(text)
 	return question[:questionBytes]
@@ -139,7 +116,7 @@ func (s *Shard) ScalesUnder(job *pb.Job, search *pb.Search) (scales []*pb.Scales
 		if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
 			originals = append(originals, s.originalsUnder(shared)...)
 		}
-		for _, original := range s.datasets[job.Claim.Dataset].inUse(originals, job, s.fork) {
+		for _, original := range vintageOf(job, s.datasets[job.Claim.Dataset], s.fork).inUse(originals) {
 			scales = append(scales, original.Scales)
 		}
 	}
@@ -153,7 +130,7 @@ func (s *Shard) originalBy(job *pb.Job, searches ...*pb.Search) *pb.Original {
 	original := s.search(job, searches)
 	// Until the shard has heard of a fork, one version may name two loads.
 	if history := original.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory &&
-		job.DataVersion == s.datasets[job.Claim.Dataset].versionOf(original, job) {
+		job.DataVersion == vintageOf(job, s.datasets[job.Claim.Dataset], s.fork).versionOf(original) {
 		return nil
 	}
 	return original
@@ -222,7 +199,11 @@ func (s *Shard) originalsUnder(key []byte) []*pb.Original {
 
 // originalUnder returns the newest draw that will do.
 func (s *Shard) originalUnder(key []byte, job *pb.Job, wanted accuracy) *pb.Original {
-	for _, original := range slices.Backward(s.datasets[job.Claim.Dataset].inUse(s.originalsUnder(key), job, s.fork)) {
+	originals := s.originalsUnder(key)
+	if originals == nil {
+		return nil
+	}
+	for _, original := range slices.Backward(vintageOf(job, s.datasets[job.Claim.Dataset], s.fork).inUse(originals)) {
 		if s.satisfies(s.accuracyOfOriginal(original, wanted), wanted) {
 			return original
 		}
@@ -276,22 +257,20 @@ func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, his
 // offerUnder makes a draw the newest original of a key, in place of all that are no better. It leaves out one that is
 // no better than the newest, unless the job paid because it could not read its original, or the newest is from before an erasure.
 func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
-	d := s.datasets[job.Claim.Dataset]
-	if s.offers.repeats(key, offered, d.erasures.GetLast(), s.fork.GetThrough()) && !unreadable && s.satisfies(offered, offered) {
+	rows := vintageOf(job, s.datasets[job.Claim.Dataset], s.fork)
+	if s.offers.repeats(key, offered, rows.erased, s.fork.GetThrough()) && !unreadable && s.satisfies(offered, offered) {
 		return
 	}
 	original := &pb.Original{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
-	if version := s.DataVersion(job.Claim); version != d.lastChangeFor(job) {
-		original.DataVersion = version
+	if rows.now != rows.filed {
+		original.DataVersion = rows.now
 	}
 	earlier := s.originalsUnder(key)
 	if earlier == nil {
 		s.records.archive.Add(key, pb.Encode(original))
 		return
 	}
-	newest := earlier[len(earlier)-1]
-	isOutdated := d.versionOf(newest, job) < min(d.erasures.GetLast(), original.DataVersion) || len(d.inUse([]*pb.Original{newest}, job, s.fork)) == 0
-	if !unreadable && !isOutdated && s.satisfies(s.accuracyOfOriginal(newest, offered), offered) {
+	if newest := earlier[len(earlier)-1]; !unreadable && !rows.outdates(newest) && s.satisfies(s.accuracyOfOriginal(newest, offered), offered) {
 		return
 	}
 	if s.format >= FormatV3 {
