@@ -30,7 +30,7 @@ type Trial struct {
 // CommitDelivery changes all of a load's days at once, and returns the load's version. If the load was decided
 // before, through any node, it returns that outcome. Other nodes learn of the load within a second, or by Announce.
 func (c *Catalog) CommitDelivery(ctx context.Context, actor, dataset string, load Load, trial Trial) (version uint64, err error) {
-	return c.submit(ctx, signed(ctx, actor, deliveryEntry(dataset, load, trial)), decideTimeout)
+	return c.submitCostly(ctx, signed(ctx, actor, deliveryEntry(dataset, load, trial)))
 }
 
 func deliveryEntry(dataset string, load Load, trial Trial) *catalogpb.Entry {

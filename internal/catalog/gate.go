@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -88,14 +89,34 @@ func (*machine) CallTook(time.Duration) {}
 
 func (*machine) Noted(uint64) {}
 
+const turnedAwayMessage = "the vault is out of reach, so the change is not confirmed, " +
+	`and may or may not be made once it is back: see "ration status". A revoked token is refused meanwhile`
+
+// vaultPatience is how long a change that cost much work is proposed again while the vault is slow or away.
+const vaultPatience = 20 * time.Second
+
+// submitCostly is submit for a load or a checkpoint, whose trial or merge would be lost to one slow write of the vault.
+func (c *follower) submitCostly(ctx context.Context, entry *catalogpb.Entry) (uint64, error) {
+	for began := time.Now(); ; {
+		version, err := c.submit(ctx, entry, decideTimeout)
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Message != turnedAwayMessage || time.Since(began) > vaultPatience {
+			return version, err
+		}
+		select {
+		case <-time.After(resendInterval):
+		case <-ctx.Done():
+			return version, err
+		}
+	}
+}
+
 // turnAwayInOutage tells the proposers why they get no outcome. Only revocations and barriers are still decided.
 func (m *machine) turnAwayInOutage() {
 	if !m.outage {
 		return
 	}
 	turnAway := func(id []byte) {
-		m.tell(id, encode(&catalogpb.Outcome{Id: id, Code: CodeUnavailable, Message: "the vault is out of reach, so the change is not confirmed, " +
-			`and may or may not be made once it is back: see "ration status". A revoked token is refused meanwhile`}))
+		m.tell(id, encode(&catalogpb.Outcome{Id: id, Code: CodeUnavailable, Message: turnedAwayMessage}))
 	}
 	for _, held := range m.held {
 		turnAway(held.id)

@@ -126,7 +126,7 @@ func (c *Catalog) HoldDelivery(ctx context.Context, actor, dataset string, load 
 func (c *Catalog) AcceptDelivery(ctx context.Context, actor, dataset string, load Load, trial Trial) (version uint64, err error) {
 	entry := deliveryEntry(dataset, load, trial)
 	entry.Id, entry.GetCommitLoad().Accepts = []byte(rand.Text()), true
-	return c.submit(ctx, signed(ctx, actor, entry), decideTimeout)
+	return c.submitCostly(ctx, signed(ctx, actor, entry))
 }
 
 // DismissLoad makes sure that a held load is never committed.

@@ -82,7 +82,11 @@ func (d *Dataset) OnSegments() bool { return d.Storage != nil }
 // CommitStorage moves a dataset's checkpoints on. next.Newest is the present one, or has the next number.
 // In that case counted is the catalog's version before the copies of its files were counted.
 func (c *Catalog) CommitStorage(ctx context.Context, dataset *Dataset, next Storage, counted uint64) error {
-	_, err := c.commit(ctx, ClusterActor, StorageEntry(dataset, next, counted))
+	entry := signed(ctx, ClusterActor, StorageEntry(dataset, next, counted))
+	version, err := c.submitCostly(ctx, entry)
+	if err == nil {
+		c.publish(ctx, entry, version)
+	}
 	return err
 }
 

@@ -247,7 +247,7 @@ func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 		return inFolder(ctx, f, func(root openRoot) (names []string, err error) {
 			var folders []string
 			err = fs.WalkDir(root.FS(), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
-				switch {
+				switch progressOf(ctx)(); {
 				case err != nil:
 					return ignoreMissing(err)
 				case name == draftsFolder && prefix != Drafts || name == "lost+found":
@@ -265,7 +265,10 @@ func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 			var syncs errgroup.Group
 			syncs.SetLimit(parallelSyncs)
 			for _, name := range folders {
-				syncs.Go(func() error { return ignoreMissing(root.syncFolder(name)) })
+				syncs.Go(func() error {
+					defer progressOf(ctx)()
+					return ignoreMissing(root.syncFolder(name))
+				})
 			}
 			return names, errors.Join(syncWay(root, path.Dir(prefix)), syncs.Wait())
 		})

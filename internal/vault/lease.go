@@ -1,28 +1,68 @@
 package vault
 
 import (
-	"sync/atomic"
+	"context"
+	"sync"
 	"time"
 )
 
 // LeaseTime is how long a process writes on the strength of one look at the vault.
 const LeaseTime = 2 * time.Second
 
+// leaseCheckTimeout ends a check that hangs.
+const leaseCheckTimeout = 30 * time.Second
+
 // A Lease says that some check of the vault has passed lately. It is safe for concurrent use.
 type Lease struct {
-	began atomic.Pointer[time.Time] // of the last check that passed
+	mutex  sync.Mutex
+	passed time.Time   // when the last check that passed began
+	latest *leaseCheck // the last that began, while it runs
 }
 
-// Keep returns nil only if a check has passed that began at most LeaseTime before the call.
-func (l *Lease) Keep(check func() error) error {
+type leaseCheck struct {
+	began time.Time
+	ended chan struct{}
+	err   error
+}
+
+// ageOf goes by the date too, since the monotonic clock may stand still while a machine is suspended.
+func ageOf(moment time.Time) time.Duration {
 	now := time.Now()
-	// The monotonic clock may stand still while a machine is suspended, so the date counts too.
-	if began := l.began.Load(); began != nil && max(now.Sub(*began), now.Round(0).Sub(*began)) < LeaseTime {
+	return max(now.Sub(moment), now.Round(0).Sub(moment))
+}
+
+// Keep returns nil only if a check has passed that began at most LeaseTime before the call. Callers share
+// a check, and one begins when half of that time is over, so a process that keeps writing never waits for it.
+func (l *Lease) Keep(ctx context.Context, check func(context.Context) error) error {
+	l.mutex.Lock()
+	age := ageOf(l.passed)
+	if age >= LeaseTime/2 && (l.latest == nil || ageOf(l.latest.began) >= LeaseTime) {
+		l.latest = &leaseCheck{began: time.Now(), ended: make(chan struct{})}
+		go l.run(l.latest, check)
+	}
+	latest := l.latest
+	l.mutex.Unlock()
+	if age < LeaseTime {
 		return nil
 	}
-	err := check()
-	if err == nil {
-		l.began.Store(&now)
+	select {
+	case <-latest.ended:
+		return latest.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return err
+}
+
+func (l *Lease) run(c *leaseCheck, check func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), leaseCheckTimeout)
+	defer cancel()
+	c.err = check(ctx)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.err == nil && c.began.After(l.passed) {
+		l.passed = c.began
+	}
+	if close(c.ended); l.latest == c {
+		l.latest = nil
+	}
 }

@@ -83,7 +83,7 @@ func (v *Vault) Admit(ctx context.Context, ring Ring, holders []Holder) error {
 // writingKey implements keySource. No file is written under a key before the vault has that key's ring.
 // And no write that begins LeaseTime after that is under an earlier key.
 func (v *Vault) writingKey(ctx context.Context) (generation int, key []byte, _ error) {
-	if err := v.knowsRing.Keep(func() error { return v.lookAtRing(ctx) }); err != nil {
+	if err := v.knowsRing.Keep(ctx, v.lookAtRing); err != nil {
 		return 0, nil, err
 	}
 	generation = v.keyring.generation()

@@ -77,7 +77,7 @@ func (s *standing) unreachable(store int) error {
 	switch seen := s.seen[store]; {
 	case seen.err != nil:
 		return seen.err
-	case max(time.Since(seen.began), time.Now().Round(0).Sub(seen.began)) > labelLifetime: // the monotonic clock may stop in a suspended machine
+	case ageOf(seen.began) > labelLifetime:
 		return errUnread
 	case seen.label.Born != s.born && !seen.label.isAlone:
 		return errRebuilt

@@ -133,6 +133,7 @@ func (s *s3Store) Get(ctx context.Context, name string) ([]byte, Tag, error) {
 func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for object := range s.client.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}) {
+			progressOf(ctx)()
 			name := strings.TrimPrefix(object.Key, s.prefix)
 			if strings.HasPrefix(name, Drafts) && prefix != Drafts {
 				continue

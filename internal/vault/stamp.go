@@ -27,7 +27,7 @@ func (f *folder) Stamps(ctx context.Context, prefix string) (map[string]Stamp, e
 	return inFolder(ctx, f, func(root openRoot) (map[string]Stamp, error) {
 		stamps := map[string]Stamp{}
 		return stamps, fs.WalkDir(root.FS(), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || !strings.HasPrefix(name, prefix) {
+			if progressOf(ctx)(); err != nil || entry.IsDir() || !strings.HasPrefix(name, prefix) {
 				return ignoreMissing(err)
 			}
 			info, err := entry.Info()
@@ -45,6 +45,7 @@ func (s *s3Store) Stamps(ctx context.Context, prefix string) (map[string]Stamp, 
 		if object.Err != nil {
 			return nil, translate(object.Err)
 		}
+		progressOf(ctx)()
 		stamps[strings.TrimPrefix(object.Key, s.prefix)] = Stamp{object.Size, object.ETag}
 	}
 	return stamps, ctx.Err() // the library ends a cancelled listing as if it were whole

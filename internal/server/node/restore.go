@@ -74,6 +74,8 @@ type restorer struct {
 	// hinted is when a peer last said that some restore is ordered. Only a fenced leader's own node sees that its group is stuck.
 	hinted *atomic.Pointer[time.Time]
 
+	nextLook time.Time
+
 	ordered        uint64    // the epoch of the last order that it has seen
 	orderedAt      time.Time // when it first saw that
 	catalogVersion uint64    // that the vault had before that order, if the group is the catalog
@@ -87,7 +89,8 @@ type restorer struct {
 
 func (r *restorer) step(ctx context.Context) {
 	var err error
-	if r.claimed == nil && (!r.host.Reachable(r.group) || r.isStopped() || time.Since(*r.hinted.Load()) < survivorWait) {
+	mayBeOrdered := !r.host.Reachable(r.group) || time.Since(*r.hinted.Load()) < survivorWait
+	if r.claimed == nil && (r.isStopped() || mayBeOrdered && !time.Now().Before(r.nextLook)) {
 		err = r.look(ctx)
 	}
 	if r.claimed != nil {
@@ -113,7 +116,10 @@ func (n *node) shardIsFenced(shard int) bool {
 }
 
 func (r *restorer) look(ctx context.Context) (err error) {
-	record, _ := r.restores.Read(ctx, r.group) // the status reports an outage
+	record, _ := r.restores.Read(ctx, r.group)                   // the status reports an outage
+	if !bytes.Equal(record.GetClaimant(), r.restores.Claimant) { // so a group without a leader costs the vault about 20 calls a second
+		r.nextLook = time.Now().Add(time.Duration(len(r.catalog.View().Nodes)) * vaultCheckSpacing * time.Duration(50+rand.N(100)) / 100)
+	}
 	if stage := record.GetStage(); r.isStopped() && (stage == shipping.Stage_STAGE_ORDERED || stage == shipping.Stage_STAGE_CLAIMED) {
 		for _, peer := range r.transport.Peers() {
 			r.transport.Send(peer, transport.Vault, []byte("restore"))

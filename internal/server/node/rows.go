@@ -15,12 +15,14 @@ import (
 	"ration/internal/store/migration"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
+	"ration/internal/vault"
 )
 
 // openSegments starts the store of segments, which shares its folder with any day blocks.
 func (n *node) openSegments(memory *scanning.Memory) (*segmentstore.Store, error) {
+	countNodes := func() int { return len(n.catalog.View().Nodes) }
 	return segmentstore.Open(segmentstore.Config{
-		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: &fencedLink{Link: n.vault, view: n.catalog.View},
+		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: vault.Paced(&fencedLink{Link: n.vault, view: n.catalog.View}, countNodes),
 		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Logger: n.logger,
 		Leads:     n.survey.LeadsCatalog,
 		OldestPin: n.lastingPin,

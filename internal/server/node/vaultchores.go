@@ -13,6 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/server/repair"
 	"ration/internal/store/answerstore"
+	"ration/internal/store/segmentstore"
 	"ration/internal/store/vocabularystore"
 	"ration/internal/vault"
 )
@@ -33,11 +34,10 @@ func (n *node) tendVault(ctx context.Context) {
 		"copy older rows and answers to the vault": n.ifCatalogLeader(n.backfiller(ctx)),
 		"replace the old default allowance":        n.ifCatalogLeader(func(view *catalog.View) error { return n.catalog.DropOldDefault(ctx, view) }),
 		"fetch answers from the vault":             n.refiller(ctx),
-		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
+		"tidy the vault's segments":                n.ifCatalogLeader(inTurn(ctx, n.rowLister(), n.segmentTidier())),
 		"tidy the vault's vocabularies":            n.ifCatalogLeader(n.vocabularyTidier(ctx)),
 		"store the vault's keys":                   n.keySyncer(ctx),
 		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
-		"list the vault's segments":                n.ifCatalogLeader(n.rowLister(ctx)),
 		"read the vault's segments":                n.scrubber(ctx, "rows", n.scrubRows),
 		"check the vault's answers":                n.scrubber(ctx, "answers", n.answerScrubber()),
 		"read the vault's logs":                    n.scrubber(ctx, "logs", logScrub{n.vault, n.catalog.View}.read),
@@ -152,13 +152,38 @@ func (n *node) refiller(ctx context.Context) chore {
 	}
 }
 
-// segmentTidier deletes the files that are no longer needed, and replaces any that have gone missing. It does so after each checkpoint,
-// hourly, and when rowLister asks.
-func (n *node) segmentTidier(ctx context.Context) chore {
+// A lister is a chore that lists all of the vault's rows. It is told how long its last listings took.
+type lister func(ctx context.Context, view *catalog.View, lastListing time.Duration) error
+
+// restsPerListing keeps a node from listing for over a quarter of the time.
+const restsPerListing = 3
+
+// inTurn makes one chore of listers, which rests after each in proportion to the time that it has listed for.
+func inTurn(ctx context.Context, listers ...lister) chore {
+	lastListings := make([]time.Duration, len(listers))
+	return func(view *catalog.View) (err error) {
+		for i, list := range listers {
+			var took time.Duration
+			if err = errors.Join(err, list(segmentstore.TimingListings(ctx, &took), view, lastListings[i])); took == 0 {
+				continue
+			}
+			lastListings[i] = took
+			select {
+			case <-time.After(restsPerListing * took):
+			case <-ctx.Done():
+			}
+			return err // the view is old by now
+		}
+		return err
+	}
+}
+
+// segmentTidier deletes the files that are no longer needed, after each checkpoint, hourly, and when rowLister asks. It also replaces those that are found lacking.
+func (n *node) segmentTidier() lister {
 	cleaner := n.segments.NewVaultCleaner()
 	var tidied uint64
 	var dueAt, triedAt time.Time
-	return func(view *catalog.View) error {
+	return func(ctx context.Context, view *catalog.View, _ time.Duration) error {
 		isChanged := func(dataset *catalog.Dataset) bool { return dataset.OnSegments() && dataset.Storage.Changed > tidied }
 		isUrgent := (n.vault.lacksRows.Load() || n.vault.hasStrayRows.Load()) && time.Since(triedAt) > tidyRetryInterval
 		if !slices.ContainsFunc(view.AllDatasets(), isChanged) && time.Now().Before(dueAt) && !isUrgent {
@@ -170,7 +195,7 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 		}
 		n.vault.hasStrayRows.Store(false)
 		err := cleaner.Clean(vault.Thorough(ctx))
-		if !view.Vault.Backfilling {
+		if !view.Vault.Backfilling && n.vault.lacksRows.Load() {
 			unfilled := n.segments.FillVault(ctx)
 			if err = errors.Join(err, unfilled); unfilled == nil {
 				n.vault.lacksRows.Store(false)

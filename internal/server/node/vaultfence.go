@@ -36,7 +36,7 @@ func (l *fencedLink) Delete(ctx context.Context, name string) error {
 
 // checkEpoch passes if the catalog's record is missing or damaged, so that a vault can be filled.
 func (l *fencedLink) checkEpoch(ctx context.Context) error {
-	return l.unfenced.Keep(func() error {
+	return l.unfenced.Keep(ctx, func(ctx context.Context) error {
 		record, err := restore.Restorer{Store: l.Link}.Read(ctx, catalog.Group)
 		if shipping.Epoch(record.GetEpoch()) > l.view().EpochOf(catalog.Group) {
 			return errReplacedByRestore

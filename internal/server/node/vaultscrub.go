@@ -56,17 +56,18 @@ func (n *node) scrubRows(ctx context.Context, after string, mostBytes int64) (va
 }
 
 // rowLister has segmentTidier put back the files that are missing or damaged, and delete those that the machines from before a restore have put back.
-func (n *node) rowLister(ctx context.Context) chore {
-	watch, dueAt := n.segments.NewVaultWatch(), time.Now().Add(vault.ScrubInterval)
-	return func(view *catalog.View) error {
-		if view.Vault.Backfilling || time.Now().Before(dueAt) {
+func (n *node) rowLister() lister {
+	const pausesPerListing = 20
+	watch, listedAt := n.segments.NewVaultWatch(), time.Now()
+	return func(ctx context.Context, view *catalog.View, lastListing time.Duration) error {
+		if view.Vault.Backfilling || time.Since(listedAt) < max(vault.ScrubInterval, pausesPerListing*lastListing) {
 			return nil
 		}
 		lacks, err := watch.LacksFiles(vault.Scrubbing(ctx))
 		if watch.FoundStray && view.Restored != 0 {
 			n.vault.hasStrayRows.Store(true)
 		}
-		watch.FoundStray, dueAt = false, time.Now().Add(vault.ScrubInterval)
+		watch.FoundStray, listedAt = false, time.Now()
 		if err == nil {
 			n.vault.lacksRows.Store(lacks)
 		}

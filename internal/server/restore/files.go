@@ -82,8 +82,8 @@ func (f files) Delete(name string) error {
 }
 
 func (f files) List(prefix string) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(f.ctx, listTimeout)
-	defer cancel()
+	ctx, stop := vault.UntilSilent(f.ctx, listTimeout)
+	defer stop()
 	for name, err := range f.store.List(ctx, prefix) {
 		if err != nil {
 			return nil, err

@@ -140,6 +140,7 @@ type Store struct {
 	scansUnderWay atomic.Int64
 	convoys       *scanning.Convoys
 
+	vaultUse       vaultUse
 	damagedInVault sync.Map // has the key of each file that this node could not read there
 	refusedByVault sync.Map // from a dataset's ID to whether this node's last try at its checkpoint failed so
 

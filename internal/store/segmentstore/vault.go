@@ -94,8 +94,8 @@ func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, 
 	if err := s.config.Vault.Outage(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
+	ctx, end := beginListing(ctx)
+	defer end()
 	names := map[string]bool{}
 	for name, err := range s.config.Vault.List(ctx, prefix) {
 		if err != nil {
@@ -138,7 +138,8 @@ func (s *Store) whileVaultTakesWrites(ctx context.Context) (_ context.Context, e
 	return scanning.WhileAdvancing(ctx, askTimeout/2, func(ctx context.Context) bool {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		return s.config.Vault.Put(ctx, vault.WriteProbe, nil) == nil || ctx.Err() == nil
+		probe := func(ctx context.Context) error { return s.config.Vault.Put(ctx, vault.WriteProbe, nil) }
+		return s.vaultUse.takesWrites.Keep(ctx, probe) == nil || ctx.Err() == nil
 	})
 }
 
@@ -162,7 +163,11 @@ func (s *Store) serveShip(ctx context.Context, manifests []key) error {
 		}
 		files = append(append(files, m.bornAt(k.owner)...), manifestWith(k))
 	}
+	shipped := s.vaultUse.shippedFor(s.view(), manifests[0])
 	return forEachFile(ctx, files, func(ctx context.Context, file liveFile) error {
+		if _, isShipped := shipped.Load(file.key); isShipped {
+			return nil
+		}
 		data, err := s.shelf.read(file.key)
 		if err != nil {
 			return err
@@ -170,6 +175,7 @@ func (s *Store) serveShip(ctx context.Context, manifests []key) error {
 		if err := s.config.Vault.Put(ctx, file.vaultName(), data); err != nil {
 			return fmt.Errorf("%w: %w", errVaultRefuses, err)
 		}
+		shipped.Store(file.key, nil)
 		return nil
 	})
 }

@@ -26,10 +26,9 @@ func (s *Store) NewVaultWatch() *VaultWatch {
 // examine returns the live files of a dataset that the vault lacks, or is known to have damaged.
 func (w *VaultWatch) examine(ctx context.Context, dataset *catalog.Dataset) (lacking map[key]bool, _ error) {
 	s := w.store
-	listing, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
+	listing, end := beginListing(ctx)
 	stamps, err := s.config.Vault.Stamps(listing, fmt.Sprintf(datasetFolderPattern, dataset.ID))
-	if err != nil {
+	if end(); err != nil {
 		return nil, namelessError{err}
 	}
 	live, last, strays := s.vaultFilesOf(ctx, dataset), w.last[dataset.ID], maps.Clone(stamps)
@@ -43,7 +42,7 @@ func (w *VaultWatch) examine(ctx context.Context, dataset *catalog.Dataset) (lac
 		}
 	}
 	for name, stamp := range strays {
-		w.FoundStray = w.FoundStray || stamp != last[name]
+		w.FoundStray = w.FoundStray || stamp != last[name] && !isUnderWay(dataset, name)
 	}
 	if err := forEachFile(ctx, suspects, s.checkInVault); err != nil {
 		return nil, err
@@ -53,6 +52,16 @@ func (w *VaultWatch) examine(ctx context.Context, dataset *catalog.Dataset) (lac
 		_, isListed := stamps[file.vaultName()]
 		return !isListed || s.isDamagedInVault(file)
 	}))), nil
+}
+
+// isUnderWay reports whether a file in the vault is of a load or a checkpoint that is not committed, so that no tidying would delete it yet.
+func isUnderWay(dataset *catalog.Dataset, name string) bool {
+	var file liveFile
+	if _, err := fmt.Sscanf(name, checkpointFolderPattern, &file.dataset, &file.born); err == nil {
+		return file.born > dataset.Storage.Newest.Number
+	}
+	load, isParcel := loadOfFile(name)
+	return isParcel && !hasCommitted(dataset, load.id)
 }
 
 // checkInVault fails only if the vault does not say what has become of a file.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ import (
 type Conditions struct {
 	// Delay is added to each round trip, and WriteDelay to those that change a file.
 	Delay, WriteDelay time.Duration
+	// DelayedName, if set, limits WriteDelay to the files whose names end so.
+	DelayedName string
 	// Cut closes the connection of each request. Silent leaves it open and unanswered until the
 	// conditions change. Neither passes the request on.
 	Cut, Silent bool
@@ -78,7 +81,9 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	if writes {
-		time.Sleep(conditions.WriteDelay)
+		if strings.HasSuffix(r.URL.Path, conditions.DelayedName) {
+			time.Sleep(conditions.WriteDelay)
+		}
 		if count := p.Writes.Add(1); conditions.LoseEvery > 0 && count%conditions.LoseEvery == 0 {
 			p.forward.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
