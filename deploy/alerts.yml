@@ -129,11 +129,11 @@ groups:
         annotations:
           summary: "The vault is not keeping up, so a restore would lose recent work."
       - alert: RationVaultUnsound
-        expr: max(ration_vault_scrub_overdue + ration_vault_keeps_versions) > 0
+        expr: max(ration_vault_scrub_overdue + ration_vault_keeps_versions + ration_vault_unsound_stores) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "The vault has not been read whole for a week, or its bucket keeps erased rows as old versions. See ration status."
+          summary: "The vault has not been read whole for a week, keeps erased rows as old versions, or lacks one of its three stores. See ration status."
       - alert: RationVaultUndecided
         expr: max(ration_vault_undecided) > 0
         for: 30m

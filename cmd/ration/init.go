@@ -94,7 +94,7 @@ Each shard's replicas are spread over the zones.
 				printHealing(w, len(sites)-founded.Replicas)
 				printWarnings(w, founded.Warnings())
 				if founded.Vault != nil {
-					printVault(w, apitypes.DescribeVault(founded.Vault.URLs, founded.Vault.Allowance.String()))
+					fmt.Fprint(w, describeVault(apitypes.DescribeVault(founded.Vault.URLs, founded.Vault.Allowance.String())))
 				} else {
 					fmt.Fprintln(w, noVaultNote)
 				}

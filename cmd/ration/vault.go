@@ -49,8 +49,12 @@ func explainAllowance(allowance string) string {
 	return fmt.Sprintf("The allowance lets %s of each day's cap be spent during an outage of the vault, and a restore writes off as much.", allowance)
 }
 
-func printVault(w io.Writer, v client.Vault) {
-	fmt.Fprintf(w, "The vault is %s\n%s\nA steward can choose otherwise: see \"ration vault allowance --help\".\n", strings.Join(v.URLs(), " and "), explainAllowance(v.Allowance))
+func describeStores(v client.Vault) string {
+	return fmt.Sprintf("The vault is %s\n", strings.Join(v.URLs(), " and "))
+}
+
+func describeVault(v client.Vault) string {
+	return describeStores(v) + explainAllowance(v.Allowance) + "\nA steward can choose otherwise: see \"ration vault allowance --help\".\n"
 }
 
 const storeKeysHelp = `Nodes take an S3 bucket's keys from their own vault.yaml or environment. --dir writes the
@@ -61,10 +65,9 @@ func addVaultDirFlag(command *cobra.Command, dir *string) {
 	command.Flags().StringVar(dir, "dir", "", "the cluster's `folder`, of \"ration init\" or \"ration up\"")
 }
 
-func printVaultChange(command *cobra.Command, changed client.Vault, dir string) error {
+func printVaultChange(command *cobra.Command, changed client.Vault, dir, words string) error {
 	return printResult(command, changed, func(w io.Writer) {
-		printVault(w, changed)
-		fmt.Fprintln(w, "\n"+awaitCopyAdvice)
+		fmt.Fprintf(w, "%s\n%s\n", words, awaitCopyAdvice)
 		if dir == "" {
 			fmt.Fprintln(w, "Repeat this command with --dir, so that nodes which are installed from the cluster's folder know of the vault.")
 		}
@@ -98,7 +101,7 @@ works with any two, so that an outage of one stops nothing.
 		if wanted, _ := catalog.ParseAllowance(allowance); allowance != "" && wanted.String() != attached.Allowance {
 			return fmt.Errorf(`this vault is attached already, with the allowance %s: a steward can change that with "ration vault allowance"`, attached.Allowance)
 		}
-		return printVaultChange(command, attached, dir)
+		return printVaultChange(command, attached, dir, describeVault(attached))
 	})
 }
 
@@ -178,7 +181,7 @@ store while jobs run. A store that was replaced keeps its files, so delete them.
 		if err != nil {
 			return err
 		}
-		return printVaultChange(command, changed, dir)
+		return printVaultChange(command, changed, dir, describeStores(changed))
 	})
 }
 
@@ -282,7 +285,7 @@ func (f *vaultFlags) apply(command *cobra.Command, local *deploy.Cluster, option
 	if err != nil {
 		return err
 	}
-	if printVault(command.ErrOrStderr(), attached); !isNew {
+	if fmt.Fprint(command.ErrOrStderr(), describeVault(attached)); !isNew {
 		return nil
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "Copying the stored rows and answers to the vault.")

@@ -85,8 +85,9 @@ type Controller struct {
 	reads    *Pool // requests that are not about one job, while they are worked on
 	lookups  *Pool // requests that find or cancel a job, while the ledger is asked
 	window   *Pool
-	aside    *Pool // jobs that have left the window to wait for a build; nobody waits for a place here
-	planners *Pool // queries whose planning is long
+	aside    *Pool  // jobs that have left the window to wait for a build; nobody waits for a place here
+	Loans    *Loans // of places in the window
+	planners *Pool  // queries whose planning is long
 	// Memory is the bytes of results, uploads and replies.
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
@@ -122,6 +123,7 @@ func New(config Config) *Controller {
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
 	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
+	c.Loans = &Loans{window: c.window, places: windowPlaces(config)}
 	c.Memory.isGrowable = true
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	return c

@@ -147,12 +147,17 @@ func (t *trio) enrol(ctx context.Context, m *member, model storeLabel) error {
 }
 
 func (m *member) labelAsLost(ctx context.Context, model storeLabel) error {
-	_, tag, err := m.readLabel(ctx)
-	if err != nil && err != ErrNoLabel {
+	old, tag, err := m.readLabel(ctx)
+	if err != nil && err != ErrNoLabel && !isLeftOver(old, err) {
 		return err
 	}
 	model.Life, model.Lags = 0, [register.Stores]lag{}
 	return m.writeLabel(ctx, tag, model)
+}
+
+// isLeftOver reports whether a store has the label of another place, from a growth that was refused. It then has nothing of its own.
+func isLeftOver(label storeLabel, fault error) bool {
+	return errors.Is(fault, errOtherPlace) && label.Joins
 }
 
 // fill catches up a store that is behind.
@@ -210,6 +215,9 @@ func (t *trio) revive(ctx context.Context, now standing, m *member, sources []*m
 	err := m.labelAsLost(ctx, model)
 	if err == nil { // a backup may have rows that have been erased since
 		err = deleteStrays(ctx, m, sources)
+	}
+	if err == nil {
+		err = t.deleteDamaged(ctx, m)
 	}
 	if err == nil {
 		err = t.copyFiles(ctx, m, sources)

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -47,27 +48,12 @@ const copyTimeout = 30 * time.Minute
 // copyFiles gives a store each file that it lacks, and that one of some others has.
 func (t *trio) copyFiles(ctx context.Context, to *member, sources []*member) error {
 	present, err := nameSetOf(ctx, to)
-	if err != nil {
-		return err
-	}
-	copies, copying := errgroup.WithContext(ctx)
-	copies.SetLimit(parallelCopies)
 	for _, source := range sources {
-		for name, err := range source.plain.List(copying, "") {
-			if err != nil || copying.Err() != nil {
-				return errors.Join(copies.Wait(), err, context.Cause(ctx))
-			}
-			if !isCopied(name) || !present.add(name) {
-				continue
-			}
-			copies.Go(func() error {
-				ctx, cancel := context.WithTimeout(copying, copyTimeout)
-				defer cancel()
-				return repeat(ctx, patientTries, func() error { return t.copyFromAny(ctx, name, sources, to) })
-			})
+		if err == nil {
+			err = forEachFileOf(ctx, source, present.add, func(ctx context.Context, name string) error { return t.copyFromAny(ctx, name, sources, to) })
 		}
 	}
-	return copies.Wait()
+	return err
 }
 
 // copyFromAny passes over a file that has been deleted, or has no sound copy.
@@ -108,27 +94,47 @@ func (m *member) has(ctx context.Context, name string) (bool, error) {
 	return slices.Contains(names, name), err
 }
 
+// forEachFileOf goes through the files of a store that are alike in all three, several at once.
+func forEachFileOf(ctx context.Context, m *member, isChosen func(name string) bool, do func(ctx context.Context, name string) error) error {
+	calls, calling := errgroup.WithContext(ctx)
+	calls.SetLimit(parallelCopies)
+	for name, err := range m.plain.List(calling, "") {
+		if err != nil || calling.Err() != nil {
+			return cmp.Or(context.Cause(ctx), calls.Wait(), err)
+		}
+		if isCopied(name) && isChosen(name) {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(calling, copyTimeout)
+				defer cancel()
+				return repeat(ctx, patientTries, func() error { return do(ctx, name) })
+			})
+		}
+	}
+	return calls.Wait()
+}
+
 // deleteStrays deletes the files that both other stores lack. Those were deleted, or were never confirmed.
 func deleteStrays(ctx context.Context, m *member, others []*member) error {
 	kept, err := nameSetOf(ctx, others...)
 	if err != nil {
 		return err
 	}
-	listed, err := listAll(ctx, m.plain, "")
-	if err != nil {
-		return err
-	}
-	deletions, ctx := errgroup.WithContext(ctx)
-	deletions.SetLimit(parallelCopies)
-	for _, name := range slices.DeleteFunc(listed, func(name string) bool { return !isCopied(name) || !kept.add(name) }) {
-		deletions.Go(func() error {
-			for _, other := range others {
-				if isNew, err := other.has(ctx, name); isNew || err != nil {
-					return err
-				}
+	return forEachFileOf(ctx, m, kept.add, func(ctx context.Context, name string) error {
+		for _, other := range others {
+			if isNew, err := other.has(ctx, name); isNew || err != nil {
+				return err
 			}
-			return m.plain.Delete(ctx, name)
-		})
-	}
-	return deletions.Wait()
+		}
+		return m.plain.Delete(ctx, name)
+	})
+}
+
+// deleteDamaged reads all that a lost store has kept, since whatever struck its records may have struck its files.
+func (t *trio) deleteDamaged(ctx context.Context, m *member) error {
+	return forEachFileOf(ctx, m, isCopied, func(ctx context.Context, name string) error {
+		if _, _, err := t.getFrom(ctx, m, name); !IsLost(err) {
+			return err
+		}
+		return m.plain.Delete(ctx, name)
+	})
 }

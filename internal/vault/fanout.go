@@ -24,7 +24,7 @@ func Thorough(ctx context.Context) context.Context {
 	return context.WithValue(ctx, careKey{}, max(careOf(ctx), thorough))
 }
 
-// Everywhere returns a context whose listings and deletions fail with ErrStoreAway unless they cover every store.
+// Everywhere returns a context whose listings and deletions fail unless they cover every store.
 func Everywhere(ctx context.Context) context.Context {
 	return context.WithValue(ctx, careKey{}, everywhere)
 }
@@ -34,8 +34,11 @@ func careOf(ctx context.Context) care {
 	return asked
 }
 
-// ErrStoreAway means that one of three stores may still have what the others have deleted.
-var ErrStoreAway = errors.New(`one of the vault's stores is out of reach or catching up: see "ration status"`)
+// One of three stores may still have what the others have deleted. With ErrStoreBehind, that ends by itself.
+var (
+	ErrStoreAway   = errors.New(`one of the vault's stores is out of reach: see "ration status"`)
+	ErrStoreBehind = errors.New("one of the vault's stores has yet to catch up")
+)
 
 const (
 	// grace is how long a listing, or a search for a file that two stores lack, waits for the third.
@@ -110,12 +113,15 @@ func (t *trio) checkReady(ctx context.Context) error {
 	if _, err := t.majority(ctx); err != nil || careOf(ctx) != everywhere {
 		return err
 	}
+	var err error
 	for _, state := range t.states() {
-		if state.Condition != Sound {
+		if state.Condition == Down {
 			return ErrStoreAway
+		} else if state.Condition != Sound {
+			err = ErrStoreBehind
 		}
 	}
-	return nil
+	return err
 }
 
 // admit returns why a store gets no call. It waits if the store's label has not been read lately.
@@ -161,7 +167,7 @@ func gather[T any](ctx context.Context, r *roster, patience time.Duration, outco
 	case succeeded < register.Majority:
 		return nil, failures
 	case succeeded < register.Stores && careOf(ctx) == everywhere:
-		return nil, ErrStoreAway
+		return nil, ErrStoreBehind
 	}
 	return come, nil
 }

@@ -113,7 +113,7 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 	return t.eachStore(func(m *member) error {
 		fault := now.unreachable(m.index)
 		// A new store that has a label may be a copy of the one that it replaces, and the two must never both count.
-		if errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) || fault == nil && isNew(m.index) {
+		if errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) || isLeftOver(now.seen[m.index].label, fault) || fault == nil && isNew(m.index) {
 			return errIfSame(t.enrol(ctx, m, model))
 		}
 		return fault

@@ -67,10 +67,12 @@ func readLabel(ctx context.Context, common Store, id string) (label storeLabel, 
 	return label, tag, err
 }
 
+var errOtherPlace = errors.New("it is labelled as store")
+
 func (m *member) readLabel(ctx context.Context) (storeLabel, Tag, error) {
 	label, tag, err := readLabel(ctx, m.common, m.vaultID)
 	if err == nil && label.Store != m.index {
-		err = fmt.Errorf("it is labelled as store %d: give three different stores, in the order that the vault has them", label.Store+1)
+		err = fmt.Errorf("%w %d: give three different stores, in the vault's order. If it is a copy of that one, empty it", errOtherPlace, label.Store+1)
 	}
 	return label, tag, err
 }

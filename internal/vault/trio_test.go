@@ -80,8 +80,8 @@ func (f *folders) expectWhole(contents ...string) {
 		}
 		bringBack()
 		for _, content := range contents {
-			_, err := os.Stat(filepath.Join(f.paths[store], "files", content))
-			expect(f.t, "finding a copy", err, nil)
+			_, _, err := f.three.getFrom(f.t.Context(), f.three.members[store], "files/"+content)
+			expect(f.t, "reading a copy", err, nil)
 		}
 	}
 }
@@ -120,6 +120,7 @@ func TestAStoreThatReturnsCatchesUpAndHoldsUpAnErasure(t *testing.T) {
 	bringBack := f.takeDown(0)
 	f.write("two")
 	expect(t, "deleting", f.Delete(t.Context(), "files/erased"), nil)
+	f.expectConditions(Down, Sound, Sound)
 	_, err := listAll(Everywhere(t.Context()), f, "files/")
 	expect(t, "listing everywhere", err, ErrStoreAway)
 	bringBack()
@@ -168,7 +169,11 @@ func TestAnEmptiedOrOldStoreCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 			f.write("erased", "one")
 			strike := map[string]func(){
 				"emptied": func() { f.empty(2) }, "rolled back": f.backUp(2),
-				"damaged": func() { expect(t, "damaging", os.WriteFile(filepath.Join(f.paths[2], testRecord), nil, 0o600), nil) },
+				"damaged": func() {
+					for _, name := range []string{testRecord, "files/one"} {
+						expect(t, "damaging", os.WriteFile(filepath.Join(f.paths[2], name), nil, 0o600), nil)
+					}
+				},
 			}[fault]
 			expect(t, "deleting", f.Delete(Thorough(t.Context()), "files/erased"), nil)
 			f.write("two", "three")
@@ -230,12 +235,14 @@ func TestAVaultOfOneGrowsToThree(t *testing.T) {
 	f.write("one")
 	_, oldTag, _ := alone.Get(t.Context(), testRecord)
 	putBack := f.backUp(0)
+	refused := &folders{t: t, paths: []string{f.paths[0], f.paths[2], f.paths[1]}} // as by an order that some node could not follow
+	expect(t, "enrolling", refused.open().Enrol(t.Context(), func(store int) bool { return store > 0 }), nil)
 	f.Vault = f.open()
 	expect(t, "enrolling", f.Enrol(t.Context(), func(store int) bool { return store > 0 }), nil)
 	f.expectConditions(Sound, Joins, Joins)
 	expect(t, "writing meanwhile", f.Put(t.Context(), "files/two", nil), nil)
 	_, err := listAll(Everywhere(t.Context()), f, "files/")
-	expect(t, "listing everywhere", err, ErrStoreAway)
+	expect(t, "listing everywhere", err, ErrStoreBehind)
 	f.catchUp()
 	_, err = alone.Swap(t.Context(), testRecord, oldTag, []byte("unfenced"))
 	expect(t, "a swap by a process that knows of one store", err, ErrChanged)

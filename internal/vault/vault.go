@@ -288,7 +288,7 @@ func (v *Vault) checked(ctx context.Context) (_ Store, err error) {
 	case v.usesThree():
 		return v.three, err
 	case v.three != nil && careOf(ctx) == everywhere: // the other two are being given copies
-		return nil, ErrStoreAway
+		return nil, ErrStoreBehind
 	}
 	return v.alone, err
 }

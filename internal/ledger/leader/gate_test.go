@@ -99,6 +99,26 @@ func TestASeedWaitsUntilItsChargeAndHoldsAreShipped(t *testing.T) {
 	}
 }
 
+func TestAJobOnOneShardWaitsForNoWriteOfItsIndexAndKeepsItsIDIfThatIsLost(t *testing.T) {
+	c := newVaultedCluster(t, 3, &pb.Allowance{Limited: true})
+	other := newJob("job", 2*day.RunDays, 2*day.RunDays, 10)
+	other.Request = []byte("other")
+	c.wantSeed(c.submit(newJob("earlier", 2*day.RunDays, 2*day.RunDays, 10)), true)
+	c.change(func(uint64, *pb.DatasetChange) { c.catalog.Meanings = 1 })
+	c.run(time.Second)
+	c.members[1].vault.slow = true
+	call := c.begin(newJob("job", 0, 0, 10))
+	if c.run(500 * time.Millisecond); c.replies[call] == nil {
+		t.Fatal("the job waits for its index to ship")
+	}
+	c.wantSeed(pb.Decode[pb.Record](c.replies[call].Record), true)
+	c.members[1].vault.slow = false
+	c.members[1].restore()
+	if reply := c.await(c.begin(other)); reply.Status != pb.Status_STATUS_CONFLICT {
+		t.Fatalf("after the index was restored, another request under the ID gets %v", reply)
+	}
+}
+
 func TestAnOutageSpendsTheAllowanceAndThenJobsWaitUncharged(t *testing.T) {
 	for down := range 2 {
 		c := newVaultedCluster(t, 2, tenth())

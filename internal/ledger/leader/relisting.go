@@ -32,6 +32,9 @@ func (l *leader) relist() {
 	if r.next == nil {
 		return
 	}
+	for shard := range l.links { // the index may have forgotten their jobs too, so they are asked until they say otherwise
+		l.links[shard].told = false
+	}
 	if r.isBusy = true; len(r.untold) == 0 {
 		l.propose(&pb.Command{Kind: &pb.Command_Told{Told: &pb.Told{Relisting: r.next}}}, func(state.Result) { *r = relisting{isOwn: true} })
 		return

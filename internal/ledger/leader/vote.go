@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -51,12 +53,22 @@ func (l *leader) vote(from caller, round *pb.Round) {
 		if len(round.Listings) > 0 {
 			reply.Lacking = l.lackingIndexes()
 		}
-		if len(holding) == 0 {
-			l.atGate(answer)
-		} else {
+		switch {
+		case len(holding) > 0:
 			l.voteAtGate(answer)
+		case onlyClaimsNewIDs(round, reply):
+			l.post(from, reply)
+		default:
+			l.atGate(answer)
 		}
 	})
+}
+
+// onlyClaimsNewIDs reports whether a reply says no more than that the IDs of new jobs were free. That need not wait for the vault, which
+// would double a job's wait. It would leave in an outage anyway, and after any restore the homes tell the index of all their jobs again.
+func onlyClaimsNewIDs(round *pb.Round, reply *pb.Reply) bool {
+	isOld := func(listing *pb.Listing) bool { return listing.MovedAt != 0 || listing.MissedMillis != 0 }
+	return len(round.Reserves) == 0 && len(reply.Conflicts) == 0 && !slices.ContainsFunc(round.Listings, isOld)
 }
 
 // refuseUncovered takes back each yes that a restore might not count. Its home then aborts the attempt, which ends the hold.

@@ -102,6 +102,7 @@ type vaultLink struct {
 	outage    atomic.Pointer[vaultOutage] // nil if the last check passed
 	delay     atomic.Int64                // the time.Duration of the last check that passed
 	reached   atomic.Bool                 // by the last check, or there was no vault to reach
+	lastCheck time.Duration               // how long the last that passed took; only watchVault uses it
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
 	route      atomic.Pointer[vaultRoute]
@@ -264,6 +265,10 @@ func (n *node) checkVault(ctx context.Context) {
 		if _, err = opened.vault.Check(checking); err == nil && opened.vault.KeepsVersions() {
 			_ = opened.vault.Put(checking, vault.WriteProbe, nil) // only a write shows that versioning has been suspended
 		}
+	}
+	if took := time.Since(began); err == nil {
+		n.admission.Loans.SetVaultWait(min(took, n.vault.lastCheck)) // one slow call says nothing of the distance
+		n.vault.lastCheck = took
 	}
 	n.vault.reached.Store(err == nil || err == vault.ErrNone)
 	switch outage := n.vault.outage.Load(); {

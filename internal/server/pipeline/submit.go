@@ -117,7 +117,9 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if client.HasClosed(ctx) {
 		return job{}, ErrClosed
 	}
+	takeBack := s.Admission.Loans.Lend(t.place)
 	stored, err := s.decideOrExcerpt(deciding, user, p, planned, free)
+	takeBack()
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}
