@@ -41,3 +41,44 @@ Whoever copies a file between stores looks afterwards whether the source still h
 
 **Growth.** The first store stays the whole vault while its files are copied. Its label then changes, which stops every process, and each record becomes a cell by a swap, which fences any that has not noticed.
 The other two get those cells before their labels let them count. A command that finds this half done finishes it.
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Which of two proposals is newer | The higher slot, and then the higher ballot | The ballot first is as safe while no store forgets. But a writer that an old store has misled would then overwrite the longer history. |
+| How a rollback shows | Marks in the other stores' cells | A note on the nodes is lost with the site, which is when a restore needs it. |
+| Who raises a life in the cells | Whoever writes next, having read it in a label | The mender alone would lose every swap against a busy leader on a distant store. |
+| Where encryption sits | Above each store, so a damaged copy is passed over | Above all three, a reader could not tell a damaged copy from a sound one. |
+| What a catch-up compares | Whole listings, once the labels ask for it | A queue of missed names dies with its process. |
+| An emptied folder | It is refilled if it is on the mount that the labels name | Refilling any would write rows into the mount point of storage that is away. |
+
+## The model and the simulation
+
+`vaultmodel` searches a register with an old leader, a restore and a reader, while one store is emptied or rolled back. Its largest case has 8.7 million states. It catches nine planted mistakes,
+among them a ballot that outlives a failed swap, a revival from one store, and a revival that copies an outvoted proposal. The first design had that last one.
+`TestThreeStoreSeeds` runs the real register under the real ledger. The labels and the copying of files are in neither, and are tested only on real stores.
+
+## Measurements
+
+Three nodes with two shards and a real cap answered 30 jobs a second, with three MinIO servers behind proxies. Other work kept the machine's load between 50 and 80 on 32 cores.
+
+| One store | Jobs | Median | Slowest | Sound again after |
+|---|---|---|---|---|
+| None at fault | 238 | 0.10 s | 0.24 s | |
+| Silent for 12 s | 363 | 0.09 s | 0.30 s | 3 s |
+| Refusing connections | 392 | 0.15 s | 0.59 s, and 1.12 s while it caught up | 21 s |
+| 3 s slow | 350 | 0.18 s | 0.70 s | 2 s |
+| 8 s slow | 362 | 0.17 s | 0.45 s | 13 s |
+| Killed, and then a leader too | 442 | 0.10 s | 0.46 s, and 1.11 s while it caught up | 11 s |
+| Emptied | 1,721 | 0.14 s | 0.75 s | 49 s |
+| Rolled back | 430 | 0.16 s | 0.57 s | 9 s |
+
+None of the 6,156 jobs was refused. Every disk was then lost three times, and each time restored without another of the stores. Each day's spend equalled its answers, and the audit passed.
+
+## Wrong guesses
+
+- A process's writes to one cell took turns, and a newer one displaced any that waited. Readers that helped a proposal along then displaced each other, and loads failed with all stores up. Only a write that no round needs is displaced now.
+- A write that its caller had cancelled counted as a miss, so stores were compared again and again on a busy machine.
+- Growth sealed the new cells under the usual lease, which reads the ring from a majority. There is none just then.
+- A catch-up first deleted nothing, and trusted the files that a lost store still had. A second reader pointed out that a backup brings erased rows back, and that damage seldom strikes only records.
