@@ -119,7 +119,7 @@ func TestEveryDoorWithEveryRoleAndWithUsersWhoAreDenied(t *testing.T) {
 		token := c.addUser(role, role)
 		for route, roles := range routes {
 			// The names are of nothing, so an admitted caller changes nothing.
-			if _, shown := c.send(token, wildcard.ReplaceAllString(route, "0"), nil); strings.Contains(shown, `"code":"wrong_role"`) == slices.Contains(roles, role) {
+			if _, shown := c.send(token, wildcard.ReplaceAllString(route, "0"), nil); strings.Contains(shown, `"reason":{"code":"wrong_role"`) == slices.Contains(roles, role) {
 				t.Errorf("%s gives the %s %.200s", route, role, shown)
 			}
 		}
