@@ -33,6 +33,7 @@ var wardStatistics = []string{
 	wardCohort + "SELECT * FROM poisson_regression(c, outcome => high, time => days, covariates => (treated, code))",
 	wardCohort + "SELECT * FROM linear_regression(c, outcome => amount, covariates => (treated, days, EXTRACT(dow FROM day) AS weekday))",
 	wardCohort + "SELECT * FROM adjusted_effect(c, treatment => treated, time => days, event => (high, code = 'a' AS is_a), covariates => amount)",
+	wardCohort + "SELECT * FROM adjusted_effect(c, treatment => treated, time => days, event => high, log_odds => -1.234567 + 0.0312345 * amount + 0.42 * (code = 'a')::int)",
 }
 
 // runWith returns the result of each of a plan's parts.
@@ -147,6 +148,24 @@ func TestAStatisticIsChargedWideAndMeetsAnError(t *testing.T) {
 	}
 }
 
+func TestAnEarlierScoreGivesTheEffectThatItsCovariatesDo(t *testing.T) {
+	t.Parallel()
+	b := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 600, 1), lanes.MostForNewJob)
+	exactly := func(call string) [][]any {
+		plan := must(Prepare(must(Parse(wardCohort+"SELECT * FROM "+call)), ward, wardDays, hugeRho))
+		return clinic.DecodeAnswer(plan.ReleaseParts(runWith(plan, privacy.Seed{}, b.onSegments(ward)), privacy.Seed{}, nil)).Rows
+	}
+	const effect, covariates = "adjusted_effect(c, treatment => treated, time => days, event => high, ", "covariates => (amount, code < 'b' AS early))"
+	model := exactly("logistic_regression(c, outcome => treated, " + covariates)
+	got := exactly(effect + fmt.Sprintf("log_odds => %.6f + %.6f * amount + %.6f * (code < 'b')::int)", model[0][2], model[1][2], model[2][2]))
+	if want := exactly(effect + covariates); math.Abs(got[0][3].(float64)/want[0][3].(float64)-1) > 0.005 {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if rows := exactly("table_one(c, covariates => days IS NOT NULL AS has_ended)"); len(rows) != 2 {
+		t.Errorf("a test that is never NULL has the rows %v", rows)
+	}
+}
+
 func TestEachSettingMakesAnotherStatistic(t *testing.T) {
 	t.Parallel()
 	fingerprintOf := func(call string) [32]byte {
@@ -171,20 +190,21 @@ func TestEachSettingMakesAnotherStatistic(t *testing.T) {
 func TestRefusalsOfStatistics(t *testing.T) {
 	t.Parallel()
 	for call, want := range map[string]string{
-		"* FROM table_one(visits)":                                                          "one row for each patient",
-		"* FROM table_one((SELECT code, COUNT(*) FROM c GROUP BY 1) t)":                     "totals across patients",
-		"value FROM table_one(c)":                                                           "whole query",
-		"* FROM table_one(c) WHERE high":                                                    "whole query",
-		"* FROM (SELECT * FROM table_one(c)) t":                                             "whole query",
-		"* FROM table_one(c), c d":                                                          "whole query",
-		"* FROM table_one(c, high)":                                                         "by name",
-		"* FROM table_one(c, with => high)":                                                 "use by, covariates",
-		"* FROM table_one(c, by => amount)":                                                 "bands",
-		"* FROM table_one(c, by => high AS level)":                                          "two columns",
-		"* FROM table_one(c, covariates => amount + 1)":                                     "needs a name",
-		"* FROM table_one(c, covariates => day)":                                            "is a date",
-		"* FROM table_one(c, covariates => patient_id)":                                     syntax.ProtectedColumn,
-		"* FROM table_one(c, covariates => COUNT(*))":                                       syntax.Misplaced,
+		"* FROM table_one(visits)":                                      "one row for each patient",
+		"* FROM table_one((SELECT code, COUNT(*) FROM c GROUP BY 1) t)": "totals across patients",
+		"value FROM table_one(c)":                                       "whole query",
+		"* FROM table_one(c) WHERE high":                                "whole query",
+		"* FROM (SELECT * FROM table_one(c)) t":                         "whole query",
+		"* FROM table_one(c), c d":                                      "whole query",
+		"* FROM table_one(c, high)":                                     "by name",
+		"* FROM table_one(c, with => high)":                             "use by, covariates",
+		"* FROM table_one(c, by => amount)":                             "bands",
+		"* FROM table_one(c, by => high AS level)":                      "two columns",
+		"* FROM table_one(c, covariates => amount + 1)":                 "needs a name",
+		"* FROM table_one(c, covariates => day)":                        "is a date",
+		"* FROM table_one(c, covariates => patient_id)":                 syntax.ProtectedColumn,
+		"* FROM table_one(c, covariates => COUNT(*))":                   syntax.Misplaced,
+		"* FROM adjusted_effect(c, treatment => treated, time => days, event => high, log_odds => amount, covariates => code)": "takes the place",
 		"* FROM kaplan_meier(c, time => days)":                                              "needs the argument event",
 		"* FROM kaplan_meier(c, time => days, event => amount)":                             "true or false",
 		"* FROM kaplan_meier(c, time => amount, event => high)":                             "whole number of days",

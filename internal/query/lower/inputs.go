@@ -41,6 +41,9 @@ func (d *deriver) describeInput(e *tree.Expr, input *study.Input) *cohort.Expr {
 	domain := v.named(c.domainOf(v))
 	input.Type, input.Scale = n.Type, v.scale
 	input.MayBeNull, input.ShowsNull = domain.Null != bounding.NeverNull, domain.Null == bounding.DeclaredNull
+	if isOperator(e, "is null") || isOperator(e, "not") && isOperator(e.Args[0], "is null") { // whose domain can't tell, once it is a table of its column
+		input.MayBeNull, input.ShowsNull = false, false
+	}
 	if n.Type == expr.Boolean {
 		input.High, input.Levels = 1, []study.Level{{Number: 0, Value: expr.Bool(false)}, {Number: 1, Value: expr.Bool(true)}}
 		return v.number

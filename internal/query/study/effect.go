@@ -15,10 +15,12 @@ import (
 // A logistic model gives each patient's chance e of the treatment. Their matching weight is the lesser of e and 1 − e, over the chance of
 // the arm that they are in, and so at most 1. In a last pass a patient's vector has, for each outcome in their arm, weight·event, its square, and weight·time.
 type effect struct {
-	*model
-	treatment *Input
-	outcomes  []followUp
-	last      Pass
+	// model is nil if the call has the logOdds of an earlier one.
+	model              *model
+	treatment, logOdds *Input
+	outcomes           []followUp
+	last               Pass
+	inputs             int
 }
 
 const (
@@ -46,12 +48,37 @@ func newEffect(c *call) Method {
 		e.outcomes, e.last.Sizes = append(e.outcomes, outcome), append(e.last.Sizes, matchUnit+1, matchUnit+1, uint32(matchUnit*outcome.until+1))
 	}
 	e.last.Bound = one * math.Sqrt(float64(len(events))*(100+squaresTenths*squaresTenths+timeTenths*timeTenths)/100)
-	e.model = newModel(c.design(), logisticOf(e.treatment), 1-outcomesShare)
+	switch e.logOdds, e.inputs = c.optional(syntax.LogOdds), len(c.inputs); {
+	case e.logOdds == nil:
+		e.model = newModel(c.design(), logisticOf(e.treatment), 1-outcomesShare)
+	case !e.logOdds.Type.IsNumber() || len(c.covariates()) > 0:
+		syntax.Refuse(syntax.WrongType, e.logOdds.Offset, "log_odds takes the place of covariates, and is a number, such as -1.9 + 0.031 * age + 0.42 * diabetes::int")
+	default:
+		e.last.Share = 1
+	}
 	return e
 }
 
-func (e *effect) Passes() []Pass { return append(slices.Clip(e.passes), e.last) }
-func (e *effect) MostRows() int  { return len(e.outcomes) }
+func (e *effect) Passes() []Pass {
+	if e.model == nil {
+		return []Pass{e.last}
+	}
+	return append(slices.Clip(e.model.passes), e.last)
+}
+
+func (e *effect) MostRows() int { return len(e.outcomes) }
+
+// scored returns the steps that compute a patient's log odds of the treatment, and a test that those are known.
+func (e *effect) scored(earlier []Noisy) (s *steps, predictor, isKnown *cohort.Expr) {
+	if e.model != nil {
+		s, _, _, predictor = e.model.predicted(e.model.fitTo(earlier))
+		return s, predictor, isGiven(e.model.cell())
+	}
+	const finestScale, most = 1_000_000, 1 << 10
+	coarser := max(1, e.logOdds.Scale/finestScale)
+	scale := e.logOdds.Scale / coarser
+	return &steps{width: e.inputs}, over(times(clamp(over(e.logOdds.value, coarser), -most*scale, most*scale), number(linkUnit)), scale), isGiven(e.logOdds.value)
+}
 
 func (e *effect) Accuracy() Accuracy {
 	const usualWeight, usualSquare = 0.7, 0.6
@@ -64,15 +91,15 @@ func (o followUp) weights() [valuesOfOutcome]int64 {
 }
 
 func (e *effect) Row(earlier []Noisy) Row {
-	if len(earlier) < len(e.passes) {
+	if e.model != nil && len(earlier) < len(e.model.passes) {
 		return e.model.Row(earlier)
 	}
-	s, _, _, predictor := e.predicted(e.fitTo(earlier))
+	s, predictor, isKnown := e.scored(earlier)
 	againstArm := choose(e.treatment.value, times(predictor, number(-1)), predictor)
 	matching := lookupOf(againstArm, s).of(func(x float64) float64 { return matchUnit * min(1, portable.Exp(x)) })
 	weight := s.let(clamp(matching, 0, matchUnit))[0]
 
-	row := Row{Steps: s.list, Cell: choose(isGiven(e.cell()), e.treatment.value, null)}
+	row := Row{Steps: s.list, Cell: choose(isKnown, e.treatment.value, null)}
 	for _, o := range e.outcomes {
 		counts := apply(cohort.And, o.isKnown(), o.hasEvent())
 		row.Values = append(row.Values, choose(counts, weight, number(0)), choose(counts, over(times(weight, weight), matchUnit), number(0)),
@@ -102,8 +129,11 @@ const usualRiskSpread = 0.8
 
 func (e *effect) Result(passes []Noisy) (table Table) {
 	const per = 1000
-	f, last := e.fitTo(passes[:len(e.passes)]), passes[len(e.passes)]
-	imbalance := f.noise * square(f.length*usualRiskSpread/f.curvature.total)
+	last, imbalance := passes[len(passes)-1], 0.0
+	if e.model != nil {
+		f := e.model.fitTo(passes[:len(passes)-1])
+		imbalance, table.Notes = f.noise*square(f.length*usualRiskSpread/f.curvature.total), f.notes()
+	}
 	var tally noiseTally
 	for i, o := range e.outcomes {
 		row, arms := []Cell{text(o.event.Name)}, make([]incidence, e.last.Cells)
@@ -116,7 +146,7 @@ func (e *effect) Result(passes []Noisy) (table Table) {
 		table.Rows = append(table.Rows, append(row, ratioOf(arms[1], arms[0])))
 		tally.add(arms[1].estimate())
 	}
-	table.Notes = append(f.notes(), tally.notes("rate_ratio")...)
+	table.Notes = append(table.Notes, tally.notes("rate_ratio")...)
 	return table
 }
 

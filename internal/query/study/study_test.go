@@ -34,6 +34,9 @@ func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
 	calls := made.Calls()
 	costs := studytest.Number("cost", -7, 9_999_999, made.Time.Values)
 	calls = append(calls, studytest.Call{Name: "table_one", Columns: []studytest.Column{costs.As("covariates"), made.Band.As("covariates")}})
+	calls = append(calls, studytest.Call{Name: "adjusted_effect", Columns: []studytest.Column{
+		made.Arm.As("treatment"), made.Time.As("time"), made.Event.As("event"), studytest.Number("score", -9999, 9999, made.Time.Values).As("log_odds"),
+	}})
 	for _, call := range calls {
 		for _, nulls := range []int{0, 1, 2} {
 			for i := range call.Columns {

@@ -24,6 +24,9 @@ func (a Argument) IsSetting() bool {
 // Covariates names the argument that is all the other columns if it is left out.
 const Covariates = "covariates"
 
+// LogOdds names the argument that takes the place of an effect's Covariates.
+const LogOdds = "log_odds"
+
 // takesCovariates has an entry for each statistic.
 var takesCovariates = map[string]bool{
 	"table_one": true, "incidence_rate": false, "kaplan_meier": false, "adjusted_effect": true,
@@ -32,7 +35,7 @@ var takesCovariates = map[string]bool{
 
 // TakesOtherColumns reports whether the call leaves its Covariates to be found.
 func (s *Statistic) TakesOtherColumns() bool {
-	return takesCovariates[s.Name] && !slices.ContainsFunc(s.Arguments, func(a Argument) bool { return a.Name == Covariates })
+	return takesCovariates[s.Name] && !slices.ContainsFunc(s.Arguments, func(a Argument) bool { return a.Name == Covariates || a.Name == LogOdds })
 }
 
 func (p *parser) atStatistic() bool {
