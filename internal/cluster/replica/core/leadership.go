@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	activeTicks      = 10  // a follower heard within these is active
-	settleTicks      = 30  // a follower must be fit for these before it is preferred
-	failedHandOver   = 200 // more, after a hand-over to it has failed
+	activeTicks    = 10  // a follower heard within these is active
+	settleTicks    = 30  // a follower must be fit for these before it is preferred
+	failedHandOver = 200 // more, after a hand-over to it has failed
+	// A leader that is merely not the preferred one stays for these after its election, and after a member has gone or returned.
+	// Jobs that the fault held up are then over, and the lead moves once, to the best node.
+	calmTicks        = 200
 	inviteTicks      = 4
 	changeRetryTicks = 40
 	// A group that has logged hotBytes in hotTicks stays where it is, even if another node is preferred.
@@ -27,6 +30,7 @@ type leadership struct {
 	changeTicks      int    // until a change of members counts as lost; 0 if none is under way
 	lastCommit       uint64 // at the previous tick
 	ticksSinceCommit int
+	upsetAt          int // the tick at which a follower last went or returned
 	ticksCutOff      int // for which a follower has reached the vault, and this node has not
 	handingOver      bool
 	// handOverTicks are left of a hand-over, however soon Raft gives it up. An entry that is logged
@@ -41,6 +45,7 @@ type leadership struct {
 
 type follower struct {
 	silentTicks int
+	isAway      bool
 	fitTicks    int     // for which it has been caught up and fit to lead
 	fitness     fitness // by its own last word
 	lacksVault  bool    // likewise
@@ -155,8 +160,8 @@ func (r *replica) tickLeadership() {
 		}
 	}
 	if !r.unwanted() {
-		if l.isHot {
-			return // a hand-over would make thousands of jobs wait
+		if l.isHot || l.ticks < l.upsetAt+calmTicks {
+			return // a hand-over would make many jobs wait
 		}
 		seats = withVault(unstrained(seats))
 	}
@@ -173,6 +178,9 @@ func (r *replica) assessFollowers() {
 		}
 		f := l.follower(id)
 		f.silentTicks++
+		if isAway := f.silentTicks > 2*activeTicks; isAway != f.isAway {
+			f.isAway, l.upsetAt = isAway, l.ticks
+		}
 		f.copying.directTicks = max(0, f.copying.directTicks-1)
 		f.lag = last - min(last, progress.Match)
 		f.caughtUp = f.silentTicks < activeTicks && progress.State == tracker.StateReplicate && progress.Match+fitLagEntries >= l.lastCommit
