@@ -9,7 +9,7 @@ import (
 
 // place returns each group's members, the preferred leader first. In order of
 // priority it uses only active nodes, spreads each group over the zones, evens
-// out replicas and then leaders, and leaves the rest of current as it is.
+// out replicas and then leaders, over nodes and zones, and leaves the rest of current as it is.
 func place(nodes []Node, current [][]transport.NodeID, replicas int) ([][]transport.NodeID, error) {
 	p := placer{zones: map[transport.NodeID]string{}, replicas: map[transport.NodeID]int{}}
 	for _, node := range nodes {
@@ -42,7 +42,7 @@ func place(nodes []Node, current [][]transport.NodeID, replicas int) ([][]transp
 	}
 	for p.moveReplica() {
 	}
-	for p.moveLeader() {
+	for p.moveLeader() || p.moveLeaderToZone() {
 	}
 	return p.groups, nil
 }
@@ -136,6 +136,25 @@ func (p *placer) moveLeader() bool {
 						queue = append(queue, member)
 					}
 				}
+			}
+		}
+	}
+	return false
+}
+
+// moveLeaderToZone passes one leadership to a zone that has at least two fewer, if the nodes stay as even.
+// Otherwise a large cluster's first zone would lead every group.
+func (p *placer) moveLeaderToZone() bool {
+	byNode, byZone := map[transport.NodeID]int{}, map[string]int{}
+	for _, members := range p.groups {
+		byNode[members[0]]++
+		byZone[p.zones[members[0]]]++
+	}
+	for _, members := range p.groups {
+		for i, id := range members {
+			if byNode[id] < byNode[members[0]] && byZone[p.zones[id]]+2 <= byZone[p.zones[members[0]]] {
+				members[0], members[i] = id, members[0]
+				return true
 			}
 		}
 	}

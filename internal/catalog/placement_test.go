@@ -125,3 +125,16 @@ func TestReplacingADeadZoneSpreadsEveryGroupAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestEachZoneOfALargeClusterLeadsItsShare(t *testing.T) {
+	placed, _ := placeEvenly(t, activeNodes(200, 5), make([][]transport.NodeID, 41), 5, 5)
+	led := map[transport.NodeID]int{}
+	for _, members := range placed {
+		led[(members[0]-1)%5]++
+	}
+	for zone, groups := range led {
+		if groups > 9 {
+			t.Errorf("zone %d leads %d of 41 groups", zone, groups)
+		}
+	}
+}
