@@ -200,3 +200,24 @@ func TestAnyRestoreGivesUpTheLostRecordOfRetiredDays(t *testing.T) {
 		}
 	}, func(c *cluster) { c.dayLimit = ", days_per_year: 100, burst: 50" })
 }
+
+func TestASlowKeeperAppliesNoMergedLoadForATrialThatIsNeverCommitted(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		slow := c.node(3).store
+		l := slow.states.line(1, firstBucket, c.dataset().Storage.Newest)
+		for range cap(slow.states.longWork) {
+			defer must(hold(slow.ctx, slow.states.longWork))()
+		}
+		abandoned := must(c.put(1, allDays, bucket.Replace))
+		release := must(hold(slow.ctx, l.trying)) // so that the committed load's own trial is skipped
+		c.must(c.load(1, allDays, bucket.Replace))
+		c.must(c.node(1).Await(slow.ctx, c.view().Version))
+		c.must(c.node(3).Await(slow.ctx, c.view().Version))
+		release()
+		must(c.node(1).store.Try(slow.ctx, c.dataset(), abandoned))
+		c.eventually("the slow keeper left the old checkpoint", func() bool {
+			return !headOf(slow.view().DatasetByID(1)).isDerived() && len(l.turn)+len(l.trying) == 0
+		})
+	})
+}
