@@ -25,11 +25,21 @@ func (t *Transport) NoteWaking(late time.Duration) {
 	t.lateness.Add((int64(min(late, longestWaking)) - t.lateness.Load()) / wakingsInMean)
 }
 
+// SetWarming makes this node count as one that wakes very late, while it is busy with its start.
+func (t *Transport) SetWarming(isWarming bool) { t.isWarming.Store(isWarming) }
+
+func (t *Transport) ownLateness() int64 {
+	if t.isWarming.Load() {
+		return int64(longestWaking)
+	}
+	return t.lateness.Load()
+}
+
 // Slow reports whether a node, which may be this one, wakes much later than most.
 // It should be given no new work that another can do.
 func (t *Transport) Slow(node NodeID) bool {
 	if node == t.self {
-		return t.isTooLate(t.lateness.Load())
+		return t.isTooLate(t.ownLateness())
 	}
 	p := t.knownPeer(node)
 	return p != nil && t.isTooLate(p.lateness.Load())
@@ -41,7 +51,7 @@ func (t *Transport) isTooLate(lateness int64) bool {
 
 // compareLateness finds the median. It pings the slow peers, which might otherwise have no occasion to say that they have recovered.
 func (t *Transport) compareLateness(peers []*peer) {
-	all := []int64{t.lateness.Load()}
+	all := []int64{t.ownLateness()}
 	for _, p := range peers {
 		if !p.isSilent() {
 			all = append(all, p.lateness.Load())
@@ -59,7 +69,7 @@ func (t *Transport) compareLateness(peers []*peer) {
 
 // withLateness adds this node's lateness to frames for the peer, unless that has it to the millisecond.
 func (p *peer) withLateness(frames []frame) []frame {
-	own := int64(time.Duration(p.transport.lateness.Load()).Truncate(time.Millisecond))
+	own := int64(time.Duration(p.transport.ownLateness()).Truncate(time.Millisecond))
 	if p.toldLateness.Swap(own) == own {
 		return frames
 	}

@@ -57,3 +57,12 @@ func TestANodeIsSlowOnlyBesideMostOthers(t *testing.T) {
 	wake(network.Node(1), 200*time.Millisecond)
 	awaitSlow(t, network.Node(1), 1, true)
 }
+
+func TestANodeIsSlowWhileItWarmsUp(t *testing.T) {
+	network := transporttest.New(t, 3)
+	network.Node(2).SetWarming(true)
+	greet(t, network)
+	awaitSlow(t, network.Node(1), 2, true)
+	network.Node(2).SetWarming(false)
+	awaitSlow(t, network.Node(1), 2, false)
+}

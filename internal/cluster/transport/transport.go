@@ -96,6 +96,7 @@ type Transport struct {
 	servers     [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
 	// lateness is this node's, and usualLateness the median of all nodes'. Both are nanoseconds.
 	lateness, usualLateness atomic.Int64
+	isWarming               atomic.Bool
 	// Only the monitor uses these.
 	beats, warnedAt int
 

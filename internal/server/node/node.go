@@ -281,6 +281,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.frozen.Run(ctx) })
 	loops.Go(func() { n.tendKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
+	loops.Go(func() { n.warmUp(ctx) })
 	loops.Go(func() { n.migration.Run(ctx) })
 	loops.Go(func() { repair.EndAbandonedClosings(ctx, n.survey, n.closings, n.logger) })
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, n.survey.LeadsCatalog) })
