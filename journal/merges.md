@@ -45,6 +45,7 @@ Neighbours have the same commands, as they have the same loads. So the pairs are
 | Spans | Their copies move year by year, under the rule that drops a span from all years after one with no room. |
 | A table of patients | The kept ID's row stays. The old ID's rows wait in reserve, unless the kept ID has a row from the same source. One is shown if the kept ID had none. No price depends on which row that is. |
 | Keys | A moved row keeps its key and its source. If the key includes the patient's ID, the same row under the other ID has another key. Changing the stored key would let a correction of one ID's visit 1 remove the other's, so such a load [stops](../internal/bucket/rekeyed.go). |
+| The public bound on losses | Dropped rows count against the source and day that sent them, as a load's do. I had left that out, until a trial of 100,000 pairs dropped 4% of a year's rows under answers that said 2%. Whether a merge stops is [outside the guarantee](stops-that-leak.md), as for a load. |
 | Slices | A moved row takes an empty place, as an appended one does. Its old place stays empty for good. |
 | A reclaim | It counts a day against whoever has rows there, and needs a day that no job has read. |
 | Sources with their own IDs | Their hashes are under another key, and nothing after the hash knows that. Each column of the file is hashed under its own source's key. |

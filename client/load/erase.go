@@ -13,6 +13,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/ingest"
 	"ration/internal/schema"
+	"ration/internal/trim"
 )
 
 // EraseOptions say how to read a list of patients. They mean what a load's do.
@@ -33,6 +34,8 @@ type EraseOptions struct {
 	Pairs string
 	// IntoSource is Source, or SharedIDs, for the column into, if its IDs are not those of the rest.
 	IntoSource string
+	// MaxLossPercent raises the dataset's bound on dropped rows, which a merge must keep.
+	MaxLossPercent int
 	// DryRun changes nothing. The result then has only its Outcome.
 	DryRun bool
 	// Read, if set, is told which column was read, and how many different IDs it has.
@@ -156,6 +159,7 @@ func (l *lists) readPairs(ctx context.Context) error {
 	if _, err := os.Stat(path); err == nil && !canReadAgain(path) {
 		return fmt.Errorf("%s: pairs can't come from a pipe; save them in a file", path)
 	}
+	l.request.MaxLoss = trim.Bound(l.options.MaxLossPercent)
 	from, err := l.readOwnColumn(ctx, ingest.FromColumn)
 	var into ingest.PairColumn
 	if err == nil && l.options.IntoSource == "" {

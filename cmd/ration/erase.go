@@ -130,12 +130,12 @@ func printConsequences(w io.Writer, dataset string, outcome *client.ErasureOutco
 	case outcome.MostListed == nil:
 		fmt.Fprintf(w, "This ends all %s. To keep them through later erasures of few patients: ration dataset shared-tables %s --after-erasure keep\n", totals, dataset)
 	case outcome.Totals == apitypes.AllTotalsEnd:
-		fmt.Fprintf(w, "This ends all %s, since its %d patients and pairs are over the %d that they may outlive.\n", totals, outcome.Listed, *outcome.MostListed)
+		fmt.Fprintf(w, "This ends all %s, since it names more patients and pairs than they may outlive: %d, against %d.\n", totals, outcome.Listed, *outcome.MostListed)
 	case outcome.Totals == apitypes.OlderTotalsEnd:
-		fmt.Fprintf(w, "This ends the %s that were paid for before %s, since the lists from then on name over %d patients and pairs. Later ones stay in use.\n",
+		fmt.Fprintf(w, "This ends the %s that were paid for before %s, since the lists from then on name more patients and pairs than the limit of %d. Later ones stay in use.\n",
 			totals, outcome.EndedBefore.Format(time.RFC3339), *outcome.MostListed)
 	default:
-		fmt.Fprintf(w, "Earlier %s stay in use, with a note. With this list they have outlived up to %d patients and pairs, of the %d that they may.\n", totals, outcome.Listed, *outcome.MostListed)
+		fmt.Fprintf(w, "Earlier %s stay in use, with a note. Patients and pairs that the oldest will have outlived: %d of at most %d.\n", totals, outcome.Listed, *outcome.MostListed)
 	}
 	if outcome.HeldLoads > 0 {
 		fmt.Fprintf(w, "This deletes the rows of %s, which must then be sent again: see \"ration source held %s\".\n", counted(int64(outcome.HeldLoads), "held load"), dataset)

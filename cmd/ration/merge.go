@@ -30,9 +30,16 @@ func newPatientMerge() *cobra.Command {
 	flags.StringVar(&run.options.Pairs, "pairs", "", "a CSV or Parquet `file` with the columns from and into")
 	flags.StringVar(&run.patients, "erase", "", "a `file` of patients to erase in the same rewrite, as for ration erase")
 	flags.StringVar(&run.options.IntoSource, "into-source", "", "`name` of the source whose IDs are under into, or "+load.SharedIDs+", if those differ from the others")
+	maxLoss := flags.String("max-loss", "", "raise the `percent` of a year's rows that may be dropped, as for a load")
 	run.addFlags(command)
 	_ = command.MarkFlagRequired("pairs") // it exists
-	return withClient(command, run.erase)
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		bound, err := parseMaxLoss(*maxLoss)
+		if run.options.MaxLossPercent = int(bound); err != nil {
+			return err
+		}
+		return run.erase(command, cluster, args)
+	})
 }
 
 // printMerges says what a merge did, or would do.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/trim"
 )
 
 // One erasure can name at most so many patients, and so many pairs.
@@ -26,6 +27,7 @@ type Pair struct {
 type EraseRequest struct {
 	Patients  []uint64        `json:"patients,omitempty" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
 	Pairs     []Pair          `json:"pairs,omitempty" doc:"The rows of each pair's first ID go to its second, and so do later ones."`
+	MaxLoss   trim.Bound      `json:"max_loss,omitempty" doc:"Raises the dataset's bound on the percentage of a year's rows that may be dropped, which a merge must keep."`
 	IntoLoad  string          `json:"into_load,omitempty" doc:"In place of load for the pairs' second IDs, if those are another source's."`
 	Load      string          `json:"load" doc:"The ID of a load that was begun to get the key and the form for those hashes."`
 	IDForm    json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this list changes it."`

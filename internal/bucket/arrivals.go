@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"ration/internal/day"
@@ -24,12 +25,34 @@ func (s *State) takeIn(erasure Load, arrivals Transfer, files Files) (_ *State, 
 			s = a.state
 		}
 		var sum Tally
-		for _, tally := range a.tallies {
+		for i, tally := range a.tallies {
 			sum.Stored, sum.Dropped = sum.Stored+tally.Stored, sum.Dropped+tally.Dropped
+			sum.MergeDrops = append(sum.MergeDrops, dropsAmong(arrivals[tableDay{table.Position, load.Days.First + day.Day(i)}], table.Position, &tally)...)
 		}
 		byTable = append(byTable, sum)
 	}
 	return s, byTable, nil
+}
+
+// A MergeDrop counts the rows of one source and day for which the kept IDs had no room.
+type MergeDrop struct {
+	Table  int
+	Source uint32
+	Day    day.Day
+	Rows   int64
+}
+
+func dropsAmong(sent DayRows, table int, tally *Tally) (drops []MergeDrop) {
+	bySource := map[uint32]int64{}
+	for position := range sent.Patients {
+		if tally.drops(position) {
+			bySource[at(sent.sources, position)]++
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(bySource)) {
+		drops = append(drops, MergeDrop{table, source, sent.Day, bySource[source]})
+	}
+	return drops
 }
 
 // appendingTo returns the part of a merge that appends to one table, which has rows only within some days. No two tables share a draw.

@@ -172,6 +172,8 @@ type Tally struct {
 	WasUnrecorded bool `json:"was_unrecorded,omitempty"`
 	// ErasedPatients is set if the load has a Restore, and counts all of the bucket's.
 	ErasedPatients int `json:"erased_patients,omitempty"`
+	// MergeDrops is set only in a merge, and says whose rows Dropped counts.
+	MergeDrops []MergeDrop `json:"merge_drops,omitempty"`
 	// Outlasts says that a load which IsFinal has a span that is open, or ends after the load's last year.
 	Outlasts bool `json:"outlasts,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.

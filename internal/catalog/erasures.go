@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
 )
 
 // Shared tables and paid answers count the patients as they were at their charge. They may stay in use after
@@ -36,8 +38,9 @@ type Listing struct {
 	SparesTotals bool
 	// Listed counts the IDs and pairs that no earlier list had. A total ends once those since its charge are above MostListed.
 	Listed, MostListed int
-	// Merged is secret.
+	// These are secret.
 	Merged []Pair
+	Drops  []bucket.MergeDrop
 }
 
 func encodeListing(l *Listing) *catalogpb.Listing {
@@ -48,6 +51,9 @@ func encodeListing(l *Listing) *catalogpb.Listing {
 	for _, pair := range l.Merged {
 		encoded.Merged = append(encoded.Merged, pair.From, pair.Into)
 	}
+	for _, drop := range l.Drops {
+		encoded.Drops = append(encoded.Drops, int64(drop.Table), int64(drop.Source), int64(drop.Day), drop.Rows)
+	}
 	return encoded
 }
 
@@ -56,6 +62,9 @@ func decodeListing(encoded *catalogpb.Listing) Listing {
 	l := Listing{SparesTotals: encoded.GetSparesTotals(), Listed: int(encoded.GetListed()), MostListed: int(encoded.GetMostListed())}
 	for hashes := encoded.GetMerged(); len(hashes) >= 2; hashes = hashes[2:] {
 		l.Merged = append(l.Merged, Pair{From: hashes[0], Into: hashes[1]})
+	}
+	for fields := encoded.GetDrops(); len(fields) >= 4; fields = fields[4:] {
+		l.Drops = append(l.Drops, bucket.MergeDrop{Table: int(fields[0]), Source: uint32(fields[1]), Day: day.Day(fields[2]), Rows: fields[3]})
 	}
 	return l
 }

@@ -197,7 +197,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 	d.Closed, d.lastLoad = 0, load.Version
 	tallies := decodeTallies(change.Tallies)
 	isMeasured := len(tallies) == load.Days.Len()
-	if load.bound = d.NewestLossBound(); isMeasured {
+	if load.bound = d.NewestLossBound(); isMeasured || change.Listing != nil && change.MaxLoss != 0 {
 		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)
 	}
 	if load.Kind.Withdraws() {

@@ -2,7 +2,11 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
+	"math"
+	"slices"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/trim"
@@ -44,6 +48,62 @@ func (d *Dataset) ExcessLoss(load Load, tallies []trim.Tally, stated trim.Bound)
 		}
 	}
 	return excess
+}
+
+// ExcessOfMerge is ExcessLoss for the rows that a merge would drop. It also returns the position of that loss's table.
+func ExcessOfMerge(d *Dataset, drops []bucket.MergeDrop, bound trim.Bound) (_ *trim.Excess, table int) {
+	after := d.dayIndex
+	after.recordDrops(drops)
+	for i, f := range after.feeds {
+		if f == d.feeds[i] {
+			continue
+		}
+		changed := day.Range{First: math.MaxInt32, Last: math.MinInt32}
+		for _, drop := range drops {
+			if f.feedName == (feedName{drop.Table, drop.Source}) {
+				changed = day.Range{First: min(changed.First, drop.Day), Last: max(changed.Last, drop.Day)}
+			}
+		}
+		if excess := after.checkYears(f.table, f.source, changed, bound); excess != nil {
+			return excess, f.table
+		}
+	}
+	return nil, 0
+}
+
+// recordDrops counts the rows that a merge has dropped among the losses of the feeds that had sent them.
+func (d *dayIndex) recordDrops(drops []bucket.MergeDrop) {
+	byFeed := map[feedName]map[day.Day]int64{}
+	for _, drop := range drops {
+		name := feedName{drop.Table, drop.Source}
+		if byFeed[name] == nil {
+			byFeed[name] = map[day.Day]int64{}
+		}
+		byFeed[name][drop.Day] += drop.Rows
+	}
+	d.feeds = slices.Clone(d.feeds)
+	for i, f := range d.feeds {
+		if dropped := byFeed[f.feedName]; dropped != nil {
+			d.feeds[i] = f.without(dropped)
+		}
+	}
+}
+
+func (f feed) without(dropped map[day.Day]int64) *feed {
+	days := slices.Sorted(maps.Keys(dropped))
+	f.days = f.days.rewritten(f.days.extent().Intersect(day.Range{First: days[0], Last: days[len(days)-1]}), func(old *[]byte, within day.Range) *[]byte {
+		encodings, page := splitFeedPage(old), old
+		for of := within.First; of <= within.Last; of++ {
+			if encoding := &encodings[placeInPage(of)]; dropped[of] > 0 && len(*encoding) > 0 {
+				stored := decodeFeedDay(*encoding)
+				stored.Total = stored.Total.Drop(dropped[of])
+				*encoding = stored.appendTo(nil)
+				page = joinFeedPage(&encodings)
+			}
+		}
+		return page
+	})
+	return &f
 }
 
 // checkYears holds a feed to a bound in every year that has one of some days.

@@ -21,6 +21,7 @@ func (d *Dataset) noteWithdrawal(load Load, listing Listing) {
 	case bucket.Erase:
 		d.Withdrawn, d.Erasures = load.Version, d.Erasures.With(listing, load.Version, time.UnixMilli(load.unixMillis))
 		d.Aliases = d.Aliases.With(listing.Merged, load.Version)
+		d.recordDrops(listing.Drops)
 	case bucket.Retire:
 		d.Withdrawn, d.Retired = load.Version, &load.Days.Last
 	case bucket.TakeCensus:

@@ -68,6 +68,12 @@ type Total struct {
 // Stored returns the number of rows that the day holds.
 func (t Total) Stored() int64 { return t.stored }
 
+// Drop returns the total after a merge of IDs has dropped some of its stored rows.
+func (t Total) Drop(rows int64) Total {
+	t.dropped += min(rows, t.stored)
+	return t.Add(Tally{Displaced: rows})
+}
+
 // countedRows describes one of a Total's files that lost something.
 type countedRows struct {
 	hash                   uint64

@@ -150,3 +150,18 @@ func TestAMergeKeepsTheKeptIDsRowOfPatientsAndMovesSpans(t *testing.T) {
 	p.expect(visitsBySex, `[["F",3],["M",1]]`)
 	p.audit()
 }
+
+func TestTheRowsThatMergesDropCountTowardsTheBoundOnLosses(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	c.Run("dataset", "create", c.file(schemaOf("immediate", firstColumns)))
+	c.Run(c.load("id,date,code\n"+numbered(1, 1000, "$old,2024-03-30,A\n$new,2024-03-30,A\n$new,2024-03-30,B"), last(1, quarter))...)
+	c.prints("clinic 0 150", c.merge(numbered(1, 150, "$old,$new"))...)
+	more := c.merge(numbered(151, 300, "$old,$new"))
+	c.fails("would then have lost 10.0%, and answers say at most 2%. Check the pairs, or give --max-loss 10%", more...)
+	c.expect(visitsAndPatients, last(1, quarter), "[[2850 1850]]")
+	c.Run(append(more, "--max-loss", "10%")...)
+	if job := c.expect(visitsAndPatients, last(1, quarter), "[[2700 1700]]"); !strings.Contains(string(job.Raw), "up to 10%") {
+		t.Errorf("the answer is %s", job.Raw)
+	}
+}

@@ -51,8 +51,8 @@ func TestPaidTotalsOutliveErasuresOfUpToAHundredthOfThePatients(t *testing.T) {
 	jobs := []*client.Job{c.asks(patients, "[[1050]] paid"), c.asks(patients, "[[1050]] free"), c.asks(top, "[[A 1050] [B 0] [<nil> 0]] paid")}
 	unnoted := c.stored(jobs[1].ID)
 
-	c.prints("stay in use, with a note. With this list they have outlived up to 4 patients and pairs, of the 10", erase(1, 4)...)
-	c.prints("outlived up to 6 patients", erase(1, 6)...)
+	c.prints("stay in use, with a note. Patients and pairs that the oldest will have outlived: 4 of at most 10", erase(1, 4)...)
+	c.prints("outlived: 6 of", erase(1, 6)...)
 	jobs = append(jobs, c.asks(patients, "[[1050]] free, with the note"), c.asks(countByCode, "[[A 1050] [B 0] [<nil> 0]] free, with the note"),
 		c.asks(top+" ORDER BY 2 DESC LIMIT 1", "[[A 1050]] free, with the note"), c.asks(visitsAndPatients+" WHERE code = 'A'", "[[1044 1044]] paid"))
 	noted := c.stored(jobs[3].ID)
@@ -63,19 +63,19 @@ func TestPaidTotalsOutliveErasuresOfUpToAHundredthOfThePatients(t *testing.T) {
 	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "keep")
 	c.asks(top, "[[A 1044] [B 0] [<nil> 0]] free")
 
-	c.prints("outlived up to 10 patients", c.merge(numbered(101, 104, "$old,$new"))...)
+	c.prints("outlived: 10 of", c.merge(numbered(101, 104, "$old,$new"))...)
 	c.Stop(1)
 	c.Restart(1)
 	c.asks(patients, "[[1050]] free, with the note")
 	c.prints("This ends the shared tables and reusable answers that were paid for before", erase(7, 7)...)
-	c.prints("outlived up to 8 patients", append(erase(7, 8), "--dry-run")...)
+	c.prints("outlived: 8 of", append(erase(7, 8), "--dry-run")...)
 	jobs = append(jobs, c.asks(patients, "[[1043]] paid"), c.asks(patients, "[[1043]] free"),
 		c.asks(visitsAndPatients+" WHERE code = 'A'", "[[1044 1044]] free, with the note"))
 	if isShared() == nil {
 		t.Error("the shared table has outlived 11 patients and pairs")
 	}
 
-	c.prints("since its 11 patients and pairs are over the 10", erase(8, 18)...)
+	c.prints("than they may outlive: 11, against 10", erase(8, 18)...)
 	c.asks(patients, "[[1032]] paid")
 	if !bytes.Equal(c.stored(jobs[1].ID), unnoted) || !bytes.Equal(c.stored(jobs[3].ID), noted) {
 		t.Errorf("retries got %s and %s", c.stored(jobs[1].ID), c.stored(jobs[3].ID))

@@ -3323,7 +3323,9 @@ type Listing struct {
 	Listed       uint32                 `protobuf:"varint,2,opt,name=listed,proto3" json:"listed,omitempty"`
 	MostListed   uint32                 `protobuf:"varint,3,opt,name=most_listed,json=mostListed,proto3" json:"most_listed,omitempty"`
 	// The two hashes of each pair in turn. They are secret.
-	Merged        []uint64 `protobuf:"fixed64,4,rep,packed,name=merged,proto3" json:"merged,omitempty"`
+	Merged []uint64 `protobuf:"fixed64,4,rep,packed,name=merged,proto3" json:"merged,omitempty"`
+	// The four fields of each bucket.MergeDrop in turn. They come from the rows, so they are secret.
+	Drops         []int64 `protobuf:"zigzag64,5,rep,packed,name=drops,proto3" json:"drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3382,6 +3384,13 @@ func (x *Listing) GetMostListed() uint32 {
 func (x *Listing) GetMerged() []uint64 {
 	if x != nil {
 		return x.Merged
+	}
+	return nil
+}
+
+func (x *Listing) GetDrops() []int64 {
+	if x != nil {
+		return x.Drops
 	}
 	return nil
 }
@@ -5263,13 +5272,14 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOf\x12\x19\n" +
 	"\aaccepts\x18\x8d\x01 \x01(\bR\aaccepts\x122\n" +
 	"\alisting\x18\xaa\x01 \x01(\v2\x17.ration.catalog.ListingR\alistingB\x0f\n" +
-	"\r_base_version\"\x7f\n" +
+	"\r_base_version\"\x95\x01\n" +
 	"\aListing\x12#\n" +
 	"\rspares_totals\x18\x01 \x01(\bR\fsparesTotals\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\rR\x06listed\x12\x1f\n" +
 	"\vmost_listed\x18\x03 \x01(\rR\n" +
 	"mostListed\x12\x16\n" +
-	"\x06merged\x18\x04 \x03(\x06R\x06merged\"\xd3\x02\n" +
+	"\x06merged\x18\x04 \x03(\x06R\x06merged\x12\x14\n" +
+	"\x05drops\x18\x05 \x03(\x12R\x05drops\"\xd3\x02\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +

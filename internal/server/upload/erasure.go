@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
@@ -14,7 +15,9 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/store/segmentstore"
+	"ration/internal/trim"
 )
 
 // mostMovedBytes bounds the memory of the rows that one erasure moves between merged IDs, and keeps each parcel within one message.
@@ -51,6 +54,8 @@ func (s *Service) openErasure(ctx context.Context, steward *catalog.User, datase
 	switch patients, pairs := len(request.Patients), len(request.Pairs); {
 	case patients+pairs == 0 || patients > apitypes.MaxErasedPatients || pairs > apitypes.MaxMergedPairs:
 		return w, apitypes.Errorf(http.StatusBadRequest, "bad_request", "an erasure names 1 to %d patients, and a merge up to %d pairs", apitypes.MaxErasedPatients, apitypes.MaxMergedPairs)
+	case request.MaxLoss != 0 && !request.MaxLoss.IsValid():
+		return w, stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case pairs > 0 && request.Restore:
 		return w, apitypes.Errorf(http.StatusBadRequest, "bad_request", "restore the list of erased patients and the lost days first, and then merge")
 	case pairs > 0 && !s.catalog.View().Allows(catalog.Release060):
@@ -211,15 +216,28 @@ func (e *erasure) addTo(ctx context.Context, load *catalog.Load, store Store, da
 	return store.Confirm(ctx, dataset, *load)
 }
 
-// noteMoved adds to the outcome what the buckets' trials say of the rows that they get.
-func (e *erasure) noteMoved(dataset *catalog.Dataset, trials []segmentstore.Trial) {
-	for i := 0; e.rows != nil && i < len(dataset.Schema.Tables); i++ {
-		moved := apitypes.MovedRows{Table: dataset.Schema.Tables[i].Name}
+// judgeMoved notes what the buckets' trials say of the rows that they get, and holds the merge to the bound on losses. It returns that bound if it rises.
+func (e *erasure) judgeMoved(dataset *catalog.Dataset, trials []segmentstore.Trial) (raised trim.Bound, _ error) {
+	if e.rows == nil {
+		return 0, nil
+	}
+	for i, table := range dataset.Schema.Tables {
+		moved := apitypes.MovedRows{Table: table.Name}
 		for _, trial := range trials {
-			if i < len(trial.Tallies) { // or else an update has overtaken the trial
-				moved.Moved, moved.Dropped = moved.Moved+trial.Tallies[i].Stored, moved.Dropped+trial.Tallies[i].Dropped
-			}
+			moved.Moved, moved.Dropped = moved.Moved+trial.Tallies[i].Stored, moved.Dropped+trial.Tallies[i].Dropped
+			e.listing.Drops = append(e.listing.Drops, trial.Tallies[i].MergeDrops...)
 		}
 		e.outcome.Rows = append(e.outcome.Rows, moved)
 	}
+	bound := cmp.Or(dataset.NewestLossBound(), trim.Default)
+	if e.request.MaxLoss > bound {
+		bound, raised = e.request.MaxLoss, e.request.MaxLoss
+	}
+	excess, table := catalog.ExcessOfMerge(dataset, e.listing.Drops, bound)
+	if excess == nil {
+		return raised, nil
+	}
+	return 0, stop(apitypes.CodeTooMuchLoss, "nobody was merged or erased, since the limits on a patient would drop %d rows of %s. One source's rows of %s would then have lost %.1f%%, "+
+		"and answers say at most %d%%. Check the pairs, or give --max-loss %d%%",
+		e.outcome.Rows[table].Dropped, e.outcome.Rows[table].Table, day.Range{First: excess.From, Last: excess.To}, excess.Percent(), bound, int(math.Ceil(excess.Percent())))
 }

@@ -136,7 +136,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		trials, err = s.store.Try(ctx, dataset, load)
 	}
 	if err == nil && w.erasure != nil {
-		w.erasure.noteMoved(dataset, trials)
+		trial.MaxLoss, err = w.erasure.judgeMoved(dataset, trials)
 	}
 	switch {
 	case err != nil || w.isDryRun:
