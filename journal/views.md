@@ -20,6 +20,15 @@ A view adds nothing that its analyst could not write out, and nobody else can re
 Rule 4 misses only a node that knows of no view by a name. No view may take the name of a table that its analyst can see, so such a node finds no table, and catches up before it refuses.
 A table that comes later does not take a view's name.
 
+## A project's views
+
+A request that names a project reads that project's views beside its analyst's own, and changes only the project's. The six rules hold as they are, since a job still carries its definitions.
+Another member's view adds nothing that its reader could not write out, and the reader's rules of access apply to the whole tree.
+
+One text must mean the same to every member. So a project's view reads no member's own, and takes no table's name, even one that its author can't see.
+If a member's own view has the same name and another definition, the job is refused. Letting either win would let a colleague change a query's meaning unseen.
+Writing `PROJECT.NAME` lost, since a first name is a dataset's in the parser, in receipts and in PostgreSQL's catalog.
+
 ## Options that lost
 
 | Option | Why not |
