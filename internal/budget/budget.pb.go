@@ -1891,9 +1891,12 @@ type RunState struct {
 	Crowding Crowding        `protobuf:"varint,60,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
 	Reserves []*ReserveState `protobuf:"bytes,70,rep,name=reserves,proto3" json:"reserves,omitempty"`
 	// What projects have spent. Empty if it is zero on every day.
-	ProjectSpent  []int64 `protobuf:"varint,71,rep,packed,name=project_spent,json=projectSpent,proto3" json:"project_spent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProjectSpent []int64 `protobuf:"varint,71,rep,packed,name=project_spent,json=projectSpent,proto3" json:"project_spent,omitempty"`
+	// What has lately left reserves unspent, in the same two periods as the savings.
+	Returned        []int64 `protobuf:"varint,72,rep,packed,name=returned,proto3" json:"returned,omitempty"`
+	EarlierReturned []int64 `protobuf:"varint,73,rep,packed,name=earlier_returned,json=earlierReturned,proto3" json:"earlier_returned,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RunState) Reset() {
@@ -2083,6 +2086,20 @@ func (x *RunState) GetReserves() []*ReserveState {
 func (x *RunState) GetProjectSpent() []int64 {
 	if x != nil {
 		return x.ProjectSpent
+	}
+	return nil
+}
+
+func (x *RunState) GetReturned() []int64 {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+func (x *RunState) GetEarlierReturned() []int64 {
+	if x != nil {
+		return x.EarlierReturned
 	}
 	return nil
 }
@@ -2336,7 +2353,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x12\n" +
 	"\x04wide\x18\x03 \x03(\x12R\x04wide\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xc8\x05\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\x8f\x06\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -2362,7 +2379,9 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"wideLevels\x123\n" +
 	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\x127\n" +
 	"\breserves\x18F \x03(\v2\x1b.ration.budget.ReserveStateR\breserves\x12#\n" +
-	"\rproject_spent\x18G \x03(\x03R\fprojectSpentJ\x04\b\x06\x10\a\"\xb4\x01\n" +
+	"\rproject_spent\x18G \x03(\x03R\fprojectSpent\x12\x1a\n" +
+	"\breturned\x18H \x03(\x03R\breturned\x12)\n" +
+	"\x10earlier_returned\x18I \x03(\x03R\x0fearlierReturnedJ\x04\b\x06\x10\a\"\xb4\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +

@@ -1727,14 +1727,14 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ProjectSpent) > 0 {
+	if len(m.EarlierReturned) > 0 {
 		var pksize2 int
-		for _, num := range m.ProjectSpent {
+		for _, num := range m.EarlierReturned {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num1 := range m.ProjectSpent {
+		for _, num1 := range m.EarlierReturned {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
@@ -1745,6 +1745,52 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.Returned) > 0 {
+		var pksize4 int
+		for _, num := range m.Returned {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.Returned {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
+	}
+	if len(m.ProjectSpent) > 0 {
+		var pksize6 int
+		for _, num := range m.ProjectSpent {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num1 := range m.ProjectSpent {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -1784,59 +1830,13 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb0
 	}
 	if len(m.EarlierSavings) > 0 {
-		var pksize4 int
-		for _, num := range m.EarlierSavings {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num1 := range m.EarlierSavings {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xaa
-	}
-	if len(m.Savings) > 0 {
-		var pksize6 int
-		for _, num := range m.Savings {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize6
-		j5 := i
-		for _, num1 := range m.Savings {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j5++
-			}
-			dAtA[j5] = uint8(num)
-			j5++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa2
-	}
-	if len(m.Ceilings) > 0 {
 		var pksize8 int
-		for _, num := range m.Ceilings {
+		for _, num := range m.EarlierSavings {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num1 := range m.Ceilings {
+		for _, num1 := range m.EarlierSavings {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
@@ -1850,16 +1850,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x9a
+		dAtA[i] = 0xaa
 	}
-	if len(m.WrittenOff) > 0 {
+	if len(m.Savings) > 0 {
 		var pksize10 int
-		for _, num := range m.WrittenOff {
+		for _, num := range m.Savings {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num1 := range m.WrittenOff {
+		for _, num1 := range m.Savings {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
@@ -1873,16 +1873,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x92
+		dAtA[i] = 0xa2
 	}
-	if len(m.WideLevels) > 0 {
+	if len(m.Ceilings) > 0 {
 		var pksize12 int
-		for _, num := range m.WideLevels {
+		for _, num := range m.Ceilings {
 			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize12
 		j11 := i
-		for _, num1 := range m.WideLevels {
+		for _, num1 := range m.Ceilings {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
@@ -1896,16 +1896,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x82
+		dAtA[i] = 0x9a
 	}
-	if len(m.WideHeld) > 0 {
+	if len(m.WrittenOff) > 0 {
 		var pksize14 int
-		for _, num := range m.WideHeld {
+		for _, num := range m.WrittenOff {
 			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize14
 		j13 := i
-		for _, num1 := range m.WideHeld {
+		for _, num1 := range m.WrittenOff {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
@@ -1917,18 +1917,18 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xfa
+		dAtA[i] = 0x92
 	}
-	if len(m.WideUsed) > 0 {
+	if len(m.WideLevels) > 0 {
 		var pksize16 int
-		for _, num := range m.WideUsed {
+		for _, num := range m.WideLevels {
 			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize16
 		j15 := i
-		for _, num1 := range m.WideUsed {
+		for _, num1 := range m.WideLevels {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
@@ -1940,18 +1940,18 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xf2
+		dAtA[i] = 0x82
 	}
-	if len(m.Shared) > 0 {
+	if len(m.WideHeld) > 0 {
 		var pksize18 int
-		for _, num := range m.Shared {
+		for _, num := range m.WideHeld {
 			pksize18 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize18
 		j17 := i
-		for _, num1 := range m.Shared {
+		for _, num1 := range m.WideHeld {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
@@ -1962,6 +1962,52 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j17++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.WideUsed) > 0 {
+		var pksize20 int
+		for _, num := range m.WideUsed {
+			pksize20 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize20
+		j19 := i
+		for _, num1 := range m.WideUsed {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j19++
+			}
+			dAtA[j19] = uint8(num)
+			j19++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.Shared) > 0 {
+		var pksize22 int
+		for _, num := range m.Shared {
+			pksize22 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize22
+		j21 := i
+		for _, num1 := range m.Shared {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j21] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j21++
+			}
+			dAtA[j21] = uint8(num)
+			j21++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize22))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1980,23 +2026,23 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe0
 	}
 	if len(m.AgainstLimits) > 0 {
-		var pksize20 int
+		var pksize24 int
 		for _, num := range m.AgainstLimits {
-			pksize20 += protohelpers.SizeOfVarint(uint64(num))
+			pksize24 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize20
-		j19 := i
+		i -= pksize24
+		j23 := i
 		for _, num1 := range m.AgainstLimits {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j23] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j19++
+				j23++
 			}
-			dAtA[j19] = uint8(num)
-			j19++
+			dAtA[j23] = uint8(num)
+			j23++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize24))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2010,55 +2056,14 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if len(m.Excess) > 0 {
-		var pksize22 int
-		for _, num := range m.Excess {
-			pksize22 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize22
-		j21 := i
-		for _, num1 := range m.Excess {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j21] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j21++
-			}
-			dAtA[j21] = uint8(num)
-			j21++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize22))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if len(m.Levels) > 0 {
-		var pksize24 int
-		for _, num := range m.Levels {
-			pksize24 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize24
-		j23 := i
-		for _, num1 := range m.Levels {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j23] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j23++
-			}
-			dAtA[j23] = uint8(num)
-			j23++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize24))
-		i--
-		dAtA[i] = 0x42
-	}
-	if len(m.Steps) > 0 {
 		var pksize26 int
-		for _, num := range m.Steps {
+		for _, num := range m.Excess {
 			pksize26 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize26
 		j25 := i
-		for _, num := range m.Steps {
+		for _, num1 := range m.Excess {
+			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j25] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2069,16 +2074,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize26))
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x4a
 	}
-	if len(m.Held) > 0 {
+	if len(m.Levels) > 0 {
 		var pksize28 int
-		for _, num := range m.Held {
+		for _, num := range m.Levels {
 			pksize28 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize28
 		j27 := i
-		for _, num1 := range m.Held {
+		for _, num1 := range m.Levels {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j27] = uint8(uint64(num)&0x7f | 0x80)
@@ -2090,17 +2095,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize28))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x42
 	}
-	if len(m.Used) > 0 {
+	if len(m.Steps) > 0 {
 		var pksize30 int
-		for _, num := range m.Used {
+		for _, num := range m.Steps {
 			pksize30 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize30
 		j29 := i
-		for _, num1 := range m.Used {
-			num := uint64(num1)
+		for _, num := range m.Steps {
 			for num >= 1<<7 {
 				dAtA[j29] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2111,16 +2115,16 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize30))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x3a
 	}
-	if len(m.Unlocked) > 0 {
+	if len(m.Held) > 0 {
 		var pksize32 int
-		for _, num := range m.Unlocked {
+		for _, num := range m.Held {
 			pksize32 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize32
 		j31 := i
-		for _, num1 := range m.Unlocked {
+		for _, num1 := range m.Held {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j31] = uint8(uint64(num)&0x7f | 0x80)
@@ -2132,16 +2136,17 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize32))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x2a
 	}
-	if len(m.Versions) > 0 {
+	if len(m.Used) > 0 {
 		var pksize34 int
-		for _, num := range m.Versions {
+		for _, num := range m.Used {
 			pksize34 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize34
 		j33 := i
-		for _, num := range m.Versions {
+		for _, num1 := range m.Used {
+			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j33] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2151,6 +2156,47 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j33++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize34))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Unlocked) > 0 {
+		var pksize36 int
+		for _, num := range m.Unlocked {
+			pksize36 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize36
+		j35 := i
+		for _, num1 := range m.Unlocked {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j35] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j35++
+			}
+			dAtA[j35] = uint8(num)
+			j35++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize36))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Versions) > 0 {
+		var pksize38 int
+		for _, num := range m.Versions {
+			pksize38 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize38
+		j37 := i
+		for _, num := range m.Versions {
+			for num >= 1<<7 {
+				dAtA[j37] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j37++
+			}
+			dAtA[j37] = uint8(num)
+			j37++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize38))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -3079,6 +3125,20 @@ func (m *RunState) SizeVT() (n int) {
 	if len(m.ProjectSpent) > 0 {
 		l = 0
 		for _, e := range m.ProjectSpent {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Returned) > 0 {
+		l = 0
+		for _, e := range m.Returned {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.EarlierReturned) > 0 {
+		l = 0
+		for _, e := range m.EarlierReturned {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -9296,6 +9356,158 @@ func (m *RunState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProjectSpent", wireType)
+			}
+		case 72:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Returned = append(m.Returned, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Returned) == 0 {
+					m.Returned = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Returned = append(m.Returned, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Returned", wireType)
+			}
+		case 73:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.EarlierReturned = append(m.EarlierReturned, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.EarlierReturned) == 0 {
+					m.EarlierReturned = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.EarlierReturned = append(m.EarlierReturned, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierReturned", wireType)
 			}
 		default:
 			iNdEx = preIndex

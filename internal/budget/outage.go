@@ -15,16 +15,27 @@ import (
 // vaulted is the part of a run that only a vault or a restore fills.
 type vaulted struct {
 	ceilings amounts // as logged
-	// savings are those of the present period, and of the one before: see StartSavingsPeriod.
-	savings, earlierSavings     amounts
+	savings  recent
+	// returned has left reserves unspent, and a restore would put it back. cap is the book's, if there is any.
+	returned                    recent
+	cap                         privacy.Rho
 	writtenOff                  amounts // the part of what is spent that restores added
 	againstLimits               amounts // the most that any one analyst can have spent, of what restores have forgotten
 	outage, barred, countsWhole bool    // see SetReach
 }
 
+// recent has amounts that the vault may not know of: those of the present period, and of the one before. See StartSavingsPeriod.
+type recent struct{ present, earlier amounts }
+
+func (a *recent) on(i int) privacy.Rho { return a.present[i] + a.earlier[i] }
+
 // headroom returns how much a day's exposure may still rise. A restore writes off none of the reserves, so it stops at those too.
 func (r *run) headroom(i int) privacy.Rho {
-	return r.unreserved(i, r.ceilings[i]) - r.used[i] - r.savings[i] - r.earlierSavings[i]
+	most := r.unreserved(i, r.ceilings[i])
+	if returned := r.returned.on(i); returned > 0 {
+		most = min(most, r.unreserved(i, r.cap)-returned)
+	}
+	return most - r.used[i] - r.savings.on(i)
 }
 
 // inOutage limits some room for a claim to what could leave the shard at once. saved is what its slice saves.
@@ -49,20 +60,20 @@ func (b *Book) addSavings(days day.Range, saved privacy.Rho) {
 		return
 	}
 	for r, i := range b.loadedDays(days) {
-		r.savings[i], r.changed = min(b.cap, r.savings[i]+saved), true
+		r.savings.present[i], r.changed = min(b.cap, r.savings.present[i]+saved), true
 	}
 }
 
-// HasSavings reports whether any day's exposure is above what it has in use.
-func (b *Book) HasSavings() bool {
-	return slices.ContainsFunc(b.runs, func(r *run) bool { return r.savings != amounts{} || r.earlierSavings != amounts{} })
-}
+// HasSavings reports whether StartSavingsPeriod has anything to forget.
+func (b *Book) HasSavings() bool { return slices.ContainsFunc(b.runs, (*run).hasSavings) }
 
-// StartSavingsPeriod forgets the savings from before its last call. The vault must have every claim up to that call.
+func (r *run) hasSavings() bool { return r.savings != recent{} || r.returned != recent{} }
+
+// StartSavingsPeriod forgets the savings and the returns from before its last call. The vault must have every claim up to that call.
 func (b *Book) StartSavingsPeriod() {
 	for _, r := range b.runs {
-		if r.savings != (amounts{}) || r.earlierSavings != (amounts{}) {
-			r.earlierSavings, r.savings, r.changed = r.savings, amounts{}, true
+		if r.hasSavings() {
+			r.savings, r.returned, r.changed = recent{earlier: r.savings.present}, recent{earlier: r.returned.present}, true
 		}
 	}
 }
@@ -117,7 +128,8 @@ func (b *Book) awaitsVault(claim Claim) bool {
 // stored returns a run as a savepoint has it.
 func (r *run) stored() *RunState {
 	state := r.state()
-	state.Ceilings, state.Savings, state.EarlierSavings = r.ceilings.listIfAny(), r.savings.listIfAny(), r.earlierSavings.listIfAny()
+	state.Ceilings, state.Savings, state.EarlierSavings = r.ceilings.listIfAny(), r.savings.present.listIfAny(), r.savings.earlier.listIfAny()
+	state.Returned, state.EarlierReturned = r.returned.present.listIfAny(), r.returned.earlier.listIfAny()
 	return state
 }
 
@@ -139,9 +151,10 @@ func (b *Book) shown(r *run) *RunState {
 	return state
 }
 
-func vaultedIn(state *RunState) vaulted {
+func vaultedIn(state *RunState, cap privacy.Rho) vaulted {
 	return vaulted{
-		ceilings: toAmounts(state.Ceilings), savings: toAmounts(state.Savings), earlierSavings: toAmounts(state.EarlierSavings),
+		ceilings: toAmounts(state.Ceilings), savings: recent{toAmounts(state.Savings), toAmounts(state.EarlierSavings)},
+		returned: recent{toAmounts(state.Returned), toAmounts(state.EarlierReturned)}, cap: cap,
 		writtenOff: toAmounts(state.WrittenOff), againstLimits: toAmounts(state.AgainstLimits), outage: state.Outage, countsWhole: state.CountsWhole,
 	}
 }

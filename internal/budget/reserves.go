@@ -203,10 +203,10 @@ func (p Projects) release(project *Project) {
 	}
 }
 
-// noteReturn counts budget that has left a reserve unspent as exposed, until the vault knows of that. A restore would bring the reserve back.
+// noteReturn keeps budget that has left a reserve unspent out of reach in an outage, until the vault knows of that. A restore would bring the reserve back.
 func (p Projects) noteReturn(r *run, i int, returned privacy.Rho) {
 	if p.book.allowance != nil && r.isLoaded(i) {
-		r.savings[i] = min(p.book.cap, r.savings[i]+returned)
+		r.returned.present[i], r.cap = min(p.book.cap, r.returned.present[i]+returned), p.book.cap
 	}
 }
 

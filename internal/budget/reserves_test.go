@@ -219,7 +219,7 @@ func TestARestoreKeepsTheReservesAndCountsAllThatHasLeft(t *testing.T) {
 	var released int
 	for seed := range uint64(300) {
 		random, old := rand.New(rand.NewPCG(seed, 1)), shareBook(&Settings{Immediate: true})
-		allowance := []Allowance{{}, {Limited: true, PartsPerMillion: million / 2}}[seed%2]
+		allowance := []Allowance{{}, {Limited: true, PartsPerMillion: million / 2}, {Limited: true, PartsPerMillion: million / 5}}[seed%3]
 		old.ChangeAllowance(allowance, false)
 		listed := []*Project{projectOn(1, 0, 59, shareCap/4, shareCap/8), projectOn(2, 0, 59, shareCap/4, 0)}
 		old.Projects().Follow(listed, 0)
@@ -227,7 +227,8 @@ func TestARestoreKeepsTheReservesAndCountsAllThatHasLeft(t *testing.T) {
 		old.Hold(held)
 		ceilings := old.Ceilings(nil)
 		old.RaiseCeilings(ceilings)
-		restored := reopened(t, old, map[string][]byte{})
+		stored := map[string][]byte{}
+		restored := reopened(t, old, stored)
 		restored.UseVault(allowance)
 
 		answered, isHeld := map[day.Day][2]privacy.Rho{}, true
@@ -237,6 +238,8 @@ func TestARestoreKeepsTheReservesAndCountsAllThatHasLeft(t *testing.T) {
 			case choice == 0 && len(listed) > 0:
 				listed = listed[1:]
 				old.Projects().Follow(listed, 2)
+				old = reopened(t, old, stored)
+				old.UseVault(allowance)
 			case choice == 1 && isHeld:
 				old.Refund(held)
 				isHeld = false
@@ -262,5 +265,16 @@ func TestARestoreKeepsTheReservesAndCountsAllThatHasLeft(t *testing.T) {
 	}
 	if released < 1000 {
 		t.Errorf("only %d claims left in outages", released)
+	}
+}
+
+func TestAProjectsEndTakesNothingFromAnAllowance(t *testing.T) {
+	b := shareBook(&Settings{Immediate: true})
+	b.ChangeAllowance(Allowance{Limited: true, PartsPerMillion: million / 5}, false)
+	b.Projects().Follow([]*Project{projectOn(1, 0, 59, shareCap/2, 0)}, 0)
+	b.RaiseCeilings(b.Ceilings(nil))
+	b.Projects().Follow(nil, 1)
+	if verdict := b.Charge(Claim{Analyst: 1, Days: shareLoaded, Cost: shareCap / 5}); verdict != nil || !b.UnderCeilings(shareLoaded) {
+		t.Errorf("a claim within the allowance gets %v, or must wait for the vault", verdict)
 	}
 }

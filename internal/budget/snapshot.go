@@ -197,7 +197,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		copy(r.steps[:], state.Steps)
 		r.growth, r.crowding, r.shared = state.Growth, state.Crowding, toAmounts(state.Shared)
 		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
-		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
+		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state, b.cap)
 		r.wide.used, r.wide.held = toAmounts(state.WideUsed), toAmounts(state.WideHeld)
 		r.wide.levels = toAmounts(state.WideLevels)
 		r.absorbProjects(state, b.cap)

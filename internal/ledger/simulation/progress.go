@@ -116,7 +116,7 @@ func (m *model) fits(claim *pb.Claim) bool {
 		return m.projects.fits(claim)
 	}
 	limit, _ := m.limitsSince(m.dataset().SettingsVersion, claim.Analyst)
-	if claim.IsWide() && m.vault != nil && m.vault.outages > 0 {
+	if claim.IsWide() && m.vault != nil && m.vault.outages > 0 || m.projects.needsReturns(claim, claim.Cost) {
 		return false
 	}
 	return !m.anyPayer(claim, func(b *block, part *pb.Claim) bool {

@@ -33,6 +33,8 @@ func RunWithProjects(seed uint64, trace io.Writer) Report {
 type projects struct {
 	*world
 	created []*project
+	// beforeOutage is the catalog as it was a little before a long outage of the vault, while that lasts.
+	beforeOutage *catalog.View
 }
 
 type project struct {
@@ -179,6 +181,39 @@ func (p *projects) fits(claim *pb.Claim) bool {
 		}
 	}
 	return !isClosed && (p.vault == nil || p.vault.outages == 0)
+}
+
+func (p *projects) noteOutage(before *catalog.View) {
+	if p != nil {
+		p.beforeOutage = before
+	}
+}
+
+// returnedOn returns the most that has left a day's reserves in a long outage. Nobody can spend that until the vault knows.
+func (p *projects) returnedOn(d day.Day) (most int64) {
+	if p == nil || p.beforeOutage == nil {
+		return 0
+	}
+	for _, own := range p.created {
+		isLive := func(view *catalog.View) bool {
+			then := view.ProjectByID(own.ID)
+			return then != nil && !then.HasEnded()
+		}
+		if !isLive(p.latest()) && (isLive(p.beforeOutage) || own.ID > p.beforeOutage.Version) {
+			most += int64(own.Reserve.CostOn(d))
+		}
+	}
+	return most
+}
+
+// needsReturns reports whether a claim, with so much more on each of its days, needs some of that.
+func (p *projects) needsReturns(claim *pb.Claim, more int64) bool {
+	for d := claim.Days().First; d <= claim.Days().Last && p != nil; d++ {
+		if b, returned := p.model.blockOn(int(d)), p.returnedOn(d); returned > 0 && b.spent+b.held+b.reserved+returned+more > blockCap {
+			return true
+		}
+	}
+	return false
 }
 
 // noteBalance takes a shard's word on the reserves.

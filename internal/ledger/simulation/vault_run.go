@@ -75,6 +75,7 @@ func (w *world) longVaultOutage() {
 	w.count("fault: vault down for over five minutes")
 	w.setAllowance(catalog.Allowance{})
 	before := slices.Clone(w.model.blocks)
+	w.projects.noteOutage(w.latest())
 	w.work(10 * time.Second)
 	w.run(5 * time.Second)
 	w.vault.outages++
@@ -96,10 +97,12 @@ func (w *world) longVaultOutage() {
 	}
 	advanced := func(b block) bool { return b.spent > b.unlocked }
 	for _, j := range w.jobs {
-		if w.model.isOwedAnswer(j) && !j.claim.IsWide() && j.claim.Project == 0 && !slices.ContainsFunc(w.model.blocksOf(j.claim), advanced) {
+		if w.model.isOwedAnswer(j) && !j.claim.IsWide() && j.claim.Project == 0 && !w.projects.needsReturns(j.claim, 0) &&
+			!slices.ContainsFunc(w.model.blocksOf(j.claim), advanced) {
 			failf("the outage keeps back the answer of %v, which took only unlocked budget", j)
 		}
 	}
 	w.vault.outages--
+	w.projects.noteOutage(nil)
 	w.demandProgress()
 }
