@@ -62,8 +62,8 @@ Each of these changes raises the dataset's settings version. So holds that were 
 
 ## Tests
 
-The simulation catches five planted bugs within 30 seeds: a project that opens on one shard's yes, a refund that misses the reserve, a restore that writes the reserve off, a removed member's charge, and an allowance that covers a project's claim.
-In 150 s each it missed two, which have tests of their own: returns that are not counted (`TestARestoreKeepsTheReservesAndCountsAllThatHasLeft`), and a project that opens before the vault has its reserve (`TestAProjectOpensOnlyOnceTheVaultHasItsReserve`).
+The simulation catches six planted bugs within 30 seeds: a project that opens on one shard's yes or before the vault has its reserve, a refund that misses the reserve, a restore that writes the reserve off, a removed member's charge, and an allowance that covers a project's claim.
+In 150 s it missed returns that are not counted, which `TestARestoreKeepsTheReservesAndCountsAllThatHasLeft` catches.
 
 A second reader found that the equal share was still of the whole cap, so that one analyst could draw most of what the projects left. It is now of the rest.
 

@@ -11,7 +11,7 @@ import (
 	"ration/internal/vault/vaulttest"
 )
 
-func TestAProjectOpensOnlyOnceTheVaultHasItsReserve(t *testing.T) {
+func TestAProjectThatIsCreatedInAnOutageOpensOnceTheVaultIsBack(t *testing.T) {
 	t.Parallel()
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	cluster, _ := start(t, clustertest.Options{Nodes: 1, Shards: 2, Vault: vaulttest.URL(proxy.Address, ""), Allowance: "unlocked"})

@@ -257,6 +257,7 @@ var plantedWideBugs = map[string][]patch{
 // plantedProjectBugs show only in runs with projects.
 var plantedProjectBugs = map[string][]patch{
 	"a project opens though one shard lacks its reserve": {{"ledger/client/projects.go", "!slices.ContainsFunc(replies, lacksIt)", "!lacksIt(replies[0])"}},
+	"a project opens before the vault has its reserve":   {{"ledger/client/projects.go", "Shipped: view.Vault != nil", "Shipped: false"}},
 	"a refund misses the reserve":                        {{"budget/reserves.go", "if !how.isWrittenOff {", "if how.used > 0 {"}},
 	"a restore writes the reserves off":                  {{"budget/writeoff.go", "max(r.unreserved(i, total), min(total, r.used[i]))", "max(total, 0)"}},
 	"a removed member spends":                            {{"budget/reserves.go", " && slices.Contains(project.Members, uint32(portion.Analyst))", ""}},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -44,6 +45,8 @@ type project struct {
 	// answered is what its jobs' answers cost, and left is the ledger's word. A day that lacks the reserve is not in left.
 	answered map[day.Day]meter
 	left     map[day.Day]budget.Left
+	// takenAt has the entry in which each shard took the reserve.
+	takenAt map[int]uint64
 }
 
 func (p *projects) byID(id uint64) *project {
@@ -81,7 +84,7 @@ func (p *projects) create() {
 		FirstDay: pick(p.world, 0, 0, p.random.Int32N(p.days)), LastDay: p.days - 1, Cost: cost, WideCost: min(cost, p.wideLimit()) / pick[int64](p.world, 1, 2),
 		Approval: "approved", EndsUnixMillis: epoch.AddDate(100, 0, 0).UnixMilli(),
 	})
-	created := &project{Project: p.latest().ProjectByID(id), answered: map[day.Day]meter{}, left: map[day.Day]budget.Left{}}
+	created := &project{Project: p.latest().ProjectByID(id), answered: map[day.Day]meter{}, left: map[day.Day]budget.Left{}, takenAt: map[int]uint64{}}
 	p.created = append(p.created, created)
 	for range 2 { // the node that took the order, and the catalog's leader
 		p.ask(&errand{name: "decision on " + created.Name, shard: everyShard}, func(t *task) error { return p.decide(t, created) })
@@ -97,12 +100,25 @@ func (p *projects) decide(t *task, created *project) error {
 		return err
 	}
 	if isTaken {
+		p.checkShipped(created, t.view)
 		p.change(created.Project, &catalogpb.ChangeProject{Step: catalogpb.ChangeProject_OPEN})
 		return nil
 	}
 	p.count("confirmed: a project is withdrawn")
 	p.commitChange(&catalogpb.ChangeProject{Name: created.Name, Id: created.ID, Step: catalogpb.ChangeProject_WITHDRAW})
 	return nil
+}
+
+// checkShipped requires that no restore could lose the reserve of a project that is about to open.
+func (p *projects) checkShipped(own *project, view *catalog.View) {
+	if view.Vault == nil || p.model.fork != nil {
+		return
+	}
+	for _, shard := range own.Shards(p.shards) {
+		if head := p.readRecord(groupOf(shard)).Head.GetIndex(); head < own.takenAt[shard] {
+			failf("%s opens, though shard %d took its reserve in entry %d and the vault has only %d", own.Name, shard, own.takenAt[shard], head)
+		}
+	}
 }
 
 func (p *projects) change(of *catalog.Project, change *catalogpb.ChangeProject) {
@@ -230,7 +246,7 @@ func (p *projects) noteBalance(shard int, snapshot *budget.Snapshot) {
 		}
 		for left := range book.Projects().Left(own.ForShards()) {
 			if own.Reserve.Charged().Contains(left.Day) {
-				own.left[left.Day] = left
+				own.left[left.Day], own.takenAt[shard] = left, cmp.Or(own.takenAt[shard], p.model.logs[shard].lastIndex)
 			}
 		}
 	}
