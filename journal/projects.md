@@ -67,6 +67,8 @@ In 150 s it missed returns that are not counted, which `TestARestoreKeepsTheRese
 
 A second reader found that the equal share was still of the whole cap, so that one analyst could draw most of what the projects left. It is now of the rest.
 
+[The scheduler's page](../docs/scheduler.md#projects) has what a reserve buys and what it costs reporting. With no project and no study, `reporting` answers 60.8% as before.
+
 ## What is left
 
 - The ledger keeps no spend by member, so only an audit shows it. `ration usage` has one line for all projects.
