@@ -1305,7 +1305,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         if signed is None and reply.get("rows") is None and reply["state"] != "answered":
             return "not_answers"
         is_of_lookups = [reply.get(name) for name in ("unit", "from", "to")] == [LOOKUPS_UNIT, None, None]
-        has_no_patients = reply.get("id") == "dry-run" or is_of_lookups
+        is_about_views = reply.get("columns") == [] and reply.get("rows") == []
+        has_no_patients = reply.get("id") == "dry-run" or is_of_lookups or is_about_views
         if signed is None and has_no_patients and reply["charged"] == 0 and reply["charged"] is not False:
             return "not_answers"
         if signed is None or signed["format"] not in (1, 2, 3, 4, 5):

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,11 +19,13 @@ func init() {
 
 func newViewList() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List your views and your projects'", Args: cobra.NoArgs}
+	project := command.Flags().String("project", "", "list only those of the project with this `NAME`")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		views, err := cluster.Views(command.Context())
 		if err != nil {
 			return err
 		}
+		views = slices.DeleteFunc(views, func(view client.View) bool { return *project != "" && !strings.EqualFold(view.Project, *project) })
 		return printResult(command, views, func(w io.Writer) {
 			if len(views) == 0 {
 				fmt.Fprintln(w, "You have no views.")

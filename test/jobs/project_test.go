@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -186,7 +187,7 @@ func TestAProjectsMembersShareItsViews(t *testing.T) {
 	if view, err := bob.ForViewsOf("flu").View(t.Context(), "", "chosen"); err == nil {
 		t.Errorf("a stranger reads %v", view)
 	}
-	if listed, shown := s.Run("view", "list"), s.Run("view", "show", "chosen", "--project", "flu"); !strings.Contains(listed, "flu") || !strings.Contains(shown, early) {
+	if listed, shown := s.Run("view", "list", "--project", "flu"), s.Run("view", "show", "chosen", "--project", "flu"); !strings.Contains(listed, "flu") || !strings.Contains(shown, early) {
 		t.Errorf("a member sees %s and %s", listed, shown)
 	}
 
@@ -194,7 +195,7 @@ func TestAProjectsMembersShareItsViews(t *testing.T) {
 	expect(ada, "own", "", "CREATE VIEW mine AS SELECT patient_id FROM visits", http.StatusOK, "Saved the view mine.")
 	expect(ada, "both", "flu", "SELECT COUNT(*) FROM mine WHERE patient_id NOT IN (SELECT patient_id FROM chosen)", http.StatusOK, `"rows":[[1]]`)
 	expect(ada, "leans", "flu", "CREATE VIEW leans AS SELECT * FROM mine", http.StatusNotFound, "other members")
-	expect(ada, "same", "", "CREATE VIEW chosen AS "+early, http.StatusOK, "Saved")
+	saved := expect(ada, "same", "", "CREATE VIEW chosen AS "+early, http.StatusOK, "Saved")
 	expect(ada, "agree", "flu", count, http.StatusOK, `"rows":[[1]]`)
 	expect(s.Admin, "wider", "flu", "CREATE OR REPLACE VIEW chosen AS SELECT patient_id, code FROM visits", http.StatusOK, "for the project flu")
 	expect(ada, "differ", "flu", count, http.StatusBadRequest, "each have a view")
@@ -205,6 +206,9 @@ func TestAProjectsMembersShareItsViews(t *testing.T) {
 	s.Run("dataset", "access", "health", "--table", "visits", "--column", "code", "--user", "admin")
 	expect(s.Admin, "coded", "flu", count+" WHERE code = 'B'", http.StatusOK, `"rows":[[1]]`)
 	expect(ada, "coded", "flu", count+" WHERE code = 'B'", http.StatusForbidden, "access_denied")
+	if view, err := ada.ForViewsOf("flu").View(t.Context(), "", "chosen"); err != nil || strings.Contains(view.SQL, "code") {
+		t.Errorf("with a column hidden, a member reads %v, %v", view, err)
+	}
 	s.Run("dataset", "access", "health", "--table", "visits", "--column", "code", "--everyone")
 
 	s.Run("project", "members", "flu", "--remove", "ada")
@@ -213,7 +217,7 @@ func TestAProjectsMembersShareItsViews(t *testing.T) {
 	s.Run("project", "end", "flu")
 	expect(s.Admin, "late", "flu", "DROP VIEW chosen", http.StatusBadRequest, "not open")
 	s.Run("view", "show", "chosen", "--project", "flu")
-	if failures := verifiers(t, s.Cluster, "health", nil, first); strings.Join(failures, "") != "" {
+	if failures := verifiers(t, s.Cluster, "health", nil, slices.Concat(first, saved)); strings.Join(failures, "") != "" {
 		t.Errorf("the verifiers say %q", failures)
 	}
 }

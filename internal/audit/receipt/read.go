@@ -77,11 +77,14 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 	return opened, nil
 }
 
-// releasesNothing recognises a dry run, whose rows are made up, and a query of lookups alone.
+// releasesNothing recognises a dry run, whose rows are made up, a query of lookups alone, and a change of views.
 func releasesNothing(reply canonical.Value) bool {
 	has := func(name, text string) bool { return reply.Get(name).Present() && reply.Get(name).Text() == text }
 	isOfLookups := has("unit", "none: lookups are public") && !reply.Get("from").Present() && !reply.Get("to").Present()
-	return (has("id", "dry-run") || isOfLookups) && reply.Get("charged").Float() == 0
+	isEmpty := func(name string) bool {
+		return reply.Get(name).Present() && string(reply.Get(name).Append(nil)) == "[]"
+	}
+	return (has("id", "dry-run") || isOfLookups || isEmpty("columns") && isEmpty("rows")) && reply.Get("charged").Float() == 0
 }
 
 // readRelease reads the fields that came after format 1.

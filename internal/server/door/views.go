@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -162,6 +163,24 @@ func (c Checks) DescribeView(ctx context.Context, view *catalog.View, saved synt
 		return err
 	})
 	return columns, err
+}
+
+// hiddenQuery stands for a definition that its reader may not see.
+const hiddenQuery = "-- This view reads something that you may not query."
+
+// QueryOf returns the definition of a view in the caller's scope. A colleague's may name what is hidden from the caller, and is then withheld.
+func (c Checks) QueryOf(ctx context.Context, view *catalog.View, saved syntax.View) (string, error) {
+	user := catalog.ActorOf(ctx)
+	if view.ViewsFor(user).Projects.Named(saved.Dataset, saved.Name) == nil || view.Dataset(saved.Dataset).HiddenFrom(user) == nil {
+		return saved.SQL, nil
+	}
+	_, err := c.DescribeView(ctx, view, saved)
+	if _, isRefused := errors.AsType[*query.Error](err); isRefused || errors.Is(err, errNoAccess) {
+		return hiddenQuery, nil
+	} else if err != nil {
+		return "", err
+	}
+	return saved.SQL, nil
 }
 
 // DescribeRows is Describe for a query that shows no row. So it may select patients' own, and a star stands for the columns that the caller may see.

@@ -77,7 +77,11 @@ func (s *Server) getView(c *call, _ none) (apitypes.View, error) {
 	case len(found) > 1:
 		return apitypes.View{}, badRequest(syntax.AmbiguousName, "you have views of this name in %s and %s: name the dataset", found[0].Dataset, found[1].Dataset)
 	}
-	described := apitypes.View{Dataset: found[0].Dataset, Name: name, Project: project, SQL: found[0].SQL}
+	sql, err := s.checks().QueryOf(c.inProject(project), view, found[0])
+	if err != nil {
+		return apitypes.View{}, err
+	}
+	described := apitypes.View{Dataset: found[0].Dataset, Name: name, Project: project, SQL: sql}
 	columns, _ := s.checks().DescribeView(c.inProject(project), view, found[0]) // one that no longer makes sense must still be readable, to be mended
 	for _, column := range columns {
 		described.Columns = append(described.Columns, apitypes.ViewColumn{Name: column.Name, Type: column.Type.String()})

@@ -39,7 +39,10 @@ func (s *session) relations(view *catalog.View, withViewsColumns bool) (all []pg
 		if dataset := view.Dataset(saved.Dataset); dataset == nil || dataset.VisibleTo(s.user) == nil {
 			continue
 		}
-		r := pgcatalog.Relation{Namespace: saved.Dataset, Dataset: saved.Dataset, Name: saved.Name, Definition: saved.SQL}
+		r := pgcatalog.Relation{Namespace: saved.Dataset, Dataset: saved.Dataset, Name: saved.Name}
+		if r.Definition, err = s.QueryOf(s.request.ctx, view, saved.View); err != nil {
+			return nil, err
+		}
 		if r.IsOnPath = len(views.Finder().Find("", saved.Name)) == 1; r.IsOnPath {
 			r.Namespace = publicNamespace
 		}
