@@ -87,6 +87,9 @@ A screenshot then showed what 42 terms had hidden. In a model of five or six, th
 
 The first had hidden a bias: noise moves such a coefficient by 1 or more, and from either side a straight step on an exponential lands too high.
 
+A tester then gave a cost with a deviation of 55 its declared range of 50,000. The survey lost its variance in the noise, scaled it for a far larger one, and the fit shrank it to 0 with a narrow interval: 1 of 30 held, and 3 of 30 for an effect that it confounds.
+Such a number is now scaled by its mean's distance from the end of its range. If it is still lost, or lies within one step, all intervals are unbounded. A note alone would have left an unadjusted effect looking adjusted.
+
 Two faults were outside the fits. A standardised difference ignored the error of its divisor, so that of age held in 92.6%. And **a curve counted patients who were censored on its last day as at risk for half of the last step.**
 A cohort that caps its times has most of them there, and a risk of 3.1% came out as 4.4%. The benchmark could not see that, since its truth is the same method's. A test of a quote's accuracy did.
 

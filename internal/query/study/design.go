@@ -24,6 +24,8 @@ type term struct {
 	steps int64
 	// The covariate is low + step·value, in its own units.
 	low, step float64
+	// isRounded says that a step has several of the covariate's values.
+	isRounded bool
 }
 
 func (t term) isTest() bool { return t.steps == 1 }
@@ -42,14 +44,14 @@ func (c *call) design() design {
 	for _, in := range c.covariates() {
 		if !in.isCategory() {
 			r := rulerOf(&in, mostTermSteps)
-			d.terms = append(d.terms, term{in.Name, expr.Null, clamp(r.count(&in), 0, r.steps), r.steps, float64(in.Low) / float64(in.Scale), float64(r.step) / float64(in.Scale)})
+			d.terms = append(d.terms, term{in.Name, expr.Null, clamp(r.count(&in), 0, r.steps), r.steps, float64(in.Low) / float64(in.Scale), float64(r.step) / float64(in.Scale), r.step > 1})
 			given = append(given, isGiven(in.value))
 			continue
 		}
 		in.ShowsNull = false
 		l := levelsOf(&in)
 		for i, level := range l.texts()[1:] {
-			d.terms = append(d.terms, term{in.Name, level, apply(cohort.Same, l.index, number(int64(1+i))), 1, 0, 1})
+			d.terms = append(d.terms, term{in.Name, level, apply(cohort.Same, l.index, number(int64(1+i))), 1, 0, 1, false})
 		}
 		given = append(given, isGiven(l.index))
 	}

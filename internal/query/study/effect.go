@@ -132,7 +132,10 @@ func (e *effect) Result(passes []Noisy) (table Table) {
 	last, imbalance := passes[len(passes)-1], 0.0
 	if e.model != nil {
 		f := e.model.fitTo(passes[:len(passes)-1])
-		imbalance, table.Notes = f.noise*square(f.length*usualRiskSpread/f.curvature.total), f.notes()
+		lost, isUnadjusted := e.model.lostNumbers(f)
+		if imbalance, table.Notes = f.noise*square(f.length*usualRiskSpread/f.curvature.total), append(e.model.notesOfLost(lost), f.notes()...); isUnadjusted {
+			imbalance = math.Inf(1)
+		}
 	}
 	var tally noiseTally
 	for i, o := range e.outcomes {

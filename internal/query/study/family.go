@@ -127,6 +127,9 @@ func ratioCell(c Cell) Cell {
 		if x > most {
 			return math.Inf(1)
 		}
+		if math.IsInf(x, -1) {
+			return 0
+		}
 		return portable.Exp(max(x, -most))
 	}
 	return between(exp(c.Value.Float()), exp(c.Low), exp(c.High))

@@ -65,7 +65,7 @@ func (m *model) surveyFit(survey Noisy) *fit {
 		mean := min(max(place(), 0), 1)
 		spread := max(mean, doubt) * max(1-mean, doubt)
 		if !t.isTest() {
-			spread = max(float64(place()/4)-square(mean-0.5), math.Sqrt(noise)/patients/4, 1e-4)
+			spread = numberSpread(mean, float64(place()/4)-square(mean-0.5), math.Sqrt(noise)/patients, t.steps)
 		}
 		means, deviations = append(means, mean*float64(t.steps)), append(deviations, math.Sqrt(spread)*float64(t.steps))
 	}
@@ -91,6 +91,16 @@ func (m *model) surveyFit(survey Noisy) *fit {
 	f.skew, f.curvature.constant = m.skewAt(start), float64(f.slopes[0])/radius
 	f.coefficients[0] = start * radius / float64(f.slopes[0])
 	return f
+}
+
+// numberSpread returns the variance to scale a number by, for a range of 1. noise is the deviation of the mean's.
+// A cost or a count may fill so little of its range that its variance is lost in the noise. Its mean's distance from the end still tells its scale.
+func numberSpread(mean, variance, noise float64, steps int64) float64 {
+	const clear, usualMeans = 4, 1.5
+	if doubt := noise * math.Sqrt(1.0/16+float64(4*square(mean-0.5))); variance < clear*doubt {
+		variance = min(max(variance, doubt), square(usualMeans*(min(mean, 1-mean)+noise)))
+	}
+	return max(variance, square(0.5/float64(steps)))
 }
 
 // The widest that a fit's length and room get.

@@ -1,8 +1,11 @@
 package study_test
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"ration/internal/query/study"
@@ -50,6 +53,47 @@ func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 		}
 		if spread := math.Sqrt(squares / cohorts); spread < 0.8 || spread > 1.15 {
 			t.Errorf("%s: the errors are %.2f times what the intervals say", name, spread)
+		}
+	}
+}
+
+func TestANumberThatFillsLittleOfItsRangeIsFittedOrUnknown(t *testing.T) {
+	t.Parallel()
+	const patients, cohorts, onOdds = 20_000, 18, 0.004
+	random := rand.New(rand.NewPCG(5, 4))
+	for _, c := range []struct {
+		low, high  int64
+		rho        float64
+		leastKnown int
+	}{{0, 50_000, 0.05, cohorts * 2 / 3}, {0, 50_000, 0.5, cohorts}, {0, 50_000, 1e6, cohorts}, {0, 300_000, 1e6, 0}, {-50_000, 50_000, 0.05, 0}, {-1e6, 2e6, 1e6, 0}} {
+		held, known := map[string]int{}, 0
+		for range cohorts {
+			// Cost confounds the drug, which does nothing.
+			cost, drug, event := studytest.Number("cost", c.low, c.high, nil), studytest.Test("drug", nil), studytest.Test("event", nil)
+			for range patients {
+				x := math.Round(33 * math.Exp(0.9*random.NormFloat64()))
+				draw := func(logOdds float64) int64 { return int64(random.Float64() + 1/(1+math.Exp(-logOdds))) }
+				cost.Values, drug.Values, event.Values = append(cost.Values, int64(x)), append(drug.Values, draw(x/50-1)), append(event.Values, draw(onOdds*x-1))
+			}
+			model := studytest.Call{Name: "logistic_regression", Columns: []studytest.Column{event.As("outcome"), cost.As("covariates"), drug.As("covariates")}}.Run(c.rho, random, nil)
+			time := studytest.Number("days", 0, 1, slices.Repeat([]int64{1}, patients))
+			effect := studytest.Call{Name: "adjusted_effect", Columns: []studytest.Column{drug.As("treatment"), time.As("time"), event.As("event"), cost.As("covariates")}}.Run(c.rho, random, nil)
+			for name, got := range map[string]struct {
+				study.Cell
+				truth float64
+			}{"cost": {model.At(1, "coefficient"), onOdds}, "drug": {model.At(2, "coefficient"), 0}, "effect": {effect.At(0, "rate_ratio"), 1}} {
+				if held[name] += 0; got.Low <= got.truth && got.truth <= got.High {
+					held[name]++
+				}
+			}
+			if !model.At(1, "coefficient").Value.IsNull() {
+				known++
+			} else if !strings.Contains(strings.Join(model.Notes, ""), "Bound cost") {
+				t.Errorf("the notes are %q", model.Notes)
+			}
+		}
+		if slices.Min(slices.Collect(maps.Values(held))) < cohorts*5/6 || known < c.leastKnown {
+			t.Errorf("%+v: of %d, %v held, and %d had a coefficient", c, cohorts, held, known)
 		}
 	}
 }

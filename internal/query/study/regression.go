@@ -2,6 +2,7 @@ package study
 
 import (
 	"math"
+	"slices"
 
 	"ration/internal/query/expr"
 )
@@ -43,11 +44,14 @@ func (r regression) Columns() []Column {
 func (r regression) Result(passes []Noisy) (table Table) {
 	f := r.fitTo(passes)
 	var tally noiseTally
+	lost, isUnadjusted := r.lostNumbers(f)
 	for j, t := range r.terms {
 		e := r.coefficient(f, j)
 		row := []Cell{text(t.name), {Value: t.level}, e.normal()}
-		if !isMeasurable(f.patients) || f.isAliased(f.rawOf(j)) {
+		if !isMeasurable(f.patients) || f.isAliased(f.rawOf(j)) || slices.Contains(lost, j) {
 			row[2], e.noise = unknown, math.Inf(1)
+		} else if isUnadjusted {
+			row[2].Low, row[2].High, e.sampling = unknown.Low, unknown.High, math.Inf(1)
 		}
 		if r.ratio != "" {
 			row = append(row, ratioCell(row[2]))
@@ -55,7 +59,7 @@ func (r regression) Result(passes []Noisy) (table Table) {
 		table.Rows = append(table.Rows, append(row, pValue(row[2], e)))
 		tally.add(e)
 	}
-	table.Notes = append(f.notes(), tally.notes("coefficient")...)
+	table.Notes = slices.Concat(r.notesOfLost(lost), f.notes(), tally.notes("coefficient"))
 	return table
 }
 
@@ -68,12 +72,16 @@ func (r regression) coefficient(f *fit, term int) estimate {
 		}
 	}
 	e := f.estimateOf(combination)
+	if r.terms[term].isRounded { // which adds a twelfth of a step to its variance, and flattens its slope by as much
+		variance, _ := f.varianceOf(term)
+		e.sampling += square(e.value / (12 * max(variance, 1)))
+	}
 	return estimate{offset + float64(scale*e.value), square(scale) * e.sampling, square(scale) * e.noise}
 }
 
 // pValue tests whether an estimate is 0, unless its cell is unknown.
 func pValue(shown Cell, e estimate) Cell {
-	if shown.Value.IsNull() || !(e.sampling+e.noise > 0) {
+	if shown.Value.IsNull() || !(e.sampling+e.noise > 0) || math.IsInf(e.sampling, 0) {
 		return Cell{Value: expr.Null}
 	}
 	return Cell{Value: expr.Real(twoSided(e.value / math.Sqrt(e.sampling+e.noise)))}

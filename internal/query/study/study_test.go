@@ -81,6 +81,15 @@ func TestIntervalsHoldTheTruth(t *testing.T) {
 	}
 }
 
+func TestAMeanOfValuesWithinOneStepOfAWideRangeHasThemInItsInterval(t *testing.T) {
+	for value := int64(0); value < 100; value += 7 {
+		result := exactly("table_one", nil, studytest.Number("result", -1e6, 2e6, slices.Repeat([]int64{value, value + 2}, 500)).As("covariates"))
+		if mean, sd := result.At(1, "value"), result.At(1, "sd"); mean.Low > float64(value+1) || mean.High < float64(value+1) || sd.High < 1 {
+			t.Errorf("%d ± 1 gave %v and %v", value+1, mean, sd)
+		}
+	}
+}
+
 func TestNoiseAloneGivesSoundTables(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for _, patients := range []int{1, 30, 3000} {

@@ -287,6 +287,10 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 	width, low := float64(c.steps*c.step)/float64(c.Scale), float64(c.Low)/float64(c.Scale)
 	variance := float64(max(spread.value, math.Sqrt(spread.noise), math.SmallestNonzeroFloat32) * square(width))
 	mean := estimate{low + float64((place.value+0.5)*width), variance / patients.value, place.noise * square(width)}
+	if step := 1 / float64(c.steps); c.step > 1 && spread.value < square(step)+float64(3*math.Sqrt(spread.noise)) { // rounding may then move all values one way
+		mean.noise = float64(mean.noise) + square(width*step/2/Deviations)
+		spread.noise = float64(spread.noise) + square(square(step)/Deviations)
+	}
 	root := func(x float64) float64 { return math.Sqrt(max(0, x)) * width }
 	ends := spread.normal()
 	return summary{mean, variance, (spread.sampling + spread.noise) * square(square(width)), mean.normal().within(low, float64(c.High)/float64(c.Scale)), between(root(spread.value), root(ends.Low), root(ends.High))}
