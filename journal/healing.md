@@ -60,6 +60,7 @@ Nodes of 0.5.0 only ever raise the number, so it falls only after the upgrade. I
 A new field would have left every existing alert on the old one reading "two" with two dead, and on a healthy cluster the two agree. While data moves it can be too low, since copies in their old places don't count.
 
 With a vault at 1 s a call, the status's reads of the ledger timed out, and every silent shard was said to have no majority. A node now says that only if it hears from no leader, and the status names the vault's delay.
+Once reads took only one call to the vault, they no longer timed out at 1.2 s, and the test failed on a status that said nothing at all. So a delay of a second is now a warning by itself.
 
 ## What was tried
 

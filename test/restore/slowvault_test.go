@@ -22,10 +22,9 @@ func TestTheStatusBlamesASlowVaultAndNoMajority(t *testing.T) {
 		if strings.Contains(said, "majority") {
 			t.Fatalf("with every node up, the status says %s", said)
 		}
-		if !strings.Contains(said, "vault_slow") && !strings.Contains(said, "vault_unreachable") {
+		if !strings.Contains(said, "the vault takes") && !strings.Contains(said, "vault_unreachable") {
 			return fmt.Errorf("the status says %s, and %v", said, err)
 		}
-		t.Log(said)
 		return nil
 	})
 }

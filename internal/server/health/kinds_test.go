@@ -33,3 +33,18 @@ func TestEachProblemHasACodeAndARemedy(t *testing.T) {
 		t.Errorf("got the codes and nodes %v", codes)
 	}
 }
+
+func TestSilentShardsAreBlamedOnTheVaultOnlyIfItIsSlowAndTheyHaveLeaders(t *testing.T) {
+	for _, c := range []struct {
+		vault  *apitypes.VaultStatus
+		leader uint32
+		want   Kind
+	}{
+		{&apitypes.VaultStatus{DelaySeconds: 1.5}, 1, vaultSlow}, {&apitypes.VaultStatus{DelaySeconds: 1.5}, 0, holdsUnknown},
+		{&apitypes.VaultStatus{DelaySeconds: 0.01}, 1, holdsUnknown}, {nil, 1, holdsUnknown},
+	} {
+		if found := explainSilentShards(apitypes.Status{Vault: c.vault, Shards: []apitypes.GroupStatus{{Leader: c.leader}}}); found[0].kind != c.want {
+			t.Errorf("with the vault %+v and the leader %d, got %q", c.vault, c.leader, found.Texts())
+		}
+	}
+}
