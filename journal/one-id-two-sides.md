@@ -47,6 +47,8 @@ Each needs Q to be unable to learn of A from the index. Only the first has been 
 - Only a shard's leader speaks for it. A minority of P's replicas that Q can reach is not asked.
 - P sends A's ID when it has logged A, or up to 5 ms for each shard later, once its last such message is acknowledged. A cut in that time loses an ID that an earlier message could have carried.
 - If the index is in reach and has missed A, Q asks only P, and only if it has noticed that they were apart. That lasts until P has caught the index up.
+- An index [tells a home that an ID is free](swamping-the-vault.md#a-jobs-wait-for-a-distant-vault) before its vault has the claim. If it is restored without that, the ID is open to another request while P is out of reach and has not told it again.
+  If most of its replicas are rolled back to just the vault's head, no restore follows, and nobody tells it again. Each request pays in both cases.
 - IDs that 0.2.0 or 0.1.0 logged are known only to their home and their index, until [the home has told the others](bugs/old-job-id-pays-again.md) after the upgrade.
 
 If Q has not heard of A and neither the index nor P is in reach, a request that meets a late `DELETE`'s record at Q gets 410. It is not charged.

@@ -64,7 +64,7 @@ So such a restore starts a new lineage. Of two lineages that meet, the higher al
 ## A node that has just booted
 
 Such a node [waited four minutes](rollback-or-reboot.md) for peers to show that it was not rolled back. With a vault it reads the record, and backs any log that reaches the head. Outside an outage, entries after
-the head were told to nobody, so it may have forgotten them. What was released in an outage lay under a ceiling, and is the known limit of a rollback during one. While the vault is silent the node waits as before.
+the head were told to nobody, but for [claims of new IDs](one-id-two-sides.md), so it may have forgotten them. What was released in an outage lay under a ceiling, and is the known limit of a rollback during one. While the vault is silent the node waits as before.
 
 For its first 10 seconds a replica declares no outage unless it has read the record. A cold connection can take over a second, and a restored backup would then spend its allowance again with the vault in reach.
 

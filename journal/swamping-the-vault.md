@@ -40,4 +40,5 @@ A write carries all that was applied during the one before, so each takes a job 
 
 ## A new leader in a silent outage
 
-An allowance is used only once a call has failed. A new leader's first reading took its whole timeout of 30 seconds to fail, so jobs stalled for 35. Its node's own checks had been failing all along, and now count as that failure.
+An allowance is used only once a call has failed. A new leader's first reading took its whole timeout of 30 seconds to fail, so jobs stalled for 35. Its node's own checks had been failing all along, and now count as that failure. In the same test the slowest job then took 0.33 s.
+The start of a silent outage still stalls jobs for about 9 seconds, until the old leader's calls time out.

@@ -30,7 +30,7 @@ Letting jobs run while all replicas are up is unsound, since a restore then pass
 - **A copied proposal is a vote,** so the revived cell takes it only if both others hold it, or neither has promised a higher ballot. Otherwise the mender first settles the register by reading it.
 - **A store that is replaced** is lost in the same way, so the old one and the new one never both count, whatever URLs a process has.
 - **An emptied store** shows no label. A process that finds no cell reads the label again before it believes that.
-- **A store that was rolled back** is caught by any process that had seen it later, and by any other store that was written to since. A process's first reading waits 3 seconds for the third store, and each taking of a ballot 250 ms.
+- **A store that was rolled back** is caught by any process that had seen it later, and by any other store that was written to since. A process's first reading waits half a second for the third store, or until the process is 3 seconds old, and each taking of a ballot 250 ms.
   A restore waits until that has been silent for 5 seconds, and takes the newest of all three.
 
 **The limit is two faults at once.** Say that store A was down, B and C went on, C is then put back to a time when A was as new, and B is out of reach. A and C then agree on an old record, and nothing in them can tell.
@@ -75,10 +75,14 @@ Three nodes with two shards and a real cap answered 30 jobs a second, with three
 | Rolled back | 430 | 0.16 s | 0.57 s | 9 s |
 
 None of the 6,156 jobs was refused. Every disk was then lost three times, and each time restored without another of the stores. Each day's spend equalled its answers, and the audit passed.
+With three folders, one of which was unmounted, emptied or rolled back, the slowest of 1,674 jobs took 0.49 s, and the three restores were exact too.
+Growing a vault of one at 30 jobs a second, with 100 ms to each store, took a minute. It held 45 jobs for over 2 s, and the slowest for 5.3 s.
 
 ## Wrong guesses
 
 - A process's writes to one cell took turns, and a newer one displaced any that waited. Readers that helped a proposal along then displaced each other, and loads failed with all stores up. Only a write that no round needs is displaced now.
 - A write that its caller had cancelled counted as a miss, so stores were compared again and again on a busy machine.
+- A call passed over a store that was known to be down. When that one returned just as another fell silent, jobs stalled for 8 seconds. The call now turns to it after all.
 - Growth sealed the new cells under the usual lease, which reads the ring from a majority. There is none just then.
+- The drill first failed if any store lacked a file. A node that is killed between its second write and its third leaves just that, and two copies are all that is promised. It now fails if only one store has a file.
 - A catch-up first deleted nothing, and trusted the files that a lost store still had. A second reader pointed out that a backup brings erased rows back, and that damage seldom strikes only records.

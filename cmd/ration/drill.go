@@ -34,6 +34,9 @@ A large ledger is replayed in a folder under TMPDIR, or else /var/tmp.`,
 		}
 		return printResult(command, drill, func(w io.Writer) {
 			printPlans(w, drill.Groups)
+			if drill.WithTwoCopies > 0 {
+				fmt.Fprintf(w, "%d files are in only two of the three stores, which is enough. The scrub gives the third its copies.\n", drill.WithTwoCopies)
+			}
 			fmt.Fprintf(w, "The cluster can be restored, with %d files of rows and %d answers. Nothing was changed.\n", drill.Blocks, drill.Answers)
 		})
 	}

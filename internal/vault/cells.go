@@ -115,11 +115,21 @@ func (o *operation) Pause(losses int) error {
 	}
 }
 
-// patienceFor allows a first reading the time of a cold connection.
-var patienceFor = map[register.Wait]time.Duration{register.ShortWait: grace, register.LongWait: 3 * time.Second}
+// coldTime is how long a process's first connection to a store may take.
+const coldTime = 3 * time.Second
+
+func (o *operation) patienceFor(wait register.Wait) time.Duration {
+	switch wait {
+	case register.LongWait:
+		return max(2*grace, coldTime-time.Since(o.trio.now().firstRun))
+	case register.ShortWait:
+		return grace
+	}
+	return 0
+}
 
 func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (register.Cell, error)) ([]register.Reply, error) {
-	how, over := fanOut{patience: patienceFor[manner.Wait]}, make(chan struct{})
+	how, over := fanOut{patience: o.patienceFor(manner.Wait)}, make(chan struct{})
 	defer close(over)
 	if manner.Leads {
 		how.ended = func(errs [register.Stores]error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 // isCopied reports whether a file is alike in all three stores.
@@ -94,16 +95,30 @@ func (m *member) has(ctx context.Context, name string) (bool, error) {
 	return slices.Contains(names, name), err
 }
 
+// parallelPacks is for the files of answers, which are many and small. Of others, which may be large, fewer are in memory at once.
+const parallelPacks = 96
+
+func weightOf(name string) int64 {
+	if strings.HasPrefix(name, "answers/") {
+		return 1
+	}
+	return parallelPacks / parallelCopies
+}
+
 // forEachFileOf goes through the files of a store that are alike in all three, several at once.
 func forEachFileOf(ctx context.Context, m *member, isChosen func(name string) bool, do func(ctx context.Context, name string) error) error {
 	calls, calling := errgroup.WithContext(ctx)
-	calls.SetLimit(parallelCopies)
+	room := semaphore.NewWeighted(parallelPacks)
 	for name, err := range m.plain.List(calling, "") {
 		if err != nil || calling.Err() != nil {
 			return cmp.Or(context.Cause(ctx), calls.Wait(), err)
 		}
 		if isCopied(name) && isChosen(name) {
+			if err := room.Acquire(calling, weightOf(name)); err != nil {
+				return cmp.Or(context.Cause(ctx), calls.Wait(), err)
+			}
 			calls.Go(func() error {
+				defer room.Release(weightOf(name))
 				ctx, cancel := context.WithTimeout(calling, copyTimeout)
 				defer cancel()
 				return repeat(ctx, patientTries, func() error { return do(ctx, name) })

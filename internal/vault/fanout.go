@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,21 +70,28 @@ type outcome[T any] struct {
 	err   error
 }
 
+func (o outcome[T]) hasFailed() bool { return o.err != nil }
+
 // callAll returns the outcomes that have come when the wait ends. It fails if they are too few.
 func callAll[T any](ctx context.Context, t *trio, how fanOut, call func(context.Context, *member) (T, error)) ([]outcome[T], error) {
 	if err := t.checkReady(ctx); err != nil {
 		return nil, err
 	}
 	calling, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	outcomes, began := make(chan outcome[T], register.Stores), time.Now()
+	waiting, endWait := context.WithCancel(ctx)
+	outcomes, began := make(chan outcome[T], 2*register.Stores), time.Now()
 	var errs [register.Stores]error
 	var calls sync.WaitGroup
 	for store, m := range t.members {
 		calls.Go(func() {
-			o := outcome[T]{store: store, err: t.admit(calling, store, how.writesFile)}
-			if o.err == nil {
-				o.value, o.err = call(calling, m)
+			// A store that returns is called after all, since another may just have fallen silent.
+			if errs[store] = t.admit(calling, store, how.writesFile); errs[store] != nil {
+				if outcomes <- (outcome[T]{store: store, err: errs[store]}); !t.awaitReturn(waiting, store) {
+					return
+				}
 			}
+			o := outcome[T]{store: store}
+			o.value, o.err = call(calling, m)
 			if errs[store] = o.err; o.err == nil {
 				now := t.now()
 				o.err = now.unusable(store)
@@ -92,10 +100,11 @@ func callAll[T any](ctx context.Context, t *trio, how fanOut, call func(context.
 		})
 	}
 	come, err := gather(ctx, t.roster, how.patience, outcomes)
+	endWait()
 	release := func() {}
 	if err != nil || how.abandons {
 		cancel()
-	} else if last := unheard(come); last >= 0 {
+	} else if last := unheard(slices.DeleteFunc(slices.Clone(come), outcome[T].hasFailed)); last >= 0 {
 		release = t.stragglers[last].add(began, how.sizeBytes, cancel)
 	}
 	go func() {
@@ -136,11 +145,26 @@ func (r *roster) admit(ctx context.Context, store int, writesFile bool) error {
 	return now.unusable(store)
 }
 
+// awaitReturn reports whether a store becomes usable before ctx ends. It has the labels read often once a call has waited for a while.
+func (r *roster) awaitReturn(ctx context.Context, store int) bool {
+	for ctx.Err() == nil {
+		watching, cancel := context.WithTimeout(ctx, grace)
+		_, err := r.await(watching, func(s *standing) bool { return s.unusable(store) == nil })
+		if cancel(); err == nil {
+			return true
+		}
+		if ctx.Err() == nil {
+			r.refresh(labelInterval / 4)
+		}
+	}
+	return false
+}
+
+// gather keeps the last outcome of each store.
 func gather[T any](ctx context.Context, r *roster, patience time.Duration, outcomes <-chan outcome[T]) (come []outcome[T], _ error) {
 	var failures noMajority
-	began := time.Now()
 	var impatient <-chan time.Time // set once a majority has succeeded
-	for len(come) < register.Stores && len(failures) <= register.Stores-register.Majority {
+	for began := time.Now(); len(come) < register.Stores && len(failures) <= register.Stores-register.Majority; {
 		if len(come)-len(failures) == register.Majority {
 			if careOf(ctx) >= thorough {
 				patience = grace
@@ -151,9 +175,8 @@ func gather[T any](ctx context.Context, r *roster, patience time.Duration, outco
 		}
 		select {
 		case o := <-outcomes:
-			if come = append(come, o); o.err != nil {
-				failures = append(failures, atStore(o.store, o.err))
-			}
+			come = append(slices.DeleteFunc(come, func(earlier outcome[T]) bool { return earlier.store == o.store }), o)
+			failures = failuresIn(come)
 			continue
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -170,6 +193,15 @@ func gather[T any](ctx context.Context, r *roster, patience time.Duration, outco
 		return nil, ErrStoreBehind
 	}
 	return come, nil
+}
+
+func failuresIn[T any](come []outcome[T]) (failures noMajority) {
+	for _, o := range come {
+		if o.hasFailed() {
+			failures = append(failures, atStore(o.store, o.err))
+		}
+	}
+	return failures
 }
 
 // isWorthWaiting reports whether a call that has lost patience with a store should wait on. It spends at most half of its time so.

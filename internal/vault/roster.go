@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,8 @@ type roster struct {
 
 // A standing is a roster at one moment.
 type standing struct {
-	seen [register.Stores]sighting
+	seen     [register.Stores]sighting
+	firstRun time.Time // when the first readings began
 	// born is the latest of any label. The rest is about the labels that have it.
 	born int64
 	// lives has the highest that any label has demanded, or one more than a life in which this process has found the store old.
@@ -154,6 +156,7 @@ func (r *roster) refresh(age time.Duration) time.Time {
 	defer r.mutex.Unlock()
 	if time.Since(r.lastRun) >= age {
 		r.lastRun = time.Now()
+		r.firstRun = cmp.Or(r.firstRun, r.lastRun)
 		for _, m := range r.members {
 			go r.look(context.Background(), m)
 		}

@@ -198,7 +198,7 @@ func (t *trio) Stamps(ctx context.Context, prefix string) (map[string]Stamp, err
 		return m.plain.Stamps(ctx, prefix)
 	})
 	stamps, states := map[string]Stamp{}, t.states()
-	listings = slices.DeleteFunc(listings, func(listing outcome[map[string]Stamp]) bool { return listing.err != nil })
+	listings = slices.DeleteFunc(listings, outcome[map[string]Stamp].hasFailed)
 	for _, listing := range listings {
 		maps.Copy(stamps, listing.value)
 	}

@@ -334,17 +334,34 @@ func TestThreeStoresMustBeThree(t *testing.T) {
 	}
 }
 
-func TestNoCallWaitsForASilentBucket(t *testing.T) {
+func TestACallTurnsToAStoreThatReturnsJustAsAnotherFallsSilent(t *testing.T) {
+	f, proxies := foundBuckets(t)
+	proxies[0].Set(vaulttest.Conditions{Cut: true})
+	f.expectConditions(Down, Sound, Sound)
+	expect(t, "writing", f.Put(t.Context(), "files/one", nil), nil)
+	proxies[1].Set(vaulttest.Conditions{Silent: true})
+	time.AfterFunc(100*time.Millisecond, func() { proxies[0].Set(vaulttest.Conditions{}) })
+	ctx, cancel := context.WithTimeout(t.Context(), stragglerTimeout)
+	defer cancel()
+	expect(t, "writing", f.Put(ctx, "files/two", nil), nil)
+}
+
+func foundBuckets(t *testing.T) (_ *folders, proxies []*vaulttest.Proxy) {
 	t.Parallel()
-	server, ctx := vaulttest.MinIO(t), t.Context()
-	var proxies []*vaulttest.Proxy
+	server := vaulttest.MinIO(t)
 	var slots Slots
 	for store := range slots {
 		proxies = append(proxies, vaulttest.NewProxy(t, server))
 		slots[store] = Place{vaulttest.URL(proxies[store].Address, fmt.Sprint(store)), testKeys}
 	}
 	f := &folders{Vault: must(Open(Config{}.With(slots), keyOf(1))), t: t}
-	must(f.Claim(ctx))
+	must(f.Claim(t.Context()))
+	return f, proxies
+}
+
+func TestNoCallWaitsForASilentBucket(t *testing.T) {
+	f, proxies := foundBuckets(t)
+	ctx := t.Context()
 	tag := must(f.Swap(ctx, testRecord, Absent, nil))
 	for store, proxy := range proxies {
 		began := time.Now()

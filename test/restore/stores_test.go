@@ -80,9 +80,19 @@ func TestAnyTwoOfThreeStoresSufficeAndAnOldOneIsNotBelieved(t *testing.T) {
 	w.answerSome(cluster)
 	awaitProblem(t, cluster.Admin, "store file://"+s[1])
 	cluster.AwaitHealthy()
-	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(1))
+	drill := []string{"vault", "drill", "--config", cluster.ConfigDir(1)}
+	cluster.Run(drill...)
 
 	each(nodes, cluster.Kill)
+	pack := filesUnder(t, s[0], "answers")[0]
+	putBack := takeAway(t, filepath.Join(s[0], pack))
+	if output := cluster.Run(drill...); !strings.Contains(output, "in only two of the three") {
+		t.Errorf("without one copy, the drill says %s", output)
+	}
+	putOtherBack := takeAway(t, filepath.Join(s[1], pack))
+	refused(t, cluster, "only one store has 1 of", drill...)
+	putBack()
+	putOtherBack()
 	rollBack := backUp(t, s[2])
 	each(nodes, cluster.Restart)
 	w.answerSome(cluster)

@@ -21,6 +21,8 @@ type Drill struct {
 	Groups  []Plan `json:"groups"`
 	Blocks  int    `json:"blocks"`
 	Answers int    `json:"answers"`
+	// WithTwoCopies counts the files that one of three stores lacks, as when a node died before its third write.
+	WithTwoCopies int `json:"with_two_copies,omitempty"`
 	// Catalog is as the vault has it.
 	Catalog *catalog.View `json:"-"`
 }

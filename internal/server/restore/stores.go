@@ -24,23 +24,28 @@ func (r Restorer) UnsoundStores(ctx context.Context) (faults []error) {
 	return faults
 }
 
-// DrillEachStore is Drill, and also fails unless each of three stores has its own sound copy of all that was read.
+// DrillEachStore is Drill, and also fails unless the cluster could be restored from each two of three stores.
 func (r Restorer) DrillEachStore(ctx context.Context) (Drill, error) {
 	var suspects sync.Map
 	drill, err := r.Drill(vault.Inspecting(ctx, func(_ int, name string) { suspects.Store(name, nil) }))
 	if err != nil {
 		return drill, err
 	}
-	lacking := map[int]int{}
-	again := vault.Inspecting(ctx, func(store int, _ string) { lacking[store]++ })
-	for name := range suspects.Range { // a third copy may have been on its way
-		if _, _, err := r.Store.Get(again, name.(string)); err != nil && !vault.IsLost(err) {
+	var withOneCopy int
+	for name := range suspects.Range { // a copy may have been on its way
+		var lacking int
+		if _, _, err := r.Store.Get(vault.Inspecting(ctx, func(int, string) { lacking++ }), name.(string)); err != nil && !vault.IsLost(err) {
 			return drill, err
+		}
+		if lacking == 1 {
+			drill.WithTwoCopies++
+		} else if lacking > 1 {
+			withOneCopy++
 		}
 	}
 	faults := r.UnsoundStores(ctx)
-	for store, count := range lacking {
-		faults = append(faults, fmt.Errorf(`store %d lacks %d files, which the scrub or "ration vault rebuild --lost" copies again`, store+1, count))
+	if withOneCopy > 0 {
+		faults = append(faults, fmt.Errorf(`only one store has %d of the files, which the scrub or "ration vault rebuild --lost" copies again`, withOneCopy))
 	}
 	if len(faults) > 0 {
 		return drill, fmt.Errorf("the cluster can be restored, but perhaps not after the loss of another store: %w", errors.Join(faults...))
