@@ -49,6 +49,9 @@ Queries written by hand gained too:
 `bench/atlas` ran the 150 on 45,000 made-up patients, over ten years, with up to 64 measurements a day and 1,000 a year. One node had eight cores of a busy machine. All gave ATLAS's persons, entries and days.
 Under the cap (10, 10⁻⁷) with a vault, a count of persons took 56 ms at the median, and 144 to 182 at the 90th percentile, in two runs. The slowest took 3.7 and 5.6 s, and a load's first job waits about that long for slabs. The attrition took 36 to 38 ms.
 
+Those 150 lack censoring, mapped codes, `RestrictVisit`, `VisitType`, gender, distinct counts, days after the index, death and eras. So 60 of them were each given one or two of those, and run with 64 measurements a day and no yearly limit on them.
+Their numbers were compared with DuckDB's for the same SQL, which checks the engine. Only the naive evaluator checks the meaning. 56 ran under a real cap, and 58 once "two different values" was written as a least below a greatest, which needs no sort. The other two sort measurements by visit.
+
 ## Wrong guesses
 
 - **That a concept set's `EXCEPT` is a hash join.** Its columns could be NULL, so its test was `IS NOT DISTINCT FROM`, and it was priced as every pair. That refused 3 of the 150.

@@ -144,6 +144,7 @@ func TestCommonRulesOnAllEventsMakeNoPairs(t *testing.T) {
 		"three conditions in a month":    member(aCondition, aMonth, `"Occurrence": {"Type": 2, "Count": 3}`),
 		"on two different days":          member(aCondition, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true, "CountColumn": "START_DATE"}`),
 		"two different conditions":       member(aCondition, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true}`),
+		"two different results":          member(aResult, aMonth, `"Occurrence": {"Type": 2, "Count": 2, "IsDistinct": true}`),
 		"during a visit":                 member(visit, covers, atLeastOnce),
 		"during a recent visit":          member(visit, strings.Replace(covers, `{"Coeff": -1}`, `{"Days": 30, "Coeff": -1}`, 1), atLeastOnce),
 		"in the same visit":              member(aCondition, anyDays, atLeastOnce+`, "RestrictVisit": true`),

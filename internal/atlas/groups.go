@@ -94,6 +94,9 @@ func (c *compiler) correlated(o *object, index events) string {
 		return "TRUE"
 	case asksForAny:
 		return when(count == 0, "NOT ") + exists
+	case w.counted != nil && kind == atLeast && count == 2 && !strings.HasSuffix(strings.ToUpper(occurrence.text("CountColumn")), "_ID"):
+		// This needs no sort, which for a table of measurements can take more memory than a job may have. But an ID has no order.
+		return "(SELECT COALESCE(MIN(a.counted) < MAX(a.counted), FALSE) " + strings.TrimSpace(rows()) + ")"
 	}
 	return fmt.Sprintf("(SELECT COUNT(%s) %s) %s %d", counted, strings.TrimSpace(rows()), []string{"=", "<=", ">="}[kind], count)
 }
