@@ -35,6 +35,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The price of time in lanes](set-bits.md)
 - [Shorter delays at the same price](steady-scatters.md)
 - [Even scans](even-scans.md)
+- [Marks: reading fewer planes in lanes](marks.md)
 - [Builds of slabs on a busy node](busy-builds.md)
 - [Slabs for an erasure, before its commit](foreseen-erasures.md)
 - [A join to the span that holds a date](one-row-for-each-patient.md)

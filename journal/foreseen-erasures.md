@@ -11,7 +11,7 @@ At the first long tick after such a trial has ended, its keeper does two more th
 - It notes that the trial has left no work. Scans after the commit then wait for short ticks, as after a night's load.
 - If it has slabs of the bucket, and jobs have lately wanted any, it builds those of the trial's state. No job gets them. They go after two minutes, with the next set, or with any erasure's files.
 
-The build after the commit takes that set as it is, if its segments' names, layout and shape are the same. After a merge the shape differs, so it derives from that set, if that is in memory.
+The build after the commit takes that set as it is, if its layout and its segments' names are the same. If further loads have come, it derives from that set.
 
 ## What its time shows
 

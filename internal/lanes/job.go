@@ -35,6 +35,7 @@ type Job struct {
 	plan           *plan
 	classes        []compiledClass
 	finishingGates int64
+	markers        markers
 }
 
 type compiledClass struct {
@@ -79,7 +80,7 @@ func (p *plan) compile(classes [][]int, most Quote) (*Job, error) {
 			return nil, err
 		}
 		j.classes, circuits = append(j.classes, compiledClass{slices.Clone(heights), compiled}), append(circuits, compiled)
-		j.Gates = max(j.Gates, compiled.Gates)
+		j.Gates = max(j.Gates, j.GatesOf(heights))
 	}
 	j.ScratchBytes, j.finishingGates = circuit.Together(circuits...)
 	j.Gates += j.finishingGates
@@ -113,7 +114,7 @@ func (j *Job) Fits(layout *slab.Layout, tiers shape.Shape) bool {
 func (j *Job) GatesOn(tiers shape.Shape) int64 {
 	gates := j.finishingGates
 	for _, tier := range tiers {
-		gates += j.circuitFor(tier.Heights).Gates * int64(tier.Slabs)
+		gates += j.GatesOf(tier.Heights) * int64(tier.Slabs)
 	}
 	return gates
 }
@@ -139,10 +140,14 @@ func (j *Job) Run(m *circuit.Machine, slabs []slab.Slab, totals *circuit.Totals)
 		if compiled == nil {
 			return errors.New("run program: a slab is of no class that the job was compiled for")
 		}
+		planes, err := j.marked(m, s)
+		if err != nil {
+			return err
+		}
 		if i+1 < len(slabs) {
 			m.Expect(slabs[i+1].Planes)
 		}
-		if err := m.Run(compiled, s.Planes, totals); err != nil {
+		if err := m.Run(compiled, planes, totals); err != nil {
 			return err
 		}
 	}

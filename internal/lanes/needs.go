@@ -9,7 +9,9 @@ func (j *Job) CodeBytes() (bytes int64) {
 }
 
 // GatesOf returns the work on one slab of one of the job's classes.
-func (j *Job) GatesOf(heights []int) int64 { return j.circuitFor(heights).Gates }
+func (j *Job) GatesOf(heights []int) int64 {
+	return j.circuitFor(heights).Gates + j.plan.markingGates(heights)
+}
 
-// Reads reports whether the job needs a plane of the slabs of one of its classes.
+// Reads reports whether the job needs a plane of the slabs of one of its classes, once it has its marks.
 func (j *Job) Reads(heights []int, plane int) bool { return j.circuitFor(heights).Reads(plane) }

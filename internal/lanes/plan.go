@@ -26,6 +26,7 @@ type plan struct {
 	storedTables []int
 	// firstDays has the earliest day that is read of each of those.
 	firstDays map[int]day.Day
+	marks     []Mark
 
 	countsPatients, hasLimits bool
 	total                     *total.Plan
@@ -85,6 +86,7 @@ func newPlan(tables []*schema.Schema, given *cohort.Program, layout *slab.Layout
 	if len(p.anchors) == 0 {
 		return nil, cohort.ErrNoDays
 	}
+	p.findMarks(slices.Concat(p.nodes, p.required, p.excluded, p.anchors))
 	p.total, err = total.New(program)
 	return p, err
 }

@@ -3,6 +3,7 @@ package lanes
 import (
 	"math"
 	"reflect"
+	"slices"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
@@ -35,7 +36,11 @@ func (c *compiler) read(n *cohort.Node) relation {
 		if c.ascentOf(days) == nil {
 			c.ascents = append(c.ascents, ascent{bits: days.Bits, span: days.Most - days.Least, ties: perDay, values: mostDays(fromFirst)})
 		}
-		r.mask = c.b.And(r.mask, c.Within(days, int64(n.Days.First), int64(n.Days.Last)))
+		if at := slices.Index(c.marks, c.markOf(n)); at >= 0 {
+			r.mask = input(slab.Place{Position: c.layout.Planes() + at, Bits: 1})
+		} else {
+			r.mask = c.b.And(r.mask, c.Within(days, int64(n.Days.First), int64(n.Days.Last)))
+		}
 		r.most = min(r.height(), mostRows(n.Days))
 		r = r.bounded([]integer.Int{days}, perDay)
 	}

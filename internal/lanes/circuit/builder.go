@@ -30,7 +30,7 @@ const (
 	opLooked              // bit index of lookups[ref] of the number of the opLookup that is its arg
 	opCount               // adds to totals[ref]; the first index args are one value, and the rest the other
 	opHistogram           // adds to totals[ref] by sorting; the first index args are the key, and the rest are counted
-	opOutput              // writes its arg to bit index of planes[ref]; only this package's own circuits have it
+	opOutput              // writes its arg to bit index of planes[ref]
 )
 
 // A node computes one bit of some rows. Its args come from earlier nodes.
@@ -140,8 +140,8 @@ func declare(ports *[]port, p port) int32 {
 	return int32(at)
 }
 
-// output writes a value to a plane that the circuit does not read.
-func (b *Builder) output(plane int, x Value) {
+// Output writes a value to a plane that the circuit does not read.
+func (b *Builder) Output(plane int, x Value) {
 	ref := declare(&b.planes, port{name: plane, rows: x.rows, width: x.Width()})
 	for bit, w := range x.wires {
 		b.add(node{op: opOutput, rows: x.rows, ref: ref, index: int32(bit)}, w)

@@ -77,7 +77,7 @@ func (s sorter) build() *Circuit {
 	for bit := range sums {
 		sums[bit] = b.Add(old.Bits(bit*s.sumBits(), (bit+1)*s.sumBits()), gathered.Bits(bit*s.placeBits(), (bit+1)*s.placeBits()), s.sumBits())
 	}
-	b.output(newSumsPlane, Join(sums...))
+	b.Output(newSumsPlane, Join(sums...))
 	return b.Build()
 }
 

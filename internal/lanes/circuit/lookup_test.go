@@ -43,7 +43,7 @@ func TestLookupsOfEveryNumber(t *testing.T) {
 				planes[0].Set(i%Lanes, i/Lanes, n)
 			}
 			b := NewBuilder()
-			b.output(1, b.Look(NewLookup(spans, 3), b.Input(0, rows, width)))
+			b.Output(1, b.Look(NewLookup(spans, 3), b.Input(0, rows, width)))
 			c := b.Build()
 			for _, k := range Available() {
 				if err := NewMachine(k).Run(c, planes, nil); err != nil {

@@ -29,6 +29,9 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 		if err != nil {
 			continue
 		}
+		for _, mark := range job.Marks() {
+			slabs[0].Planes = append(slabs[0].Planes, circuit.NewPlane(heights[mark.Table], 1))
+		}
 		var trace, first []string
 		var totals circuit.Totals
 		var before uint64
@@ -42,7 +45,13 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 				copy(slabs[0].Planes[position].Vectors, plane.Vectors)
 			}
 			sofar := job.Result().NewPartial()
-			if trace = nil; job.Run(machine, slabs, &totals) != nil || job.Finish(machine, &totals, sofar) != nil {
+			trace = nil
+			for mark := range job.Marks() {
+				if err := job.Mark(machine, mark, slabs[0].Planes); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if job.Run(machine, slabs, &totals) != nil || job.Finish(machine, &totals, sofar) != nil {
 				t.Fatal("the run failed")
 			}
 			if i == 0 {

@@ -300,7 +300,7 @@ func weave(seed uint64) (*Circuit, []Plane, func(*Totals) error) {
 		}
 		out, y := NewPlane(x.rows, x.Width()), w.pick(x.rows)
 		w.slab = append(w.slab, out)
-		w.output(len(w.slab)-1, x.Value)
+		w.Output(len(w.slab)-1, x.Value)
 		w.Count(i, w.Mask(marked, x.Value), y.Value)
 		checks = append(checks, func(totals *Totals) error {
 			want := make([]uint64, x.Width()*y.Width())

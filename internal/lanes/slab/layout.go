@@ -62,6 +62,9 @@ func (l *Layout) Column(table, column int) Place {
 	return Place{l.firstPlanes[table] + planesBeforeColumns + column, bits.Len32(l.Tables[table].Columns[column].Size())}
 }
 
+// Planes returns the number of a slab's planes.
+func (l *Layout) Planes() int { return l.firstPlanes[len(l.Tables)] }
+
 // PlanesOf returns the position of a table's first plane, and the position after its last.
 func (l *Layout) PlanesOf(table int) (first, end int) {
 	return l.firstPlanes[table], l.firstPlanes[table+1]

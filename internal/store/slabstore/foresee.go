@@ -2,7 +2,6 @@ package slabstore
 
 import (
 	"context"
-	"reflect"
 	"slices"
 	"time"
 )
@@ -41,7 +40,7 @@ func (s *Store) Foresee(ctx context.Context, order Order) {
 	}
 }
 
-// adopt gives a state the set of a trial, and reports whether that has just its rows, in just its shape.
+// adopt gives a state the set of a trial if that has just its rows, and reports whether it did. Any shape will do that is paid for.
 func (s *Store) adopt(state State, rows *Rows) bool {
 	s.mutex.Lock()
 	set := s.foreseenFor(state.Bucket, rows)
@@ -70,7 +69,7 @@ func (set *Set) isOf(rows *Rows) bool {
 			return false
 		}
 	}
-	return set.layout.Days == rows.Layout.Days && slices.Equal(set.layout.Tables, rows.Layout.Tables) && reflect.DeepEqual(set.shape, rows.Shape)
+	return set.layout.Days == rows.Layout.Days && slices.Equal(set.layout.Tables, rows.Layout.Tables)
 }
 
 // keepForeseen needs the mutex.

@@ -86,8 +86,9 @@ type run struct {
 	store  *Store
 	job    *lanes.Job
 	shifts []shift
-	// bufferLength is the most vectors that one slab needs from a file.
+	// bufferLength is the most vectors that one slab needs, for planes from a file and for marks that are not kept.
 	bufferLength int
+	hasRun       bool // on all slabs
 
 	mutex   sync.Mutex
 	result  *scan.Partial
@@ -99,8 +100,16 @@ type shift struct {
 	set        *Set
 	resident   [][]circuit.Vector // by position; nil for a column that must be read from the file
 	positions  []int              // of the planes that are read
+	marks      []jobMark
 	first, end int
 	gates      int64
+}
+
+// A jobMark is one of a job's marks in one set.
+type jobMark struct {
+	real   *column   // of its table
+	kept   *keptMark // may be nil
+	isMade bool
 }
 
 // A worker is what one core has added up.
@@ -137,21 +146,29 @@ func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worke
 	for i := 0; i < len(workers) && err == nil; i++ {
 		err = workers[i].err
 	}
+	r.hasRun = err == nil
 	return work.Worked, err
 }
 
-// addShifts keeps the set's columns in memory until release is called.
+// addShifts keeps the set's columns and marks in memory until release is called.
 func (r *run) addShifts(set *Set) (release func()) {
-	var all []int
+	var marks []jobMark
+	var all, forMarks []int
+	for _, mark := range r.job.Marks() {
+		kept, isMade := r.store.marks.take(set, mark)
+		if marks = append(marks, jobMark{set.realColumn(mark.Table), kept, isMade}); !isMade {
+			forMarks = append(forMarks, set.layout.Real(mark.Table).Position, set.layout.Day(mark.Table).Position)
+		}
+	}
 	byTier := make([][]int, len(set.shape))
 	for position := range set.columns {
 		for i, tier := range set.shape {
-			if r.job.Reads(tier.Heights, position) {
+			if r.job.Reads(tier.Heights, position) || slices.Contains(forMarks, position) {
 				byTier[i], all = append(byTier[i], position), append(all, position)
 			}
 		}
 	}
-	resident, release := r.store.hold(set, slices.Compact(all))
+	resident, releaseColumns := r.store.hold(set, slices.Compact(all))
 	first := 0
 	for i, tier := range set.shape {
 		gates, length := max(1, r.job.GatesOf(tier.Heights)), 0
@@ -160,14 +177,26 @@ func (r *run) addShifts(set *Set) (release func()) {
 				length += set.columns[position].length(first)
 			}
 		}
+		for _, mark := range marks {
+			if mark.kept == nil {
+				length += mark.real.length(first)
+			}
+		}
 		r.bufferLength = max(r.bufferLength, length)
 		for end := first + tier.Slabs; first < end; {
 			count := min(end-first, int(shiftGates/gates)+1)
-			r.shifts = append(r.shifts, shift{set, resident, byTier[i], first, first + count, int64(count) * gates})
+			r.shifts = append(r.shifts, shift{set, resident, byTier[i], marks, first, first + count, int64(count) * gates})
 			first += count
 		}
 	}
-	return release
+	return func() {
+		releaseColumns()
+		for _, mark := range marks {
+			if mark.kept != nil {
+				r.store.marks.giveBack(mark.kept, r.hasRun)
+			}
+		}
+	}
 }
 
 func (r *run) newWorker() *worker {
@@ -182,7 +211,8 @@ func (r *run) do(w *worker, index int, proceed func() bool) {
 	one := &r.shifts[index]
 	if w.machine == nil {
 		w.machine = r.store.machines.take()
-		w.planes = [2][]circuit.Plane{make([]circuit.Plane, len(one.resident)), make([]circuit.Plane, len(one.resident))}
+		count := len(one.resident) + len(one.marks)
+		w.planes = [2][]circuit.Plane{make([]circuit.Plane, count), make([]circuit.Plane, count)}
 	}
 	m := w.machine
 	if m.Continue = proceed; len(m.buffer) < r.bufferLength {
@@ -190,15 +220,23 @@ func (r *run) do(w *worker, index int, proceed func() bool) {
 		m.buffer = circuit.NewVectors(r.bufferLength)
 	}
 	for i := one.first; i < one.end && w.err == nil; i++ {
+		var next []circuit.Plane
 		if unread := one.planes(w.planes[0], i, m.buffer); len(unread) > 0 {
-			if w.err = r.store.read(one.set, unread, proceed); w.err != nil {
-				return
-			}
+			w.err = r.store.read(one.set, unread, proceed)
 		} else if i+1 < one.end {
-			one.planes(w.planes[1], i+1, nil)
-			m.Expect(w.planes[1])
+			next = w.planes[1]
+			one.planes(next, i+1, m.buffer)
 		}
-		w.err = r.job.Run(m.Machine, []slab.Slab{{Heights: one.set.heights[i], Planes: w.planes[0]}}, &w.totals)
+		for index, mark := range one.marks {
+			if !mark.isMade && w.err == nil {
+				m.Expect(next)
+				w.err = r.job.Mark(m.Machine, index, w.planes[0])
+			}
+		}
+		if m.Expect(next); w.err == nil {
+			w.err = r.job.Run(m.Machine, []slab.Slab{{Heights: one.set.heights[i], Planes: w.planes[0]}}, &w.totals)
+		}
+		m.Expect(nil)
 	}
 }
 
@@ -210,6 +248,13 @@ func (one *shift) planes(planes []circuit.Plane, slab int, buffer []circuit.Vect
 			planes[position] = one.set.plane(c, slab, vectors[c.starts[slab]:])
 		} else if planes[position], buffer = one.set.plane(c, slab, buffer), buffer[c.length(slab):]; c.length(slab) > 0 {
 			unread = append(unread, stretch{c, slab, asBytes(planes[position].Vectors)})
+		}
+	}
+	for i, mark := range one.marks {
+		if to := &planes[len(one.resident)+i]; mark.kept != nil {
+			*to = one.set.plane(mark.real, slab, mark.kept.vectors[mark.real.starts[slab]:])
+		} else {
+			*to, buffer = one.set.plane(mark.real, slab, buffer), buffer[mark.real.length(slab):]
 		}
 	}
 	return unread

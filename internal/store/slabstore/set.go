@@ -71,6 +71,8 @@ func (set *Set) sizeBytes() int64 {
 	return last.offset + last.sizeBytes()
 }
 
+func (set *Set) realColumn(table int) *column { return set.columns[set.layout.Real(table).Position] }
+
 func (c *column) sizeBytes() int64 { return int64(c.starts[len(c.starts)-1]) * circuit.VectorBytes }
 
 // length returns the vectors of one slab's plane.
@@ -161,6 +163,7 @@ func (s *Store) allocate(set *Set) (fits bool, _ error) {
 
 // free needs the mutex.
 func (s *Store) free(set *Set) {
+	s.marks.forget(set)
 	for _, c := range set.columns {
 		s.evict(c)
 	}

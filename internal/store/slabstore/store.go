@@ -7,7 +7,7 @@
 //   - build.go builds one, in the time that allowance.go gives its shape, and derive.go lets it copy the rows that an earlier set has.
 //   - foresee.go builds one for an erasure before that is committed.
 //   - set.go keeps its planes in memory, and file.go those that don't fit in an encrypted file.
-//   - run.go spreads a program over the cores.
+//   - run.go spreads a program over the cores, and marks.go keeps what jobs on the same days share.
 //
 // No call, allocation or wait here follows from a row, except within a build. journal/slabs-in-nodes.md has the argument.
 package slabstore
@@ -100,6 +100,7 @@ type Store struct {
 	// seats has a place for each core. It bounds the memory of builds, and lets them begin in the order in which they were asked for.
 	seats    *semaphore.Weighted
 	machines machines
+	marks    marks
 	leisure  scanning.Leisure
 	reader   scanning.Reader[*piece, struct{}]
 
@@ -153,7 +154,7 @@ func New(config Config) *Store {
 		config: config, seats: semaphore.NewWeighted(int64(config.Admission.Cores.Count())),
 		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: slack{}, foreseen: map[Bucket]*Set{}, leaving: map[*Set]bool{},
 	}
-	s.leisure.Cores = config.Admission.Cores
+	s.leisure.Cores, s.marks.memory = config.Admission.Cores, config.Memory
 	s.reader.Patience, s.machines.mostIdleBytes = config.Patience, config.Memory.Limit()/idleMachineParts
 	s.ctx, s.stop = context.WithCancel(admission.For(context.Background(), admission.Builders))
 	return s

@@ -274,3 +274,52 @@ func TestACancelledJobGivesEverythingBack(t *testing.T) {
 		t.Error("a core, some memory or a column is still held")
 	}
 }
+
+func TestTheSecondJobOnSomeDaysKeepsTheirMarksUnlessItFailsAndTheyGoWithTheirSet(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	set, program := must(acquire(t, s, healthOrder(State{}, twoYears))), mix()["criteria"]
+	want := must(cohort.Run(health.Tables, program, segments())).Cells(0)
+	check := func(when string, isKept bool) {
+		if got := must(runOn(t, s, program, set)).Cells(0); !slices.Equal(got, want) || len(s.marks.kept) > 0 != isKept {
+			t.Errorf("%s gives %v for %v, and leaves %d marks", when, got, want, len(s.marks.kept))
+		}
+	}
+	check("the first job", false)
+	compiled := must(s.compile(t.Context(), jobOf(program), []*Set{set}))
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := (&run{store: s, job: compiled}).run(cancelled, []*Set{set}, 0); err == nil || len(s.marks.kept) > 0 {
+		t.Errorf("a cancelled job gives %v, and leaves %d marks", err, len(s.marks.kept))
+	}
+	check("the second job", true)
+	for table := range set.layout.Tables {
+		clear(set.columns[set.layout.Day(table).Position].vectors)
+	}
+	check("a job that must read no days", true)
+	s.Release(set)
+	if s.Purge(0, 1); len(s.marks.kept)+len(s.marks.asked) > 0 || s.marks.sizeBytes != 0 {
+		t.Error("a mark outlasts its set")
+	}
+}
+
+func TestMarksStayWithinTheirRoomAndOneInUseStays(t *testing.T) {
+	set := newSet(State{}, slab.NewLayout(health.Tables, twoYears), shape.Shape{{Heights: slices.Repeat([]int{64}, len(health.Tables)), Slabs: 1}})
+	m := &marks{memory: scanning.NewMemory(2 * markParts * set.realColumn(0).sizeBytes())}
+	take := func(last day.Day) *keptMark {
+		k, _ := m.take(set, lanes.Mark{Days: day.Range{Last: last}})
+		return k
+	}
+	second := func(last day.Day) *keptMark {
+		take(last)
+		return take(last)
+	}
+	first, other := second(1), second(2)
+	if take(1) != nil || second(3) != nil {
+		t.Error("a job got a mark that another is making, or one for which there is no room")
+	}
+	m.giveBack(other, true)
+	if take(3) == nil || len(m.kept) != 2 || m.kept[0] != first {
+		t.Errorf("an idle mark has not made way, or one in use has: %d are kept", len(m.kept))
+	}
+}

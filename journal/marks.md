@@ -1,0 +1,37 @@
+# Marks: reading fewer planes in lanes
+
+## The problem
+
+Circuits are half of a node's time on the cohort mix, and over half of that is waiting for memory: about 4 ns for each vector of a plane, against 0.5 for a gate. A count of patients with a disease reads 30 planes.
+Thirteen of them only say which slots have a row in the job's range of days, and most jobs have one of a few ranges.
+
+## The design
+
+A *mark* is one plane that is set in a table's rows of a range. If no Read of a table yields its days, the circuit reads the mark in their place. A job that finds none makes it, slab by slab, just before it runs there.
+The second job to ask for a mark leaves it in memory, up to a sixteenth of the memory for columns. Marks go with their set, so an erasure reaches them.
+
+## Its time
+
+1. **Making a mark is a circuit too,** and its gates are in the job's quote and so in its jitter.
+2. **Which marks are kept follows from requests and shapes.** One comes into use only after its job's delay.
+3. **A quick job shows that others have lately asked about the same table and days.** [Running totals](running-totals.md#time) and the columns in memory show as much already.
+
+## Measured
+
+Two nodes ran the mix side by side, each on three cores of a busy Zen 5, with 60 million rows, a vault and the cap (10, 10⁻⁷). These are three runs.
+
+| | Jobs a second | Median, ms | Circuits' part of the time |
+|---|---|---|---|
+| Before | 65; 74; 72 | 101 to 105 | 49% |
+| With marks | 67; 79; 77 | 87 to 90 | 45% |
+
+So circuits take about an eighth less, where I had calculated a sixth. Of 300 answers none was wrong.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Fetching the whole next slab in order | In a loop in C on one core, it took a vector from 3.4 to 2.4 ns in slabs of 54 rows. From 144 rows on, which is most of the bytes, it gained nothing. |
+| Slabs of recent years | Lower slabs need counts of their own, and the reserve for shapes has no room for those. |
+| One pass for several waiting jobs | It gained 22% of the circuits' time [in a trial](circuits.md#wrong-guesses-and-what-is-left), and only with a queue. Each job's end would show the others' set bits, so all must end together, as in a convoy. The median would double. |
+| Deriving slabs from a file | By calculation it halves a build of 1.4 GB, to 11 s of one core. That is still far from 2 s. |
