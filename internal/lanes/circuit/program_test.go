@@ -36,6 +36,9 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 		var totals circuit.Totals
 		var before uint64
 		machine, results := circuit.Traced(&trace), map[uint64]bool{}
+		if err := job.Run(machine, slabs, new(circuit.Totals)); err != nil { // so that the machine's memory has grown before any mark is made
+			t.Fatal(err)
+		}
 		for i, rows := range withoutEachPatient(everybody) {
 			others, err := slab.FromMemory(layout, rows, heights, [32]byte{byte(i)})
 			if err != nil {
