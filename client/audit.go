@@ -31,7 +31,7 @@ func (c *Client) exportAudit(ctx context.Context, dataset string, query url.Valu
 	const silence = 25 * time.Second
 	var end tail
 	export := request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/audit", query: query, timeout: silence}
-	if err := c.download(ctx, export, io.MultiWriter(w, &end)); err != nil {
+	if err := c.sender.download(ctx, export, io.MultiWriter(w, &end)); err != nil {
 		return err
 	}
 	// A proxy that speaks HTTP/1.0 to the node passes on a broken connection as a finished reply.

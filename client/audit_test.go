@@ -40,7 +40,7 @@ func TestADownloadThatFallsSilentIsCutShort(t *testing.T) {
 		}
 		cluster := connectByPipes(t, Config{}, node)
 		var export strings.Builder
-		err := cluster.download(t.Context(), request{method: http.MethodGet, path: "/", timeout: 200 * time.Millisecond}, &export)
+		err := cluster.sender.download(t.Context(), request{method: http.MethodGet, path: "/", timeout: 200 * time.Millisecond}, &export)
 		if !errors.Is(err, ErrCutShort) || export.String() != "part" {
 			t.Errorf("got %q, %v", &export, err)
 		}

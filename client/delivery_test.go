@@ -63,7 +63,7 @@ func TestAJobThatWasNeverSentSaysSo(t *testing.T) {
 func TestAWaitingJobWasSentThoughItsNodeIsGone(t *testing.T) {
 	node, gone := newScript(t, waiting), strings.TrimPrefix(refusingURL(t), "http://")
 	c := connect(t, Config{URLs: []string{node.URL}, RetryFor: -1})
-	_, err := c.Run(t.Context(), "a", countJob, func(*Job) { c.Close(); c.nodes.all[0].url.Host = gone })
+	_, err := c.Run(t.Context(), "a", countJob, func(*Job) { c.Close(); c.sender.nodes.all[0].url.Host = gone })
 	if err == nil || errors.Is(err, ErrNotSent) {
 		t.Errorf("got %v", err)
 	}

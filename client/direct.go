@@ -67,16 +67,16 @@ func (p *pool) close() {
 }
 
 // exchangeDirect sends a request whose path needs no escaping.
-func (c *Client) exchangeDirect(ctx context.Context, node *node, r request) (Reply, error) {
+func (s *sender) exchangeDirect(ctx context.Context, node *node, r request) (Reply, error) {
 	deadline := time.Now().Add(r.timeout)
 	if idle := node.pool.take(); idle != nil {
-		reply, err := c.exchangeOn(ctx, idle, deadline, node, r)
+		reply, err := s.exchangeOn(ctx, idle, deadline, node, r)
 		if err == nil || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return reply, err
 		}
 		node.pool.close() // the node has most likely restarted, which ended the others too
 	}
-	fresh, err := c.dial(ctx, node)
+	fresh, err := s.dial(ctx, node)
 	if err != nil {
 		// A dial sees the deadline pass just before ctx does, and that is not the node's fault.
 		if end, set := ctx.Deadline(); set && !time.Now().Before(end) {
@@ -84,19 +84,19 @@ func (c *Client) exchangeDirect(ctx context.Context, node *node, r request) (Rep
 		}
 		return Reply{}, err
 	}
-	return c.exchangeOn(ctx, &connection{Conn: fresh, reader: bufio.NewReader(fresh)}, deadline, node, r)
+	return s.exchangeOn(ctx, &connection{Conn: fresh, reader: bufio.NewReader(fresh)}, deadline, node, r)
 }
 
-func (c *Client) dial(ctx context.Context, node *node) (net.Conn, error) {
+func (s *sender) dial(ctx context.Context, node *node) (net.Conn, error) {
 	address := net.JoinHostPort(node.url.Hostname(), cmp.Or(node.url.Port(), node.url.Scheme))
-	socket, err := c.transport.DialContext(ctx, "tcp", address)
+	socket, err := s.transport.DialContext(ctx, "tcp", address)
 	if err != nil || node.url.Scheme != "https" {
 		return socket, err
 	}
-	config := c.transport.TLSClientConfig.Clone()
+	config := s.transport.TLSClientConfig.Clone()
 	config.ServerName = cmp.Or(config.ServerName, node.url.Hostname())
 	// A busy node queues handshakes, so one gets longer than the dial, as it does in the Transport.
-	ctx, cancel := context.WithTimeout(ctx, c.transport.TLSHandshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.transport.TLSHandshakeTimeout)
 	defer cancel()
 	secured := tls.Client(socket, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
@@ -108,7 +108,7 @@ func (c *Client) dial(ctx context.Context, node *node) (net.Conn, error) {
 
 // exchangeOn returns conn to the pool only if the whole reply was read from it,
 // so that no request can be given another's reply.
-func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time.Time, node *node, r request) (Reply, error) {
+func (s *sender) exchangeOn(ctx context.Context, conn *connection, deadline time.Time, node *node, r request) (Reply, error) {
 	reusable := false
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	defer func() {
@@ -122,7 +122,7 @@ func (c *Client) exchangeOn(ctx context.Context, conn *connection, deadline time
 	conn.message = conn.message[:0]
 	for _, part := range [...]string{
 		r.method, " ", node.url.EscapedPath(), r.path, "?", r.query.Encode(), " HTTP/1.1\r\nHost: ", node.url.Host,
-		"\r\nAuthorization: ", c.authorization[0],
+		"\r\nAuthorization: ", s.authorization[0],
 		"\r\nContent-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(r.encoded)), "\r\n\r\n",
 	} {
 		conn.message = append(conn.message, part...)

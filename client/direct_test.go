@@ -104,7 +104,7 @@ func TestAReplyThatKeepsComingOutlastsTheTimeout(t *testing.T) {
 		}
 		c := connectByPipes(t, Config{RetryFor: -1}, node)
 		for _, isJob := range []bool{true, false} {
-			reply, err := c.send(t.Context(), request{method: http.MethodGet, path: "/", timeout: timeout, isJob: isJob})
+			reply, err := c.sender.send(t.Context(), request{method: http.MethodGet, path: "/", timeout: timeout, isJob: isJob})
 			if err != nil || len(reply.Body) != pieces {
 				t.Errorf("got %q, %v", reply.Body, err)
 			}

@@ -29,27 +29,27 @@ const (
 // hedgedAttempt is attempt, helped by the other nodes if the first has fallen
 // silent, as a paused or cut-off one does. The others are asked as a cluster
 // of their own, so they retry and hedge too.
-func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Reply, error) {
-	first = c.inPlaceOf(ctx, first)
+func (s *sender) hedgedAttempt(ctx context.Context, first *node, r request) (Reply, error) {
+	first = s.inPlaceOf(ctx, first)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	delay := r.hedgeAfter
-	if c.nodes.count() == 1 {
+	if s.nodes.count() == 1 {
 		delay += balancedAfter
 	}
 	if r.hedges == 0 {
-		c.copies.earn()
+		s.copies.earn()
 	}
 	began, won := time.Now(), make(chan Reply, 1)
 	r.arrival = new(arrival)
 	timer := time.AfterFunc(delay-probeLead, func() {
-		for !c.needsCopy(ctx, first, r, delay, began) {
+		for !s.needsCopy(ctx, first, r, delay, began) {
 			if sleep(ctx, probeLead/2) != nil {
 				return
 			}
 		}
-		others, again := *c, r
-		others.nodes, again.hedges = c.nodes.besides(first), r.hedges+1
+		others, again := *s, r
+		others.nodes, again.hedges = s.nodes.besides(first), r.hedges+1
 		if reply, err := others.send(ctx, again); err == nil && r.isDefinite(reply) {
 			won <- reply
 			r.delivery.awaitOthers(ctx, reply)
@@ -57,7 +57,7 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 		}
 	})
 
-	reply, err := c.attempt(ctx, first, r)
+	reply, err := s.attempt(ctx, first, r)
 	if !timer.Stop() && err == nil {
 		r.delivery.awaitOthers(ctx, reply)
 	}
@@ -74,22 +74,22 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 
 // needsCopy reports whether a request that began at some time should now go to another node too. While no node
 // serves, as in an election, a copy may only add to the backlog, so each waits twice as long as the last.
-func (c *Client) needsCopy(ctx context.Context, asked *node, r request, delay time.Duration, began time.Time) bool {
+func (s *sender) needsCopy(ctx context.Context, asked *node, r request, delay time.Duration, began time.Time) bool {
 	if r.arrival.isUnderWay() {
 		return false
 	}
-	if c.nodes.count() > 1 && asked.quietFor() >= silentAfter-probeLead && asked.isProbed.CompareAndSwap(false, true) {
-		go c.probe(ctx, asked)
+	if s.nodes.count() > 1 && asked.quietFor() >= silentAfter-probeLead && asked.isProbed.CompareAndSwap(false, true) {
+		go s.probe(ctx, asked)
 	}
 	waited := time.Since(began)
-	return waited >= delay && asked.isSilent() && (waited >= delay<<r.hedges || len(c.nodes.serving()) > 0) && c.copies.take()
+	return waited >= delay && asked.isSilent() && (waited >= delay<<r.hedges || len(s.nodes.serving()) > 0) && s.copies.take()
 }
 
 // probe tells a node that is at work from one that is lost. Among many nodes, or with long jobs, most have served nobody lately.
-func (c *Client) probe(ctx context.Context, asked *node) {
+func (s *sender) probe(ctx context.Context, asked *node) {
 	defer asked.isProbed.Store(false)
 	var readiness apitypes.Readiness
-	reply, err := c.exchange(ctx, asked, readinessRequest)
+	reply, err := s.exchange(ctx, asked, readinessRequest)
 	if err == nil && reply.Status == http.StatusOK && decode(reply.Body, &readiness) == nil && readiness.InTouch {
 		asked.servedAt.Store(time.Now().UnixNano())
 	} else {
@@ -101,16 +101,16 @@ var readinessRequest = request{method: http.MethodGet, path: "/readyz", timeout:
 
 // inPlaceOf returns a node that serves, in place of a shunned one whose turn has come. That is asked whether it is
 // ready, and if so gets the request of its next turn. Otherwise each lost node would hold a job up every few seconds.
-func (c *Client) inPlaceOf(ctx context.Context, picked *node) *node {
-	if !picked.shunned.isOn() || c.nodes.count() == 1 || picked.wasReady.Swap(false) {
+func (s *sender) inPlaceOf(ctx context.Context, picked *node) *node {
+	if !picked.shunned.isOn() || s.nodes.count() == 1 || picked.wasReady.Swap(false) {
 		return picked
 	}
-	other := c.nodes.besides(picked).first
+	other := s.nodes.besides(picked).first
 	if other.isSilent() {
 		return picked
 	}
 	go func() {
-		reply, err := c.exchange(context.WithoutCancel(ctx), picked, readinessRequest)
+		reply, err := s.exchange(context.WithoutCancel(ctx), picked, readinessRequest)
 		picked.wasReady.Store(err == nil && reply.Status < http.StatusInternalServerError)
 	}()
 	return other

@@ -32,7 +32,7 @@ func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 				t.Fatalf("got %+v, %v", job, err)
 			}
 		}
-		if len(asked) != 1 || len(slices.Compact(slices.Clone(well.asked()))) != 2 || c.nodes.all[0].shunned.until.Load() == 0 {
+		if len(asked) != 1 || len(slices.Compact(slices.Clone(well.asked()))) != 2 || c.sender.nodes.all[0].shunned.until.Load() == 0 {
 			t.Errorf("the paused node got %d requests, and the other %q", len(asked), well.asked())
 		}
 	})
@@ -42,11 +42,11 @@ func TestAShunnedNodeGetsAJobOnlyOnceItIsReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := scriptOf(Reply{Status: http.StatusServiceUnavailable}, answered)
 		c := connectByPipes(t, Config{}, back.serve, scriptOf(answered).serve)
-		shunned := c.nodes.all[0]
+		shunned := c.sender.nodes.all[0]
 		shunned.failed()
-		c.nodes.all[1].servedAt.Store(time.Now().Add(time.Hour).UnixNano())
+		c.sender.nodes.all[1].servedAt.Store(time.Now().Add(time.Hour).UnixNano())
 		for shunned.shunned.isOn() {
-			reply, err := c.hedgedAttempt(t.Context(), shunned, request{method: http.MethodGet, path: "/job", hedgeAfter: time.Hour})
+			reply, err := c.sender.hedgedAttempt(t.Context(), shunned, request{method: http.MethodGet, path: "/job", hedgeAfter: time.Hour})
 			if err != nil || reply.Status != http.StatusOK {
 				t.Fatalf("got %d, %v", reply.Status, err)
 			}
@@ -66,8 +66,8 @@ func TestASlowNodeThatServesOthersIsNotHedged(t *testing.T) {
 	defer slow.Close()
 	other := newScript(t, answered)
 	c := connect(t, Config{URLs: []string{slow.URL, other.URL}})
-	c.nodes.all[0].servedAt.Store(time.Now().Add(time.Hour).UnixNano())
-	reply, err := c.hedgedAttempt(t.Context(), c.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Millisecond})
+	c.sender.nodes.all[0].servedAt.Store(time.Now().Add(time.Hour).UnixNano())
+	reply, err := c.sender.hedgedAttempt(t.Context(), c.sender.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Millisecond})
 	if err != nil || reply.Status != http.StatusOK || len(other.asked()) != 0 {
 		t.Errorf("got %d, %v, and %d hedges", reply.Status, err, len(other.asked()))
 	}
@@ -129,7 +129,7 @@ func TestAReplyThatIsArrivingIsNotHedged(t *testing.T) {
 		for _, isJob := range []bool{true, false} {
 			other := scriptOf(answered)
 			c := connectByPipes(t, Config{}, slow, other.serve)
-			if _, err := c.hedgedAttempt(t.Context(), c.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Second, isJob: isJob}); err != nil {
+			if _, err := c.sender.hedgedAttempt(t.Context(), c.sender.nodes.all[0], request{method: http.MethodGet, path: "/", hedgeAfter: time.Second, isJob: isJob}); err != nil {
 				t.Fatal(err)
 			}
 			if len(other.asked()) > 0 {

@@ -61,19 +61,25 @@ type JobError struct {
 func (e *JobError) Error() string { return "job " + e.ID + ": " + e.Err.Error() }
 func (e *JobError) Unwrap() error { return e.Err }
 
+// A submitter is the part of a Client that sends jobs. It reports a refusal as final only if no copy of the job can be charged.
+type submitter struct {
+	sender    sender
+	idsAreNew bool // see ForNewIDs
+}
+
 // Run submits a job and waits for its answer, for as long as the job's patience
 // and ctx allow. If onWait is not nil it is told why the job waits, now and
 // then. Anything but an answer is a *JobError, which wraps an *Error if the job
 // was refused, cancelled or expired.
-func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
+func (s *submitter) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
 	// Later rounds submit again, rather than read, because the request names
 	// the job's home shard and so needs no other.
 	submit := submission(job, new(delivery))
 	submit.finishBy = never
 	for wait := time.Duration(0); ; wait = pollWait {
-		reply, err := c.sendJob(ctx, id, submit, wait)
+		reply, err := s.sendJob(ctx, id, submit, wait)
 		if err == nil {
-			err = c.confirmed(ctx, id, submit.delivery.outcome(reply)).Err()
+			err = s.confirmed(ctx, id, submit.delivery.outcome(reply)).Err()
 		}
 		result, err := decodeJob(reply, err)
 		if err != nil {
@@ -90,22 +96,22 @@ func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func
 
 // Submit submits or retries a job, and waits at most wait for it to end. A
 // refusal is an *Error. One that is Retryable leaves the outcome unknown.
-func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait time.Duration) (*Job, error) {
+func (s *submitter) Submit(ctx context.Context, id string, job JobRequest, wait time.Duration) (*Job, error) {
 	sent := new(delivery)
-	reply, err := c.submit(ctx, id, job, wait, sent)
+	reply, err := s.submit(ctx, id, job, wait, sent)
 	if err != nil {
 		return nil, err
 	}
-	return decodeJob(c.confirmed(ctx, id, sent.outcome(reply)), nil)
+	return decodeJob(s.confirmed(ctx, id, sent.outcome(reply)), nil)
 }
 
 // SubmitRaw is Submit without decoding: any reply from a node is returned as it is.
-func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
-	return c.submit(ctx, id, job, wait, new(delivery))
+func (s *submitter) SubmitRaw(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
+	return s.submit(ctx, id, job, wait, new(delivery))
 }
 
-func (c *Client) submit(ctx context.Context, id string, job JobRequest, wait time.Duration, sent *delivery) (Reply, error) {
-	return c.awaitJob(ctx, id, submission(job, sent), wait)
+func (s *submitter) submit(ctx context.Context, id string, job JobRequest, wait time.Duration, sent *delivery) (Reply, error) {
+	return s.awaitJob(ctx, id, submission(job, sent), wait)
 }
 
 func submission(job JobRequest, sent *delivery) request {
@@ -116,41 +122,41 @@ func submission(job JobRequest, sent *delivery) request {
 	return r
 }
 
-func (c *Client) awaitJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
+func (s *submitter) awaitJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
 	// Without a wait a node replies as soon as the job is answered or queued, so
 	// its silence can be told from a wait for budget.
 	r.finishBy = time.Now().Add(wait)
-	reply, err := c.sendJob(ctx, id, r, 0)
+	reply, err := s.sendJob(ctx, id, r, 0)
 	if err != nil || reply.Status != http.StatusAccepted || wait <= 0 {
 		return reply, err
 	}
-	return c.sendJob(ctx, id, r, wait)
+	return s.sendJob(ctx, id, r, wait)
 }
 
 // SubmitQueueing is SubmitRaw with the wait offered from the start, so that a busy node queues the job
 // for that long and needs no retry. The price is that a node which hangs is noticed only after the wait.
-func (c *Client) SubmitQueueing(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
+func (s *submitter) SubmitQueueing(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
 	submit := submission(job, new(delivery))
 	submit.finishBy = time.Now().Add(wait)
-	return c.sendJob(ctx, id, submit, wait)
+	return s.sendJob(ctx, id, submit, wait)
 }
 
 // Job reads one of the caller's jobs, and waits at most wait for it to end.
-func (c *Client) Job(ctx context.Context, id string, wait time.Duration) (*Job, error) {
-	return decodeJob(c.awaitJob(ctx, id, request{method: http.MethodGet}, wait))
+func (s *submitter) Job(ctx context.Context, id string, wait time.Duration) (*Job, error) {
+	return decodeJob(s.awaitJob(ctx, id, request{method: http.MethodGet}, wait))
 }
 
 // Cancel cancels a waiting job. If it comes too late it returns the answer.
-func (c *Client) Cancel(ctx context.Context, id string) (*Job, error) {
-	return decodeJob(c.sendJob(ctx, id, request{method: http.MethodDelete}, 0))
+func (s *submitter) Cancel(ctx context.Context, id string) (*Job, error) {
+	return decodeJob(s.sendJob(ctx, id, request{method: http.MethodDelete}, 0))
 }
 
-func (c *Client) sendJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
+func (s *submitter) sendJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
 	if err := apitypes.CheckID(id); err != nil {
 		return Reply{}, err
 	}
 	r.path, r.isJob = "/v1/jobs/"+id, true
-	reply, err := c.send(ctx, r.offering(wait))
+	reply, err := s.sender.send(ctx, r.offering(wait))
 	return reply, r.delivery.explain(err)
 }
 
@@ -221,5 +227,5 @@ func (c *Client) Quote(ctx context.Context, job JobRequest) (Quote, error) {
 
 // DryRun runs a job on dummy data, to show the shape of its answer. It is free.
 func (c *Client) DryRun(ctx context.Context, job JobRequest) (*Job, error) {
-	return decodeJob(c.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody(job), hedgeAfter: hedgeAfter}))
+	return decodeJob(c.sender.send(ctx, request{method: http.MethodPost, path: "/v1/dry-run", body: jobBody(job), hedgeAfter: hedgeAfter}))
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // watchLong calls alive at each sign that a node is still at work on a request, until it is stopped.
-func (c *Client) watchLong(ctx context.Context, node *node, path string, outgoing *http.Request, alive func()) (stop func()) {
+func (s *sender) watchLong(ctx context.Context, node *node, path string, outgoing *http.Request, alive func()) (stop func()) {
 	ctx, stop = context.WithTimeout(ctx, longestRequest)
 	if outgoing.Body != nil {
 		outgoing.Body = watchedBody{outgoing.Body, alive}
@@ -26,7 +26,7 @@ func (c *Client) watchLong(ctx context.Context, node *node, path string, outgoin
 	go func() {
 		for pause := probeInterval; sleep(ctx, pause) == nil; {
 			var activity apitypes.LoadActivity
-			reply, err := c.exchange(ctx, node, request{method: http.MethodGet, path: path, timeout: longSilence / 3})
+			reply, err := s.exchange(ctx, node, request{method: http.MethodGet, path: path, timeout: longSilence / 3})
 			pause = probeInterval
 			switch {
 			case err != nil || reply.Err() != nil || decode(reply.Body, &activity) != nil:

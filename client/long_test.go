@@ -40,7 +40,7 @@ func TestACommitPassesTwoHungNodes(t *testing.T) {
 			_, _ = io.WriteString(w, "{}")
 		}
 		c := connectByPipes(t, Config{RetryFor: time.Second}, node, node, node)
-		c.nodes.turn.Store(2)
+		c.sender.nodes.turn.Store(2)
 		began := time.Now()
 		if _, err := c.CommitLoad(t.Context(), "visits", "id", CommitRequest{}); err != nil || time.Since(began) > time.Minute {
 			t.Errorf("got %v after %v", err, time.Since(began))

@@ -24,7 +24,7 @@ func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
 		// Each node may be tried once whenever its period has passed.
 		picks := func() (ofBusy int) {
 			for range 100 {
-				if c.nodes.pick() == c.nodes.all[0] {
+				if c.sender.nodes.pick() == c.sender.nodes.all[0] {
 					ofBusy++
 				}
 			}
@@ -33,7 +33,7 @@ func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
 		if got := picks(); got > 10 {
 			t.Errorf("the busy node was picked %d times", got)
 		}
-		c.nodes.all[1].failed()
+		c.sender.nodes.all[1].failed()
 		if got := picks(); got < 90 {
 			t.Errorf("with the other down, the busy node was picked %d times", got)
 		}
@@ -44,7 +44,7 @@ func TestRequestsAreSpreadAndAFailedNodeIsPassedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		broken, first, second := scriptOf(hangUp), scriptOf(me), scriptOf(me)
 		c := connectByPipes(t, Config{}, broken.serve, first.serve, second.serve)
-		c.nodes = connect(t, Config{URLs: []string{"http://localhost:1", "http://localhost:2/", " http://localhost:3"}}).nodes
+		c.sender.nodes = connect(t, Config{URLs: []string{"http://localhost:1", "http://localhost:2/", " http://localhost:3"}}).sender.nodes
 		const requests = 60
 		for range requests {
 			if _, err := c.Me(t.Context()); err != nil {

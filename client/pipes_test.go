@@ -42,7 +42,7 @@ func connectByPipes(t *testing.T, config Config, nodes ...http.HandlerFunc) *Cli
 		listeners[address], config.URLs = listener, append(config.URLs, "http://"+address)
 	}
 	c := connect(t, config)
-	c.transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+	c.sender.transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
 		ours, theirs := net.Pipe()
 		listeners[address].dialled <- theirs
 		return ours, nil

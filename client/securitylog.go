@@ -37,7 +37,7 @@ func (c *Client) ExportSecurityLog(ctx context.Context, options SecurityLogOptio
 		"kind": {strings.Join(options.Kinds, ",")}, "partial": {fmt.Sprint(options.Partial)},
 	}
 	var last lastLine
-	if err := c.download(ctx, request{method: http.MethodGet, path: "/v1/security-log", query: query, timeout: silence}, io.MultiWriter(w, &last)); err != nil {
+	if err := c.sender.download(ctx, request{method: http.MethodGet, path: "/v1/security-log", query: query, timeout: silence}, io.MultiWriter(w, &last)); err != nil {
 		return end, err
 	}
 	if json.Unmarshal(last, &end) != nil || end.Kind != "end" {

@@ -60,12 +60,12 @@ func (c *Client) ForNewIDs() *Client {
 
 // confirmed checks the reply to a job that an earlier call may have sent. A node can refuse a request without looking
 // for its job. So a refusal stands only if the ledger has no job with the ID that has paid or may yet pay.
-func (c *Client) confirmed(ctx context.Context, id string, reply Reply) Reply {
+func (s *submitter) confirmed(ctx context.Context, id string, reply Reply) Reply {
 	refusal := unloggedRefusal(reply)
-	if refusal == nil || c.idsAreNew {
+	if refusal == nil || s.idsAreNew {
 		return reply
 	}
-	job, err := c.Job(ctx, id, 0)
+	job, err := s.Job(ctx, id, 0)
 	if failure, ok := errors.AsType[*Error](err); ok && (failure.Code == "unknown_job" || failure.Status == http.StatusUnprocessableEntity) {
 		return reply
 	}

@@ -41,7 +41,7 @@ func (c *Client) SpreadVocabulary(ctx context.Context, dataset string, uploaded 
 // ConceptIDs returns the IDs of one of a dataset's vocabularies, or of one domain_id of it.
 func (c *Client) ConceptIDs(ctx context.Context, dataset string, of *Vocabulary, domain string) (*vocabulary.IDSet, error) {
 	hash := of.Hash()
-	reply, err := c.send(ctx, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids",
+	reply, err := c.sender.send(ctx, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids",
 		query: url.Values{"domain": {domain}}, timeout: longSilence})
 	if err == nil {
 		err = reply.Err()
