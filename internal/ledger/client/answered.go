@@ -24,7 +24,7 @@ func (c *Client) AnsweredJobs(ctx context.Context, users func() *catalog.View, d
 	if cursor, err := base64.RawURLEncoding.DecodeString(after); err != nil || read.From.UnmarshalVTUnsafe(cursor) != nil {
 		return page, errBadCursor
 	}
-	reply, err := c.ask(ctx, shard, required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: read}))
+	reply, err := c.caller.ask(ctx, shard, required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: read}))
 	if err != nil {
 		return page, err
 	}

@@ -61,11 +61,11 @@ func (l AnswerList) read(ctx context.Context, within tally.Period, keys bool, us
 		calls := make([]*call, len(shards))
 		for i, shard := range shards {
 			answers := &pb.ReadAnswers{Level: uint32(within.Level), Period: within.Number, Keys: keys, Start: next[shard]}
-			calls[i] = c.begin(shard, preferred, readRequest(&pb.Read{Freshness: freshness, Answers: answers}))
+			calls[i] = c.caller.begin(shard, preferred, readRequest(&pb.Read{Freshness: freshness, Answers: answers}))
 		}
 		var again []int
 		for i, shard := range shards {
-			reply, err := c.wait(ctx, calls[i], 0)
+			reply, err := c.caller.wait(ctx, calls[i], 0)
 			if err != nil {
 				return err
 			}

@@ -50,7 +50,7 @@ func (c *Client) readBook(ctx context.Context, user *catalog.User, dataset *cata
 	}
 	request := readRequest(read)
 	request.Bearer = bearerOf(user)
-	replies, err := c.askEach(ctx, ledger.ShardsOf(ledger.Days(read.First, read.Last), c.Shards()), patience, request)
+	replies, err := c.caller.askEach(ctx, ledger.ShardsOf(ledger.Days(read.First, read.Last), c.Shards()), patience, request)
 	return assemble(replies), replies, err
 }
 
@@ -134,7 +134,7 @@ func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalo
 
 // settle waits until the shards of some days have the charge of every answer released before the call, and returns their balances.
 func (c *Client) settle(ctx context.Context, dataset *catalog.Dataset, days day.Range) ([]*pb.Reply, error) {
-	return c.askEach(ctx, ledger.ShardsOf(days, c.Shards()), required, readRequest(readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED)))
+	return c.caller.askEach(ctx, ledger.ShardsOf(days, c.Shards()), required, readRequest(readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED)))
 }
 
 // A read of at most analystsPerRead, with spendsPerRead days between them on one
@@ -159,7 +159,7 @@ func (c *Client) Usage(ctx context.Context, dataset *catalog.Dataset, days day.R
 	perRead := min(analystsPerRead, 1+spendsPerRead*len(shards)/max(1, days.Len()))
 	for page := range slices.Chunk(analysts, perRead) {
 		read := &pb.ReadUsage{Dataset: dataset.ID, First: int32(days.First), Last: int32(days.Last), Analysts: page}
-		replies, err := c.askEach(ctx, shards, required, &pb.Request{Kind: &pb.Request_Usage{Usage: read}})
+		replies, err := c.caller.askEach(ctx, shards, required, &pb.Request{Kind: &pb.Request_Usage{Usage: read}})
 		if err != nil {
 			return nil, err
 		}
@@ -183,7 +183,7 @@ type Hold struct {
 // HoldsInDoubt lists the holds whose home cannot be asked how their attempt ended, and the
 // shards that did not say.
 func (c *Client) HoldsInDoubt(ctx context.Context) (holds []Hold, unreachable []int) {
-	replies, _ := c.askEach(ctx, c.everyShard(), optional, readRequest(&pb.Read{}))
+	replies, _ := c.caller.askEach(ctx, c.everyShard(), optional, readRequest(&pb.Read{}))
 	for shard, reply := range replies {
 		if reply == nil {
 			unreachable = append(unreachable, shard)

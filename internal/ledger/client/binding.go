@@ -82,7 +82,7 @@ func (c *Client) awaitLiving(ctx context.Context, change string, version uint64)
 }
 
 func (c *Client) lacking(ctx context.Context, shards []int, read *pb.Read) (lacking []int) {
-	replies, _ := c.askEach(ctx, shards, required, readRequest(read))
+	replies, _ := c.caller.askEach(ctx, shards, required, readRequest(read))
 	for i, reply := range replies {
 		if reply == nil {
 			lacking = append(lacking, shards[i])
@@ -111,7 +111,7 @@ func (c *Client) OldestPin(ctx context.Context, dataset *catalog.Dataset, days d
 
 func (c *Client) oldestPin(ctx context.Context, dataset *catalog.Dataset, days day.Range, read *pb.Read) (uint64, error) {
 	read.Dataset, read.First, read.Last, read.OldestPin = dataset.ID, int32(days.First), int32(days.Last), true
-	replies, err := c.askEach(ctx, c.homesOf(dataset, days), optional, readRequest(read))
+	replies, err := c.caller.askEach(ctx, c.homesOf(dataset, days), optional, readRequest(read))
 	oldest := uint64(math.MaxUint64)
 	for _, reply := range replies {
 		oldest = min(oldest, reply.GetCatalogVersion())

@@ -11,13 +11,41 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/ledger/client/relay"
 	"ration/internal/ledger/internal/pb"
 )
 
 // A notice waits noticeDelay for a request to travel with, or busyNoticeDelay if its shard is busy.
 const noticeDelay, busyNoticeDelay = 30 * time.Millisecond, 150 * time.Millisecond
+
+// A caller gets requests to the shards' leaders. It resends each until its reply comes or its patience
+// runs out, and ends it once. It knows nothing of what a request asks.
+type caller struct {
+	host           Host
+	relays         *relay.Node
+	explainSilence func(shard int) error
+
+	shards []shardCalls
+	// lastNumber counts on from a random number, so that a reply to this node's previous
+	// run matches no call of this one.
+	lastNumber atomic.Uint64
+	// sweepDue is set while a sweep is scheduled. One is while any shard has a call or a notice.
+	sweepDue atomic.Bool
+}
+
+// newCaller returns one that still needs its relays.
+func newCaller(host Host, explainSilence func(shard int) error) *caller {
+	c := &caller{host: host, explainSilence: explainSilence, shards: make([]shardCalls, host.View().Shards)}
+	for i := range c.shards {
+		c.shards[i].calls = map[uint64]*call{}
+	}
+	c.lastNumber.Store(c.firstCall())
+	return c
+}
+
+func (c *caller) home(days day.Range) int { return ledger.Home(days, len(c.shards)) }
 
 // shardCalls is what a node has under way with one shard. Times are by Host.Elapsed.
 type shardCalls struct {
@@ -60,20 +88,20 @@ type call struct {
 
 // firstCall is short, since every call carries its number there and back. It is still
 // out of reach of the few replies that may be on their way to this node's previous run.
-func (c *Client) firstCall() uint64 {
+func (c *caller) firstCall() uint64 {
 	var random [8]byte
 	c.host.Random(random[:5])
 	return binary.LittleEndian.Uint64(random[:])
 }
 
-func (c *Client) shardOfCall(number uint64) *shardCalls {
+func (c *caller) shardOfCall(number uint64) *shardCalls {
 	return &c.shards[number%uint64(len(c.shards))]
 }
 
 // begin sends a request to a shard's leader. A call that nobody waits for ends with its patience.
-func (c *Client) begin(shard int, patience patience, request *pb.Request) *call {
+func (c *caller) begin(shard int, patience patience, request *pb.Request) *call {
 	now, state := c.host.Elapsed(), &c.shards[shard]
-	number := c.calls.Add(1)*uint64(len(c.shards)) + uint64(shard)
+	number := c.lastNumber.Add(1)*uint64(len(c.shards)) + uint64(shard)
 	numbered := &pb.Request{
 		Call: number, Bearer: request.Bearer, Kind: request.Kind,
 		AwaitsFree: request.AwaitsFree, Wholes: request.Wholes, Accepts: request.Accepts, Deserted: request.Deserted,
@@ -99,7 +127,7 @@ func (c *Client) begin(shard int, patience patience, request *pb.Request) *call 
 }
 
 // abandon stops resending a call. Its request may still be carried out.
-func (c *Client) abandon(number uint64) {
+func (c *caller) abandon(number uint64) {
 	state := c.shardOfCall(number)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -107,7 +135,7 @@ func (c *Client) abandon(number uint64) {
 }
 
 // notify sends a request that needs no reply, soon and once. It may be lost.
-func (c *Client) notify(shard int, request *pb.Request) {
+func (c *caller) notify(shard int, request *pb.Request) {
 	message, state := pb.Encode(&pb.Message{Requests: []*pb.Request{request}}), &c.shards[shard]
 	state.mutex.Lock()
 	if state.notices == nil {
@@ -121,39 +149,14 @@ func (c *Client) notify(shard int, request *pb.Request) {
 	c.sweepSoon()
 }
 
-// LeaderChanged says that a shard's leader has been found anew, so that what was sent before may be lost.
-func (c *Client) LeaderChanged(shard int) {
-	receiver{c}.Resend(shard)
-	c.relays.LeaderChanged(shard)
-}
-
-// NodeSilent says that a node has fallen silent, so that what it was relaying is lost.
-func (c *Client) NodeSilent(node transport.NodeID) { c.relays.NodeSilent(node) }
-
 var errEndUnconfirmed = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
 	"this job has ended (it was answered for free, refused, cancelled or abandoned, or has expired), but the vault is out of reach, and a restore could forget that: ask again once the vault is back")
 
 var errSpendUnconfirmed = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
 	"the vault is out of reach and may lack the latest charges, so a restore could lower this spend: ask again once the vault is back")
 
-// deliver ends the calls that a leader's message replies to.
-func (c *Client) deliver(payload []byte) {
-	var message pb.Message
-	if message.UnmarshalVTUnsafe(payload) != nil {
-		return
-	}
-	shard := int(message.GetShard())
-	c.shards[shard].heardAt.Store(int64(c.host.Elapsed()))
-	for _, request := range message.Requests {
-		c.check(shard, request)
-	}
-	for _, record := range message.Unfinished {
-		c.finishOverdue(pb.Decode[pb.Record](record))
-	}
-	if worker := c.worker(); worker != nil && message.Awaited {
-		worker.Hurry()
-	}
-	for _, reply := range message.Replies {
+func (c *caller) endCalls(replies []*pb.Reply) {
+	for _, reply := range replies {
 		switch answered := c.takeCall(reply); {
 		case answered == nil:
 		case reply.Status == pb.Status_STATUS_REVOKED:
@@ -172,7 +175,7 @@ func (c *Client) deliver(payload []byte) {
 
 // takeCall returns the call that a reply ends, or nil. A shard that is behind the
 // catalog is asked again at the next sweep.
-func (c *Client) takeCall(reply *pb.Reply) *call {
+func (c *caller) takeCall(reply *pb.Reply) *call {
 	state := c.shardOfCall(reply.Call)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -191,7 +194,7 @@ func (c *call) end(reply *pb.Reply, err error) {
 }
 
 // wait returns a call's reply. It fails with errTimeUp if a limit other than zero passes first.
-func (c *Client) wait(ctx context.Context, pending *call, limit time.Duration) (*pb.Reply, error) {
+func (c *caller) wait(ctx context.Context, pending *call, limit time.Duration) (*pb.Reply, error) {
 	if pending.ended.Wait(ctx, limit) {
 		return pending.reply, pending.err
 	}
@@ -206,13 +209,13 @@ func (c *Client) wait(ctx context.Context, pending *call, limit time.Duration) (
 }
 
 // ask calls a shard's leader and waits for the reply.
-func (c *Client) ask(ctx context.Context, shard int, patience patience, request *pb.Request) (*pb.Reply, error) {
+func (c *caller) ask(ctx context.Context, shard int, patience patience, request *pb.Request) (*pb.Reply, error) {
 	return c.wait(ctx, c.begin(shard, patience, request), 0)
 }
 
 // askEach asks several shards at once. Replies are in the order of shards,
 // with nil for one that failed, and the error is the first failure.
-func (c *Client) askEach(ctx context.Context, shards []int, patience patience, request *pb.Request) (replies []*pb.Reply, err error) {
+func (c *caller) askEach(ctx context.Context, shards []int, patience patience, request *pb.Request) (replies []*pb.Reply, err error) {
 	calls := make([]*call, len(shards))
 	for i, shard := range shards {
 		calls[i] = c.begin(shard, patience, request)

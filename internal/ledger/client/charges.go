@@ -36,10 +36,10 @@ type ShardState struct {
 // States reads every shard. Package audit says why each is read twice.
 func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardState {
 	// A shard that is silent now is asked again, and counts as having settled nothing.
-	before, _ := c.askEach(ctx, c.everyShard(), required, headRequest(dataset))
+	before, _ := c.caller.askEach(ctx, c.everyShard(), required, headRequest(dataset))
 	read := readOf(dataset, everyDay, pb.Freshness_FRESHNESS_SETTLED)
 	read.ListHolds = true
-	replies, err := c.askEach(ctx, c.everyShard(), required, readRequest(read))
+	replies, err := c.caller.askEach(ctx, c.everyShard(), required, readRequest(read))
 	if !errors.Is(err, errSpendUnconfirmed) {
 		err = nil // it may name another shard
 	}
@@ -90,7 +90,7 @@ func (c *Client) Charges(ctx context.Context, dataset *catalog.Dataset, shard in
 func (c *Client) chargesAfter(ctx context.Context, dataset *catalog.Dataset, shard int, done uint64) ([]ledger.Charge, error) {
 	request := &pb.Request{Kind: &pb.Request_Charges{Charges: &pb.ReadCharges{Dataset: dataset.ID, Page: done / ledger.ChargesPerPage}}}
 	for deadline := c.host.Elapsed() + required.total; c.host.Elapsed() < deadline; c.host.NewSignal().Wait(ctx, firstResend) {
-		reply, err := c.ask(ctx, shard, required, request)
+		reply, err := c.caller.ask(ctx, shard, required, request)
 		if err != nil {
 			return nil, err
 		}

@@ -23,7 +23,7 @@ type Question struct {
 }
 
 func (e *environment) Staleness(job *pb.Job, dataVersion uint64) ledger.Staleness {
-	worker := e.client.worker()
+	worker := e.client.Finisher.worker()
 	if worker == nil {
 		return ledger.Staleness{} // without one, Pin lets no waiting job be charged
 	}
@@ -31,7 +31,7 @@ func (e *environment) Staleness(job *pb.Job, dataVersion uint64) ledger.Stalenes
 }
 
 func (e *environment) Check(asked *leader.Question) ledger.Finding {
-	worker, job := e.client.worker(), asked.Job
+	worker, job := e.client.Finisher.worker(), asked.Job
 	if worker == nil {
 		return ledger.Unknown
 	}

@@ -8,14 +8,13 @@ package client
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
-	"ration/internal/ledger"
 	"ration/internal/ledger/client/relay"
+	"ration/internal/ledger/internal/pb"
 )
 
 // Host gives a Client its network, time and catalog. No method blocks, and any
@@ -55,6 +54,8 @@ type Client struct {
 	// MemoryBytes, if it is set before any Machine is made, is the memory that the node may use.
 	MemoryBytes int64
 
+	Finisher *Finisher
+
 	// behindMark, if set, reports whether the node has had a newer catalog than it has now.
 	behindMark func() bool
 	// expect, if set, is transport.Transport.Expect.
@@ -63,34 +64,26 @@ type Client struct {
 	self   transport.NodeID
 	host   Host
 	relays *relay.Node
-	shards []shardCalls
-	// calls counts on from a random number, so that a reply to this node's previous
-	// run matches no call of this one.
-	calls    atomic.Uint64
-	sweepDue atomic.Bool
-
-	finishing
+	caller *caller
 }
 
 // New returns a Client, which uses no relays until it has learned a view.
 func New(self transport.NodeID, host Host, thresholds relay.Thresholds) *Client {
-	c := &Client{self: self, host: host, shards: make([]shardCalls, host.View().Shards)}
-	for i := range c.shards {
-		c.shards[i].calls = map[uint64]*call{}
-	}
-	c.computations = map[nonce]*Computation{}
-	c.calls.Store(c.firstCall())
+	c := &Client{self: self, host: host}
+	c.caller = newCaller(host, c.errSilent)
+	c.Finisher = &Finisher{host: host, caller: c.caller, computations: map[nonce]*Computation{}}
 	c.relays = relay.NewNode(relay.Config{
-		Self: self, Shards: len(c.shards), Network: host, Clock: host, Client: receiver{c}, Thresholds: thresholds,
+		Self: self, Shards: c.Shards(), Network: host, Clock: host, Client: receiver{c}, Thresholds: thresholds,
 	})
+	c.caller.relays = c.relays
 	return c
 }
 
 // Shards returns the number of shards.
-func (c *Client) Shards() int { return len(c.shards) }
+func (c *Client) Shards() int { return len(c.caller.shards) }
 
 func (c *Client) everyShard() []int {
-	shards := make([]int, len(c.shards))
+	shards := make([]int, len(c.caller.shards))
 	for i := range shards {
 		shards[i] = i
 	}
@@ -110,7 +103,7 @@ func (c *Client) ArrangeRelays(view *catalog.View) {
 func (c *Client) Receive(bundle []byte) { c.relays.Receive(bundle) }
 
 // Home returns the shard that stores and decides a job that pays for days.
-func (c *Client) Home(days day.Range) int { return ledger.Home(days, c.Shards()) }
+func (c *Client) Home(days day.Range) int { return c.caller.home(days) }
 
 // receiver is a relay.Client.
 type receiver struct{ *Client }
@@ -118,7 +111,36 @@ type receiver struct{ *Client }
 func (r receiver) Deliver(payload []byte) { r.deliver(payload) }
 
 // Resend makes the next sweep resend a shard's calls, and this node's leaders' too.
-func (r receiver) Resend(shard int) { r.shards[shard].epoch.Add(1) }
+func (r receiver) Resend(shard int) { r.caller.shards[shard].epoch.Add(1) }
+
+// LeaderChanged says that a shard's leader has been found anew, so that what was sent before may be lost.
+func (c *Client) LeaderChanged(shard int) {
+	receiver{c}.Resend(shard)
+	c.relays.LeaderChanged(shard)
+}
+
+// NodeSilent says that a node has fallen silent, so that what it was relaying is lost.
+func (c *Client) NodeSilent(node transport.NodeID) { c.relays.NodeSilent(node) }
+
+// deliver takes a leader's message: its orders for this node, and its replies.
+func (c *Client) deliver(payload []byte) {
+	var message pb.Message
+	if message.UnmarshalVTUnsafe(payload) != nil {
+		return
+	}
+	shard := int(message.GetShard())
+	c.caller.shards[shard].heardAt.Store(int64(c.host.Elapsed()))
+	for _, request := range message.Requests {
+		c.Finisher.check(shard, request)
+	}
+	for _, record := range message.Unfinished {
+		c.Finisher.finishOverdue(pb.Decode[pb.Record](record))
+	}
+	if worker := c.Finisher.worker(); worker != nil && message.Awaited {
+		worker.Hurry()
+	}
+	c.caller.endCalls(message.Replies)
+}
 
 // Spared reports whether a node should be given no work that another can do. It is silent or slow, or it has
 // its hands full with a busy shard, as its leader, a relay or a follower. Spared is quick.

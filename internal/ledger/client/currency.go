@@ -40,10 +40,10 @@ func (c *Client) askForCatalog(ctx context.Context, user *catalog.User, shards [
 	var calls []*call
 	for _, shard := range shards {
 		// No job has this ID, and the reply to any lookup has a majority's word behind it.
-		calls = append(calls, c.begin(shard, required, lookupRequest(user, "", true)))
+		calls = append(calls, c.caller.begin(shard, required, lookupRequest(user, "", true)))
 	}
 	for i, pending := range calls {
-		reply, err := c.wait(ctx, pending, 0)
+		reply, err := c.caller.wait(ctx, pending, 0)
 		if catalog.IsOutOfStanding(err) {
 			return 0, nil, err
 		}

@@ -70,11 +70,14 @@ const longestStall = 30 * time.Second
 // storedNonceBytes tell a charge from another of the same job, which only a rollback can make.
 const storedNonceBytes = 8
 
-// finishing is a node's work on charged jobs.
-type finishing struct {
+// A Finisher runs a node's work on charged jobs, and tells each job's home how that ended.
+type Finisher struct {
+	host   Host
+	caller *caller
 	served atomic.Pointer[Worker]
 
-	mutex        sync.Mutex
+	mutex sync.Mutex // guards the rest
+	// computations has the work that is under way. Work that succeeds moves to stored in the same step, so that no charge is scanned twice.
 	computations map[nonce]*Computation
 	// stored has the answers since storedSince, and then those of the period before.
 	stored      [2]map[nonce]StoredAnswer
@@ -90,7 +93,7 @@ type Computation struct {
 	// Stored is set if the work was over already. Then Wait returns no bytes.
 	Stored *StoredAnswer
 
-	client      *Client
+	finisher    *Finisher
 	draw        *Draw
 	storesFirst bool
 	waiters     atomic.Int32
@@ -99,54 +102,54 @@ type Computation struct {
 	answer Answer       // set before ended is raised, unless the work failed
 	kept   StoredAnswer // likewise, if it stores first
 
-	// Guarded by the mutex of finishing.
+	// Guarded by the mutex of the Finisher.
 	startedAt time.Duration
 	givenUp   bool // its home was last told to find another node
 }
 
 // Serve names the node's Worker. Until then it finishes no job that it did not submit.
-func (c *Client) Serve(worker Worker) { c.served.Store(&worker) }
+func (f *Finisher) Serve(worker Worker) { f.served.Store(&worker) }
 
-func (c *Client) worker() Worker {
-	if worker := c.served.Load(); worker != nil {
+func (f *Finisher) worker() Worker {
+	if worker := f.served.Load(); worker != nil {
 		return *worker
 	}
 	return nil
 }
 
 // Finish starts work on a draw that has its seed, unless this node has done so already.
-func (c *Client) Finish(draw *Draw, work Work) (_ *Computation, started bool) {
-	name, view := nonce(draw.Nonce), c.host.View()
+func (f *Finisher) Finish(draw *Draw, work Work) (_ *Computation, started bool) {
+	name, view := nonce(draw.Nonce), f.host.View()
 	storesFirst := view.Vault == nil || view.Vault.Backfilling
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if running := c.computations[name]; running != nil {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if running := f.computations[name]; running != nil {
 		return running, false
 	}
-	computation := &Computation{client: c, draw: draw, storesFirst: storesFirst}
-	for _, period := range c.stored {
+	computation := &Computation{finisher: f, draw: draw, storesFirst: storesFirst}
+	for _, period := range f.stored {
 		if stored, found := period[name]; found {
 			computation.Stored, computation.kept = new(stored), stored
 			return computation, false
 		}
 	}
-	computation.ended, computation.startedAt = c.host.NewSignal(), c.host.Elapsed()
-	c.computations[name] = computation
-	c.host.Go(func() { c.run(computation, draw, work) })
+	computation.ended, computation.startedAt = f.host.NewSignal(), f.host.Elapsed()
+	f.computations[name] = computation
+	f.host.Go(func() { f.run(computation, draw, work) })
 	return computation, true
 }
 
-func (c *Client) run(computation *Computation, draw *Draw, work Work) {
+func (f *Finisher) run(computation *Computation, draw *Draw, work Work) {
 	work(func(answer Answer) {
 		if computation.answer = answer; computation.storesFirst {
 			computation.hurryIfAwaited()
 		} else {
 			computation.ended.Raise()
 		}
-	}, func(stored StoredAnswer, err error) { c.endWork(computation, draw, stored, err) })
+	}, func(stored StoredAnswer, err error) { f.endWork(computation, draw, stored, err) })
 }
 
-func (c *Client) endWork(computation *Computation, draw *Draw, stored StoredAnswer, err error) {
+func (f *Finisher) endWork(computation *Computation, draw *Draw, stored StoredAnswer, err error) {
 	waiterReports := computation.storesFirst && computation.waiters.Load() > 0
 	if computation.storesFirst && err != nil {
 		computation.answer = Answer{}
@@ -155,28 +158,28 @@ func (c *Client) endWork(computation *Computation, draw *Draw, stored StoredAnsw
 		computation.kept = stored
 		computation.ended.Raise()
 	}
-	c.mutex.Lock()
-	delete(c.computations, nonce(draw.Nonce))
+	f.mutex.Lock()
+	delete(f.computations, nonce(draw.Nonce))
 	if err == nil {
-		c.remember(nonce(draw.Nonce), stored)
+		f.remember(nonce(draw.Nonce), stored)
 	}
-	c.mutex.Unlock()
+	f.mutex.Unlock()
 	switch {
 	case errors.Is(err, ErrHopeless):
-		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Abandon{Abandon: draw.Request.key()}})
+		f.tellHome(draw, &pb.Request{Kind: &pb.Request_Abandon{Abandon: draw.Request.key()}})
 	case err != nil:
-		c.reportUnable(draw, err)
+		f.reportUnable(draw, err)
 	case !waiterReports:
-		c.reportStored(draw, stored)
+		f.reportStored(draw, stored)
 	}
 }
 
 // remember needs the mutex.
-func (c *Client) remember(name nonce, stored StoredAnswer) {
-	if now := c.host.Elapsed(); c.stored[0] == nil || now-c.storedSince > storedMemory {
-		c.stored, c.storedSince = [2]map[nonce]StoredAnswer{make(map[nonce]StoredAnswer, len(c.stored[0])), c.stored[0]}, now
+func (f *Finisher) remember(name nonce, stored StoredAnswer) {
+	if now := f.host.Elapsed(); f.stored[0] == nil || now-f.storedSince > storedMemory {
+		f.stored, f.storedSince = [2]map[nonce]StoredAnswer{make(map[nonce]StoredAnswer, len(f.stored[0])), f.stored[0]}, now
 	}
-	c.stored[0][name] = stored
+	f.stored[0][name] = stored
 }
 
 // Wait returns once the answer may be released, or with ErrFinishing if it does not come within limit.
@@ -190,7 +193,7 @@ func (c *Computation) Wait(ctx context.Context, limit time.Duration) (Answer, er
 		}
 	}
 	if c.storesFirst {
-		reply, err := c.client.ask(ctx, c.client.Home(c.draw.Request.Claim.Days), required, storedRequest(c.draw, c.kept))
+		reply, err := c.finisher.caller.ask(ctx, c.finisher.caller.home(c.draw.Request.Claim.Days), required, storedRequest(c.draw, c.kept))
 		if err != nil || reply.Status != pb.Status_STATUS_OK {
 			return Answer{}, ErrFinishing
 		}
@@ -199,24 +202,24 @@ func (c *Computation) Wait(ctx context.Context, limit time.Duration) (Answer, er
 }
 
 func (c *Computation) hurryIfAwaited() {
-	if worker := c.client.worker(); worker != nil && c.storesFirst && c.waiters.Load() > 0 {
+	if worker := c.finisher.worker(); worker != nil && c.storesFirst && c.waiters.Load() > 0 {
 		worker.Hurry()
 	}
 }
 
-func (c *Client) tellHome(draw *Draw, notice *pb.Request) {
-	c.notify(c.Home(draw.Request.Claim.Days), notice)
+func (f *Finisher) tellHome(draw *Draw, notice *pb.Request) {
+	f.caller.notify(f.caller.home(draw.Request.Claim.Days), notice)
 }
 
 // reportUnable has a charge's home lease it to another node.
-func (c *Client) reportUnable(draw *Draw, cause error) {
+func (f *Finisher) reportUnable(draw *Draw, cause error) {
 	cells, _ := errors.AsType[TooLargeError](cause)
-	c.tellHome(draw, &pb.Request{Cells: uint32(cells), Kind: &pb.Request_Unable{Unable: draw.Request.key()}})
+	f.tellHome(draw, &pb.Request{Cells: uint32(cells), Kind: &pb.Request_Unable{Unable: draw.Request.key()}})
 }
 
 // reportStored lets a charge's home drop its seed.
-func (c *Client) reportStored(draw *Draw, stored StoredAnswer) {
-	c.tellHome(draw, storedRequest(draw, stored))
+func (f *Finisher) reportStored(draw *Draw, stored StoredAnswer) {
+	f.tellHome(draw, storedRequest(draw, stored))
 }
 
 func storedRequest(draw *Draw, stored StoredAnswer) *pb.Request {
@@ -227,48 +230,48 @@ func storedRequest(draw *Draw, stored StoredAnswer) *pb.Request {
 }
 
 // finishOverdue takes a charged job that its home wants this node to finish, or to report on.
-func (c *Client) finishOverdue(record *pb.Record) {
-	worker := c.worker()
+func (f *Finisher) finishOverdue(record *pb.Record) {
+	worker := f.worker()
 	if worker == nil {
 		return // the home asks again
 	}
 	draw := drawOf(record)
-	switch computation, started := c.Finish(draw, worker.WorkOn(draw)); {
+	switch computation, started := f.Finish(draw, worker.WorkOn(draw)); {
 	case computation.Stored != nil:
-		c.reportStored(draw, *computation.Stored)
+		f.reportStored(draw, *computation.Stored)
 	case started:
-	case c.giveUpIfStalled(computation, worker.Advanced()):
-		c.reportUnable(draw, nil)
+	case f.giveUpIfStalled(computation, worker.Advanced()):
+		f.reportUnable(draw, nil)
 	default:
-		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Working{Working: draw.Request.key()}})
+		f.tellHome(draw, &pb.Request{Kind: &pb.Request_Working{Working: draw.Request.key()}})
 	}
 }
 
 // giveUpIfStalled reports whether no scan has advanced for longestStall of a computation's life.
-func (c *Client) giveUpIfStalled(computation *Computation, advanced bool) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := c.host.Elapsed()
+func (f *Finisher) giveUpIfStalled(computation *Computation, advanced bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := f.host.Elapsed()
 	if advanced {
-		c.advancedAt = now
+		f.advancedAt = now
 	}
-	computation.givenUp = now-max(c.advancedAt, computation.startedAt) >= longestStall
+	computation.givenUp = now-max(f.advancedAt, computation.startedAt) >= longestStall
 	return computation.givenUp
 }
 
 // HasGivenUp reports whether this node has left a job that it is working on to another.
 // The work must then not begin its scan.
-func (c *Client) HasGivenUp(draw *Draw) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	computation := c.computations[nonce(draw.Nonce)]
+func (f *Finisher) HasGivenUp(draw *Draw) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	computation := f.computations[nonce(draw.Nonce)]
 	return computation != nil && computation.givenUp
 }
 
 // check tells a home whether this node can read a stored answer.
-func (c *Client) check(home int, request *pb.Request) {
-	c.host.Go(func() {
-		worker := c.worker()
+func (f *Finisher) check(home int, request *pb.Request) {
+	f.host.Go(func() {
+		worker := f.worker()
 		if worker == nil {
 			return
 		}
@@ -280,6 +283,6 @@ func (c *Client) check(home int, request *pb.Request) {
 		if !readable {
 			reply.Status = pb.Status_STATUS_UNREADABLE
 		}
-		c.relays.Send(home, pb.Encode(&pb.Message{Replies: []*pb.Reply{reply}}), false)
+		f.caller.relays.Send(home, pb.Encode(&pb.Message{Replies: []*pb.Reply{reply}}), false)
 	})
 }

@@ -45,17 +45,17 @@ func TestANodeKeepsAJobOnlyWhileItsScansAdvance(t *testing.T) {
 		home := homeHost{Runtime: NewRuntime(), requests: make(chan *pb.Request, 1)}
 		defer home.Stop()
 		c, worker := New(1, home, relay.Thresholds{}), &endlessWorker{advancing: true, begun: make(chan struct{}, 1000)}
-		c.Serve(worker)
+		c.Finisher.Serve(worker)
 		record := &pb.Record{
 			Job:  &pb.Job{Id: "job", Claim: &pb.Claim{Analyst: 1}},
 			Draw: &pb.Draw{Nonce: make([]byte, ledger.NonceBytes)},
 		}
-		c.finishOverdue(record)
+		c.Finisher.finishOverdue(record)
 		keepsAfter := func(wait time.Duration) bool {
 			time.Sleep(wait)
-			c.finishOverdue(record)
+			c.Finisher.finishOverdue(record)
 			told := <-home.requests
-			if givenUp := c.HasGivenUp(drawOf(record)); givenUp != (told.GetUnable() != nil) {
+			if givenUp := c.Finisher.HasGivenUp(drawOf(record)); givenUp != (told.GetUnable() != nil) {
 				t.Fatalf("the home is told %v, and the work is told to stop: %v", told, givenUp)
 			}
 			return told.GetWorking() != nil

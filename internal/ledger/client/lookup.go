@@ -27,7 +27,7 @@ var errPartlyCancelled = errors.New("the cancellation has not reached every shar
 
 // lookUp returns the job that one shard has under an ID, or nil.
 func (c *Client) lookUp(ctx context.Context, user *catalog.User, shard int, id string) (*Job, error) {
-	reply, err := c.ask(ctx, shard, required, lookupRequest(user, id, false))
+	reply, err := c.caller.ask(ctx, shard, required, lookupRequest(user, id, false))
 	return jobIn(reply, nil), err
 }
 
@@ -61,7 +61,7 @@ func (c *Client) claimsOf(ctx context.Context, user *catalog.User, id string) []
 		return nil
 	}
 	find := &pb.Request{Kind: &pb.Request_Find{Find: &pb.JobKey{Analyst: user.ID, Id: id}}}
-	index, _ := c.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), preferred, find)
+	index, _ := c.caller.ask(ctx, ledger.IndexShard(user.ID, c.Shards()), preferred, find)
 	return index.GetListings()
 }
 
@@ -98,7 +98,7 @@ func standingAmong(claims []*pb.Listing, lookUp func(home int) (*Job, error)) (b
 // claimed the ID stands for it, or else the earlier, so that reads do not switch between the
 // two. A cancellation with no job counts only once every shard has it.
 func (c *Client) askEveryHome(ctx context.Context, request *pb.Request) (*Job, error) {
-	replies, err := c.askEach(ctx, c.everyShard(), required, request)
+	replies, err := c.caller.askEach(ctx, c.everyShard(), required, request)
 	var best *Job
 	var unsent []*Job
 	for _, reply := range replies {
@@ -145,7 +145,7 @@ func (c *Client) cancel(ctx context.Context, user *catalog.User, id string, canc
 	case err != nil || job.State != Waiting:
 		return job, err
 	}
-	reply, err := c.ask(ctx, c.Home(job.Claim.Days), required, cancel)
+	reply, err := c.caller.ask(ctx, c.Home(job.Claim.Days), required, cancel)
 	return jobIn(reply, nil), err
 }
 
@@ -164,16 +164,16 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 	if waitingOn != nil {
 		page.Waiting, shard = pb.NewClaim(0, budget.Claim{Days: *waitingOn}), c.Home(*waitingOn)
 	}
-	index, err := c.ask(ctx, shard, required, &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Page{Page: page}})
+	index, err := c.caller.ask(ctx, shard, required, &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Page{Page: page}})
 	if err != nil {
 		return nil, 0, err
 	}
 	var calls []*call
 	for _, listing := range index.Listings {
-		calls = append(calls, c.begin(int(listing.Home), required, lookupRequest(user, listing.Id, true)))
+		calls = append(calls, c.caller.begin(int(listing.Home), required, lookupRequest(user, listing.Id, true)))
 	}
 	for i, pending := range calls {
-		reply, err := c.wait(ctx, pending, 0)
+		reply, err := c.caller.wait(ctx, pending, 0)
 		failure, unavailable := errors.AsType[*apitypes.Error](err)
 		if err != nil && !unavailable {
 			return nil, 0, err
@@ -188,13 +188,13 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 
 // ListIsWhole reports whether every shard says that it has told a user's index of all its jobs.
 func (c *Client) ListIsWhole(ctx context.Context, user *catalog.User) (bool, error) {
-	replies, err := c.askEach(ctx, c.everyShard(), required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, ListLacking: true}))
+	replies, err := c.caller.askEach(ctx, c.everyShard(), required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, ListLacking: true}))
 	index := uint32(ledger.IndexShard(user.ID, c.Shards()))
 	return err == nil && !slices.ContainsFunc(replies, func(reply *pb.Reply) bool { return slices.Contains(reply.Lacking, index) }), err
 }
 
 // CatalogVersionOf returns how much of the catalog a shard has logged.
 func (c *Client) CatalogVersionOf(ctx context.Context, shard int) (uint64, error) {
-	reply, err := c.ask(ctx, shard, required, &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{}}})
+	reply, err := c.caller.ask(ctx, shard, required, &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{}}})
 	return reply.GetCatalogVersion(), err
 }

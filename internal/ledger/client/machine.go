@@ -84,7 +84,7 @@ func (e *environment) SendNode(node uint32, message []byte) {
 }
 
 func (e *environment) Route(shard int) (epoch uint64, reachable bool) {
-	return e.client.shards[shard].epoch.Load(), e.client.host.Reachable(shard)
+	return e.client.caller.shards[shard].epoch.Load(), e.client.host.Reachable(shard)
 }
 
 // Catalog copies nothing from a view in which the shard has another epoch. So a group that
@@ -137,7 +137,7 @@ func (e *environment) Expect(node uint32) {
 
 func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 	dataset, err := PinnedData(e.client.host.View(), claim.Dataset, claim.Days(), Pin{Version: version})
-	if worker := e.client.worker(); err != nil || worker == nil || !worker.CanScan(dataset, claim.Days()) {
+	if worker := e.client.Finisher.worker(); err != nil || worker == nil || !worker.CanScan(dataset, claim.Days()) {
 		return nil
 	}
 	if e.client.host.View().DatasetByID(claim.Dataset).IsAmidFolder(claim.Days(), version) {
@@ -147,13 +147,13 @@ func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 }
 
 func (e *environment) Alarm(job pb.Key) {
-	if worker := e.client.worker(); worker != nil {
+	if worker := e.client.Finisher.worker(); worker != nil {
 		worker.Alarm(job.Analyst, job.ID)
 	}
 }
 
 func (e *environment) Report(backlog ledger.Backlog) {
-	e.client.shards[e.shard].backlog.Store(&backlog)
+	e.client.caller.shards[e.shard].backlog.Store(&backlog)
 }
 
 func (e *environment) EntryGap() time.Duration { return e.relay.EntryGap() }
@@ -178,8 +178,8 @@ func (e *environment) Wake(after time.Duration) {
 
 // Backlog sums what the leaders on this node have in hand.
 func (c *Client) Backlog() (sum ledger.Backlog) {
-	for i := range c.shards {
-		if backlog := c.shards[i].backlog.Load(); backlog != nil {
+	for i := range c.caller.shards {
+		if backlog := c.caller.shards[i].backlog.Load(); backlog != nil {
 			sum.Waiting += backlog.Waiting
 			sum.Deciding += backlog.Deciding
 			sum.Held += backlog.Held

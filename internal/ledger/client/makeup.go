@@ -53,7 +53,7 @@ func (c *Client) readMakeup(ctx context.Context, days day.Range, question *pb.Re
 	for first := days.First; first <= days.Last; first += daysPerMakeupRead {
 		page, read := day.Range{First: first, Last: min(days.Last, first+daysPerMakeupRead-1)}, proto.CloneOf(question)
 		read.First, read.Last = int32(page.First), int32(page.Last)
-		replies, err := c.askEach(ctx, ledger.ShardsOf(page, c.Shards()), required, &pb.Request{Kind: &pb.Request_Makeup{Makeup: read}})
+		replies, err := c.caller.askEach(ctx, ledger.ShardsOf(page, c.Shards()), required, &pb.Request{Kind: &pb.Request_Makeup{Makeup: read}})
 		if err != nil {
 			return nil, err
 		}

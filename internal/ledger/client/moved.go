@@ -16,7 +16,7 @@ func (c *Client) RuleOut(ctx context.Context, user *catalog.User, request *Reque
 
 // MustRuleOut is RuleOut with more patience. It returns nil only if no shard is unsure.
 func (c *Client) MustRuleOut(ctx context.Context, user *catalog.User, request *Request, shards []int) error {
-	if _, err := c.askEach(ctx, shards, required, readRequest(&pb.Read{CatalogVersion: request.Meanings})); err != nil {
+	if _, err := c.caller.askEach(ctx, shards, required, readRequest(&pb.Read{CatalogVersion: request.Meanings})); err != nil {
 		return err
 	}
 	unsure, err := c.ruleOut(ctx, user, request, shards, required)
@@ -27,7 +27,7 @@ func (c *Client) MustRuleOut(ctx context.Context, user *catalog.User, request *R
 }
 
 func (c *Client) ruleOut(ctx context.Context, user *catalog.User, request *Request, shards []int, patience patience) (unsure []int, err error) {
-	replies, _ := c.askEach(ctx, shards, patience, lookupRequest(user, request.ID, false)) // a shard with an error has no reply
+	replies, _ := c.caller.askEach(ctx, shards, patience, lookupRequest(user, request.ID, false)) // a shard with an error has no reply
 	for i, reply := range replies {
 		if job := jobIn(reply, nil); job != nil && !job.Unsent {
 			return nil, ErrConflict

@@ -18,7 +18,7 @@ func (r Reserves) AreTaken(ctx context.Context, view *catalog.View, project *cat
 	read := &pb.Read{
 		Dataset: project.Dataset, First: 1, Freshness: pb.Freshness_FRESHNESS_CURRENT, CatalogVersion: project.ID, ListProjects: true, Shipped: view.Vault != nil,
 	}
-	replies, err := r.Ledger.askEach(ctx, project.Shards(view.Shards), required, readRequest(read))
+	replies, err := r.Ledger.caller.askEach(ctx, project.Shards(view.Shards), required, readRequest(read))
 	lacksIt := func(reply *pb.Reply) bool { return !slices.Contains(reply.GetProjects(), project.ID) }
 	return !slices.ContainsFunc(replies, lacksIt), err
 }

@@ -10,6 +10,6 @@ import (
 // The submission that Created a charge has number 0, and does not ask.
 func (c *Client) NumberComputation(ctx context.Context, draw *Draw) (uint64, error) {
 	request := &pb.Request{Kind: &pb.Request_NumberComputation{NumberComputation: draw.Request.key()}}
-	reply, err := c.ask(ctx, c.Home(draw.Request.Claim.Days), required, request)
+	reply, err := c.caller.ask(ctx, c.Home(draw.Request.Claim.Days), required, request)
 	return reply.GetNext(), err
 }

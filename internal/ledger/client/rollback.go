@@ -52,7 +52,7 @@ func HashKept(store kv.Store) []byte {
 func (c *Client) recoverDataset(
 	ctx context.Context, shard int, dataset *catalog.Dataset, kept state.Kept,
 ) (bool, error) {
-	head, err := c.ask(ctx, shard, required, headRequest(dataset))
+	head, err := c.caller.ask(ctx, shard, required, headRequest(dataset))
 	if err != nil {
 		return false, err
 	}
@@ -71,7 +71,7 @@ func (c *Client) recoverDataset(
 			recovery.Charges = append(recovery.Charges, recovered)
 		}
 		request := &pb.Request{Kind: &pb.Request_Recover{Recover: recovery}}
-		reply, callErr := c.ask(ctx, shard, required, request)
+		reply, callErr := c.caller.ask(ctx, shard, required, request)
 		if callErr != nil {
 			return false, callErr
 		}

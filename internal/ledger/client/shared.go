@@ -55,7 +55,7 @@ func (c *Client) Purchases(ctx context.Context, dataset uint32, run day.Run, ski
 		if len(jobs) > 0 {
 			read.SkippedMillis = jobs[len(jobs)-1].SubmittedMillis
 		}
-		reply, err := c.ask(ctx, run.Shard(c.Shards()), required, sharedRequest(read))
+		reply, err := c.caller.ask(ctx, run.Shard(c.Shards()), required, sharedRequest(read))
 		if err != nil {
 			return jobs, err
 		} else if reply.Status == pb.Status_STATUS_STALE {
@@ -76,13 +76,13 @@ func jobsInPages(reply *pb.Reply) (jobs []*Job) {
 // Waiting returns a page of the jobs that wait at a home for a dataset's budget, and allow reuse.
 // from is 1, or the next of an earlier call, which is 0 at the end or after an error.
 func (c *Client) Waiting(ctx context.Context, home int, dataset uint32, from uint64) (jobs []*Job, next uint64, err error) {
-	reply, err := c.ask(ctx, home, required, sharedRequest(&pb.ReadShared{Dataset: dataset, WaitingFrom: from}))
+	reply, err := c.caller.ask(ctx, home, required, sharedRequest(&pb.ReadShared{Dataset: dataset, WaitingFrom: from}))
 	return jobsInPages(reply), reply.GetNext(), err
 }
 
 // SharedUses counts, by the key of each shared table, the jobs on some days that it has helped to answer.
 func (c *Client) SharedUses(ctx context.Context, dataset uint32, days day.Range) (map[uint64]uint64, error) {
-	replies, err := c.askEach(ctx, ledger.ShardsOf(days, c.Shards()), required, sharedRequest(&pb.ReadShared{Dataset: dataset, Uses: true}))
+	replies, err := c.caller.askEach(ctx, ledger.ShardsOf(days, c.Shards()), required, sharedRequest(&pb.ReadShared{Dataset: dataset, Uses: true}))
 	uses := map[uint64]uint64{}
 	for _, reply := range replies {
 		for _, use := range reply.GetSharedUses() {

@@ -22,7 +22,7 @@ type Stuck struct {
 
 // Stuck lists such jobs, from the shards that answer. It fails as well if one that is not frozen does not.
 func (c *Client) Stuck(ctx context.Context) (jobs []Stuck, err error) {
-	replies, _ := c.askEach(ctx, c.everyShard(), optional, readRequest(&pb.Read{ListStuck: true}))
+	replies, _ := c.caller.askEach(ctx, c.everyShard(), optional, readRequest(&pb.Read{ListStuck: true}))
 	var silent []int
 	for shard, reply := range replies {
 		if reply == nil {
@@ -46,7 +46,7 @@ func (c *Client) StillStuck(ctx context.Context, jobs []Stuck) (still []Stuck, u
 		byHome[home] = append(byHome[home], job)
 	}
 	homes := slices.Sorted(maps.Keys(byHome))
-	replies, _ := c.askEach(ctx, homes, optional, readRequest(&pb.Read{ListStuck: true, Freshness: pb.Freshness_FRESHNESS_CURRENT}))
+	replies, _ := c.caller.askEach(ctx, homes, optional, readRequest(&pb.Read{ListStuck: true, Freshness: pb.Freshness_FRESHNESS_CURRENT}))
 	for i, reply := range replies {
 		listed := map[pb.Key]bool{}
 		for _, job := range reply.GetStuck() {
@@ -69,10 +69,10 @@ func (c *Client) Abandon(ctx context.Context, steward *catalog.User, jobs []Stuc
 	calls := make([]*call, len(jobs))
 	for i, job := range jobs {
 		key := &pb.JobKey{Analyst: uint32(job.Claim.Analyst), Id: job.ID}
-		calls[i] = c.begin(c.Home(job.Claim.Days), required, &pb.Request{Bearer: bearerOf(steward), Kind: &pb.Request_Abandon{Abandon: key}})
+		calls[i] = c.caller.begin(c.Home(job.Claim.Days), required, &pb.Request{Bearer: bearerOf(steward), Kind: &pb.Request_Abandon{Abandon: key}})
 	}
 	for i, pending := range calls {
-		reply, failure := c.wait(ctx, pending, 0)
+		reply, failure := c.caller.wait(ctx, pending, 0)
 		if job := jobIn(reply, nil); job != nil && job.State == Abandoned {
 			abandoned = append(abandoned, jobs[i])
 		}

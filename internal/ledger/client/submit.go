@@ -39,7 +39,7 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	default:
 		submission.Kind = &pb.Request_Submit{Submit: pb.Encode(job)}
 	}
-	reply, err := c.ask(ctx, home, required, submission)
+	reply, err := c.caller.ask(ctx, home, required, submission)
 	switch {
 	case err != nil:
 		return nil, err
@@ -93,7 +93,7 @@ func (c *Client) Unplanned(
 	if homes == nil {
 		homes = c.everyShard()
 	}
-	replies, err := c.askEach(ctx, homes, required, lookupRequest(user, request.ID, false))
+	replies, err := c.caller.askEach(ctx, homes, required, lookupRequest(user, request.ID, false))
 	barred := 0 // a cancellation that overtook the job binds only if every possible home has it
 	for _, reply := range replies {
 		job := jobIn(reply, nil)
@@ -120,7 +120,7 @@ func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit 
 	deadline := c.host.Elapsed() + limit
 	for accepts := uint64(0); ; {
 		watch := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Watch{Watch: job.key()}, Accepts: new(accepts)}
-		reply, err := c.wait(ctx, c.begin(c.Home(job.Claim.Days), watching, watch), max(1, deadline-c.host.Elapsed()))
+		reply, err := c.caller.wait(ctx, c.caller.begin(c.Home(job.Claim.Days), watching, watch), max(1, deadline-c.host.Elapsed()))
 		if catalog.IsOutOfStanding(err) {
 			return nil, err
 		}

@@ -13,13 +13,13 @@ const (
 	directEvery = 2
 )
 
-func (c *Client) sweepSoon() {
+func (c *caller) sweepSoon() {
 	if !c.sweepDue.Load() && c.sweepDue.CompareAndSwap(false, true) {
 		c.host.After(sweepInterval, c.sweep)
 	}
 }
 
-func (c *Client) sweep() {
+func (c *caller) sweep() {
 	c.sweepDue.Store(false)
 	now := c.host.Elapsed()
 	for shard := range c.shards {
@@ -51,13 +51,13 @@ type overdue struct {
 	failed, direct bool
 }
 
-func (c *Client) sweepCalls(shard int, now time.Duration) {
+func (c *caller) sweepCalls(shard int, now time.Duration) {
 	calls := c.shards[shard].overdueCalls(now, c.host.Reachable(shard))
 	slices.SortFunc(calls, func(a, b overdue) int { return cmp.Compare(a.number, b.number) })
 	for _, due := range calls {
 		switch {
 		case due.failed:
-			due.end(nil, c.errSilent(shard))
+			due.end(nil, c.explainSilence(shard))
 		case due.direct:
 			c.relays.SendDirectly(shard, due.message)
 		default:

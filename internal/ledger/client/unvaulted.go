@@ -23,8 +23,8 @@ func (c *Client) ShippedPin(ctx context.Context, dataset *catalog.Dataset, days 
 // DrainUnvaulted passes to save, page by page, the draws whose answers were stored without the vault, from the
 // shards that this node leads. Each has both Seed and Stored. Once save returns nil, their homes forget those seeds.
 func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Draw) error) (err error) {
-	for shard := range c.shards {
-		if load := c.shards[shard].backlog.Load(); load != nil && load.Unvaulted > 0 {
+	for shard := range c.caller.shards {
+		if load := c.caller.shards[shard].backlog.Load(); load != nil && load.Unvaulted > 0 {
 			err = errors.Join(err, c.drainUnvaulted(ctx, shard, load.Unvaulted, save))
 		}
 	}
@@ -34,7 +34,7 @@ func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Draw) error) (
 // drainUnvaulted stops after some number of jobs, so that a queue which keeps growing leaves other shards a turn.
 func (c *Client) drainUnvaulted(ctx context.Context, shard, jobs int, save func([]*Draw) error) error {
 	for saved := uint64(0); ; {
-		reply, err := c.wait(ctx, c.begin(shard, required, &pb.Request{Kind: &pb.Request_Vaulted{Vaulted: saved}}), 0)
+		reply, err := c.caller.wait(ctx, c.caller.begin(shard, required, &pb.Request{Kind: &pb.Request_Vaulted{Vaulted: saved}}), 0)
 		if err != nil || len(reply.Unvaulted) == 0 || jobs <= 0 {
 			return err
 		}

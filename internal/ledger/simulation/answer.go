@@ -30,7 +30,7 @@ func (r *request) releaseAnswer(stored *client.Job) error {
 		r.model.released(draw, draw.Stored.SHA256[:])
 		return nil
 	}
-	computation, _ := r.client.Finish(draw, r.workOn(draw))
+	computation, _ := r.client.Finisher.Finish(draw, r.workOn(draw))
 	answer, err := computation.Wait(context.Background(), answerWait)
 	if computation.Stored != nil {
 		answer.SHA256 = computation.Stored.SHA256

@@ -79,7 +79,7 @@ func (n *node) start() {
 	n.process = p
 	n.logf("node %d starts", n.id)
 	p.client = client.New(n.id, host{p}, n.relays)
-	p.client.Serve(worker{p})
+	p.client.Finisher.Serve(worker{p})
 	p.client.ArrangeRelays(n.view)
 	p.router = core.NewRouter(n.id, p, n.presentPlacement(), n.nodeIDs, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
 	p.step(func() {

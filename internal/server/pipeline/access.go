@@ -72,10 +72,10 @@ func (s *Service) checkReadable(ctx context.Context, user *catalog.User, stored 
 
 // checkAccessTo checks a stored job as it was meant, since the same words can read other columns now, or another dataset.
 func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored *client.Job) error {
-	if dataset, err := s.datasetOf(ctx, &stored.Request); err != nil || dataset.HiddenFrom(user) == nil {
+	if dataset, err := s.planner.datasetOf(ctx, &stored.Request); err != nil || dataset.HiddenFrom(user) == nil {
 		return err
 	}
-	planned, err := s.datasetAsPlanned(ctx, stored)
+	planned, err := s.planner.datasetAsPlanned(ctx, stored)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored 
 
 // checkAllowed returns errDenied if a job that was last checked under a standing may no longer be sent, by a version of the catalog or a later one.
 func (w worker) checkAllowed(ctx context.Context, job *client.Request, standing, version uint64) error {
-	if err := w.awaitCatalog(ctx, version); err != nil {
+	if err := w.planner.awaitCatalog(ctx, version); err != nil {
 		return err
 	}
 	view := w.Catalog.View()

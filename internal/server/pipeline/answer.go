@@ -46,7 +46,7 @@ func answerLimit(until time.Time) time.Duration { return max(time.Until(until), 
 func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (client.Answer, error) {
 	draw, computation := stored.Draw, stored.computation
 	if computation == nil && draw.Seed != nil {
-		computation, _ = s.Ledger.Finish(draw, s.backgroundWork(draw))
+		computation, _ = s.Ledger.Finisher.Finish(draw, s.executor.backgroundWork(draw))
 	}
 	switch {
 	case draw.Elsewhere():
@@ -101,7 +101,7 @@ func (s *Service) inlineAnswer(ctx context.Context, stored *client.Job, until ti
 func (s *Service) receiptFor(
 	ctx context.Context, user *catalog.User, dataset *catalog.Dataset, stored job, given client.Answer,
 ) ([]byte, error) {
-	if s.awaitCatalog(ctx, stored.CatalogVersion) != nil {
+	if s.planner.awaitCatalog(ctx, stored.CatalogVersion) != nil {
 		return nil, client.ErrFinishing
 	}
 	described := describeDraw(stored.Job)

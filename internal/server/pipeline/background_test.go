@@ -14,7 +14,7 @@ func TestAJobThatAnotherRequestPaidForCountsAgainstItsAnalyst(t *testing.T) {
 	f.must(err)
 	own := &turn{ctx: admission.For(t.Context(), f.user.ID)}
 	defer own.end()
-	if _, err := f.nodes[1].prepareCharged(stored.Draw, own); err != nil || admission.UserOf(own.ctx) != f.user.ID {
+	if _, err := f.nodes[1].executor.prepareCharged(stored.Draw, own); err != nil || admission.UserOf(own.ctx) != f.user.ID {
 		t.Errorf("it counts against user %d, with %v", admission.UserOf(own.ctx), err)
 	}
 }

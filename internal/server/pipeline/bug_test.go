@@ -57,7 +57,7 @@ func TestAPanicOverAWaitingJobEndsNoNode(t *testing.T) {
 		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
 	}
 	f.panicsIn.Store("ScanBytes")
-	if err := f.nodes[0].answerWaiting(t.Context(), f.catalog.View().Dataset("visits")); !bug.In(err) {
+	if err := f.nodes[0].shared.answerWaiting(t.Context(), f.catalog.View().Dataset("visits")); !bug.In(err) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -109,14 +109,14 @@ func (f *fixture) awaitAbandoned(id string) {
 func TestAPanicInACohortsProgramAbandonsItsJobAndNoOther(t *testing.T) {
 	f, request := newFixture(t, 2, immediate()), count()
 	request.SQL = "SELECT COUNT(*) FROM (SELECT 1 FROM visits GROUP BY patient HAVING COUNT(*) > 1) t"
-	p, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
+	p, err := f.nodes[0].planner.prepareWith(t.Context(), f.catalog.View(), f.user, request)
 	if !errors.Is(err, errMigrating) { // which the fixture's rows do not need
 		t.Fatal(err)
 	}
 	f.panicsIn.Store("Run")
 	charged, err := f.nodes[0].Ledger.Submit(t.Context(), f.user, p.request(f.user, "job"))
 	f.must(err)
-	f.nodes[0].Ledger.Finish(charged.Draw, f.nodes[0].backgroundWork(charged.Draw))
+	f.nodes[0].Ledger.Finisher.Finish(charged.Draw, f.nodes[0].executor.backgroundWork(charged.Draw))
 	f.awaitAbandoned("job")
 	f.answered(0, "next", count())
 	f.wantSpent("1")

@@ -47,7 +47,7 @@ func (w worker) check(q client.Question) (err error) {
 		err = w.addExcerpt(ctx, q.Job, q.Whole)
 	}
 	if err == nil && q.SharedTables {
-		err = w.deriveWaiting(ctx, &client.Job{Request: *q.Job})
+		err = w.shared.deriveWaiting(ctx, &client.Job{Request: *q.Job})
 	}
 	return err
 }

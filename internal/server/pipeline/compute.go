@@ -20,14 +20,26 @@ import (
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
 const stackBytes = 10 << 10
 
+// An executor computes and stores the answers of charged jobs. No other part of a Service scans rows.
+type executor struct {
+	*Config
+	ctx     context.Context // the Service's, so that work outlives its request
+	metrics metrics
+	planner *planner
+
+	firstScans firstScans
+	longShots  longShots
+	unstored   unstoredAnswers
+}
+
 // computeCharged starts on a job that this request was charged for, and ends its turn.
 // The work is put off only if the token is revoked.
-func (s *Service) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
+func (ex *executor) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
 	draw := charged.Draw
 	t.madeCharge = charged.Created
-	computation, started := s.Ledger.Finish(draw, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
+	computation, started := ex.Ledger.Finisher.Finish(draw, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		growStack()
-		s.finish(draw, plan, t, publish, end)
+		ex.finish(draw, plan, t, publish, end)
 	})
 	if !started {
 		t.end()
@@ -36,67 +48,67 @@ func (s *Service) computeCharged(charged *client.Job, plan *query.Plan, t *turn)
 }
 
 // backgroundWork is for a job that another request was charged for. Little such work runs at once.
-func (s *Service) backgroundWork(draw *client.Draw) client.Work {
+func (ex *executor) backgroundWork(draw *client.Draw) client.Work {
 	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
-		t := &turn{ctx: admission.For(s.ctx, uint32(draw.Request.Claim.Analyst))}
-		plan, err := s.prepareCharged(draw, t)
+		t := &turn{ctx: admission.For(ex.ctx, uint32(draw.Request.Claim.Analyst))}
+		plan, err := ex.prepareCharged(draw, t)
 		if err != nil {
 			t.end()
-			end(client.StoredAnswer{}, s.failed(draw, err))
+			end(client.StoredAnswer{}, ex.failed(draw, err))
 			return
 		}
-		s.finish(draw, plan, t, publish, end)
+		ex.finish(draw, plan, t, publish, end)
 	}
 }
 
-func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, err error) {
+func (ex *executor) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, err error) {
 	defer giveUpAtBug(&err)
 	defer bug.Catch(&err)
-	t.place, err = s.Admission.Background(t.ctx)
+	t.place, err = ex.Admission.Background(t.ctx)
 	if err == nil {
-		plan, err = s.replan(t.ctx, draw)
+		plan, err = ex.planner.replan(t.ctx, draw)
 	}
-	if err == nil && plan.Cells > scanning.MostCells(s.Admission) {
+	if err == nil && plan.Cells > scanning.MostCells(ex.Admission) {
 		err = client.TooLargeError(plan.Cells)
 	}
 	if err == nil {
-		err = s.reserveMemory(t.ctx, t, plan)
+		err = ex.reserveMemory(t.ctx, t, plan)
 	}
 	return plan, err
 }
 
 // finish computes and publishes a charge's answer, and begins to store it. It ends the turn.
-func (s *Service) finish(draw *client.Draw, plan *query.Plan, t *turn, publish func(client.Answer), end func(client.StoredAnswer, error)) {
-	answer, err := s.compute(draw, plan, t)
+func (ex *executor) finish(draw *client.Draw, plan *query.Plan, t *turn, publish func(client.Answer), end func(client.StoredAnswer, error)) {
+	answer, err := ex.compute(draw, plan, t)
 	if err != nil {
 		t.end()
-		end(client.StoredAnswer{}, s.failed(draw, err))
+		end(client.StoredAnswer{}, ex.failed(draw, err))
 		return
 	}
 	publish(answer)
 	t.computed(len(answer.JSON))
 	// An answer is stored whatever becomes of its request or token.
-	ctx, size := admission.For(s.ctx, uint32(draw.Request.Claim.Analyst)), len(answer.JSON)
+	ctx, size := admission.For(ex.ctx, uint32(draw.Request.Claim.Analyst)), len(answer.JSON)
 	stored := func(kept answerstore.Stored, err error) {
 		t.end()
 		if err != nil {
-			s.unstored.keep(draw, answer)
-			end(client.StoredAnswer{}, s.failed(draw, err))
+			ex.unstored.keep(draw, answer)
+			end(client.StoredAnswer{}, ex.failed(draw, err))
 			return
 		}
-		s.Admission.Stored(ctx, kept.Bytes)
+		ex.Admission.Stored(ctx, kept.Bytes)
 		end(storedAs(kept, size), nil)
 	}
-	s.Answers.PutThen(ctx, draw.ChargedMillis, answer.SHA256, answer.JSON, stored)
+	ex.Answers.PutThen(ctx, draw.ChargedMillis, answer.SHA256, answer.JSON, stored)
 }
 
 // failed notes why a try at a charged job failed. Its home will ask for another, unless that is hopeless.
-func (s *Service) failed(draw *client.Draw, err error) error {
+func (ex *executor) failed(draw *client.Draw, err error) error {
 	if errors.Is(err, client.ErrHopeless) {
-		s.Logger.Error("a charged job is abandoned", "analyst", draw.Request.Claim.Analyst, "job", draw.Request.ID, "error", err)
-	} else if s.ctx.Err() == nil {
-		s.Logger.Debug("a charged job is put off", "error", err)
-		s.metrics.putOff.Inc()
+		ex.Logger.Error("a charged job is abandoned", "analyst", draw.Request.Claim.Analyst, "job", draw.Request.ID, "error", err)
+	} else if ex.ctx.Err() == nil {
+		ex.Logger.Debug("a charged job is put off", "error", err)
+		ex.metrics.putOff.Inc()
 	}
 	return err
 }
@@ -111,27 +123,27 @@ func growStack() {
 }
 
 // compute is the only place where noise meets real rows, and it takes a committed charge.
-func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer client.Answer, err error) {
+func (ex *executor) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer client.Answer, err error) {
 	defer giveUpAtBug(&err)
 	defer bug.Catch(&err)
-	if kept, isKept := s.unstored.take(draw); isKept {
+	if kept, isKept := ex.unstored.take(draw); isKept {
 		return kept, nil
 	}
-	dataset, err := s.pinnedData(t.ctx, draw)
+	dataset, err := ex.planner.pinnedData(t.ctx, draw)
 	if err != nil {
 		return answer, err
 	}
-	if s.Ledger.HasGivenUp(draw) {
+	if ex.Ledger.Finisher.HasGivenUp(draw) {
 		return answer, client.ErrFinishing
 	}
 	version, _ := dataset.Version(draw.Request.Claim.Days) // the pin's, unless its loads were regained
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(version))
-	exact, err := s.scanParts(draw, dataset, plan, scanned, t)
+	exact, err := ex.scanParts(draw, dataset, plan, scanned, t)
 	if err != nil {
 		return answer, err
 	}
 	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)
-	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() {
+	err = ex.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() {
 		answer.JSON = plan.ReleaseParts(exact, *draw.Seed, scanned, notes...)
 		answer.SHA256 = sha256.Sum256(answer.JSON)
 	})
@@ -139,12 +151,12 @@ func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer 
 }
 
 // pinnedData returns the dataset with the loads that a charge pinned, and the schema that its job was planned under.
-func (s *Service) pinnedData(ctx context.Context, draw *client.Draw) (*catalog.Dataset, error) {
+func (pl *planner) pinnedData(ctx context.Context, draw *client.Draw) (*catalog.Dataset, error) {
 	revision := draw.Request.Revision()
-	if err := s.awaitCatalog(ctx, max(draw.Data.Version, revision)); err != nil {
+	if err := pl.awaitCatalog(ctx, max(draw.Data.Version, revision)); err != nil {
 		return nil, err
 	}
-	dataset, err := client.PinnedData(s.Catalog.View(), draw.Request.Dataset, draw.Request.Claim.Days, draw.Data)
+	dataset, err := client.PinnedData(pl.Catalog.View(), draw.Request.Dataset, draw.Request.Claim.Days, draw.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -155,13 +167,13 @@ func (s *Service) pinnedData(ctx context.Context, draw *client.Draw) (*catalog.D
 }
 
 // awaitCatalog waits a while for a version of the catalog that a home has.
-func (s *Service) awaitCatalog(ctx context.Context, version uint64) error {
-	if s.Catalog.View().Version >= version {
+func (pl *planner) awaitCatalog(ctx context.Context, version uint64) error {
+	if pl.Catalog.View().Version >= version {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	return s.Catalog.Await(ctx, version)
+	return pl.Catalog.Await(ctx, version)
 }
 
 // giveUpAtBug, when deferred, makes a bug the end of a charged job, since each node that was given the job would meet it too.

@@ -10,23 +10,23 @@ import (
 
 // dropSliceThatHinders takes a job whose slice makes it dearer, and returns it with no slice if it would
 // then run sooner. The ledger's word is only advice here, so without it the job keeps its slice.
-func (s *Service) dropSliceThatHinders(ctx context.Context, user *catalog.User, sliced prepared) (prepared, error) {
-	onSlice, err := s.Ledger.Check(ctx, user, sliced.dataset, sliced.request(user, ""))
+func (pl *planner) dropSliceThatHinders(ctx context.Context, user *catalog.User, sliced prepared) (prepared, error) {
+	onSlice, err := pl.Ledger.Check(ctx, user, sliced.dataset, sliced.request(user, ""))
 	if err != nil || onSlice.Verdict == nil {
 		return sliced, nil //nolint:nilerr // The job's own call to the ledger will meet the fault.
 	}
 	unsliced := sliced
-	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+	err = pl.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		statement, err := parse(sliced.asked, planning)
 		if err == nil {
-			unsliced.Plan, err = planStatement(s.Catalog.View(), statement.Unsliced(), sliced.dataset, sliced.asked)
+			unsliced.Plan, err = planStatement(pl.Catalog.View(), statement.Unsliced(), sliced.dataset, sliced.asked)
 		}
 		return err
 	})
 	if err != nil {
 		return sliced, refusal(err)
 	}
-	if onBase, err := s.Ledger.Check(ctx, user, sliced.dataset, unsliced.request(user, "")); err == nil && runsSooner(onBase.Verdict, onSlice.Verdict) {
+	if onBase, err := pl.Ledger.Check(ctx, user, sliced.dataset, unsliced.request(user, "")); err == nil && runsSooner(onBase.Verdict, onSlice.Verdict) {
 		return unsliced, nil
 	}
 	return sliced, nil

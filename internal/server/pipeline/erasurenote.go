@@ -28,7 +28,7 @@ func (s *Service) withErasureNote(ctx context.Context, stored job, given client.
 	if stored.State != client.Reused || stored.Draw.Whole != nil || stored.Draw.Purchases != nil {
 		return stored, given, nil
 	}
-	if s.awaitCatalog(ctx, stored.CatalogVersion) != nil {
+	if s.planner.awaitCatalog(ctx, stored.CatalogVersion) != nil {
 		return stored, given, client.ErrFinishing
 	}
 	if !s.Catalog.View().DatasetByID(stored.Dataset).Erasures.HaveOutdated(stored.Draw.Data.Version, stored.CatalogVersion) {

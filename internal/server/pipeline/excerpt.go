@@ -74,7 +74,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	if whole.Stored == nil {
 		return nil, nil
 	}
-	plan, err := s.replan(ctx, whole)
+	plan, err := s.planner.replan(ctx, whole)
 	if err == nil && free.AsExcerpt(p.Plan, plan, whole.Request.Claim.Cost) == nil {
 		return nil, nil
 	}
@@ -122,7 +122,7 @@ func (s *Service) quoteExcerpt(ctx context.Context, quote *apitypes.Quote, p pre
 	if err != nil || excerpt == nil && whole.Stored != nil {
 		return err
 	}
-	paid, err := s.replan(ctx, whole)
+	paid, err := s.planner.replan(ctx, whole)
 	if errors.Is(err, client.ErrHopeless) {
 		return nil
 	} else if err != nil {
@@ -145,10 +145,10 @@ func (w worker) addExcerpt(ctx context.Context, job *client.Request, whole *clie
 
 // excerptWaiting is excerpt for a job that has waited, perhaps through an update of its schema.
 func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *client.Draw) (free *freeAnswer, err error) {
-	if _, err := w.pinnedData(ctx, whole); err != nil && !w.outlivesItsLoads(whole) { // so that the notes are those of its data
+	if _, err := w.planner.pinnedData(ctx, whole); err != nil && !w.outlivesItsLoads(whole) { // so that the notes are those of its data
 		return nil, err
 	}
-	request, p, err := w.prepareAgain(ctx, &client.Job{Request: *job})
+	request, p, err := w.planner.prepareAgain(ctx, &client.Job{Request: *job})
 	if p.Plan == nil {
 		return nil, err
 	}
@@ -159,7 +159,7 @@ func (w worker) excerptWaiting(ctx context.Context, job *client.Request, whole *
 	if first.dataset = p.dataset.Under(job.Revision()); first.dataset == nil {
 		return nil, client.ErrBehind
 	}
-	if first.Plan, err = w.planOn(ctx, first.dataset, request); err != nil {
+	if first.Plan, err = w.planner.planOn(ctx, first.dataset, request); err != nil {
 		return nil, err
 	}
 	if first.asksTheSameOf(p.dataset) != nil {

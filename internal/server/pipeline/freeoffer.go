@@ -39,10 +39,10 @@ func (s *Service) freeOffer(ctx context.Context, p prepared, m *stock.Match, ear
 	}
 	*field = nearestAffordable(*field, direction, shortfall, func(amount json.Number) bool {
 		*field = amount
-		plan, err := s.planOn(ctx, p.dataset, request)
+		plan, err := s.planner.planOn(ctx, p.dataset, request)
 		return err == nil && !isFree(plan)
 	})
-	plan, err := s.planOn(ctx, p.dataset, request)
+	plan, err := s.planner.planOn(ctx, p.dataset, request)
 	if err != nil || !isFree(plan) {
 		return nil
 	}

@@ -36,7 +36,7 @@ func TestANodeRefusesForFreeAProductThatItHasNoMemoryFor(t *testing.T) {
 	request := f.giantRequest()
 	for gibibytes, want := range map[int64]string{4: syntax.TooLarge, 8: ""} {
 		size := admission.Config{Cores: 2, Processors: 2, MemoryBytes: gibibytes << 30, Descriptors: 1 << 16}
-		node := &Service{Config: Config{Admission: admission.New(size), Catalog: f.catalog, Logger: slog.New(slog.DiscardHandler)}}
+		node := &planner{Config: &Config{Admission: admission.New(size), Catalog: f.catalog, Logger: slog.New(slog.DiscardHandler)}}
 		if _, err := node.prepare(t.Context(), f.user, request); codeOf(err) != want || (err == nil) != (want == "") {
 			t.Errorf("a node of %d GiB says %v", gibibytes, err)
 		}
@@ -45,11 +45,12 @@ func TestANodeRefusesForFreeAProductThatItHasNoMemoryFor(t *testing.T) {
 
 func TestANodeLeavesAChargedProductThatItHasNoMemoryForToOthers(t *testing.T) {
 	f := newFixture(t, 1, immediate())
-	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
+	p, err := f.nodes[0].planner.prepare(t.Context(), f.user, f.giantRequest())
 	f.must(err)
 	request := p.request(f.user, "job")
 	for gibibytes, isTaken := range map[int64]bool{4: false, 8: true} {
-		node, own := &Service{Config: f.nodes[1].Config}, &turn{ctx: t.Context()}
+		config := f.nodes[1].Config
+		node, own := &executor{Config: &config, planner: &planner{Config: &config}}, &turn{ctx: t.Context()}
 		node.Admission = admission.New(admission.Config{Cores: 2, Processors: 2, MemoryBytes: gibibytes << 30, Descriptors: 1 << 16})
 		if _, err := node.prepareCharged(&client.Draw{Request: *request, Data: request.Data}, own); (err == nil) != isTaken {
 			t.Errorf("a node of %d GiB says %v", gibibytes, err)
@@ -59,7 +60,7 @@ func TestANodeLeavesAChargedProductThatItHasNoMemoryForToOthers(t *testing.T) {
 
 // submitForALargerNode logs a job as if a node that has since gone had taken it.
 func (f *fixture) submitForALargerNode() {
-	p, err := f.nodes[0].prepare(f.t.Context(), f.user, count())
+	p, err := f.nodes[0].planner.prepare(f.t.Context(), f.user, count())
 	f.must(err)
 	request := p.request(f.user, "job")
 	request.Cells, request.Patience = f.nodes[0].Admission.MostCells()+1, 365*24*time.Hour
@@ -69,7 +70,7 @@ func (f *fixture) submitForALargerNode() {
 
 func TestAWaitingJobThatNoNodeHasMemoryForEndsUncharged(t *testing.T) {
 	f := newFixture(t, 1, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 30_000_000})
-	if p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest()); err != nil || p.request(f.user, "giant").Cells != p.Cells {
+	if p, err := f.nodes[0].planner.prepare(t.Context(), f.user, f.giantRequest()); err != nil || p.request(f.user, "giant").Cells != p.Cells {
 		t.Fatalf("a giant job does not state its size: %v", err)
 	}
 	f.submitForALargerNode()
@@ -93,7 +94,7 @@ func TestAChargedJobThatNoNodeHasMemoryForCanBeAbandoned(t *testing.T) {
 
 func TestAGiantJobThatStatedNoSizeGetsOneWhenItIsPlannedAgain(t *testing.T) {
 	f := newFixture(t, 1, immediate())
-	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
+	p, err := f.nodes[0].planner.prepare(t.Context(), f.user, f.giantRequest())
 	f.must(err)
 	job := p.request(f.user, "job")
 	job.Cells = 0
@@ -115,7 +116,7 @@ func (f *fixture) shrinkNodes() {
 
 func TestOnlyAStewardGivesUpAChargedGiantJobThatStatedNoSize(t *testing.T) {
 	f := newFixture(t, 1, immediate())
-	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
+	p, err := f.nodes[0].planner.prepare(t.Context(), f.user, f.giantRequest())
 	f.must(err)
 	request := p.request(f.user, "job")
 	request.Cells = 0

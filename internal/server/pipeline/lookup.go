@@ -38,7 +38,7 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string, ho
 		outcome, err := s.outcomeBy(ctx, user, job{Job: stored}, time.Now())
 		return outcome.Receipt, err
 	}
-	dataset, err := s.datasetOf(ctx, &stored.Request)
+	dataset, err := s.planner.datasetOf(ctx, &stored.Request)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ import (
 // offer returns what would run now in place of a request, or nil. The ledger goes by the claim alone, so
 // each part is planned: the query may rule out other days, cost more on them, or have a least price.
 func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim, request apitypes.JobRequest) *apitypes.Offer {
-	asked, err := s.planOn(ctx, dataset, request)
+	asked, err := s.planner.planOn(ctx, dataset, request)
 	if err != nil {
 		return nil
 	}
@@ -56,7 +56,7 @@ func readableDays(dataset *catalog.Dataset, plan *query.Plan) func(day.Day) bool
 
 // planWithin returns a request's plan if it costs no more than a claim that fits, in all, on the base and on the days around. Otherwise it returns nil.
 func (s *Service) planWithin(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest, fits budget.Claim) *query.Plan {
-	plan, err := s.planOn(ctx, dataset, request)
+	plan, err := s.planner.planOn(ctx, dataset, request)
 	if err != nil || isDearer(plan, fits) || plan.Cost-plan.Sliced().Cost > fits.Cost-fits.Sliced.Cost || plan.Wide.Cost > fits.Wide.Cost {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (s *Service) dailyOffer(ctx context.Context, user *catalog.User, dataset ui
 	ctx, cancel := context.WithTimeout(ctx, account.OfferTimeout)
 	defer cancel()
 	request.Daily = true
-	daily, err := s.prepareOn(ctx, dataset, request)
+	daily, err := s.planner.prepareOn(ctx, dataset, request)
 	if err != nil {
 		return 0
 	}
@@ -95,7 +95,7 @@ func (s *Service) offerLessAccuracy(
 		}
 		*field = nearestAffordable(*field, direction, timesTooDear, func(amount json.Number) bool {
 			*field = amount
-			plan, err := s.planOn(ctx, dataset, *request)
+			plan, err := s.planner.planOn(ctx, dataset, *request)
 			return err == nil && isDearer(plan, fits)
 		})
 		if s.planWithin(ctx, dataset, *request, fits) == nil {
@@ -127,7 +127,7 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	request := askedOf(job)
 	offer := s.offer(ctx, user, dataset, job.Claim, request)
 	request.Reuse = &job.Reuse
-	p, err := s.prepareOn(ctx, dataset.ID, request)
+	p, err := s.planner.prepareOn(ctx, dataset.ID, request)
 	if err != nil || !job.Reuse {
 		return offer
 	}
@@ -137,7 +137,7 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	}
 	var m *stock.Match
 	if p.Work.AnswerBytes <= mostDerivedBytes { // to try a larger answer it would wait for memory while its job holds some
-		m = s.match(ctx, p, p.sharedQuestion(user, request))
+		m = s.shared.match(ctx, p, p.sharedQuestion(user, request))
 	}
 	if m != nil && m.Suffices() { // yet the job was not free
 		m = nil

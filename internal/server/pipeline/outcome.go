@@ -85,7 +85,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	if stored.Unsent {
 		return Outcome{Job: apitypes.Job{ID: stored.ID, State: apitypes.Cancelled, Reason: reasonFor(stored.Job, nil)}}, nil
 	}
-	dataset, err := s.datasetOf(ctx, &stored.Request)
+	dataset, err := s.planner.datasetOf(ctx, &stored.Request)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -119,12 +119,12 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	return outcome, nil
 }
 
-func (s *Service) datasetOf(ctx context.Context, job *client.Request) (*catalog.Dataset, error) {
-	if dataset := s.Catalog.View().DatasetByID(job.Dataset); dataset != nil {
+func (pl *planner) datasetOf(ctx context.Context, job *client.Request) (*catalog.Dataset, error) {
+	if dataset := pl.Catalog.View().DatasetByID(job.Dataset); dataset != nil {
 		return dataset, nil
 	}
-	s.Catalog.Refresh(ctx)
-	if dataset := s.Catalog.View().DatasetByID(job.Dataset); dataset != nil {
+	pl.Catalog.Refresh(ctx)
+	if dataset := pl.Catalog.View().DatasetByID(job.Dataset); dataset != nil {
 		return dataset, nil
 	}
 	return nil, client.ErrBehind

@@ -14,7 +14,7 @@ import (
 
 // resolveUnder resolves a request as the release with an older sampler did.
 func (f *fixture) resolveUnder(sampler uint32, request apitypes.JobRequest) resolved {
-	r, err := f.nodes[0].resolve(context.Background(), f.catalog.View(), f.user, request)
+	r, err := f.nodes[0].planner.resolve(context.Background(), f.catalog.View(), f.user, request)
 	f.must(err)
 	statement, err := query.Parse(request.SQL)
 	f.must(err)
@@ -32,7 +32,7 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	if (worker{f.nodes[0]}).planAgain(job, 0) != nil || job.Sampler != query.Sampler {
 		t.Fatalf("the job has sampler %d", job.Sampler)
 	}
-	repeat, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
+	repeat, err := f.nodes[0].planner.prepareWith(t.Context(), f.catalog.View(), f.user, request)
 	f.must(err)
 	isSought := func(fingerprint []byte) bool {
 		return slices.ContainsFunc(repeat.Searches[1].Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) })
@@ -47,7 +47,7 @@ func TestAWaitingJobChangesItsSamplerOnlyIfALaterOneMendsIt(t *testing.T) {
 	limited.SQL, limited.MaxGroups = "SELECT sex, COUNT(DISTINCT patient) FROM visits GROUP BY sex", 1
 	node := f.nodes[0]
 	for _, request := range []apitypes.JobRequest{count(), limited} {
-		newer, err := node.resolve(t.Context(), f.catalog.View(), f.user, request)
+		newer, err := node.planner.resolve(t.Context(), f.catalog.View(), f.user, request)
 		f.must(err)
 		older := f.resolveUnder(expr.Sampler040, request)
 		isMended := request.MaxGroups > 0

@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) planOf(request apitypes.JobRequest) *query.Plan {
 	f.t.Helper()
-	p, err := f.nodes[0].prepare(f.t.Context(), f.user, request)
+	p, err := f.nodes[0].planner.prepare(f.t.Context(), f.user, request)
 	f.must(err)
 	return p.Plan
 }

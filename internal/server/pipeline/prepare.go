@@ -56,10 +56,17 @@ func isNotInCatalog(err error) bool {
 	return missing
 }
 
+// A planner turns a request into a priced plan, under today's catalog or the one that a stored job pins.
+// It reads no row and charges nothing.
+type planner struct {
+	*Config
+	plans plans
+}
+
 // confirmMissing returns a request's refusal only if what it lacks is sure not to exist.
-func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, request apitypes.JobRequest, refusal error) error {
+func (pl *planner) confirmMissing(ctx context.Context, user *catalog.User, request apitypes.JobRequest, refusal error) error {
 	if apitypes.HasCode(refusal, syntax.OnlyPublic) || apitypes.HasCode(refusal, syntax.UnknownColumn) {
-		return s.confirmSchema(ctx, user, request)
+		return pl.confirmSchema(ctx, user, request)
 	}
 	missing, ok := errors.AsType[notInCatalog](refusal)
 	if !ok {
@@ -67,44 +74,44 @@ func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, reques
 	}
 	var doubt error
 	if missing.plan == nil {
-		doubt = s.Catalog.Recheck(ctx, "dataset")
+		doubt = pl.Catalog.Recheck(ctx, "dataset")
 	} else {
-		doubt = s.Accounts.ConfirmDays(ctx, user, missing.plan.Days)
+		doubt = pl.Accounts.ConfirmDays(ctx, user, missing.plan.Days)
 	}
-	if view := s.Catalog.View(); view.Version > missing.version {
-		_, refusal = s.prepareWith(ctx, view, user, request)
+	if view := pl.Catalog.View(); view.Version > missing.version {
+		_, refusal = pl.prepareWith(ctx, view, user, request)
 	}
 	return cmp.Or(doubt, refusal, error(client.ErrBehind))
 }
 
 // confirmSchema refuses a request again once this node has every update that was confirmed. So a query of lookups alone, which
 // is answered after its refusal, reads no replaced one. An update waits for every shard, so that of any day can vouch for it.
-func (s *Service) confirmSchema(ctx context.Context, user *catalog.User, request apitypes.JobRequest) error {
-	if doubt := s.Accounts.ConfirmDays(ctx, user, day.Range{}); doubt != nil {
+func (pl *planner) confirmSchema(ctx context.Context, user *catalog.User, request apitypes.JobRequest) error {
+	if doubt := pl.Accounts.ConfirmDays(ctx, user, day.Range{}); doubt != nil {
 		return doubt
 	}
-	_, refusal := s.prepareWith(ctx, s.Catalog.View(), user, request)
+	_, refusal := pl.prepareWith(ctx, pl.Catalog.View(), user, request)
 	return cmp.Or(refusal, error(client.ErrBehind))
 }
 
 // prepare plans a request. It asks its peers for a dataset or a day that it lacks. A
 // refusal for that may still be wrong: see confirmMissing.
-func (s *Service) prepare(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (p prepared, err error) {
-	if err := s.Catalog.ExcludeOldReleases(ctx); err != nil { // until then the shards keep to an older release's rules
+func (pl *planner) prepare(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (p prepared, err error) {
+	if err := pl.Catalog.ExcludeOldReleases(ctx); err != nil { // until then the shards keep to an older release's rules
 		return prepared{}, err
 	}
-	err = confirmDenial(ctx, s.Catalog, user, func(view *catalog.View) error {
-		if p, err = s.prepareCurrent(ctx, view, user, request); isNotInCatalog(err) {
-			s.Catalog.Refresh(ctx)
-			p, err = s.prepareCurrent(ctx, s.Catalog.View(), user, request)
+	err = confirmDenial(ctx, pl.Catalog, user, func(view *catalog.View) error {
+		if p, err = pl.prepareCurrent(ctx, view, user, request); isNotInCatalog(err) {
+			pl.Catalog.Refresh(ctx)
+			p, err = pl.prepareCurrent(ctx, pl.Catalog.View(), user, request)
 		}
 		return err
 	})
 	if err == nil && p.SliceIsDearer {
-		p, err = s.dropSliceThatHinders(ctx, user, p)
+		p, err = pl.dropSliceThatHinders(ctx, user, p)
 	}
 	if p.Plan != nil {
-		if crowded := s.Admission.Grow(ctx, p.Work.PlanBytes); crowded != nil {
+		if crowded := pl.Admission.Grow(ctx, p.Work.PlanBytes); crowded != nil {
 			return prepared{}, crowded
 		}
 	}
@@ -112,32 +119,32 @@ func (s *Service) prepare(ctx context.Context, user *catalog.User, request apity
 }
 
 // prepareWith returns as much as it has found out, even with an error.
-func (s *Service) prepareWith(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
-	r, err := s.resolve(ctx, view, user, request)
+func (pl *planner) prepareWith(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
+	r, err := pl.resolve(ctx, view, user, request)
 	if err != nil {
 		return prepared{resolved: r}, err
 	}
 	if refusal := checkProject(view, user, r); refusal != nil {
 		return prepared{resolved: r}, notInCatalog{refusal, r.Plan, view.Version}
 	}
-	return s.checkRunnable(view, r)
+	return pl.checkRunnable(view, r)
 }
 
 // prepareOn is prepareWith for a stored job's request, which keeps its dataset.
-func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.JobRequest) (prepared, error) {
-	view := s.Catalog.View()
+func (pl *planner) prepareOn(ctx context.Context, id uint32, request apitypes.JobRequest) (prepared, error) {
+	view := pl.Catalog.View()
 	dataset := view.DatasetByID(id)
 	if dataset == nil {
 		return prepared{}, client.ErrBehind
 	}
-	plan, err := s.planOn(ctx, dataset, request)
+	plan, err := pl.planOn(ctx, dataset, request)
 	if err != nil {
 		return prepared{}, err
 	}
-	return s.checkRunnable(view, resolved{Plan: plan, asked: request, dataset: dataset})
+	return pl.checkRunnable(view, resolved{Plan: plan, asked: request, dataset: dataset})
 }
 
-func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
+func (pl *planner) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
 	version, missing := r.dataset.Version(r.Days)
 	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last), view.Release, nil}
 	if r.asked.Project != "" {
@@ -151,7 +158,7 @@ func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error
 	if r.dataset.KeepsBlocks() && runsProgram(r.Plan) {
 		return p, errMigrating
 	}
-	if most := scanning.MostCells(s.Admission); r.Cells > most {
+	if most := scanning.MostCells(pl.Admission); r.Cells > most {
 		return p, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
 			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", r.Cells, most)
 	}
@@ -223,15 +230,15 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 }
 
 // replan returns the plan of a charged job, with the noise that it was priced for.
-func (s *Service) replan(ctx context.Context, draw *client.Draw) (plan *query.Plan, err error) {
-	dataset, err := s.pinnedData(ctx, draw)
-	if errors.Is(err, client.ErrOtherData) && s.outlivesItsLoads(draw) {
-		dataset, err = s.datasetAsPlanned(ctx, &client.Job{Request: draw.Request})
+func (pl *planner) replan(ctx context.Context, draw *client.Draw) (plan *query.Plan, err error) {
+	dataset, err := pl.pinnedData(ctx, draw)
+	if errors.Is(err, client.ErrOtherData) && pl.outlivesItsLoads(draw) {
+		dataset, err = pl.datasetAsPlanned(ctx, &client.Job{Request: draw.Request})
 	}
 	if err != nil {
 		return nil, err
 	}
-	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+	err = pl.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		plan, err = planCharged(draw, dataset, planning)
 		return err
 	})

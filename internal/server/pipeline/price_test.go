@@ -10,7 +10,7 @@ import (
 func TestAnyNodeGivesAJobTheJitterThatItPaidFor(t *testing.T) {
 	f, request := newFixture(t, 1, immediate()), count()
 	request.SQL, request.Rho = "SELECT COUNT(DISTINCT patient) FROM visits", "0.0025"
-	p, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
+	p, err := f.nodes[0].planner.prepareWith(t.Context(), f.catalog.View(), f.user, request)
 	f.must(err)
 	finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job")}, p.dataset, unshared{})
 	f.must(err)

@@ -24,7 +24,7 @@ func (s *Service) Price(ctx context.Context, user *catalog.User, id string) (api
 	if stored.Unsent {
 		return apitypes.Price{}, client.ErrUnknownJob
 	}
-	dataset, err := s.datasetOf(ctx, &stored.Request)
+	dataset, err := s.planner.datasetOf(ctx, &stored.Request)
 	if err != nil {
 		return apitypes.Price{}, err
 	}
@@ -67,7 +67,7 @@ func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p pr
 // describeSaving compares a job that lowers its limits with the same job without them.
 func (s *Service) describeSaving(ctx context.Context, quote *apitypes.Quote, limited prepared, request apitypes.JobRequest) {
 	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups = 0, 0, 0
-	if whole, err := s.planOn(ctx, limited.dataset, request); err == nil {
+	if whole, err := s.planner.planOn(ctx, limited.dataset, request); err == nil {
 		// The same accuracy costs in inverse proportion to the noise's variance.
 		saving := float64(whole.Cost) * whole.Noises[0].Variance() / (float64(limited.Cost) * limited.Noises[0].Variance())
 		if saving < math.Inf(1) { // noise can be so narrow that its variance is 0

@@ -15,10 +15,10 @@ import (
 
 // Quote tells what a job would cost and when it would run. It reads no rows, and its days need not be loaded yet.
 func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error) {
-	p, err := s.prepare(ctx, user, request)
+	p, err := s.planner.prepare(ctx, user, request)
 	var unloaded *apitypes.Reason
 	if err != nil {
-		err = s.confirmMissing(ctx, user, request, err)
+		err = s.planner.confirmMissing(ctx, user, request, err)
 		if unloaded = p.awaitedLoad(err); unloaded == nil {
 			return apitypes.Quote{}, err
 		}
@@ -39,7 +39,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		s.describePrice(ctx, &quote, p, request)
 		return quote, nil
 	}
-	match, err := s.quoteShared(ctx, &quote, p, user, request)
+	match, err := s.shared.quoteShared(ctx, &quote, p, user, request)
 	if err != nil {
 		return quote, err
 	}
@@ -73,7 +73,7 @@ func (s *Service) quoteBudget(
 	quote.Reused, quote.Available = prospect.Reusable || quote.FromSharedTables, prospect.Available
 	quote.Price = s.Accounts.Price(p.dataset, claim, prospect.Share)
 	s.describePrice(ctx, &quote, p, request)
-	awaitsFree := s.stock.AwaitsCells(p.dataset, p.Days, p.sharedQuestion(user, request))
+	awaitsFree := s.shared.stock.AwaitsCells(p.dataset, p.Days, p.sharedQuestion(user, request))
 	if prospect.Stored != nil && !quote.FromSharedTables {
 		_, err := s.readAnswer(ctx, *prospect.Stored, time.Time{})
 		if err != nil && !errors.Is(err, errNoAnswer) {
@@ -118,12 +118,12 @@ func (s *Service) quoteBudget(
 
 // DryRun answers a job from rows made up from the schema, at no cost.
 func (s *Service) DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
-	p, err := s.prepare(ctx, user, request)
+	p, err := s.planner.prepare(ctx, user, request)
 	if missing, ok := errors.AsType[notInCatalog](err); ok && missing.plan != nil {
 		err = nil // made-up rows need no loaded days
 	}
 	if err != nil {
-		return Outcome{}, s.confirmMissing(ctx, user, request, err)
+		return Outcome{}, s.planner.confirmMissing(ctx, user, request, err)
 	}
 	if err := s.Admission.Reserve(ctx, p.RehearsalBytes()); err != nil {
 		return Outcome{}, err

@@ -53,11 +53,11 @@ func (s *Service) followRecipe(ctx context.Context, stored *client.Job, text []b
 	}
 	own := stored.Request
 	own.Plan, own.Sampler, own.Noise, own.Claim.Cost, own.Claim.Sliced.Slice = r.Plan, r.Sampler, r.Noise, r.Cost, slicing.Slice(r.Slice)
-	plan, err := s.planWithoutRows(ctx, &client.Draw{Request: own})
+	plan, err := s.planner.planWithoutRows(ctx, &client.Draw{Request: own})
 	if err != nil {
 		return answer, err
 	}
-	whole, err := s.planWithoutRows(ctx, stored.Draw)
+	whole, err := s.planner.planWithoutRows(ctx, stored.Draw)
 	if err == nil {
 		answer, err = s.readAnswer(ctx, *stored.Draw.Whole, until)
 	}
@@ -71,12 +71,12 @@ func (s *Service) followRecipe(ctx context.Context, stored *client.Job, text []b
 }
 
 // planWithoutRows is replan for work that reads no row, and so does not need the loads that a charge pinned.
-func (s *Service) planWithoutRows(ctx context.Context, draw *client.Draw) (plan *query.Plan, err error) {
-	dataset, err := s.datasetAsPlanned(ctx, &client.Job{Request: draw.Request})
+func (pl *planner) planWithoutRows(ctx context.Context, draw *client.Draw) (plan *query.Plan, err error) {
+	dataset, err := pl.datasetAsPlanned(ctx, &client.Job{Request: draw.Request})
 	if err != nil {
 		return nil, err
 	}
-	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+	err = pl.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		plan, err = planCharged(draw, dataset, planning)
 		return err
 	})

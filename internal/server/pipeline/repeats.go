@@ -16,17 +16,17 @@ import (
 
 // scanParts returns the exact result of each part of a plan. Each computation of a charge has a number
 // of its own, which gives it its share of the price of time: see journal/repeated-scans.md.
-func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, scanned []byte, t *turn) (exact []*scan.Partial, err error) {
+func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, scanned []byte, t *turn) (exact []*scan.Partial, err error) {
 	var number uint64
 	if !t.madeCharge {
 		var tables []int
 		for _, read := range plan.Reads() {
 			tables = append(tables, read.Table)
 		}
-		if !s.longShots.isDue(draw, s.Rows.CanRead(dataset, draw.Request.Claim.Days, tables)) {
+		if !ex.longShots.isDue(draw, ex.Rows.CanRead(dataset, draw.Request.Claim.Days, tables)) {
 			return nil, client.ErrFinishing
 		}
-		if number, err = s.Ledger.NumberComputation(t.ctx, draw); err != nil {
+		if number, err = ex.Ledger.NumberComputation(t.ctx, draw); err != nil {
 			return nil, err
 		}
 	}
@@ -39,13 +39,13 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 		} else if planned != nil {
 			program := *planned
 			program.Scan = numbered(program.Scan, number)
-			ctx := admission.OnStepAside(t.ctx, func() { t.stepAside(s.Admission, len(draw.Request.Text)) })
-			exact[i], err = s.Rows.Run(ctx, dataset, &program)
+			ctx := admission.OnStepAside(t.ctx, func() { t.stepAside(ex.Admission, len(draw.Request.Text)) })
+			exact[i], err = ex.Rows.Run(ctx, dataset, &program)
 		} else {
-			exact[i], err = s.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, s.firstScans.of(part, number))
+			exact[i], err = ex.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, ex.firstScans.of(part, number))
 		}
 		if err != nil {
-			s.longShots.noteFailure(draw)
+			ex.longShots.noteFailure(draw)
 			return nil, err
 		}
 	}

@@ -104,12 +104,12 @@ func TestAPaidJobIsTriedThoughItsDaysLackSomeFile(t *testing.T) {
 	f.answered(0, "job", count())
 	stored, err := f.nodes[0].Ledger.Find(t.Context(), f.user, "job")
 	f.must(err)
-	plan, err := f.nodes[0].replan(t.Context(), stored.Draw)
+	plan, err := f.nodes[0].planner.replan(t.Context(), stored.Draw)
 	f.must(err)
 	stored.Draw.Seed = new(privacy.Seed) // which the ledger drops once the answer is stored
 	f.reachable.Store(0)
 	stored.Draw.Seed = new(privacy.Seed)
-	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()}); err != nil {
+	if _, err := f.nodes[0].executor.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()}); err != nil {
 		t.Error(err)
 	}
 }
@@ -131,13 +131,13 @@ func TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries(t *testing.T) {
 	t.Cleanup(node.Close)
 	stored, err := node.Ledger.Find(t.Context(), f.user, "job")
 	f.must(err)
-	plan, err := node.replan(t.Context(), stored.Draw)
+	plan, err := node.planner.replan(t.Context(), stored.Draw)
 	f.must(err)
 	stored.Draw.Seed = new(privacy.Seed) // which the ledger drops once the answer is stored
 	f.reachable.Store(0)
 	stored.Draw.Seed = new(privacy.Seed) // which the home has forgotten, now that the job is answered
 	for range 5 {
-		_, err := node.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()})
+		_, err := node.executor.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, nil, &turn{ctx: t.Context()})
 		f.must(err)
 	}
 }

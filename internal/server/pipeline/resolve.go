@@ -34,7 +34,7 @@ type resolved struct {
 
 // resolve plans a request under a view of the catalog, if the user may query all that it reads there.
 // A refusal may be wrong if the view is old: see prepare.
-func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (resolved, error) {
+func (pl *planner) resolve(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (resolved, error) {
 	if request.Views = nil; request.Today == 0 {
 		request.Today = Today()
 	}
@@ -43,10 +43,10 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 	if user = user.InProject(request.Project); hasHadViews(view, user) {
 		key.viewsOf, key.viewsVersion = user.ID, view.ViewsFor(user).Version()
 	}
-	if kept := s.plans.find(view, key); kept != nil && kept.dataset.HiddenFrom(user) == nil {
+	if kept := pl.plans.find(view, key); kept != nil && kept.dataset.HiddenFrom(user) == nil {
 		return kept.as(request), nil
 	}
-	err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+	err := pl.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		statement, views, err := parseFor(view, user, request.SQL, request.Today, planning)
 		if request.Views, r.asked.Views = views, views; err != nil {
 			return err
@@ -54,7 +54,7 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 		if r.dataset, err = permitted(view, user, statement); err != nil {
 			return err
 		}
-		if kept := s.plans.find(view, key); kept != nil {
+		if kept := pl.plans.find(view, key); kept != nil {
 			r = kept.as(request)
 			return nil
 		}
@@ -68,20 +68,20 @@ func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog
 		return resolved{asked: r.asked, followsLoads: r.followsLoads}, refusal(err)
 	}
 	if !r.followsLoads {
-		s.plans.keep(key, r)
+		pl.plans.keep(key, r)
 	}
 	return r, nil
 }
 
 // planOn plans a request that has been resolved to a dataset before, or a variant of one, such as at another cost.
-func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest) (plan *query.Plan, err error) {
-	view := s.Catalog.View()
+func (pl *planner) planOn(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest) (plan *query.Plan, err error) {
+	view := pl.Catalog.View()
 	key := keyOfPlan(view, request)
 	key.schema, key.definitions = dataset.Schema, string(appendViews(nil, request.Views))
-	if kept := s.plans.find(view, key); kept != nil {
+	if kept := pl.plans.find(view, key); kept != nil {
 		return kept.Plan, nil
 	}
-	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+	err = pl.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		statement, err := parse(request, planning)
 		if err == nil {
 			plan, err = planStatement(view, statement, dataset, request)
@@ -91,7 +91,7 @@ func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request 
 	if err != nil {
 		return nil, refusal(err)
 	}
-	s.plans.keep(key, resolved{Plan: plan, asked: request, dataset: dataset})
+	pl.plans.keep(key, resolved{Plan: plan, asked: request, dataset: dataset})
 	return plan, nil
 }
 

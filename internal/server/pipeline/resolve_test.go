@@ -33,7 +33,7 @@ func TestTheRangeComesFromWhere(t *testing.T) {
 		request := count()
 		request.SQL, request.From, request.To = "SELECT COUNT(*) FROM "+c.rest, c.sent.First, c.sent.Last
 		for range 2 { // the second has a kept plan
-			r, err := f.nodes[0].resolve(t.Context(), f.catalog.View(), f.user, request)
+			r, err := f.nodes[0].planner.resolve(t.Context(), f.catalog.View(), f.user, request)
 			if codeOf(err) != c.code || err == nil && r.asked.Days() != c.want {
 				t.Errorf("%s: got %v with %v, want %v with %q", c.rest, r.asked.Days(), err, c.want, c.code)
 			}
@@ -44,7 +44,7 @@ func TestTheRangeComesFromWhere(t *testing.T) {
 func TestAHomeTurnsAwayAJobWhoseNodeMissedAChangeOfTheSchemas(t *testing.T) {
 	f := newFixture(t, 2, immediate())
 	node := f.nodes[0]
-	stale, err := node.prepare(t.Context(), f.user, count())
+	stale, err := node.planner.prepare(t.Context(), f.user, count())
 	f.must(err)
 	table, err := schema.Parse([]byte(strings.Replace(visits, "name: visits", "name: labs", 1)))
 	f.must(err)
@@ -65,7 +65,7 @@ func TestAWaitingJobTakesAFreeAnswerOnlyToItsOwnQuestion(t *testing.T) {
 		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
 	}
 	for _, want := range []client.State{client.Waiting, client.Reused} {
-		p, err := f.nodes[0].prepare(t.Context(), f.user, request)
+		p, err := f.nodes[0].planner.prepare(t.Context(), f.user, request)
 		f.must(err)
 		retry := p.request(f.user, "waits")
 		retry.Plan = append(retry.Plan, 9) // under a later revision

@@ -26,7 +26,7 @@ func (s *Service) retryOfRefused(
 	if failure, refused := errors.AsType[*apitypes.Error](refusal); !refused || failure.Code == apitypes.CodeAccessDenied {
 		return nil, refusal
 	} else if lacksRange(asked) {
-		return nil, s.confirmMissing(ctx, user, request, refusal)
+		return nil, s.planner.confirmMissing(ctx, user, request, refusal)
 	}
 	place, err := s.Admission.Lookup(ctx)
 	if err != nil {
@@ -43,7 +43,7 @@ func (s *Service) retryOfRefused(
 		}
 	}
 	stored, err := s.Ledger.Unplanned(ctx, user, named, homes, version, refusal)
-	return stored, s.confirmMissing(ctx, user, request, err)
+	return stored, s.planner.confirmMissing(ctx, user, request, err)
 }
 
 // retryOfOtherMeaning returns a request's refusal, unless its ID names a job that the same request made
@@ -83,7 +83,7 @@ func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, i
 func (s *Service) isRetryOf(ctx context.Context, stored *client.Job, request apitypes.JobRequest) (bool, error) {
 	asked := askedOf(&stored.Request)
 	if request.Views = asked.Views; lacksRange(request) && request.SQL == asked.SQL {
-		dataset, err := s.datasetAsPlanned(ctx, stored)
+		dataset, err := s.planner.datasetAsPlanned(ctx, stored)
 		if err != nil {
 			return false, err
 		}

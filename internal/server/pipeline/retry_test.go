@@ -15,7 +15,7 @@ func TestACancelledIDStaysCancelledThoughAnUpdateMovesItsRequest(t *testing.T) {
 	f := newFixture(t, 2, immediate())
 	request := count()
 	request.To = day.RunDays - 1
-	p, err := f.nodes[0].prepare(t.Context(), f.user, request)
+	p, err := f.nodes[0].planner.prepare(t.Context(), f.user, request)
 	f.must(err)
 	earlier := p.request(f.user, "job")
 	earlier.Claim.Days.Last, earlier.Derived = day.RunDays, &client.Derived{}

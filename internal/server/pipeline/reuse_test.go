@@ -125,7 +125,7 @@ func TestASingleNumberSeeksTheGroupedAnswerFirst(t *testing.T) {
 	requestOf := func(sql string) *client.Request {
 		asked := count()
 		asked.SQL = sql
-		p, err := f.nodes[0].prepare(t.Context(), f.user, asked)
+		p, err := f.nodes[0].planner.prepare(t.Context(), f.user, asked)
 		f.must(err)
 		return p.request(f.user, "job")
 	}

@@ -15,15 +15,15 @@ import (
 
 // datasetAsPlanned returns a stored job's dataset, under the schema that the job was planned under. Up to
 // release 0.4.0, a job that ended uncharged forgot that, so it is taken to be the newest at the job's end.
-func (s *Service) datasetAsPlanned(ctx context.Context, stored *client.Job) (*catalog.Dataset, error) {
+func (pl *planner) datasetAsPlanned(ctx context.Context, stored *client.Job) (*catalog.Dataset, error) {
 	revision := stored.Revision()
 	if stored.Plan == nil {
 		revision = stored.CatalogVersion
 	}
-	if err := s.awaitCatalog(ctx, revision); err != nil {
+	if err := pl.awaitCatalog(ctx, revision); err != nil {
 		return nil, known(err)
 	}
-	dataset, err := s.datasetOf(ctx, &stored.Request)
+	dataset, err := pl.datasetOf(ctx, &stored.Request)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ func TestAJobAlsoLooksWhereRelease040FiledItsAnswer(t *testing.T) {
 	asked := count()
 	asked.SQL = "SELECT COUNT(*) FROM labs"
 	var p prepared
-	p.resolved, err = f.nodes[0].resolve(t.Context(), f.catalog.View(), f.user, asked)
+	p.resolved, err = f.nodes[0].planner.resolve(t.Context(), f.catalog.View(), f.user, asked)
 	f.must(err)
 	request := p.request(f.user, "job")
 	sought := request.Searches[0].Fingerprints

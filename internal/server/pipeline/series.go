@@ -77,7 +77,7 @@ func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request
 
 // StateOfUnnamed returns the state of the job that SubmitUnnamed would repeat, or nothing if it would make one.
 func (s *Service) StateOfUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.State, error) {
-	r, err := s.resolve(ctx, s.Catalog.View(), user, request)
+	r, err := s.planner.resolve(ctx, s.Catalog.View(), user, request)
 	if err != nil && lacksRange(r.asked) {
 		return "", err
 	}
@@ -104,7 +104,7 @@ func idInSeries(request apitypes.JobRequest, number int) string {
 // findInSeries returns nil if the ID is unused. It needs only the home of the days that the request reads now.
 // So it may miss a job on an earlier home that is out of reach, but a submission does not.
 func (s *Service) findInSeries(ctx context.Context, user *catalog.User, asked apitypes.JobRequest, number int) (stored *client.Job, isObsolete bool, err error) {
-	now, unplanned := s.resolve(ctx, s.Catalog.View(), user, asked)
+	now, unplanned := s.planner.resolve(ctx, s.Catalog.View(), user, asked)
 	stored, err = s.inTurn(ctx, user, idInSeries(asked, number), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
 		if unplanned != nil {
 			return s.Ledger.Find(ctx, user, id)
@@ -138,7 +138,7 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 		return true, nil
 	}
 	if sampler := samplerOf(stored); stored.State != client.Waiting && sampler < newestSampler(s.Catalog.View()) { // one that waits is planned again
-		if now, err := s.resolve(ctx, s.Catalog.View(), user, request); apitypes.HasCode(err, syntax.NoRows) {
+		if now, err := s.planner.resolve(ctx, s.Catalog.View(), user, request); apitypes.HasCode(err, syntax.NoRows) {
 			return s.hasOtherSchema(ctx, user, stored) // that refusal spares the budget, and says nothing against an answer that is paid for
 		} else if err != nil || now.Mends(sampler) {
 			return obsoleteIfRefused(err, err == nil)
@@ -147,15 +147,15 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 	if !s.Catalog.View().MeaningsHaveChanged() {
 		return false, nil
 	}
-	planned, err := s.datasetAsPlanned(ctx, stored)
+	planned, err := s.planner.datasetAsPlanned(ctx, stored)
 	if err != nil {
 		return false, err
 	}
-	now, err := s.resolve(ctx, s.Catalog.View(), user, request)
+	now, err := s.planner.resolve(ctx, s.Catalog.View(), user, request)
 	if err != nil || now.dataset.ID != planned.ID || now.dataset.Revision == planned.Revision {
 		return obsoleteIfRefused(err, err == nil && now.dataset.ID != planned.ID)
 	}
-	plan, err := s.planOn(ctx, planned, now.asked)
+	plan, err := s.planner.planOn(ctx, planned, now.asked)
 	return obsoleteIfRefused(err, err == nil && !bytes.Equal(resolved{Plan: plan, asked: now.asked, dataset: planned}.fingerprint(), now.fingerprint()))
 }
 
@@ -165,7 +165,7 @@ func (s *Service) hasOtherSchema(ctx context.Context, user *catalog.User, stored
 	if err != nil {
 		return false, err
 	}
-	planned, err := s.datasetAsPlanned(ctx, stored)
+	planned, err := s.planner.datasetAsPlanned(ctx, stored)
 	if err != nil {
 		return false, err
 	}
@@ -256,6 +256,6 @@ func (s *Service) AtLeastCost(ctx context.Context, user *catalog.User, request a
 
 // Plan returns a request's plan, free of charge.
 func (s *Service) Plan(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (*query.Plan, error) {
-	r, err := s.resolve(ctx, s.Catalog.View(), user, request)
+	r, err := s.planner.resolve(ctx, s.Catalog.View(), user, request)
 	return r.Plan, err
 }

@@ -71,13 +71,10 @@ type Config struct {
 // Service is safe for concurrent use. Its errors are *apitypes.Error, *admission.Error or *catalog.Error.
 type Service struct {
 	Config
-	metrics metrics
-	plans   plans
-	stock   stock.Stock
-
-	firstScans firstScans
-	longShots  longShots
-	unstored   unstoredAnswers
+	metrics  metrics
+	planner  *planner
+	executor *executor
+	shared   *sharedTables
 
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.
 	ctx  context.Context
@@ -86,14 +83,15 @@ type Service struct {
 
 // New returns a service, which also finishes the jobs that homes pass to this node.
 func New(config Config) *Service {
-	s := &Service{
-		Config: config, metrics: newMetrics(config.Registry, config.Ledger),
-	}
-	s.stock = stock.Stock{Catalog: s.Catalog, Ledger: s.Ledger, Read: func(ctx context.Context, answer client.StoredAnswer) ([]byte, error) {
+	s := &Service{Config: config, metrics: newMetrics(config.Registry, config.Ledger)}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.planner = &planner{Config: &s.Config}
+	s.executor = &executor{Config: &s.Config, ctx: s.ctx, metrics: s.metrics, planner: s.planner}
+	s.shared = &sharedTables{Config: &s.Config, ctx: s.ctx, planner: s.planner, executor: s.executor}
+	s.shared.stock = stock.Stock{Catalog: s.Catalog, Ledger: s.Ledger, Read: func(ctx context.Context, answer client.StoredAnswer) ([]byte, error) {
 		return s.Answers.Get(admission.For(ctx, catalog.Buyer.ID), keyOf(answer))
 	}}
-	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.Ledger.Serve(worker{s})
+	s.Ledger.Finisher.Serve(worker{s})
 	return s
 }
 

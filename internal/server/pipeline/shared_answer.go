@@ -49,29 +49,39 @@ func (p prepared) mayShare(user *catalog.User, request apitypes.JobRequest) bool
 	return p.dataset.Settings.GetSharing().GetHasOrdered() && request.MayReuse() && !p.isForfeited && (!isLimited || limit > 0)
 }
 
+// sharedTables answers jobs from the tables that were bought, and weighs the demand for more.
+// It works only on released answers. A round buys them.
+type sharedTables struct {
+	*Config
+	ctx      context.Context // the Service's
+	planner  *planner
+	executor *executor // only to reserve a turn's memory
+	stock    stock.Stock
+}
+
 // match returns the best that shared tables can do for a question, which may be nil. It returns nil if they can do nothing.
-func (s *Service) match(ctx context.Context, p prepared, question *free.Question) (m *stock.Match) {
+func (st *sharedTables) match(ctx context.Context, p prepared, question *free.Question) (m *stock.Match) {
 	if question == nil {
 		return nil
 	}
 	began, known := time.Now(), 0
 	try := func() {
-		known = s.stock.Count(p.dataset.ID, p.Days)
+		known = st.stock.Count(p.dataset.ID, p.Days)
 		// If the request has ended, so does its job at its next step. After a bug it goes on without shared tables.
-		_ = s.Admission.Cores.Compute(ctx, question.MatchTime()+matchTimePerDay*time.Duration(p.Days.Len()), func() { m = s.stock.Match(p.dataset, p.Days, question) })
+		_ = st.Admission.Cores.Compute(ctx, question.MatchTime()+matchTimePerDay*time.Duration(p.Days.Len()), func() { m = st.stock.Match(p.dataset, p.Days, question) })
 	}
-	s.stock.Refresh(s.ctx, p.dataset.ID, p.Days, listLife)
+	st.stock.Refresh(st.ctx, p.dataset.ID, p.Days, listLife)
 	try()
 	for maxAge := missLife; m == nil || !m.Suffices(); maxAge = listedPoll {
-		if found, _ := s.stock.Refresh(s.ctx, p.dataset.ID, p.Days, maxAge); found {
+		if found, _ := st.stock.Refresh(st.ctx, p.dataset.ID, p.Days, maxAge); found {
 			try()
-		} else if !s.expectsPurchase(p, question) || admission.Sleep(ctx, listedPoll) != nil {
+		} else if !st.expectsPurchase(p, question) || admission.Sleep(ctx, listedPoll) != nil {
 			break
 		}
 	}
 	if m == nil || !m.Suffices() { // another node may have quoted it free a moment ago
-		s.stock.CatchUp(s.ctx, p.dataset.ID, s.unfilledDays(p, question), began)
-		if s.stock.Count(p.dataset.ID, p.Days) != known {
+		st.stock.CatchUp(st.ctx, p.dataset.ID, st.unfilledDays(p, question), began)
+		if st.stock.Count(p.dataset.ID, p.Days) != known {
 			try()
 		}
 	}
@@ -79,14 +89,14 @@ func (s *Service) match(ctx context.Context, p prepared, question *free.Question
 }
 
 // unfilledDays spans those of a job's days that may yet buy more of a shared table which fits it.
-func (s *Service) unfilledDays(p prepared, question *free.Question) day.Range {
+func (st *sharedTables) unfilledDays(p prepared, question *free.Question) day.Range {
 	unfilled := day.Range{First: p.Days.Last + 1, Last: p.Days.First - 1}
 	for _, order := range p.dataset.Settings.Orders() {
-		shared := s.stock.Parse(p.dataset.Schema, order.Name)
+		shared := st.stock.Parse(p.dataset.Schema, order.Name)
 		if shared == nil || !question.Fits(shared) {
 			continue
 		}
-		for i, has := range s.stock.Days(p.dataset, p.Days) {
+		for i, has := range st.stock.Days(p.dataset, p.Days) {
 			if of := p.Days.First + day.Day(i); order.Covers(of, p.dataset.Newest) && !sharedtable.IsFilled(order, has.Bought) {
 				unfilled = day.Range{First: min(unfilled.First, of), Last: max(unfilled.Last, of)}
 			}
@@ -97,20 +107,20 @@ func (s *Service) unfilledDays(p prepared, question *free.Question) day.Range {
 
 // expectsPurchase reports whether one of a job's last days has just been loaded, and is about to get a shared
 // table that fits the job. A dashboard that is refreshed as a load ends would otherwise pay.
-func (s *Service) expectsPurchase(p prepared, question *free.Question) bool {
+func (st *sharedTables) expectsPurchase(p prepared, question *free.Question) bool {
 	dataset, table := p.dataset, question.Position()
 	fits := func(purchase free.Purchase) bool { return question.Fits(purchase.Shared) }
 	for of := p.Days.Last; of >= p.Days.First; of-- {
 		if _, loadedAt := dataset.LastLoadOf(table, of); time.Since(loadedAt).Abs() > freshWait || !dataset.HasExpectedSources(table, of) {
 			return false
 		}
-		has := s.stock.Days(dataset, day.Range{First: of, Last: of})[0]
+		has := st.stock.Days(dataset, day.Range{First: of, Last: of})[0]
 		if slices.ContainsFunc(has.Bought, fits) {
 			continue
 		}
 		isDue := dataset.Settings.Sharing.Percent > 0 && purchaseDue(dataset, table, dataset.RhythmOf(table), of, has).Before(time.Now())
 		return isDue && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
-			shared := s.stock.Parse(dataset.Schema, order.Name)
+			shared := st.stock.Parse(dataset.Schema, order.Name)
 			return shared != nil && question.Fits(shared) && order.Covers(p.Days.First, dataset.Newest)
 		})
 	}
@@ -118,41 +128,41 @@ func (s *Service) expectsPurchase(p prepared, question *free.Question) bool {
 }
 
 // derive answers a job from shared tables, or returns nil if it is to go on as any other job.
-func (s *Service) derive(ctx context.Context, p prepared, question *free.Question) (*freeAnswer, error) {
-	_, free, err := s.deriveIf(ctx, p, question, (*stock.Match).Suffices)
+func (st *sharedTables) derive(ctx context.Context, p prepared, question *free.Question) (*freeAnswer, error) {
+	_, free, err := st.deriveIf(ctx, p, question, (*stock.Match).Suffices)
 	return free, err
 }
 
 // mayMissPurchases reports whether a question that derive has just failed to answer may yet be free, since some purchases could not be read or listed.
-func (s *Service) mayMissPurchases(p prepared, question *free.Question) bool {
+func (st *sharedTables) mayMissPurchases(p prepared, question *free.Question) bool {
 	if question == nil {
 		return false
 	}
-	if s.stock.AwaitsCells(p.dataset, p.Days, question) {
+	if st.stock.AwaitsCells(p.dataset, p.Days, question) {
 		return true
 	}
 	isListed := func(days day.Range) bool {
-		_, isWhole := s.stock.Refresh(s.ctx, p.dataset.ID, days, listLife)
+		_, isWhole := st.stock.Refresh(st.ctx, p.dataset.ID, days, listLife)
 		return isWhole
 	}
 	if isListed(p.Days) {
 		return false
 	}
-	unfilled := s.unfilledDays(p, question)
+	unfilled := st.unfilledDays(p, question)
 	return unfilled.First <= unfilled.Last && !isListed(unfilled)
 }
 
 // deriveIf returns the best match that can be read, if any. If that is wanted, it also returns its answer, unless that cannot be kept.
-func (s *Service) deriveIf(ctx context.Context, p prepared, question *free.Question, isWanted func(*stock.Match) bool) (*stock.Match, *freeAnswer, error) {
+func (st *sharedTables) deriveIf(ctx context.Context, p prepared, question *free.Question, isWanted func(*stock.Match) bool) (*stock.Match, *freeAnswer, error) {
 	const tries = 2 // the second does without the purchases that could not be read
 	for range tries {
-		restores := client.RestoresOf(s.Catalog.View())
-		m := s.match(ctx, p, question)
+		restores := client.RestoresOf(st.Catalog.View())
+		m := st.match(ctx, p, question)
 		if m == nil || !isWanted(m) {
 			return m, nil, nil
 		}
-		if totals, err := s.stock.Totals(s.ctx, m); err == nil {
-			free, err := s.deriveFrom(ctx, p, m, totals)
+		if totals, err := st.stock.Totals(st.ctx, m); err == nil {
+			free, err := st.deriveFrom(ctx, p, m, totals)
 			if free != nil {
 				free.derived.Restores = restores
 			}
@@ -162,13 +172,13 @@ func (s *Service) deriveIf(ctx context.Context, p prepared, question *free.Quest
 	return nil, nil, nil
 }
 
-func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []free.Totals) (free *freeAnswer, err error) {
+func (st *sharedTables) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []free.Totals) (free *freeAnswer, err error) {
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
-	err = s.Admission.Cores.Compute(ctx, m.Time, func() {
+	err = st.Admission.Cores.Compute(ctx, m.Time, func() {
 		derived.Purchases, derived.Keys = m.Names()
 		free = newFreeAnswer(p.dataset, derived, m.Release(totals, p.notesOfFree(sharedNote, m.OldestVersion())...), m.ChargedMillis())
 	})
-	if err != nil || len(derived.Purchases) > mostDerivedBytes || free.isLarge() && !storesFreeAnswers(s.Catalog.View()) {
+	if err != nil || len(derived.Purchases) > mostDerivedBytes || free.isLarge() && !storesFreeAnswers(st.Catalog.View()) {
 		return nil, err
 	}
 	return free, nil
@@ -176,16 +186,16 @@ func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, to
 
 // answerWaiting tries every job that waits for a dataset's budget against its shared tables.
 // A shard that is down does not hold up the others. A change of the dataset ends it, since buying comes first.
-func (s *Service) answerWaiting(ctx context.Context, dataset *catalog.Dataset) (failure error) {
-	for _, home := range ledger.ShardsOf(dataset.LoadedDays(), s.Ledger.Shards()) {
-		for next := uint64(1); next != 0 && s.isNewest(dataset); {
+func (st *sharedTables) answerWaiting(ctx context.Context, dataset *catalog.Dataset) (failure error) {
+	for _, home := range ledger.ShardsOf(dataset.LoadedDays(), st.Ledger.Shards()) {
+		for next := uint64(1); next != 0 && st.isNewest(dataset); {
 			var jobs []*client.Job
 			var err error
-			jobs, next, err = s.Ledger.Waiting(ctx, home, dataset.ID, next)
+			jobs, next, err = st.Ledger.Waiting(ctx, home, dataset.ID, next)
 			var tries errgroup.Group
 			tries.SetLimit(listsAtOnce)
 			for _, waiting := range jobs {
-				tries.Go(bug.Contained(func() error { return s.deriveWaiting(ctx, waiting) }))
+				tries.Go(bug.Contained(func() error { return st.deriveWaiting(ctx, waiting) }))
 			}
 			failure = errors.Join(failure, err, tries.Wait())
 		}
@@ -194,9 +204,9 @@ func (s *Service) answerWaiting(ctx context.Context, dataset *catalog.Dataset) (
 }
 
 // deriveWaiting returns an error only if another try may answer the job.
-func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) error {
-	user := s.Catalog.View().User(uint32(waiting.Claim.Analyst))
-	request, p, err := s.prepareAgain(ctx, waiting)
+func (st *sharedTables) deriveWaiting(ctx context.Context, waiting *client.Job) error {
+	user := st.Catalog.View().User(uint32(waiting.Claim.Analyst))
+	request, p, err := st.planner.prepareAgain(ctx, waiting)
 	if user == nil || p.Plan == nil {
 		return err
 	}
@@ -206,25 +216,25 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) error 
 	}
 	t := &turn{ctx: ctx}
 	defer t.end()
-	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
+	if err := st.executor.reserveMemory(ctx, t, p.Plan); err != nil {
 		return err
 	}
 	planned := p.request(user, waiting.ID)
 	planned.Text = waiting.Text
-	free, err := s.derive(ctx, p, question)
+	free, err := st.derive(ctx, p, question)
 	if free == nil {
-		if err == nil && s.mayMissPurchases(p, question) {
+		if err == nil && st.mayMissPurchases(p, question) {
 			return errNoAnswer
 		}
 		return err
 	}
-	if err := free.addTo(ctx, planned, &s.Config); err != nil {
+	if err := free.addTo(ctx, planned, st.Config); err != nil {
 		return err
 	}
 	// The home takes the answer only if no update has changed the question.
-	meant := s.asFirstMeant(ctx, waiting, p.resolved)
+	meant := st.planner.asFirstMeant(ctx, waiting, p.resolved)
 	for _, planned.Fingerprint = range meant.filedUnder() {
-		if _, err = s.Ledger.Submit(ctx, user, planned); err != nil {
+		if _, err = st.Ledger.Submit(ctx, user, planned); err != nil {
 			return err
 		}
 	}
@@ -232,12 +242,12 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) error 
 }
 
 // asFirstMeant returns a waiting job under its own revision, if a later one has only added values that it rules out. Otherwise it returns later.
-func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later resolved) resolved {
+func (pl *planner) asFirstMeant(ctx context.Context, waiting *client.Job, later resolved) resolved {
 	dataset := later.dataset.Under(waiting.Revision())
 	if dataset == nil || dataset.Revision == later.dataset.Revision {
 		return later
 	}
-	plan, err := s.planOn(ctx, dataset, later.asked)
+	plan, err := pl.planOn(ctx, dataset, later.asked)
 	if first := (resolved{Plan: plan, asked: later.asked, dataset: dataset}); err == nil && first.asksTheSameOf(later.dataset) != nil {
 		return first
 	}
@@ -246,12 +256,12 @@ func (s *Service) asFirstMeant(ctx context.Context, waiting *client.Job, later r
 
 // prepareAgain plans a stored job as if it were new. The plan is nil if that fails, or if it would be about other data.
 // It returns an error only if the node is too busy to tell.
-func (s *Service) prepareAgain(ctx context.Context, job *client.Job) (request apitypes.JobRequest, _ prepared, _ error) {
+func (pl *planner) prepareAgain(ctx context.Context, job *client.Job) (request apitypes.JobRequest, _ prepared, _ error) {
 	request, err := requestOf(job.Text)
 	if err != nil {
 		return request, prepared{}, nil //nolint:nilerr // No other try could read it.
 	}
-	p, err := s.prepareOn(ctx, job.Dataset, request)
+	p, err := pl.prepareOn(ctx, job.Dataset, request)
 	if _, isBusy := errors.AsType[*admission.Error](err); isBusy || ctx.Err() != nil {
 		return request, prepared{}, cmp.Or(err, ctx.Err())
 	}

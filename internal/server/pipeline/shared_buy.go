@@ -71,7 +71,7 @@ func (s *Service) BuySharedTables(ctx context.Context, leads func() bool) {
 			if unstarted != nil {
 				r.compared = last.compared
 			}
-			if err := errors.Join(unstarted, r.buyAll(ctx), s.answerWaiting(ctx, dataset)); err != nil {
+			if err := errors.Join(unstarted, r.buyAll(ctx), s.shared.answerWaiting(ctx, dataset)); err != nil {
 				s.Logger.Debug("shared tables are put off", "dataset", dataset.Schema.Name, "error", err)
 				r.pause = min(max(2*last.pause, shortestBuyerPause), longestBuyerPause)
 				r.repeatBy(time.Now().Add(r.pause))
@@ -87,15 +87,15 @@ func (r *round) repeatBy(when time.Time) {
 	}
 }
 
-func (s *Service) isNewest(dataset *catalog.Dataset) bool {
-	return s.Catalog.View().DatasetByID(dataset.ID) == dataset
+func (st *sharedTables) isNewest(dataset *catalog.Dataset) bool {
+	return st.Catalog.View().DatasetByID(dataset.ID) == dataset
 }
 
 // buyAll takes the newest run of days first. One whose shard is down does not hold up the others.
 func (r *round) buyAll(ctx context.Context) (err error) {
 	defer bug.Catch(&err)
 	days, orders := r.dataset.UnretiredDays(), r.dataset.Settings.Orders()
-	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.isNewest(r.dataset); run-- {
+	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.shared.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
 		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.Covers(part.Last, days.Last) }) {
 			err = errors.Join(err, r.buyRun(ctx, part))
@@ -105,10 +105,10 @@ func (r *round) buyAll(ctx context.Context) (err error) {
 }
 
 func (r *round) buyRun(ctx context.Context, days day.Range) error {
-	if _, whole := r.stock.Refresh(ctx, r.dataset.ID, days, 0); !whole {
+	if _, whole := r.shared.stock.Refresh(ctx, r.dataset.ID, days, 0); !whole {
 		return errUnlisted
 	}
-	known := r.stock.Days(r.dataset, days)
+	known := r.shared.stock.Days(r.dataset, days)
 	book, err := r.Ledger.Settled(ctx, catalog.Buyer, r.dataset, days)
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 		has := known[block.Day-days.First]
 		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: settling, Purchases: has.Bought, Declared: has.Declared(r.dataset.Settings)}
 		for _, lack := range of.Lacks(r.dataset.Settings, orders) { // so a table that is loaded first leaves room for the others
-			table := r.stock.Parse(r.dataset.Schema, lack.Name).Position()
+			table := r.shared.stock.Parse(r.dataset.Schema, lack.Name).Position()
 			switch due := purchaseDue(r.dataset, table, rhythms[table], block.Day, has); {
 			case !r.dataset.HasExpectedSources(table, block.Day):
 			case due.After(time.Now()):
@@ -137,7 +137,7 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 func (r *round) orders() (orders []*budget.Order, rhythms map[int]catalog.Rhythm, settling int) {
 	rhythms = map[int]catalog.Rhythm{}
 	for _, order := range r.dataset.Settings.Orders() {
-		if shared := r.stock.Parse(r.dataset.Schema, order.Name); shared != nil { // new codes may have made it too large
+		if shared := r.shared.stock.Parse(r.dataset.Schema, order.Name); shared != nil { // new codes may have made it too large
 			rhythm := r.dataset.RhythmOf(shared.Position())
 			orders, rhythms[shared.Position()], settling = append(orders, order), rhythm, max(settling, rhythm.Settling())
 		}
@@ -164,9 +164,9 @@ func purchaseDue(dataset *catalog.Dataset, table int, rhythm catalog.Rhythm, of 
 
 // buy returns once the purchase is listed, so that the next round counts it.
 func (r *round) buy(ctx context.Context, of day.Day, lack sharedtable.Lack, earlier int) error {
-	shared := r.stock.Parse(r.dataset.Schema, lack.Name)
+	shared := r.shared.stock.Parse(r.dataset.Schema, lack.Name)
 	plan, err := shared.Prepare(of, lack.Cost)
-	if _, isTooLittle := errors.AsType[*query.Error](err); isTooLittle || !r.isNewest(r.dataset) {
+	if _, isTooLittle := errors.AsType[*query.Error](err); isTooLittle || !r.shared.isNewest(r.dataset) {
 		return nil
 	}
 	asked := stock.NewRequest(r.dataset, shared, of, plan.Cost)
@@ -180,9 +180,9 @@ func (r *round) buy(ctx context.Context, of day.Day, lack sharedtable.Lack, earl
 	})
 	ctx, cancel := context.WithTimeout(ctx, listedWait)
 	defer cancel()
-	for err == nil && r.stock.Days(r.dataset, plan.Days)[0].Earlier(lack.Name) <= earlier {
+	for err == nil && r.shared.stock.Days(r.dataset, plan.Days)[0].Earlier(lack.Name) <= earlier {
 		err = admission.Sleep(ctx, listedPoll)
-		r.stock.Refresh(r.ctx, r.dataset.ID, plan.Days, listedPoll)
+		r.shared.stock.Refresh(r.ctx, r.dataset.ID, plan.Days, listedPoll)
 	}
 	return err
 }
@@ -192,12 +192,12 @@ func (r *round) runPurchase(ctx context.Context, plan *query.Plan, request *clie
 		return errNoData
 	}
 	t := &turn{ctx: ctx}
-	if err := r.reserveMemory(ctx, t, plan); err != nil {
+	if err := r.executor.reserveMemory(ctx, t, plan); err != nil {
 		return err
 	}
 	stored, err := r.Ledger.Submit(ctx, catalog.Buyer, request)
 	if err == nil && paysFor(stored, request) {
-		r.computeCharged(stored, plan, t)
+		r.executor.computeCharged(stored, plan, t)
 	} else {
 		t.end()
 	}

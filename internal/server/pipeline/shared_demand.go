@@ -45,7 +45,7 @@ func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
 				continue
 			}
 			chosenOn[dataset.ID] = today
-			if err := s.chooseFor(ctx, dataset); err != nil && ctx.Err() == nil {
+			if err := s.shared.chooseFor(ctx, dataset); err != nil && ctx.Err() == nil {
 				s.Logger.Warn("shared tables stay as they were, since demand could not be read", "dataset", dataset.Schema.Name, "error", err)
 			}
 		}
@@ -54,20 +54,20 @@ func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
 
 var errSettingsChanged = errors.New("the settings changed meanwhile")
 
-func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) (err error) {
+func (st *sharedTables) chooseFor(ctx context.Context, dataset *catalog.Dataset) (err error) {
 	defer bug.Catch(&err)
-	asks, err := s.readDemand(ctx, dataset)
+	asks, err := st.readDemand(ctx, dataset)
 	if err != nil {
 		return err
 	}
 	counted := proto.CloneOf(dataset.Settings)
-	counted.Analysts = uint32(min(s.Catalog.View().Analysts, mostAnalystsRead))
+	counted.Analysts = uint32(min(st.Catalog.View().Analysts, mostAnalystsRead))
 	chosen, warrants := sharedtable.Choose(dataset.Schema, counted, asks)
 	sharing := counted.Sharing
 	if sharing.Chosen, sharing.Warrants = chosen, warrants; proto.Equal(sharing, dataset.Settings.Sharing) {
 		return nil
 	}
-	_, err = s.Catalog.Configure(ctx, catalog.Buyer.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
+	_, err = st.Catalog.Configure(ctx, catalog.Buyer.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
 		if !proto.Equal(settings, dataset.Settings) { // a steward may have forbidden one of them
 			return errSettingsChanged
 		}
@@ -77,8 +77,8 @@ func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) (err 
 	return err
 }
 
-func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (asks []sharedtable.Request, err error) {
-	analysts := slices.DeleteFunc(slices.Clone(s.Catalog.View().Users()), func(user *catalog.User) bool {
+func (st *sharedTables) readDemand(ctx context.Context, dataset *catalog.Dataset) (asks []sharedtable.Request, err error) {
+	analysts := slices.DeleteFunc(slices.Clone(st.Catalog.View().Users()), func(user *catalog.User) bool {
 		return !user.Roles.Has(catalog.Analyst) || len(user.Tokens) == 0
 	})
 	if len(analysts) < budget.LeastSharers {
@@ -91,7 +91,7 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 	for _, analyst := range analysts[:min(len(analysts), mostAnalystsRead)] {
 		lists.Go(func() (err error) {
 			defer bug.Catch(&err)
-			listed, _, err := s.Ledger.List(ctx, analyst, nil, 0, sharedtable.JobsPerAnalyst)
+			listed, _, err := st.Ledger.List(ctx, analyst, nil, 0, sharedtable.JobsPerAnalyst)
 			if catalog.IsOutOfStanding(err) {
 				return nil
 			}
@@ -99,7 +99,7 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 				if entry.Err != nil { // a choice without that shard's jobs would drop their shared tables
 					return entry.Err
 				}
-				if ask := s.demandOf(ctx, dataset, analyst, entry.Job); ask.Plan != nil {
+				if ask := st.demandOf(ctx, dataset, analyst, entry.Job); ask.Plan != nil {
 					mutex.Lock()
 					asks = append(asks, ask)
 					mutex.Unlock()
@@ -113,27 +113,27 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 }
 
 // demandOf returns a request without a plan for a job that is no demand.
-func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, analyst *catalog.User, job *client.Job) sharedtable.Request {
+func (st *sharedTables) demandOf(ctx context.Context, dataset *catalog.Dataset, analyst *catalog.User, job *client.Job) sharedtable.Request {
 	submitted := time.UnixMilli(job.SubmittedMillis)
 	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dataset.DayLength() || len(job.Text) > mostDemandBytes {
 		return sharedtable.Request{}
 	}
-	_, p, _ := s.prepareAgain(ctx, job)
-	if p.Plan == nil || p.Work.PlanBytes > mostDemandPlanBytes || p.isForfeited || !s.maySend(ctx, analyst, p) {
+	_, p, _ := st.planner.prepareAgain(ctx, job)
+	if p.Plan == nil || p.Work.PlanBytes > mostDemandPlanBytes || p.isForfeited || !st.maySend(ctx, analyst, p) {
 		return sharedtable.Request{}
 	}
 	newest := dataset.Newest
 	for newest > p.Days.Last && dataset.FirstLoadedAt(newest).After(submitted) {
 		newest--
 	}
-	s.stock.Refresh(s.ctx, dataset.ID, p.Days, listLife)
-	isErased := func(name string, of day.Day) bool { return s.stock.IsErased(dataset, name, of) }
+	st.stock.Refresh(st.ctx, dataset.ID, p.Days, listLife)
+	isErased := func(name string, of day.Day) bool { return st.stock.IsErased(dataset, name, of) }
 	return sharedtable.Request{Analyst: job.Claim.Analyst, Plan: p.Plan, Newest: max(newest, p.Days.Last), IsErased: isErased}
 }
 
 // maySend reports whether a steward's rules would let an analyst send a request now.
-func (s *Service) maySend(ctx context.Context, analyst *catalog.User, p prepared) bool {
-	return p.dataset.HiddenFrom(analyst) == nil || s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+func (st *sharedTables) maySend(ctx context.Context, analyst *catalog.User, p prepared) bool {
+	return p.dataset.HiddenFrom(analyst) == nil || st.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		statement, err := parse(p.asked, planning)
 		if err != nil {
 			return err

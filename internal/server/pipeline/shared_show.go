@@ -28,7 +28,7 @@ func (s *Service) SharedTablesFor(ctx context.Context, user *catalog.User, datas
 		return apitypes.SharedTables{}, err
 	}
 	defer end()
-	list, err := s.sharedTables(ctx, dataset)
+	list, err := s.shared.describeTables(ctx, dataset)
 	if !user.Roles.Has(catalog.Steward) && !user.Roles.Has(catalog.Auditor) {
 		list.SharedTables = forAnalysts(list.SharedTables, dataset.Settings)
 	}
@@ -52,7 +52,7 @@ func forAnalysts(all []apitypes.SharedTable, settings *budget.Settings) []apityp
 	})
 }
 
-func (s *Service) sharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
+func (st *sharedTables) describeTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
 	sharing, days := dataset.Settings.GetSharing(), dataset.LoadedDays()
 	list := apitypes.SharedTables{Percent: sharing.GetPercent(), Forbidden: append([]string{}, sharing.GetForbidden()...), SharedTables: []apitypes.SharedTable{}}
 	if list.AfterErasure = apitypes.EndTotals; sharing.GetSurvivesErasures() {
@@ -61,12 +61,12 @@ func (s *Service) sharedTables(ctx context.Context, dataset *catalog.Dataset) (a
 	if !sharing.GetHasOrdered() {
 		return list, nil
 	}
-	uses, err := s.Ledger.SharedUses(ctx, dataset.ID, days)
-	if _, whole := s.stock.Refresh(s.ctx, dataset.ID, days, listedPoll); err != nil || !whole {
+	uses, err := st.Ledger.SharedUses(ctx, dataset.ID, days)
+	if _, whole := st.stock.Refresh(st.ctx, dataset.ID, days, listedPoll); err != nil || !whole {
 		return list, cmp.Or(err, error(errUnlisted))
 	}
 	spent, covered := map[string]float64{}, map[string][]day.Day{}
-	for i, has := range s.stock.Days(dataset, days) {
+	for i, has := range st.stock.Days(dataset, days) {
 		has.AddSpend(spent)
 		for _, purchase := range has.Usable {
 			covered[purchase.Shared.Name] = append(covered[purchase.Shared.Name], days.First+day.Day(i))
@@ -96,7 +96,7 @@ func (s *Service) sharedTables(ctx context.Context, dataset *catalog.Dataset) (a
 
 // quoteShared says in a quote what shared tables can do for its job, and returns their match if it only falls short.
 // It works the answer out as the job would, since nothing else tells whether that can be done and kept.
-func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) (*stock.Match, error) {
+func (st *sharedTables) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) (*stock.Match, error) {
 	question := p.sharedQuestion(user, request)
 	if question == nil {
 		if p.mayShare(user, request) {
@@ -106,17 +106,17 @@ func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prep
 	}
 	t := &turn{ctx: ctx}
 	defer t.end()
-	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
+	if err := st.executor.reserveMemory(ctx, t, p.Plan); err != nil {
 		return nil, err
 	}
-	mayBeTooLarge := p.Work.AnswerBytes > mostDerivedBytes && !storesFreeAnswers(s.Catalog.View())
+	mayBeTooLarge := p.Work.AnswerBytes > mostDerivedBytes && !storesFreeAnswers(st.Catalog.View())
 	isTried := func(m *stock.Match) bool { return m.Suffices() || mayBeTooLarge }
-	m, free, err := s.deriveIf(ctx, p, question, isTried)
+	m, free, err := st.deriveIf(ctx, p, question, isTried)
 	switch {
 	case err != nil:
 		return nil, err
 	case m == nil:
-		quote.NotFree = s.whyNoMatch(p, question)
+		quote.NotFree = st.whyNoMatch(p, question)
 	case free == nil && isTried(m):
 		quote.NotFree = "Its answer is too large to be given from shared tables. Ask for fewer groups or days at a time."
 	case !m.Suffices():
@@ -128,9 +128,9 @@ func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prep
 	return nil, nil
 }
 
-func (s *Service) whyNoMatch(p prepared, question *free.Question) string {
+func (st *sharedTables) whyNoMatch(p prepared, question *free.Question) string {
 	lacking, newest := 0, p.Days.First
-	for i, has := range s.stock.Days(p.dataset, p.Days) {
+	for i, has := range st.stock.Days(p.dataset, p.Days) {
 		if !slices.ContainsFunc(has.Usable, func(purchase free.Purchase) bool { return question.Fits(purchase.Shared) }) {
 			lacking, newest = lacking+1, p.Days.First+day.Day(i)
 		}

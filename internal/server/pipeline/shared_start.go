@@ -37,7 +37,7 @@ func NewestDayOf(dataset *catalog.Dataset, table int) (day.Day, bool) {
 
 // firstDayOf returns the first day for an order that lacks one, if its table's history has ended since an earlier version of the dataset. Otherwise it returns nil.
 func (r *round) firstDayOf(order *budget.Order, earlier *catalog.Dataset) *int32 {
-	shared := r.stock.Parse(r.dataset.Schema, order.Name)
+	shared := r.shared.stock.Parse(r.dataset.Schema, order.Name)
 	if order.Days == 0 || order.FirstDay != nil || shared == nil {
 		return nil
 	}

@@ -26,7 +26,7 @@ func (s *Service) awaitSlabs(ctx context.Context, user *catalog.User, p prepared
 	if !s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days) {
 		return errNoSlabs
 	}
-	return s.reserveMemory(ctx, t, p.Plan)
+	return s.executor.reserveMemory(ctx, t, p.Plan)
 }
 
 // isAboutToPay is false for a retry, for a job that an earlier answer serves, and for one that would wait or be refused.

@@ -83,7 +83,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		}
 	}()
 	defer bug.Catch(&err)
-	p, err := s.prepare(ctx, user, request)
+	p, err := s.planner.prepare(ctx, user, request)
 	if err == nil && request.MaxCost > 0 && p.Cost > request.MaxCost {
 		err = apitypes.Errorf(http.StatusConflict, "price_changed", "the job now costs rho %s, and not %s: look at its price again", p.Cost, request.MaxCost)
 	}
@@ -91,7 +91,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		t.end()
 		return found(s.retryOfRefused(ctx, user, id(p.asked), request, p.asked, err))
 	}
-	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
+	if err := s.executor.reserveMemory(ctx, t, p.Plan); err != nil {
 		return job{}, err
 	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
@@ -104,11 +104,11 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		return found(s.Ledger.Earlier(deciding, user, planned, err))
 	}
 	question := p.sharedQuestion(user, request)
-	free, err := s.derive(deciding, p, question)
+	free, err := s.shared.derive(deciding, p, question)
 	if err != nil {
 		return job{}, err
 	}
-	planned.AwaitsFree = free == nil && s.mayMissPurchases(p, question)
+	planned.AwaitsFree = free == nil && s.shared.mayMissPurchases(p, question)
 	if free == nil && p.UsesLanes() && s.Rows.MustAwaitSlabs(p.dataset.ID, p.Days) {
 		if err := s.awaitSlabs(deciding, user, p, planned, t); err != nil {
 			return found(s.Ledger.Earlier(deciding, user, planned, err))
@@ -123,7 +123,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}
-	return job{Job: stored, computation: s.computeCharged(stored, p.Plan, t)}, nil
+	return job{Job: stored, computation: s.executor.computeCharged(stored, p.Plan, t)}, nil
 }
 
 // paysFor reports whether this node is to finish a job whose charge is for exactly what it has planned.

@@ -224,7 +224,7 @@ func TestAChargeIsComputedOnlyForItsOwnPlanAndLoads(t *testing.T) {
 		change(&draw)
 		ended := make(chan error, 1)
 		publish := func(client.Answer) { t.Errorf("an answer on other %s", name) }
-		f.nodes[1].backgroundWork(&draw)(publish, func(_ client.StoredAnswer, err error) { ended <- err })
+		f.nodes[1].executor.backgroundWork(&draw)(publish, func(_ client.StoredAnswer, err error) { ended <- err })
 		if <-ended == nil {
 			t.Errorf("no error for other %s", name)
 		}
@@ -286,7 +286,7 @@ func TestARetryOutlivesARefusalThatItsRequestWouldNowGet(t *testing.T) {
 	f, cheap := newFixture(t, 4, immediate()), count()
 	cheap.Rho = "1e-12"
 	node := f.nodes[0]
-	p, err := node.prepare(t.Context(), f.user, count())
+	p, err := node.planner.prepare(t.Context(), f.user, count())
 	f.must(err)
 	p.asked = cheap
 	logged := p.request(f.user, "job") // as a release with a lower least cost would have

@@ -20,10 +20,10 @@ type turn struct {
 	isAside    bool
 }
 
-func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
-	bytes := s.Rows.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
-	if t.giant, err = s.Admission.TakeGiant(ctx, admission.Answering, bytes); err == nil {
-		t.memory, err = s.Admission.Memory.Take(ctx, bytes)
+func (ex *executor) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
+	bytes := ex.Rows.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
+	if t.giant, err = ex.Admission.TakeGiant(ctx, admission.Answering, bytes); err == nil {
+		t.memory, err = ex.Admission.Memory.Take(ctx, bytes)
 	}
 	if err != nil {
 		t.giant.Release()

@@ -39,7 +39,7 @@ func (s *Service) SaveUnvaulted(ctx context.Context, answers VaultedAnswers) err
 		recoveries.SetLimit(parallelRecoveries)
 		for _, key := range unfound {
 			recoveries.Go(func() error {
-				answer, err := s.computeAgain(draws[key])
+				answer, err := s.executor.computeAgain(draws[key])
 				if errors.Is(err, client.ErrHopeless) {
 					s.Logger.Error("an answer has no copy, and cannot be computed again", "job", draws[key].Request.ID, "error", err)
 					return nil // or it would keep all later answers out of the vault
@@ -54,24 +54,24 @@ func (s *Service) SaveUnvaulted(ctx context.Context, answers VaultedAnswers) err
 }
 
 // computeAgain returns a stored answer's very bytes. It fails with client.ErrHopeless if no later try could.
-func (s *Service) computeAgain(draw *client.Draw) (answer client.Answer, err error) {
-	t := &turn{ctx: admission.For(s.ctx, uint32(draw.Request.Claim.Analyst))}
+func (ex *executor) computeAgain(draw *client.Draw) (answer client.Answer, err error) {
+	t := &turn{ctx: admission.For(ex.ctx, uint32(draw.Request.Claim.Analyst))}
 	defer t.end()
-	dataset, err := s.pinnedData(t.ctx, draw)
+	dataset, err := ex.planner.pinnedData(t.ctx, draw)
 	switch days := draw.Request.Claim.Days; {
-	case errors.Is(err, client.ErrOtherData), err == nil && s.Rows.Lost(dataset, days):
+	case errors.Is(err, client.ErrOtherData), err == nil && ex.Rows.Lost(dataset, days):
 		return answer, errors.Join(client.ErrHopeless, errors.New("its rows are lost"))
 	case err != nil:
 		return answer, err
-	case !s.Rows.Reachable(dataset, days): // a scan that fails would still take its time
+	case !ex.Rows.Reachable(dataset, days): // a scan that fails would still take its time
 		return answer, client.ErrFinishing
 	}
-	plan, err := s.prepareCharged(draw, t)
+	plan, err := ex.prepareCharged(draw, t)
 	if err == nil {
-		answer, err = s.compute(draw, plan, t)
+		answer, err = ex.compute(draw, plan, t)
 	}
 	if err == nil && answer.SHA256 != draw.Stored.SHA256 {
-		worker{s}.Alarm(uint32(draw.Request.Claim.Analyst), draw.Request.ID)
+		ex.alarm(uint32(draw.Request.Claim.Analyst), draw.Request.ID)
 		return client.Answer{}, client.ErrHopeless
 	}
 	return answer, err

@@ -46,7 +46,7 @@ func TestKnownALostGiantAnswerKeepsLaterOnesOutOfTheVault(t *testing.T) {
 		job, err := ledger.Submit(t.Context(), f.user, request)
 		f.must(err)
 		f.await("a stored answer", func() bool {
-			_, started := ledger.Finish(job.Draw, func(_ func(client.Answer), end func(client.StoredAnswer, error)) {
+			_, started := ledger.Finisher.Finish(job.Draw, func(_ func(client.Answer), end func(client.StoredAnswer, error)) {
 				end(client.StoredAnswer{SHA256: [32]byte{byte(i), 1}, Stripe: 7, Bytes: 1}, nil)
 			})
 			return started
@@ -69,7 +69,7 @@ func TestKnownALostGiantAnswerKeepsLaterOnesOutOfTheVault(t *testing.T) {
 }
 
 func (f *fixture) planned(id string, asked apitypes.JobRequest) *client.Request {
-	p, err := f.nodes[0].prepare(f.t.Context(), f.user, asked)
+	p, err := f.nodes[0].planner.prepare(f.t.Context(), f.user, asked)
 	f.must(err)
 	return p.request(f.user, id)
 }

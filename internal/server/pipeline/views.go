@@ -76,8 +76,8 @@ func digestOfViews(views []syntax.View) string {
 }
 
 // prepareCurrent is prepareWith, under views that no confirmed change has replaced, and with an open end at the last day whose load was confirmed.
-func (s *Service) prepareCurrent(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
-	p, err := s.prepareWith(ctx, view, user, request)
+func (pl *planner) prepareCurrent(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
+	p, err := pl.prepareWith(ctx, view, user, request)
 	if !p.followsLoads && !slices.ContainsFunc(p.asked.Views, isSaved) {
 		return p, err
 	}
@@ -85,12 +85,12 @@ func (s *Service) prepareCurrent(ctx context.Context, view *catalog.View, user *
 	if p.Plan != nil {
 		days = p.Days
 	}
-	if doubt := s.Accounts.ConfirmDays(ctx, user, days); doubt != nil {
+	if doubt := pl.Accounts.ConfirmDays(ctx, user, days); doubt != nil {
 		return prepared{resolved: resolved{asked: p.asked}}, doubt
 	}
-	now, reader := s.Catalog.View(), user.InProject(request.Project)
+	now, reader := pl.Catalog.View(), user.InProject(request.Project)
 	if now.ViewsFor(reader).Version() != view.ViewsFor(reader).Version() || p.followsLoads && now.Version != view.Version {
-		return s.prepareWith(ctx, now, user, request)
+		return pl.prepareWith(ctx, now, user, request)
 	}
 	return p, err
 }

@@ -17,7 +17,7 @@ const checkPatience = 14 * time.Second
 // worker is a client.Worker.
 type worker struct{ *Service }
 
-func (w worker) WorkOn(draw *client.Draw) client.Work { return w.backgroundWork(draw) }
+func (w worker) WorkOn(draw *client.Draw) client.Work { return w.executor.backgroundWork(draw) }
 
 func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
 	return w.Rows.ReachableByAny(dataset, days)
@@ -39,9 +39,11 @@ func (w worker) Advanced() bool { return w.Rows.Advanced() }
 
 func (w worker) Hurry() { w.Answers.Hurry() }
 
-func (w worker) Alarm(analyst uint32, id string) {
-	w.metrics.mismatches.Inc()
-	w.Logger.Error("two nodes computed different answers for one charge: this is a bug in Ration, or a damaged machine", "analyst", analyst, "job", id)
+func (w worker) Alarm(analyst uint32, id string) { w.executor.alarm(analyst, id) }
+
+func (ex *executor) alarm(analyst uint32, id string) {
+	ex.metrics.mismatches.Inc()
+	ex.Logger.Error("two nodes computed different answers for one charge: this is a bug in Ration, or a damaged machine", "analyst", analyst, "job", id)
 }
 
 func keyOf(answer client.StoredAnswer) answerstore.Key {
