@@ -8,43 +8,43 @@ import (
 	"ration/internal/schema"
 )
 
-func (s *Server) addAccessRoutes() {
+func (h *userRoutes) addAccessRoutes(s *Server) {
 	const accessPath = "/v1/datasets/{name}/access"
 	handleJSON(s, route{
 		name: "getAccess", method: http.MethodGet, path: accessPath, roles: catalog.Steward | catalog.Auditor,
 		summary: "List the rules that say who may query a dataset",
-	}, s.getAccess)
+	}, h.getAccess)
 	handleChange(s, route{
 		name: "setAccess", method: http.MethodPatch, path: accessPath, roles: catalog.Steward, changesTokens: true, largestBody: 1 << 20,
 		summary: "Say who may query a dataset, or one of its tables, lookups or columns",
-	}, s.setAccess)
+	}, h.setAccess)
 }
 
-func (s *Server) getAccess(c *call, _ none) (apitypes.Access, error) {
-	dataset, err := s.dataset(c)
+func (h *userRoutes) getAccess(c *call, _ none) (apitypes.Access, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.Access{}, err
 	}
 	return apitypes.Access{Rules: orEmpty(dataset.Rules), Extensions: dataset.Extensions}, nil
 }
 
-func (s *Server) setAccess(c *call, rule apitypes.Rule) (apitypes.Access, error) {
-	dataset, err := s.dataset(c)
+func (h *userRoutes) setAccess(c *call, rule apitypes.Rule) (apitypes.Access, error) {
+	dataset, err := c.dataset()
 	if err == nil {
-		err = s.awaitAccess(c, s.Catalog.SetAccess(c.context(), c.user.Name, dataset, rule))
+		err = h.awaitAccess(c, h.catalog.SetAccess(c.context(), c.user.Name, dataset, rule))
 	}
 	if err != nil {
 		return apitypes.Access{}, err
 	}
-	return s.getAccess(c, none{})
+	return h.getAccess(c, none{})
 }
 
 // awaitAccess waits until a change of access binds, unless making it has failed.
-func (s *Server) awaitAccess(c *call, failure error) error {
+func (h *userRoutes) awaitAccess(c *call, failure error) error {
 	if failure != nil {
 		return failure
 	}
-	return s.Accounts.AwaitAccess(c.context(), s.Catalog.View().Version)
+	return h.accounts.AwaitAccess(c.context(), h.catalog.View().Version)
 }
 
 // hiddenIn returns what descriptions of a dataset must leave out. The other roles load, audit and

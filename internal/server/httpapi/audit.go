@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
@@ -15,27 +16,35 @@ const (
 	exportTimeout = 6 * time.Hour
 )
 
-func (s *Server) addAuditRoutes() {
+// auditRoutes give an auditor exports and receipts.
+type auditRoutes struct {
+	admission *admission.Controller
+	catalog   *catalog.Catalog
+	jobs      Jobs
+	accounts  Accounts
+}
+
+func (h *auditRoutes) addAuditRoutes(s *Server) {
 	s.handle(route{
 		name: "exportAudit", method: http.MethodGet, path: "/v1/datasets/{name}/audit", roles: catalog.Steward | catalog.Auditor, witness: anyShard,
 		summary: "Export the dataset's ledger, signed, for ration audit verify", response: mediaType(jsonLines),
 		query: []parameter{{"partial", "If true, a shard without a majority is marked absent, and does not fail the export.", false}},
 		wait:  bulkWait, timeout: exportTimeout,
-	}, s.exportAudit)
+	}, h.exportAudit)
 	s.handle(route{
 		name: "auditReceipt", method: http.MethodGet, path: "/v1/users/{user}/receipts/{id}", roles: catalog.Auditor, witness: anyShard,
 		summary: "Read the receipt of an analyst's answer, without the answer", response: apitypes.Receipt{},
 		query: []parameter{{"shard", "The shard that listed or charged the job, in case its ID names two.", 0}},
-	}, s.auditReceipt)
+	}, h.auditReceipt)
 	handleJSON(s, route{
 		name: "listAnsweredJobs", method: http.MethodGet, path: "/v1/datasets/{name}/answered-jobs", roles: catalog.Auditor, witness: anyShard,
 		summary: "List the jobs that were answered, paid or free",
 		query:   []parameter{{"shard", "The shard to ask. Default 0.", 0}, {"after", "The next of the shard's previous page.", ""}},
-	}, s.listAnsweredJobs)
+	}, h.listAnsweredJobs)
 }
 
-func (s *Server) listAnsweredJobs(c *call, _ none) (apitypes.AnsweredJobs, error) {
-	dataset, err := s.dataset(c)
+func (h *auditRoutes) listAnsweredJobs(c *call, _ none) (apitypes.AnsweredJobs, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.AnsweredJobs{}, err
 	}
@@ -44,22 +53,22 @@ func (s *Server) listAnsweredJobs(c *call, _ none) (apitypes.AnsweredJobs, error
 	if err != nil {
 		return apitypes.AnsweredJobs{}, badRequest("bad_parameter", "shard must be a whole number")
 	}
-	return s.Accounts.AnsweredJobPage(c.context(), dataset, shard, query.Get("after"))
+	return h.accounts.AnsweredJobPage(c.context(), dataset, shard, query.Get("after"))
 }
 
-func (s *Server) auditReceipt(c *call) error {
+func (h *auditRoutes) auditReceipt(c *call) error {
 	id, err := c.jobID()
 	if err != nil {
 		return err
 	}
 	noAnswer := apitypes.Errorf(http.StatusNotFound, "no_answer", "That analyst has no answer under that ID.")
-	analyst := s.Catalog.View().UserNamed(c.request.PathValue("user"))
+	analyst := h.catalog.View().UserNamed(c.request.PathValue("user"))
 	if c.request.PathValue("user") == catalog.Buyer.Name {
 		analyst = catalog.Buyer
 	}
 	if analyst == nil {
 		// The witness may have been a shard, which knows nothing of new users.
-		if doubt := s.Catalog.Recheck(c.context(), "user"); doubt != nil {
+		if doubt := h.catalog.Recheck(c.context(), "user"); doubt != nil {
 			return doubt
 		}
 		return noAnswer
@@ -67,12 +76,12 @@ func (s *Server) auditReceipt(c *call) error {
 	var home *int
 	if text := c.request.URL.Query().Get("shard"); text != "" {
 		shard, err := strconv.Atoi(text)
-		if err != nil || shard < 0 || shard >= s.Catalog.View().Shards {
+		if err != nil || shard < 0 || shard >= h.catalog.View().Shards {
 			return badRequest("bad_parameter", "shard must be the number of one of the cluster's shards")
 		}
 		home = &shard
 	}
-	receipt, err := s.Jobs.Receipt(c.context(), analyst, id, home)
+	receipt, err := h.jobs.Receipt(c.context(), analyst, id, home)
 	switch {
 	case err != nil:
 		return err
@@ -82,18 +91,18 @@ func (s *Server) auditReceipt(c *call) error {
 	return c.reply(apitypes.NewReply(http.StatusOK, apitypes.Receipt{Receipt: receipt}))
 }
 
-func (s *Server) exportAudit(c *call) error {
-	dataset, err := s.dataset(c)
+func (h *auditRoutes) exportAudit(c *call) error {
+	dataset, err := c.dataset()
 	if err != nil {
 		return err
 	}
-	turn, err := s.Admission.Exports.Take(c.context(), 1)
+	turn, err := h.admission.Exports.Take(c.context(), 1)
 	if err != nil {
 		return err
 	}
 	defer turn.Release()
 	body := &exportBody{call: c}
-	return body.finish(s.Accounts.Export(c.context(), dataset, c.request.URL.Query().Get("partial") == "true", body))
+	return body.finish(h.accounts.Export(c.context(), dataset, c.request.URL.Query().Get("partial") == "true", body))
 }
 
 // exportBody commits to a 200 only with its first byte.

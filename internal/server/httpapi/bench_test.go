@@ -47,6 +47,7 @@ func BenchmarkSubmitWithAProvidersToken(b *testing.B) {
 
 func benchmarkSubmit(b *testing.B, f *fixture) {
 	f.Jobs, f.Admission = instantJobs{}, admissiontest.New(1000) // so that the one user is not paced
+	f.rebuild()
 	node := httptest.NewServer(f)
 	defer node.Close()
 	cluster, err := client.New(client.Config{URLs: []string{node.URL, node.URL}, Token: f.tokens["analyst"]})

@@ -84,9 +84,9 @@ func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]
 	if c.admitted != nil {
 		if revoked := c.admitted.Revoked(c.server.Catalog.View()); revoked != nil {
 			c.jobMayLive = c.submitsJob()
-			reply, rest = c.server.explain(c, revoked).Reply(), nil
+			reply, rest = c.explain(revoked).Reply(), nil
 		} else if reply.Status == http.StatusServiceUnavailable && c.ended() == admission.ErrDeadline {
-			reply = c.server.explain(c, admission.ErrDeadline).Reply()
+			reply = c.explain(admission.ErrDeadline).Reply()
 		}
 		if reply.Status == http.StatusBadRequest {
 			c.admitted.Faulty()
@@ -103,12 +103,12 @@ func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]
 }
 
 // dataset returns the dataset that the path's {name} names, unless all of it is hidden from the caller.
-func (s *Server) dataset(c *call) (*catalog.Dataset, error) {
-	dataset, err := s.checks().Dataset(c.context(), c.request.PathValue("name"))
+func (c *call) dataset() (*catalog.Dataset, error) {
+	dataset, err := c.server.checks().Dataset(c.context(), c.request.PathValue("name"))
 	if err != nil || c.hiddenIn(dataset) == nil {
 		return dataset, err
 	}
-	return pipeline.CheckAccess(c.context(), s.Catalog, c.user, dataset)
+	return pipeline.CheckAccess(c.context(), c.server.Catalog, c.user, dataset)
 }
 
 var rangeParameters = []parameter{
@@ -118,8 +118,8 @@ var rangeParameters = []parameter{
 
 // datasetDays reads the path's dataset and rangeParameters, and cuts the range
 // to the span of the loaded days. That may leave it empty.
-func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
-	dataset, asked, err := s.askedDays(c)
+func (c *call) datasetDays() (*catalog.Dataset, day.Range, error) {
+	dataset, asked, err := c.askedDays()
 	if err != nil {
 		return nil, day.Range{}, err
 	}
@@ -127,8 +127,8 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 }
 
 // askedDays is datasetDays with the days that are not loaded left in.
-func (s *Server) askedDays(c *call) (*catalog.Dataset, day.Range, error) {
-	dataset, err := s.dataset(c)
+func (c *call) askedDays() (*catalog.Dataset, day.Range, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return nil, day.Range{}, err
 	}
@@ -142,8 +142,8 @@ func (s *Server) askedDays(c *call) (*catalog.Dataset, day.Range, error) {
 	if err := pipeline.CheckOrder(asked); err != nil {
 		return nil, day.Range{}, err
 	}
-	if err := s.confirmDays(c, asked); err != nil {
+	if err := c.confirmDays(asked); err != nil {
 		return nil, day.Range{}, err
 	}
-	return s.Catalog.View().DatasetByID(dataset.ID), asked, nil
+	return c.server.Catalog.View().DatasetByID(dataset.ID), asked, nil
 }

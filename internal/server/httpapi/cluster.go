@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
@@ -33,7 +34,15 @@ type Cluster interface {
 	ServeMetrics(w http.ResponseWriter, r *http.Request)
 }
 
-func (s *Server) addClusterRoutes() {
+// clusterRoutes show and change the cluster's nodes, keys and vault.
+type clusterRoutes struct {
+	admission *admission.Controller
+	catalog   *catalog.Catalog
+	accounts  Accounts
+	cluster   Cluster
+}
+
+func (h *clusterRoutes) addClusterRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "getHealth", method: http.MethodGet, path: "/healthz", roles: public,
 		summary: "Succeed if the process is alive",
@@ -42,7 +51,7 @@ func (s *Server) addClusterRoutes() {
 	handleJSON(s, route{
 		name: "getReadiness", method: http.MethodGet, path: "/readyz", roles: public,
 		summary: "Succeed if this node serves clients",
-	}, func(*call, none) (apitypes.Readiness, error) { return s.Cluster.Readiness() })
+	}, func(*call, none) (apitypes.Readiness, error) { return h.cluster.Readiness() })
 
 	handleJSON(s, route{
 		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor, witness: peers,
@@ -58,14 +67,14 @@ func (s *Server) addClusterRoutes() {
 		if versionErr != nil || millisErr != nil {
 			return apitypes.Status{}, badRequest("bad_parameter", "since_version and waited_ms are whole numbers")
 		}
-		return s.Cluster.Status(c.context(), apitypes.HealthWait{SinceVersion: version, Waited: time.Duration(millis) * time.Millisecond}), nil
+		return h.cluster.Status(c.context(), apitypes.HealthWait{SinceVersion: version, Waited: time.Duration(millis) * time.Millisecond}), nil
 	})
 
 	handleChange(s, route{
 		name: "addNode", method: http.MethodPost, path: "/v1/nodes", roles: catalog.Operator,
 		summary: "Add a node",
 	}, func(c *call, node apitypes.NewNode) (apitypes.NodeState, error) {
-		return s.Cluster.AddNode(c.context(), c.user.Name, node)
+		return h.cluster.AddNode(c.context(), c.user.Name, node)
 	})
 
 	handleChange(s, route{
@@ -77,7 +86,7 @@ func (s *Server) addClusterRoutes() {
 			return apitypes.NodeState{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
 		}
 		ctx := catalog.Setting(c.context(), "node "+strconv.FormatUint(id, 10))
-		return s.Cluster.SetNodeState(ctx, c.user.Name, uint32(id), change)
+		return h.cluster.SetNodeState(ctx, c.user.Name, uint32(id), change)
 	})
 
 	handleChange(s, route{
@@ -88,14 +97,14 @@ func (s *Server) addClusterRoutes() {
 		if wanted.MayLower {
 			ctx = catalog.Setting(ctx, "the number of replicas")
 		}
-		return wanted, s.Cluster.SetReplicas(ctx, c.user.Name, wanted)
+		return wanted, h.cluster.SetReplicas(ctx, c.user.Name, wanted)
 	})
 
 	handleChange(s, route{
 		name: "acknowledgeRollbacks", method: http.MethodDelete, path: "/v1/rollbacks", roles: catalog.Steward,
 		summary: "Acknowledge reported losses, and the charges that were recovered after a rollback",
 	}, func(c *call, _ none) (apitypes.Acknowledged, error) {
-		return s.Cluster.AcknowledgeRollbacks(c.context(), c.user.Name)
+		return h.cluster.AcknowledgeRollbacks(c.context(), c.user.Name)
 	})
 
 	s.handle(route{
@@ -104,7 +113,7 @@ func (s *Server) addClusterRoutes() {
 		servesStale: true, // it is how an operator hears that the copy is stale
 	}, func(c *call) error {
 		return c.read(func() error {
-			s.Cluster.ServeMetrics(c.writer, c.request)
+			h.cluster.ServeMetrics(c.writer, c.request)
 			return nil
 		})
 	})
@@ -116,7 +125,7 @@ func (s *Server) addClusterRoutes() {
 		query:    []parameter{{"seconds", "How long to profile for.", 0}},
 		response: mediaType("application/octet-stream"),
 	}, func(c *call) error {
-		turn, err := s.Admission.Exports.Take(c.context(), 1)
+		turn, err := h.admission.Exports.Take(c.context(), 1)
 		if err != nil {
 			return err
 		}

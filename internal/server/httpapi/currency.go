@@ -33,17 +33,17 @@ var errCutOff = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale
 var allDays = day.Range{First: day.Date(0, 1, 1), Last: day.Date(9999, 12, 31)}
 
 // hear has a route's witness speak, and then checks the token again.
-func (s *Server) hear(c *call, r route) error {
+func (c *call) hear(r route) error {
 	if r.roles == public {
 		return nil
 	}
 	switch r.witness {
 	case catalogMajority:
-		return s.checkTokenAgain(c, s.Catalog.Confirm(c.context()))
+		return c.checkTokenAgain(c.server.Catalog.Confirm(c.context()))
 	case anyShard:
-		return s.checkTokenAgain(c, s.Accounts.ConfirmToken(c.context(), c.user))
+		return c.checkTokenAgain(c.server.Accounts.ConfirmToken(c.context(), c.user))
 	case peers:
-		if s.Catalog.CutOffFor() > longestCut && s.hear(c, route{witness: anyShard}) != nil {
+		if c.server.Catalog.CutOffFor() > longestCut && c.hear(route{witness: anyShard}) != nil {
 			return errCutOff
 		}
 		return nil
@@ -53,12 +53,12 @@ func (s *Server) hear(c *call, r route) error {
 }
 
 // confirmDays is for a handler that tells which of some days are loaded.
-func (s *Server) confirmDays(c *call, days day.Range) error {
-	return s.checkTokenAgain(c, s.Accounts.ConfirmDays(c.context(), c.user, days))
+func (c *call) confirmDays(days day.Range) error {
+	return c.checkTokenAgain(c.server.Accounts.ConfirmDays(c.context(), c.user, days))
 }
 
-func (s *Server) checkTokenAgain(c *call, doubt error) error {
-	if err := s.Catalog.View().StillAccepts(c.token, c.user, time.Now()); err != nil {
+func (c *call) checkTokenAgain(doubt error) error {
+	if err := c.server.Catalog.View().StillAccepts(c.token, c.user, time.Now()); err != nil {
 		return err
 	}
 	return doubt

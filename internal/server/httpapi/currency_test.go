@@ -41,6 +41,7 @@ func TestANodeWithNoWitnessTellsNothingFromItsCopy(t *testing.T) {
 	f := newFixture(t)
 	f.catalogs.LoseMajority()
 	f.Accounts = silentShards{}
+	f.rebuild()
 	for _, r := range f.routes {
 		if slices.Contains(servedAlone, r.name) {
 			continue
@@ -82,5 +83,6 @@ func (lookupJobs) Submit(context.Context, *catalog.User, string, apitypes.JobReq
 func TestAQueryOfLookupsNeedsAWitness(t *testing.T) {
 	f := newFixture(t)
 	f.Jobs, f.Accounts = lookupJobs{}, silentShards{}
+	f.rebuild()
 	f.refuse("analyst", "PUT /v1/jobs/prices", `{"sql": "SELECT * FROM prices"}`, http.StatusServiceUnavailable, "no_majority")
 }

@@ -33,6 +33,7 @@ func TestAJobThatMayBeChargedIsNotCalledRefused(t *testing.T) {
 	}
 	f := newFixture(t)
 	f.Jobs = outlivedJobs{meanwhile: func() error { return f.ask("operator", "DELETE /v1/users/analyst/tokens", "").Err() }}
+	f.rebuild()
 	expectDoubt(f.ask("analyst", "PUT /v1/jobs/a", countJob), http.StatusUnauthorized)
 	f.refuse("analyst", "PUT /v1/jobs/b", countJob, http.StatusUnauthorized, "token_revoked")
 
@@ -49,5 +50,6 @@ func TestAJobThatMayBeChargedIsNotCalledRefused(t *testing.T) {
 	f = newFixture(t)
 	f.Forwarder = busyNode(func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
 	f.Jobs = outlivedJobs{meanwhile: func() error { return apitypes.Errorf(http.StatusUnprocessableEntity, "day_not_loaded", "not yet") }}
+	f.rebuild()
 	expectDoubt(f.ask("analyst", "PUT /v1/jobs/a", countJob), http.StatusUnprocessableEntity)
 }

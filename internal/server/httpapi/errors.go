@@ -17,8 +17,8 @@ func badRequest(code, format string, args ...any) error {
 }
 
 // explain turns a handler's error into what the caller is told.
-func (s *Server) explain(c *call, err error) *apitypes.Error {
-	failure := *s.classify(c, err)
+func (c *call) explain(err error) *apitypes.Error {
+	failure := *c.classify(err)
 	tokenEnded := failure.Code == catalog.CodeTokenExpired || failure.Code == catalog.CodeTokenRevoked
 	if c.jobMayLive && failure.Code != apitypes.CodeIDReused || tokenEnded && c.submitsJob() && c.isProxied() {
 		failure.State = apitypes.Unavailable
@@ -26,11 +26,11 @@ func (s *Server) explain(c *call, err error) *apitypes.Error {
 	return &failure
 }
 
-func (s *Server) classify(c *call, err error) *apitypes.Error {
+func (c *call) classify(err error) *apitypes.Error {
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return apitypes.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the body is over the limit of %d KiB; shorten it", tooLarge.Limit>>10)
 	}
-	return door.Explain(err, s.Logger, c.request.Pattern)
+	return door.Explain(err, c.server.Logger, c.request.Pattern)
 }
 
 // explainJSON words a decoder's error without Go's type names.

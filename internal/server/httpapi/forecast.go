@@ -15,12 +15,12 @@ const (
 	alikeRatio = 1.25
 )
 
-func (s *Server) getForecast(c *call, _ none) (apitypes.Forecast, error) {
-	balances, err := s.getBudget(c, none{})
+func (h *datasetRoutes) getForecast(c *call, _ none) (apitypes.Forecast, error) {
+	balances, err := h.getBudget(c, none{})
 	if err != nil {
 		return apitypes.Forecast{}, err
 	}
-	dataset, err := s.dataset(c)
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.Forecast{}, err
 	}

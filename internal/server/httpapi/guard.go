@@ -51,8 +51,8 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			w.Header().Set("Connection", "close") // or the server would wait for the body before it replied
 			if refusal != nil {
 				// Delaying this refusal would slow nobody, who can always connect again, and would hold memory.
-				_ = c.reply(s.explain(c, refusal).Reply()) // it never fails
-				_ = http.NewResponseController(w).Flush()  // a dismissed connection may be closed at any moment
+				_ = c.reply(c.explain(refusal).Reply())   // it never fails
+				_ = http.NewResponseController(w).Flush() // a dismissed connection may be closed at any moment
 				arrival.Connection.Dismiss()
 				return
 			}
@@ -74,7 +74,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 		}
 		if err != nil {
 			c.findSQL(r)
-			_ = c.reply(s.explain(c, err).Reply()) // it never fails
+			_ = c.reply(c.explain(err).Reply()) // it never fails
 		}
 	}
 }

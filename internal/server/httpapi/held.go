@@ -9,14 +9,14 @@ import (
 	"ration/internal/server/upload"
 )
 
-func (s *Server) addHeldLoadRoutes(loads *upload.Service) {
+func (h *loadRoutes) addHeldLoadRoutes(s *Server, loads *upload.Service) {
 	const path = "/v1/datasets/{name}/held-loads"
 	named := func(c *call) (*catalog.Dataset, uint64, error) {
 		number, err := strconv.ParseUint(c.request.PathValue("number"), 10, 64)
 		if err != nil {
 			return nil, 0, badRequest("bad_request", "a held load is named by its number")
 		}
-		dataset, err := s.dataset(c)
+		dataset, err := c.dataset()
 		return dataset, number, err
 	}
 
@@ -24,7 +24,7 @@ func (s *Server) addHeldLoadRoutes(loads *upload.Service) {
 		name: "listHeldLoads", method: http.MethodGet, path: path, roles: catalog.Steward,
 		summary: "List the loads of sources' tokens that a guard has stopped, and that wait for a steward",
 	}, func(c *call, _ none) (list apitypes.HeldLoadList, _ error) {
-		dataset, err := s.dataset(c)
+		dataset, err := c.dataset()
 		if err != nil {
 			return list, err
 		}
@@ -36,12 +36,12 @@ func (s *Server) addHeldLoadRoutes(loads *upload.Service) {
 		summary: "Publish a held load, unless a guard still stops it. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout, query: []parameter{watchParameter},
 	}
 	s.add(accept, func(c *call) error { // it may wait for long, so it takes none of admission's places for reads
-		defer s.steps.begin(c)()
+		defer h.steps.begin(c)()
 		var flags apitypes.Acceptance
 		if err := c.decode(&flags, 1<<10); err != nil {
 			return err
 		}
-		if err := s.hear(c, accept); err != nil {
+		if err := c.hear(accept); err != nil {
 			return err
 		}
 		dataset, number, err := named(c)

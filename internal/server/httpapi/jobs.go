@@ -17,7 +17,12 @@ const (
 	maxLimit     = 1000
 )
 
-func (s *Server) addJobRoutes() {
+// jobRoutes submit, read, cancel and quote jobs.
+type jobRoutes struct {
+	jobs Jobs
+}
+
+func (h *jobRoutes) addJobRoutes(s *Server) {
 	const jobPath = "/v1/jobs/{id}"
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	maxCost := parameter{"max_cost", "Refuse a new job whose cost in ρ is above this, such as its quote's.", 0.0}
@@ -30,16 +35,16 @@ func (s *Server) addJobRoutes() {
 		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: append(wait, maxCost, mark), witness: nobody,
 		summary: "Submit a job, or retry it at no new cost",
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
-	}, s.submitJob)
+	}, h.submitJob)
 	s.handle(route{
 		name: "getJob", method: http.MethodGet, path: jobPath, roles: catalog.Analyst, query: wait, witness: nobody,
 		summary: "Read one of your jobs", response: apitypes.Job{}, otherStatuses: statuses,
-	}, s.getJob)
+	}, h.getJob)
 	s.handle(route{
 		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst, query: []parameter{mark}, witness: nobody,
 		summary: "Cancel a job that waits or has yet to arrive, or get its answer if it is too late", response: apitypes.Job{},
 		otherStatuses: map[int]string{http.StatusAccepted: "The job has another mark, and still waits."},
-	}, s.cancelJob)
+	}, h.cancelJob)
 	handleJSON(s, route{
 		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst, witness: nobody,
 		summary: "List your jobs, newest first",
@@ -48,29 +53,28 @@ func (s *Server) addJobRoutes() {
 			{"waiting_from", "With waiting_to: only the jobs that wait for exactly these days. The pages then go from the oldest.", day.Day(0)},
 			{"waiting_to", "See waiting_from.", day.Day(0)},
 		},
-	}, s.listJobs)
+	}, h.listJobs)
 	s.handle(route{
 		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst, witness: nobody,
 		summary: "Get a job's cost, error and any wait, free", request: apitypes.JobRequest{}, response: apitypes.Quote{},
-	}, s.quoteJob)
+	}, h.quoteJob)
 	s.handle(route{
 		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst, witness: nobody,
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
-	}, s.dryRunJob)
-	s.addStrandedRoutes()
-	s.addViewRoutes()
+	}, h.dryRunJob)
+	h.addStrandedRoutes(s)
 }
 
-func (s *Server) submitJob(c *call) error {
+func (h *jobRoutes) submitJob(c *call) error {
 	id, err := c.jobID()
 	if err != nil {
 		return err
 	}
-	served, err := s.forward(c, id)
+	served, err := c.server.forward(c, id)
 	if served || err != nil {
 		return err
 	}
-	request, err := s.jobRequest(c)
+	request, err := h.jobRequest(c)
 	if err != nil {
 		return err
 	}
@@ -83,11 +87,11 @@ func (s *Server) submitJob(c *call) error {
 		return err
 	}
 	if syntax.IsDefinition(request.SQL) {
-		return c.replyOutcome(s.checks().Define(c.inProject(request.Project), id, request.SQL, func() bool { return c.request.Context().Err() == nil }))
+		return c.replyOutcome(c.server.checks().Define(c.inProject(request.Project), id, request.SQL, func() bool { return c.request.Context().Err() == nil }))
 	}
-	outcome, err := s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
+	outcome, err := h.jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {
-		outcome, err = s.checks().Browse(c.inProject(request.Project), request.SQL)
+		outcome, err = c.server.checks().Browse(c.inProject(request.Project), request.SQL)
 		outcome.ID = id
 	}
 	return c.replyOutcome(outcome, err)
@@ -105,15 +109,15 @@ func (c *call) mark() (uint32, error) {
 	return uint32(mark), nil
 }
 
-func (s *Server) getJob(c *call) error {
+func (h *jobRoutes) getJob(c *call) error {
 	id, err := c.jobID()
 	if err != nil {
 		return err
 	}
-	return c.replyOutcome(s.Jobs.Get(c.context(), c.user, id, c.wait))
+	return c.replyOutcome(h.jobs.Get(c.context(), c.user, id, c.wait))
 }
 
-func (s *Server) cancelJob(c *call) error {
+func (h *jobRoutes) cancelJob(c *call) error {
 	id, err := c.jobID()
 	if err != nil {
 		return err
@@ -122,14 +126,14 @@ func (s *Server) cancelJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	outcome, err := s.Jobs.CancelMarked(c.context(), c.user, id, mark)
+	outcome, err := h.jobs.CancelMarked(c.context(), c.user, id, mark)
 	if err == nil && outcome.State == apitypes.Cancelled {
 		return c.reply(apitypes.NewReply(http.StatusOK, outcome.Job))
 	}
 	return c.replyOutcome(outcome, err)
 }
 
-func (s *Server) listJobs(c *call, _ none) (apitypes.JobList, error) {
+func (h *jobRoutes) listJobs(c *call, _ none) (apitypes.JobList, error) {
 	parameters := c.request.URL.Query()
 	limit := defaultLimit
 	if text := parameters.Get("limit"); text != "" {
@@ -145,29 +149,29 @@ func (s *Server) listJobs(c *call, _ none) (apitypes.JobList, error) {
 			return apitypes.JobList{}, badRequest("bad_date", "waiting_from and waiting_to must both be dates like 2026-12-01")
 		}
 	}
-	list, err := s.Jobs.List(c.context(), c.user, waitingOn, parameters.Get("before"), limit)
+	list, err := h.jobs.List(c.context(), c.user, waitingOn, parameters.Get("before"), limit)
 	list.Jobs = orEmpty(list.Jobs)
 	return list, err
 }
 
-func (s *Server) quoteJob(c *call) error {
-	request, err := s.jobRequest(c)
+func (h *jobRoutes) quoteJob(c *call) error {
+	request, err := h.jobRequest(c)
 	if err != nil {
 		return err
 	}
-	quote, err := s.Jobs.Quote(c.context(), c.user, request)
+	quote, err := h.jobs.Quote(c.context(), c.user, request)
 	if err != nil {
 		return err
 	}
 	return c.reply(apitypes.NewReply(http.StatusOK, quote))
 }
 
-func (s *Server) dryRunJob(c *call) error {
-	request, err := s.jobRequest(c)
+func (h *jobRoutes) dryRunJob(c *call) error {
+	request, err := h.jobRequest(c)
 	if err != nil {
 		return err
 	}
-	return c.replyOutcome(s.Jobs.DryRun(c.context(), c.user, request))
+	return c.replyOutcome(h.jobs.DryRun(c.context(), c.user, request))
 }
 
 func (c *call) jobID() (string, error) {
@@ -176,7 +180,7 @@ func (c *call) jobID() (string, error) {
 }
 
 // jobRequest reads and checks a job's body.
-func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
+func (h *jobRoutes) jobRequest(c *call) (apitypes.JobRequest, error) {
 	request := apitypes.JobRequest{From: apitypes.FromWhere, To: apitypes.FromWhere}
 	err := c.decode(&request, door.MaxRequestBytes)
 	if c.trail.sql = request.SQL; err != nil {

@@ -14,31 +14,31 @@ import (
 
 const maxRotationIDBytes = 128
 
-func (s *Server) addKeyRoutes() {
+func (h *clusterRoutes) addKeyRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "rotateReceiptKey", method: http.MethodPost, path: "/v1/receipt-keys", roles: catalog.Operator,
 		summary: "Retire the key that signs receipts and exports, and put a new one in force",
-	}, s.rotateReceiptKey)
+	}, h.rotateReceiptKey)
 
 	handleChange(s, route{
 		name: "renewCertificate", method: http.MethodPut, path: "/v1/nodes/{id}/certificate", roles: catalog.Operator,
 		summary: "Give a node a new certificate for its present key",
-	}, s.renewCertificate)
+	}, h.renewCertificate)
 }
 
-func (s *Server) rotateReceiptKey(c *call, rotation apitypes.Rotation) (apitypes.ReceiptKey, error) {
+func (h *clusterRoutes) rotateReceiptKey(c *call, rotation apitypes.Rotation) (apitypes.ReceiptKey, error) {
 	if rotation.ID == "" || len(rotation.ID) > maxRotationIDBytes {
 		return apitypes.ReceiptKey{}, badRequest("bad_id", "give an id of 1 to %d bytes", maxRotationIDBytes)
 	}
-	version, err := s.Catalog.RotateReceiptKey(c.context(), c.user.Name, rotation.ID)
+	version, err := h.catalog.RotateReceiptKey(c.context(), c.user.Name, rotation.ID)
 	if err != nil {
 		return apitypes.ReceiptKey{}, err
 	}
-	key := apitypes.ReceiptKey{PublicKey: fmt.Sprintf("%x", s.Catalog.ReceiptKey(version).Public()), Version: version}
-	return key, s.Accounts.AwaitRotation(c.context(), version)
+	key := apitypes.ReceiptKey{PublicKey: fmt.Sprintf("%x", h.catalog.ReceiptKey(version).Public()), Version: version}
+	return key, h.accounts.AwaitRotation(c.context(), version)
 }
 
-func (s *Server) renewCertificate(c *call, renewal apitypes.Renewal) (struct{}, error) {
+func (h *clusterRoutes) renewCertificate(c *call, renewal apitypes.Renewal) (struct{}, error) {
 	id, err := strconv.ParseUint(c.request.PathValue("id"), 10, 32)
 	if err != nil {
 		return struct{}{}, badRequest("bad_node_id", `a node's ID is a number, as "ration status" shows it`)
@@ -53,7 +53,7 @@ func (s *Server) renewCertificate(c *call, renewal apitypes.Renewal) (struct{}, 
 		return struct{}{}, badRequest("bad_certificate", "the certificate is valid from %s to %s, and the node's clock says %s: set the wrong clock, and renew again",
 			certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
-	return struct{}{}, s.Catalog.RenewCertificate(c.context(), c.user.Name, &catalogpb.RenewCertificate{
+	return struct{}{}, h.catalog.RenewCertificate(c.context(), c.user.Name, &catalogpb.RenewCertificate{
 		Node: uint32(id), Certificate: renewal.Certificate, Authority: renewal.Authority,
 	})
 }

@@ -8,28 +8,28 @@ import (
 	"ration/internal/server/upload"
 )
 
-func (s *Server) addLanesRoute(loads *upload.Service) {
+func (h *loadRoutes) addLanesRoute(s *Server, loads *upload.Service) {
 	r := route{
 		name: "payForLanes", method: http.MethodPost, path: "/v1/datasets/{name}/lanes", roles: catalog.Steward,
 		request: apitypes.LanesRequest{}, response: apitypes.LanesPrice{}, wait: bulkWait, timeout: uploadTimeout, query: []parameter{watchParameter},
 		summary: "Have a dataset of an earlier release pay once, so that its cohort queries run in lanes. Safe to repeat.",
 	}
 	s.add(r, func(c *call) error {
-		defer s.steps.begin(c)()
+		defer h.steps.begin(c)()
 		var request apitypes.LanesRequest
 		if err := c.decode(&request, maxBodyBytes); err != nil {
 			return err
 		}
-		if err := s.hear(c, r); err != nil {
+		if err := c.hear(r); err != nil {
 			return err
 		}
-		return c.replyWith(lanesPayment{s, c, loads}.make(request.DryRun))
+		return c.replyWith(lanesPayment{h, c, loads}.make(request.DryRun))
 	})
 }
 
 // A lanesPayment is one request to pay for lanes.
 type lanesPayment struct {
-	*Server
+	*loadRoutes
 	call  *call
 	loads *upload.Service
 }
@@ -37,7 +37,7 @@ type lanesPayment struct {
 // make reads the spend twice. Only the second reading is final, since no job can be charged on a closed dataset.
 func (p lanesPayment) make(isDryRun bool) (price apitypes.LanesPrice, _ error) {
 	ctx := p.call.context()
-	dataset, err := p.dataset(p.call)
+	dataset, err := p.call.dataset()
 	if err != nil {
 		return price, err
 	}
@@ -45,7 +45,7 @@ func (p lanesPayment) make(isDryRun bool) (price apitypes.LanesPrice, _ error) {
 		return p.confirm(dataset)
 	}
 	if isDryRun {
-		return p.quote(p.Catalog.View(), dataset.ID)
+		return p.quote(p.catalog.View(), dataset.ID)
 	}
 	check := func(view *catalog.View) (err error) {
 		if price, err = p.quote(view, dataset.ID); err == nil && len(price.FullDays) > 0 {
@@ -55,12 +55,12 @@ func (p lanesPayment) make(isDryRun bool) (price apitypes.LanesPrice, _ error) {
 		return err
 	}
 	if dataset.Closed == 0 { // or else an earlier payment was cut off, and this one must end it either way
-		if err := check(p.Catalog.View()); err != nil {
+		if err := check(p.catalog.View()); err != nil {
 			return price, err
 		}
 	}
-	err = p.Closings.Pay(ctx, p.call.user.Name, dataset, func() error { return p.loads.TakeCensus(ctx, p.call.user, dataset, check) })
-	if now := p.Catalog.View().DatasetByID(dataset.ID); err != nil && now.ShapesFrom != 0 { // as by another copy of this request
+	err = p.closings.Pay(ctx, p.call.user.Name, dataset, func() error { return p.loads.TakeCensus(ctx, p.call.user, dataset, check) })
+	if now := p.catalog.View().DatasetByID(dataset.ID); err != nil && now.ShapesFrom != 0 { // as by another copy of this request
 		return p.confirm(now)
 	}
 	return price, err
@@ -69,12 +69,12 @@ func (p lanesPayment) make(isDryRun bool) (price apitypes.LanesPrice, _ error) {
 // confirm replies for a dataset that has shapes, once its shards know that.
 func (p lanesPayment) confirm(dataset *catalog.Dataset) (apitypes.LanesPrice, error) {
 	price := apitypes.LanesPrice{HadShapes: true, FullDays: []apitypes.Span{}}
-	return price, p.Accounts.AwaitLoad(p.call.context(), dataset, dataset.LoadedDays(), dataset.ShapesFrom)
+	return price, p.accounts.AwaitLoad(p.call.context(), dataset, dataset.LoadedDays(), dataset.ShapesFrom)
 }
 
 func (p lanesPayment) quote(view *catalog.View, id uint32) (apitypes.LanesPrice, error) {
 	if err := view.CheckShapesCanBeBought(view.DatasetByID(id)); err != nil {
 		return apitypes.LanesPrice{}, err
 	}
-	return p.Accounts.PriceOfLanes(p.call.context(), p.call.user, view, view.DatasetByID(id))
+	return p.accounts.PriceOfLanes(p.call.context(), p.call.user, view, view.DatasetByID(id))
 }

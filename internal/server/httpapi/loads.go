@@ -6,10 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/upload"
+	"ration/internal/store/vocabularystore"
 )
 
 const (
@@ -44,23 +46,36 @@ func (l *loadSteps) begin(c *call) (end func()) {
 	return func() { l.add(c, -1) }
 }
 
-func (s *Server) addLoadRoutes() {
+// loadRoutes add and remove a dataset's rows, in steps that may take minutes.
+type loadRoutes struct {
+	admission    *admission.Controller
+	catalog      *catalog.Catalog
+	segments     upload.Store
+	vocabularies *vocabularystore.Store
+	loadQueue    *upload.Queue
+	migrator     Migrator
+	closings     *catalog.Closings
+	accounts     Accounts
+	steps        loadSteps
+}
+
+func (h *loadRoutes) addLoadRoutes(s *Server) {
 	const loaders = catalog.Steward | catalog.Source
-	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
-	s.addHeldLoadRoutes(loads)
+	loads := upload.NewService(h.catalog, h.segments, h.accounts, h.loadQueue, h.admission)
+	h.addHeldLoadRoutes(s, loads)
 
 	s.handle(route{
 		name: "getLoadActivity", followsRows: true, method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,
 		summary: "Say whether this node is at work on a load, for a client that waits for a slow step.", response: apitypes.LoadActivity{},
 	}, func(c *call) error {
-		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: s.steps.add(c, 0)}))
+		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: h.steps.add(c, 0)}))
 	})
 
 	handleJSON(s, route{
 		name: "getTablesToLoad", method: http.MethodGet, path: "/v1/datasets/{name}/loads", roles: loaders,
 		summary: "Get the schema and the days that a load of several tables starts from. A source's own token may ask too.",
 	}, func(c *call, _ none) (described apitypes.Dataset, _ error) {
-		dataset, err := s.dataset(c)
+		dataset, err := c.dataset()
 		if err == nil {
 			dataset, err = upload.Known(c.user, dataset)
 		}
@@ -75,7 +90,7 @@ func (s *Server) addLoadRoutes() {
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders,
 		summary: "Begin a load. Nothing changes until it is committed.",
 	}, func(c *call, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {
-		dataset, err := s.datasetToLoad(c, request)
+		dataset, err := h.datasetToLoad(c, request)
 		if err != nil {
 			return apitypes.LoadTicket{}, err
 		}
@@ -87,8 +102,8 @@ func (s *Server) addLoadRoutes() {
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
 		request: mediaType("application/octet-stream"), response: apitypes.UploadReply{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {
-		defer s.steps.begin(c)()
-		dataset, err := s.dataset(c)
+		defer h.steps.begin(c)()
+		dataset, err := c.dataset()
 		if err != nil {
 			return err
 		}
@@ -104,17 +119,17 @@ func (s *Server) addLoadRoutes() {
 	handleLastStep := func(r route, step func(*call, *catalog.Dataset, apitypes.CommitRequest) (any, error)) {
 		r.method, r.request, r.wait, r.timeout = http.MethodPost, apitypes.CommitRequest{}, bulkWait, uploadTimeout
 		s.add(r, func(c *call) error {
-			defer s.steps.begin(c)()
+			defer h.steps.begin(c)()
 			var request apitypes.CommitRequest
 			if c.request.ContentLength != 0 {
 				if err := c.decode(&request, maxCommitBytes); err != nil {
 					return err
 				}
 			}
-			if err := s.hear(c, r); err != nil {
+			if err := c.hear(r); err != nil {
 				return err
 			}
-			dataset, err := s.dataset(c)
+			dataset, err := c.dataset()
 			if err != nil {
 				return err
 			}
@@ -140,7 +155,7 @@ func (s *Server) addLoadRoutes() {
 		name: "abandonLoad", method: http.MethodDelete, path: "/v1/datasets/{name}/loads/{id}", roles: loaders,
 		summary: "Make sure that a load is never published, and delete its uploads.",
 	}, func(c *call, _ none) (struct{}, error) {
-		dataset, err := s.dataset(c)
+		dataset, err := c.dataset()
 		if err == nil {
 			err = loads.Abandon(c.context(), c.user, dataset, c.request.PathValue("id"))
 		}

@@ -14,14 +14,14 @@ type Migrator interface {
 }
 
 // datasetToLoad returns the dataset that a load names. If lost days hold up its migration, the load may end that wait.
-func (s *Server) datasetToLoad(c *call, request apitypes.LoadRequest) (*catalog.Dataset, error) {
-	dataset, err := s.dataset(c)
-	if err != nil || !dataset.KeepsBlocks() || s.Migrator == nil || request.From == nil || request.To == nil {
+func (h *loadRoutes) datasetToLoad(c *call, request apitypes.LoadRequest) (*catalog.Dataset, error) {
+	dataset, err := c.dataset()
+	if err != nil || !dataset.KeepsBlocks() || h.migrator == nil || request.From == nil || request.To == nil {
 		return dataset, err
 	}
 	replaces := request.GivesUpLostDays && c.user.Roles.Has(catalog.Steward) && request.Source == "" && !request.Append && !request.Correct && !request.Delete && !request.DryRun
-	if err := s.Migrator.BeforeLoad(c.context(), dataset, day.Range{First: *request.From, Last: *request.To}, replaces); err != nil {
+	if err := h.migrator.BeforeLoad(c.context(), dataset, day.Range{First: *request.From, Last: *request.To}, replaces); err != nil {
 		return nil, err
 	}
-	return s.Catalog.View().DatasetByID(dataset.ID), nil
+	return h.catalog.View().DatasetByID(dataset.ID), nil
 }

@@ -15,12 +15,12 @@ var orderParameters = []parameter{
 	{"seen", "The version from GET /v1/catalog. The change gets 409 concurrent_change if what it sets has been changed since.", 0},
 }
 
-func (s *Server) addCatalogRoute() {
+func (h *clusterRoutes) addCatalogRoute(s *Server) {
 	handleJSON(s, route{
 		name: "getCatalog", method: http.MethodGet, path: "/v1/catalog", roles: catalog.AllRoles | catalog.Monitor,
 		summary: "Get the catalog's version, to make a change against",
 	}, func(*call, none) (apitypes.Catalog, error) {
-		return apitypes.Catalog{Version: s.Catalog.View().Version}, nil
+		return apitypes.Catalog{Version: h.catalog.View().Version}, nil
 	})
 }
 

@@ -195,6 +195,7 @@ func TestALateRequestGivesUpNoSecondLoss(t *testing.T) {
 		f := newFixture(t)
 		cluster := &losing{catalog: f.Catalog}
 		f.Cluster, f.Jobs = cluster, cluster
+		f.rebuild()
 		if err := f.Catalog.AttachVault(t.Context(), "admin", catalog.Attachment("file:///vault", "id", catalog.Allowance{})); err != nil {
 			t.Fatal(err)
 		}
@@ -229,6 +230,7 @@ func TestALateAcknowledgementHidesNoSecondLoss(t *testing.T) {
 	report("first")
 	repeated, overtaken := f.ordered(plain, "a"), f.ordered(plain, "b")
 	f.Cluster = &losing{catalog: f.Catalog}
+	f.rebuild()
 	succeed[struct{}](f, "steward", repeated, "")
 	report("second")
 	for _, late := range []string{repeated, overtaken, plain} {

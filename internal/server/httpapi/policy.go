@@ -15,50 +15,57 @@ import (
 	"ration/internal/server/pipeline"
 )
 
-func (s *Server) addPolicyRoutes() {
+// policyRoutes change how a dataset's budget is spent.
+type policyRoutes struct {
+	catalog  *catalog.Catalog
+	jobs     Jobs
+	accounts Accounts
+}
+
+func (h *policyRoutes) addPolicyRoutes(s *Server) {
 	const policyPath = "/v1/datasets/{name}/policy"
 	handleJSON(s, route{
 		name: "getPolicy", method: http.MethodGet, path: policyPath, roles: catalog.Steward | catalog.Auditor,
 		summary: "Get a dataset's policy",
-	}, s.getPolicy)
+	}, h.getPolicy)
 	handleChange(s, route{
 		name: "changePolicy", method: http.MethodPatch, path: policyPath, roles: catalog.Steward,
 		summary: "Change a dataset's scheduler, weights, limits or reuse",
-	}, s.changePolicy)
+	}, h.changePolicy)
 	handleChange(s, route{
 		name: "unlockEarly", method: http.MethodPost, path: "/v1/datasets/{name}/unlock", roles: catalog.Steward,
 		summary: "Unlock part of some days' cap now",
-	}, s.unlockEarly)
+	}, h.unlockEarly)
 }
 
-func (s *Server) getPolicy(c *call, _ none) (apitypes.Policy, error) {
-	dataset, err := s.dataset(c)
+func (h *policyRoutes) getPolicy(c *call, _ none) (apitypes.Policy, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.Policy{}, err
 	}
-	return describePolicy(s.Catalog.View(), dataset.Settings), nil
+	return describePolicy(h.catalog.View(), dataset.Settings), nil
 }
 
-func (s *Server) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.Policy, error) {
+func (h *policyRoutes) changePolicy(c *call, change apitypes.PolicyChange) (apitypes.Policy, error) {
 	if limit := change.DefaultLimit; limit != nil && *limit == 0 && mayBeOldCommand(c.request) {
 		return apitypes.Policy{}, badRequest("old_client", "a default limit of 0 allows nothing, but release 0.1.0 sends it to remove the limit: "+
 			"use this release's ration command or Go client, or give the parameters change and seen")
 	}
-	dataset, err := s.dataset(c)
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.Policy{}, err
 	}
 	ctx := catalog.Setting(c.context(), settingNames(dataset.Schema.Name, change)...)
-	dataset, err = s.Catalog.Configure(ctx, c.user.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
-		return applyPolicy(s.Catalog.View(), settings, change)
+	dataset, err = h.catalog.Configure(ctx, c.user.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
+		return applyPolicy(h.catalog.View(), settings, change)
 	})
 	if err == nil {
-		err = s.Accounts.AwaitSettings(c.context(), dataset)
+		err = h.accounts.AwaitSettings(c.context(), dataset)
 	}
 	if err != nil {
 		return apitypes.Policy{}, err
 	}
-	return describePolicy(s.Catalog.View(), dataset.Settings), nil
+	return describePolicy(h.catalog.View(), dataset.Settings), nil
 }
 
 // mayBeOldCommand reports whether a change may come from an earlier release's command or Go client, which named no release.
@@ -185,8 +192,8 @@ func setByAnalyst[Given, Stored any](view *catalog.View, stored map[uint32]Store
 	return stored, nil
 }
 
-func (s *Server) unlockEarly(c *call, unlock apitypes.EarlyUnlock) (apitypes.EarlyUnlock, error) {
-	dataset, err := s.dataset(c)
+func (h *policyRoutes) unlockEarly(c *call, unlock apitypes.EarlyUnlock) (apitypes.EarlyUnlock, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return unlock, err
 	}
@@ -205,9 +212,9 @@ func (s *Server) unlockEarly(c *call, unlock apitypes.EarlyUnlock) (apitypes.Ear
 	if _, missing := dataset.Version(days); missing != nil {
 		return unlock, badRequest("day_not_loaded", "%s is not loaded; load it first, or narrow the range", missing)
 	}
-	version, err := s.Catalog.UnlockEarly(c.context(), c.user.Name, dataset.Schema.Name, days, uint32(parts))
+	version, err := h.catalog.UnlockEarly(c.context(), c.user.Name, dataset.Schema.Name, days, uint32(parts))
 	if err != nil {
 		return unlock, err
 	}
-	return unlock, s.Accounts.AwaitUnlock(c.context(), days, version)
+	return unlock, h.accounts.AwaitUnlock(c.context(), days, version)
 }

@@ -7,29 +7,29 @@ import (
 	"ration/internal/catalog"
 )
 
-func (s *Server) addPriceRoutes() {
+func (h *datasetRoutes) addPriceRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "getPrice", method: http.MethodGet, path: "/v1/prices/{id}", roles: catalog.Analyst, witness: nobody,
 		summary: "Get the price of one of your jobs as a part of your share and of the cap, with its slice",
-	}, s.getPrice)
+	}, h.getPrice)
 	handleJSON(s, route{
 		name: "getSlices", method: http.MethodGet, path: "/v1/datasets/{name}/slices", roles: catalog.Steward | catalog.Auditor, witness: nobody,
 		summary: "Get the budget by slice: the base, and each column's fullest values", query: rangeParameters,
-	}, s.getSlices)
+	}, h.getSlices)
 }
 
-func (s *Server) getPrice(c *call, _ none) (apitypes.Price, error) {
+func (h *datasetRoutes) getPrice(c *call, _ none) (apitypes.Price, error) {
 	id, err := c.jobID()
 	if err != nil {
 		return apitypes.Price{}, err
 	}
-	return s.Jobs.Price(c.context(), c.user, id)
+	return h.jobs.Price(c.context(), c.user, id)
 }
 
-func (s *Server) getSlices(c *call, _ none) (apitypes.SliceBudget, error) {
-	dataset, days, err := s.datasetDays(c)
+func (h *datasetRoutes) getSlices(c *call, _ none) (apitypes.SliceBudget, error) {
+	dataset, days, err := c.datasetDays()
 	if err != nil {
 		return apitypes.SliceBudget{}, err
 	}
-	return s.Accounts.Slices(c.context(), dataset, days)
+	return h.accounts.Slices(c.context(), dataset, days)
 }

@@ -8,7 +8,7 @@ import (
 	"ration/internal/catalog"
 )
 
-func (s *Server) addRestartRoute() {
+func (h *clusterRoutes) addRestartRoute(s *Server) {
 	handleChange(s, route{
 		name: "restartShard", method: http.MethodPost, path: "/v1/shards/{shard}/restart", roles: catalog.Operator, timeout: uploadTimeout,
 		summary: "Start a frozen shard again without a vault, with its loaded days spent",
@@ -17,10 +17,10 @@ func (s *Server) addRestartRoute() {
 		if err != nil {
 			return apitypes.Restart{}, badRequest("bad_field", `a shard is named by its number, as "ration status" shows it`)
 		}
-		if view := s.Catalog.View(); !request.DryRun && shard >= 0 && view.Epoch(shard) != 0 {
-			isRecorded, err := s.Catalog.CheckMadeSince(c.context(), view, view.Restored, "the ledger's shards")
+		if view := h.catalog.View(); !request.DryRun && shard >= 0 && view.Epoch(shard) != 0 {
+			isRecorded, err := h.catalog.CheckMadeSince(c.context(), view, view.Restored, "the ledger's shards")
 			if isRecorded { // if the shard is frozen all the same, that takes a new order
-				if done, err := s.Cluster.RestartShard(c.context(), c.user.Name, shard, true); apitypes.HasCode(err, "shard_not_frozen") {
+				if done, err := h.cluster.RestartShard(c.context(), c.user.Name, shard, true); apitypes.HasCode(err, "shard_not_frozen") {
 					return apitypes.Restart{Restarted: true, Forfeits: done.Forfeits}, nil
 				}
 			}
@@ -28,6 +28,6 @@ func (s *Server) addRestartRoute() {
 				return apitypes.Restart{}, err
 			}
 		}
-		return s.Cluster.RestartShard(c.context(), c.user.Name, shard, request.DryRun)
+		return h.cluster.RestartShard(c.context(), c.user.Name, shard, request.DryRun)
 	})
 }

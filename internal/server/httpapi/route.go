@@ -64,7 +64,7 @@ type none struct{}
 // returns an error must have written nothing.
 func (s *Server) handle(r route, handler func(*call) error) {
 	s.add(r, func(c *call) error {
-		if err := s.hear(c, r); err != nil {
+		if err := c.hear(r); err != nil {
 			return err
 		}
 		return handler(c)
@@ -96,7 +96,7 @@ func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, e
 			}
 		}
 		// Only once the body is read does the server notice a caller who has gone, whose change must not be made.
-		if err := s.hear(c, r); err != nil {
+		if err := c.hear(r); err != nil {
 			return err
 		}
 		var reply apitypes.Reply

@@ -89,13 +89,13 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// Server is the API as an http.Handler.
+// Server is the API as an http.Handler. It routes, admits and authorizes each request, and is not changed once New has
+// returned. The handlers belong to types such as jobRoutes, each of which has only the parts of the node that it uses.
 type Server struct {
 	Config
 	mux     *http.ServeMux
 	routes  []route
 	openAPI *huma.OpenAPI
-	steps   loadSteps
 }
 
 // New returns a server with every route.
@@ -103,28 +103,43 @@ func New(config Config) *Server {
 	if config.SignOn == nil {
 		config.SignOn = &signon.Service{Catalog: config.Catalog, Logger: config.Logger}
 	}
-	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI(), steps: loadSteps{counts: map[string]int{}}}
-	s.addJobRoutes()
-	s.addDatasetRoutes()
-	s.addSharingRoutes()
-	s.addPriceRoutes()
-	s.addPolicyRoutes()
-	projectRoutes{s}.add()
-	s.addCatalogRoute()
-	s.addUserRoutes()
-	s.addAccessRoutes()
-	s.addSignOnRoutes()
-	s.addURLRoutes()
-	s.addLoadRoutes()
-	s.addVocabularyRoutes()
-	s.addSourceRoutes()
-	s.addWithdrawalRoutes()
-	s.addAuditRoutes()
+	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
+	jobs := &jobRoutes{jobs: s.Jobs}
+	views := &viewRoutes{catalog: s.Catalog}
+	datasets := &datasetRoutes{catalog: s.Catalog, segments: s.Segments, vocabularies: s.Vocabularies, jobs: s.Jobs, accounts: s.Accounts}
+	policies := &policyRoutes{catalog: s.Catalog, jobs: s.Jobs, accounts: s.Accounts}
+	users := &userRoutes{catalog: s.Catalog, signOn: s.SignOn, accounts: s.Accounts}
+	audit := &auditRoutes{admission: s.Admission, catalog: s.Catalog, jobs: s.Jobs, accounts: s.Accounts}
+	cluster := &clusterRoutes{admission: s.Admission, catalog: s.Catalog, accounts: s.Accounts, cluster: s.Cluster}
+	loads := &loadRoutes{
+		admission: s.Admission, catalog: s.Catalog, segments: s.Segments, vocabularies: s.Vocabularies,
+		loadQueue: s.LoadQueue, migrator: s.Migrator, closings: s.Closings, accounts: s.Accounts,
+		steps: loadSteps{counts: map[string]int{}},
+	}
+	projects := &projectRoutes{catalog: s.Catalog, projects: s.Projects}
+
+	jobs.addJobRoutes(s)
+	views.addViewRoutes(s)
+	datasets.addDatasetRoutes(s)
+	policies.addSharingRoutes(s)
+	datasets.addPriceRoutes(s)
+	policies.addPolicyRoutes(s)
+	projects.addProjectRoutes(s)
+	cluster.addCatalogRoute(s)
+	users.addUserRoutes(s)
+	users.addAccessRoutes(s)
+	users.addSignOnRoutes(s)
+	cluster.addURLRoutes(s)
+	loads.addLoadRoutes(s)
+	loads.addVocabularyRoutes(s)
+	datasets.addSourceRoutes(s)
+	loads.addWithdrawalRoutes(s)
+	audit.addAuditRoutes(s)
 	addSecurityLogRoute(s)
-	s.addClusterRoutes()
-	s.addKeyRoutes()
-	s.addVaultRoutes()
-	s.addRestartRoute()
+	cluster.addClusterRoutes(s)
+	cluster.addKeyRoutes(s)
+	cluster.addVaultRoutes(s)
+	cluster.addRestartRoute(s)
 	s.addOpenAPIRoute()
 	if s.Console != nil {
 		console := s.guard(route{roles: public}, func(c *call) error {

@@ -175,6 +175,9 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
+// rebuild follows a change of the Config, whose parts the routes have copied.
+func (f *fixture) rebuild() { f.Server = New(f.Config) }
+
 func (f *fixture) markLoaded(days day.Range) {
 	if _, err := f.Catalog.CommitLoad(f.t.Context(), "admin", "visits", catalog.Load{ID: uint64(days.First), Days: days}, catalog.LoadBase{}); err != nil {
 		f.t.Fatal(err)

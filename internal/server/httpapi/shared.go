@@ -19,48 +19,48 @@ import (
 	"ration/internal/server/upload"
 )
 
-func (s *Server) addSharingRoutes() {
+func (h *policyRoutes) addSharingRoutes(s *Server) {
 	const sharedPath = "/v1/datasets/{name}/shared-tables"
 	handleJSON(s, route{
 		name: "getSharedTables", method: http.MethodGet, path: sharedPath, roles: catalog.Analyst | catalog.Steward | catalog.Auditor,
 		summary: "List a dataset's shared tables, with what each cost and answered",
-	}, s.getSharedTables)
+	}, h.getSharedTables)
 	handleChange(s, route{
 		name: "changeSharing", method: http.MethodPatch, path: sharedPath, roles: catalog.Steward,
 		summary: "Declare, forbid or bound a dataset's shared tables",
-	}, s.changeSharing)
+	}, h.changeSharing)
 }
 
-func (s *Server) getSharedTables(c *call, _ none) (apitypes.SharedTables, error) {
-	dataset, err := s.dataset(c)
+func (h *policyRoutes) getSharedTables(c *call, _ none) (apitypes.SharedTables, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	return s.Jobs.SharedTablesFor(c.context(), c.user, dataset, c.hiddenIn(dataset))
+	return h.jobs.SharedTablesFor(c.context(), c.user, dataset, c.hiddenIn(dataset))
 }
 
-func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes.SharedTables, error) {
-	dataset, err := s.dataset(c)
+func (h *policyRoutes) changeSharing(c *call, change apitypes.SharingChange) (apitypes.SharedTables, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	if change.AfterErasure == apitypes.KeepTotals && !s.Catalog.View().Allows(catalog.Release060) {
+	if change.AfterErasure == apitypes.KeepTotals && !h.catalog.View().Allows(catalog.Release060) {
 		return apitypes.SharedTables{}, upload.ErrUpgrading
 	}
 	before, declared := dataset, dataset.Schema
-	dataset, err = s.Catalog.Configure(catalog.Setting(c.context(), "the shared tables of "+declared.Name), c.user.Name, declared.Name, func(settings *budget.Settings) error {
+	dataset, err = h.catalog.Configure(catalog.Setting(c.context(), "the shared tables of "+declared.Name), c.user.Name, declared.Name, func(settings *budget.Settings) error {
 		if err := applySharing(before, settings, change); err != nil {
 			return badRequest("bad_shared_table", "%v", err)
 		}
 		return nil
 	})
 	if err == nil {
-		err = s.Accounts.AwaitSettings(c.context(), dataset)
+		err = h.accounts.AwaitSettings(c.context(), dataset)
 	}
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	return s.Jobs.SharedTablesFor(c.context(), c.user, dataset, nil)
+	return h.jobs.SharedTablesFor(c.context(), c.user, dataset, nil)
 }
 
 func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change apitypes.SharingChange) error {

@@ -9,33 +9,33 @@ import (
 	"ration/internal/server/door/signon"
 )
 
-func (s *Server) addSignOnRoutes() {
+func (h *userRoutes) addSignOnRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "getSignOn", method: http.MethodGet, path: "/v1/sign-on", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
 		summary: "Get the sign-on provider, and the roles of its groups",
-	}, s.getSignOn)
+	}, h.getSignOn)
 	handleChange(s, route{
 		name: "setSignOn", method: http.MethodPut, path: "/v1/sign-on", roles: catalog.Operator, changesTokens: true, largestBody: 1 << 20,
 		summary: "Name the sign-on provider, or turn single sign-on off",
-	}, s.setSignOn)
+	}, h.setSignOn)
 	handleJSON(s, route{
 		name: "startSignOn", method: http.MethodGet, path: "/v1/sign-on/start", roles: public,
 		summary: "Get what a browser needs to sign on",
-	}, s.startSignOn)
+	}, h.startSignOn)
 	s.handle(route{
 		name: "finishSignOn", method: http.MethodPost, path: "/v1/sign-on/finish", roles: public,
 		summary: "Trade an authorization code for a token", request: apitypes.SignOnCode{}, response: apitypes.SignOnToken{},
-	}, s.finishSignOn)
+	}, h.finishSignOn)
 }
 
-func (s *Server) getSignOn(*call, none) (settings apitypes.SignOn, _ error) {
-	if provider := s.Catalog.View().Provider; provider != nil {
+func (h *userRoutes) getSignOn(*call, none) (settings apitypes.SignOn, _ error) {
+	if provider := h.catalog.View().Provider; provider != nil {
 		settings = provider.SignOn
 	}
 	return settings, nil
 }
 
-func (s *Server) setSignOn(c *call, settings apitypes.SignOn) (_ apitypes.SignOn, err error) {
+func (h *userRoutes) setSignOn(c *call, settings apitypes.SignOn) (_ apitypes.SignOn, err error) {
 	var found catalog.Discovered
 	if (settings.Issuer == "") != (settings.ClientID == "") || (settings.Issuer == "") != (len(settings.Roles) == 0) {
 		return settings, badRequest("bad_sign_on", "give an issuer, a client ID and the groups of at least one role, or none of these to turn single sign-on off")
@@ -45,21 +45,21 @@ func (s *Server) setSignOn(c *call, settings apitypes.SignOn) (_ apitypes.SignOn
 			return settings, badRequest("bad_sign_on", "this node finds no OpenID Connect provider there: %.300s", err)
 		}
 	}
-	if err := s.awaitAccess(c, s.Catalog.SetProvider(c.context(), c.user.Name, settings, found)); err != nil {
+	if err := h.awaitAccess(c, h.catalog.SetProvider(c.context(), c.user.Name, settings, found)); err != nil {
 		return settings, err
 	}
-	return s.getSignOn(c, none{})
+	return h.getSignOn(c, none{})
 }
 
-func (s *Server) startSignOn(*call, none) (start apitypes.SignOnStart, _ error) {
-	if provider := s.Catalog.View().Provider; provider != nil {
+func (h *userRoutes) startSignOn(*call, none) (start apitypes.SignOnStart, _ error) {
+	if provider := h.catalog.View().Provider; provider != nil {
 		start = apitypes.SignOnStart{AuthorizationURL: provider.AuthorizationURL, ClientID: provider.ClientID, Scopes: provider.Scopes}
 	}
 	return start, nil
 }
 
-func (s *Server) finishSignOn(c *call) error {
-	provider := s.Catalog.View().Provider
+func (h *userRoutes) finishSignOn(c *call) error {
+	provider := h.catalog.View().Provider
 	if provider == nil {
 		return badRequest("bad_sign_on", "single sign-on is off: sign in with a token")
 	}
@@ -70,7 +70,7 @@ func (s *Server) finishSignOn(c *call) error {
 	if err := c.decode(&code, maxHeaderBytes); err != nil {
 		return err
 	}
-	token, err := s.SignOn.Exchange(c.context(), provider, code)
+	token, err := h.signOn.Exchange(c.context(), provider, code)
 	if err != nil {
 		return err
 	}

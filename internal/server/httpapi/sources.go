@@ -15,24 +15,24 @@ import (
 
 const defaultLateAfterHours, mostLateAfterHours = 24, 365 * 24
 
-func (s *Server) addSourceRoutes() {
+func (h *datasetRoutes) addSourceRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "listSources", method: http.MethodGet, path: "/v1/datasets/{name}/sources", roles: catalog.AllRoles,
 		summary: "List a dataset's sources, what is expected of each, and which are late",
-	}, s.listSources)
+	}, h.listSources)
 	handleChange(s, route{
 		name: "expectSources", method: http.MethodPost, path: "/v1/datasets/{name}/sources", roles: catalog.Steward,
 		summary: "Say which days some sources are expected to load",
-	}, s.expectSources)
+	}, h.expectSources)
 	handleChange(s, route{
 		name: "declareIDs", method: http.MethodPost, path: "/v1/datasets/{name}/sources/ids", roles: catalog.Steward,
 		summary: "Say whether some sources share their patient IDs with the others, or have their own",
-	}, s.declareIDs)
+	}, h.declareIDs)
 }
 
-func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
+func (h *datasetRoutes) listSources(c *call, _ none) (apitypes.SourceList, error) {
 	list := apitypes.SourceList{Sources: []apitypes.Source{}}
-	dataset, err := s.dataset(c)
+	dataset, err := c.dataset()
 	if err != nil {
 		return list, err
 	}
@@ -83,8 +83,8 @@ func withHeldLoads(sources []apitypes.Source, dataset *catalog.Dataset) []apityp
 	return sources
 }
 
-func (s *Server) expectSources(c *call, in apitypes.ExpectedSources) (list apitypes.SourceList, _ error) {
-	dataset, err := s.dataset(c)
+func (h *datasetRoutes) expectSources(c *call, in apitypes.ExpectedSources) (list apitypes.SourceList, _ error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return list, err
 	}
@@ -105,19 +105,19 @@ func (s *Server) expectSources(c *call, in apitypes.ExpectedSources) (list apity
 		return list, badRequest("bad_hours", "a source can be late after 0 to %d hours", mostLateAfterHours)
 	}
 	if slices.ContainsFunc(in.Names, func(name string) bool { return int(dataset.SourceNumber(name)) > len(dataset.Sources) }) {
-		if err := upload.CheckChange(c.context(), s.Segments, dataset); err != nil {
+		if err := upload.CheckChange(c.context(), h.segments, dataset); err != nil {
 			return list, err
 		}
 	}
 	ctx := catalog.Setting(c.context(), "the expected sources of "+dataset.Schema.Name)
-	if err := s.Catalog.ExpectSources(ctx, c.user.Name, dataset.Schema.Name, table.Position, in.Names, days, time.Duration(hours)*time.Hour); err != nil {
+	if err := h.catalog.ExpectSources(ctx, c.user.Name, dataset.Schema.Name, table.Position, in.Names, days, time.Duration(hours)*time.Hour); err != nil {
 		return list, err
 	}
-	return s.listSources(c, none{})
+	return h.listSources(c, none{})
 }
 
-func (s *Server) declareIDs(c *call, in apitypes.DeclaredIDs) (list apitypes.SourceList, _ error) {
-	dataset, err := s.dataset(c)
+func (h *datasetRoutes) declareIDs(c *call, in apitypes.DeclaredIDs) (list apitypes.SourceList, _ error) {
+	dataset, err := c.dataset()
 	switch {
 	case err != nil:
 		return list, err
@@ -128,7 +128,7 @@ func (s *Server) declareIDs(c *call, in apitypes.DeclaredIDs) (list apitypes.Sou
 	case (in.Unnamed || in.All) && in.IDs != "shared":
 		return list, badRequest("bad_request", "only a named source can have other IDs than the shared ones")
 	case in.IDs != "shared":
-		if err := upload.CheckChange(c.context(), s.Segments, dataset); err != nil {
+		if err := upload.CheckChange(c.context(), h.segments, dataset); err != nil {
 			return list, err
 		}
 	}
@@ -140,8 +140,8 @@ func (s *Server) declareIDs(c *call, in apitypes.DeclaredIDs) (list apitypes.Sou
 	if in.Unnamed {
 		declared.Sources = append(declared.Sources, "")
 	}
-	if err := s.Catalog.DeclareIDs(catalog.Setting(c.context(), settings...), c.user.Name, dataset.Schema.Name, declared); err != nil {
+	if err := h.catalog.DeclareIDs(catalog.Setting(c.context(), settings...), c.user.Name, dataset.Schema.Name, declared); err != nil {
 		return list, err
 	}
-	return s.listSources(c, none{})
+	return h.listSources(c, none{})
 }

@@ -10,20 +10,20 @@ import (
 	"ration/internal/catalog"
 )
 
-func (s *Server) addStrandedRoutes() {
+func (h *jobRoutes) addStrandedRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
 		summary: "List the charged jobs whose data is lost",
-	}, s.listStranded)
+	}, h.listStranded)
 	handleJSON(s, route{
 		name: "abandonStrandedJobs", method: http.MethodDelete, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
 		summary: "Give up the charged jobs whose data is lost. Their spend stays.",
 		query:   []parameter{{"digest", "Required: the digest from GET /v1/stranded-jobs. A late request then can't give up other jobs.", ""}},
-	}, s.abandonStranded)
+	}, h.abandonStranded)
 }
 
-func (s *Server) listStranded(c *call, _ none) (apitypes.StrandedJobs, error) {
-	list, err := s.Jobs.Stranded(c.context())
+func (h *jobRoutes) listStranded(c *call, _ none) (apitypes.StrandedJobs, error) {
+	list, err := h.jobs.Stranded(c.context())
 	var names []string
 	for _, job := range list.Jobs {
 		names = append(names, fmt.Sprintf("%q %q", job.Analyst, job.ID))
@@ -33,8 +33,8 @@ func (s *Server) listStranded(c *call, _ none) (apitypes.StrandedJobs, error) {
 	return list, err
 }
 
-func (s *Server) abandonStranded(c *call, _ none) (apitypes.StrandedJobs, error) {
-	list, err := s.listStranded(c, none{})
+func (h *jobRoutes) abandonStranded(c *call, _ none) (apitypes.StrandedJobs, error) {
+	list, err := h.listStranded(c, none{})
 	if err != nil {
 		return list, err
 	}
@@ -42,5 +42,5 @@ func (s *Server) abandonStranded(c *call, _ none) (apitypes.StrandedJobs, error)
 		return list, apitypes.Errorf(http.StatusConflict, catalog.CodeConflict,
 			"this request may be older than the loss of these jobs' rows, so it abandoned nothing: give digest, from GET /v1/stranded-jobs")
 	}
-	return s.Jobs.Abandon(c.context(), c.user)
+	return h.jobs.Abandon(c.context(), c.user)
 }

@@ -7,11 +7,11 @@ import (
 	"ration/internal/catalog"
 )
 
-func (s *Server) addURLRoutes() {
+func (h *clusterRoutes) addURLRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "listNodeURLs", method: http.MethodGet, path: "/v1/node-urls", roles: catalog.AllRoles, witness: nobody,
 		summary: "List where clients reach the active nodes",
 	}, func(c *call, _ none) (apitypes.NodeURLs, error) {
-		return apitypes.NodeURLs{URLs: s.Cluster.URLs(c.ctx)}, nil
+		return apitypes.NodeURLs{URLs: h.cluster.URLs(c.ctx)}, nil
 	})
 }

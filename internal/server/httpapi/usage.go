@@ -7,15 +7,15 @@ import (
 	"ration/internal/privacy"
 )
 
-func (s *Server) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
-	dataset, days, err := s.datasetDays(c)
+func (h *datasetRoutes) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
+	dataset, days, err := c.datasetDays()
 	if err != nil || days.Len() == 0 {
 		return apitypes.Usage{Analysts: []apitypes.AnalystUsage{}}, err
 	}
-	if usage, err = s.Accounts.Usage(c.context(), dataset, days); err != nil {
+	if usage, err = h.accounts.Usage(c.context(), dataset, days); err != nil {
 		return usage, err
 	}
-	balances, err := s.Accounts.Budget(c.context(), c.user, dataset, days)
+	balances, err := h.accounts.Budget(c.context(), c.user, dataset, days)
 	usage.Analysts, usage.Others = orEmpty(usage.Analysts), otherUsage(balances.Blocks)
 	return usage, err
 }

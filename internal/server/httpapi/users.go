@@ -12,50 +12,57 @@ import (
 	"ration/internal/server/door/signon"
 )
 
-func (s *Server) addUserRoutes() {
+// userRoutes decide who may sign in, and what they may read.
+type userRoutes struct {
+	catalog  *catalog.Catalog
+	signOn   *signon.Service
+	accounts Accounts
+}
+
+func (h *userRoutes) addUserRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor | catalog.Source, witness: nobody,
 		summary: "Get the user whose token this is",
-	}, s.getMe)
+	}, h.getMe)
 	handleJSON(s, route{
 		name: "listUsers", method: http.MethodGet, path: "/v1/users", roles: catalog.Operator | catalog.Steward | catalog.Auditor,
 		summary: "List the users",
-	}, s.listUsers)
+	}, h.listUsers)
 	handleJSON(s, route{
 		name: "addUser", method: http.MethodPost, path: "/v1/users", roles: catalog.Operator, witness: nobody,
 		summary: "Create a user and get their token",
-	}, s.addUser)
+	}, h.addUser)
 	handleChange(s, route{
 		name: "changeUser", method: http.MethodPatch, path: "/v1/users/{user}", roles: catalog.Operator,
 		summary: "Change a user's roles or groups, or admit a user of the sign-on provider again", changesTokens: true,
-	}, s.changeUser)
+	}, h.changeUser)
 	handleChange(s, route{
 		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
 		summary: "Issue another token to a user", changesTokens: true,
-	}, s.addToken)
+	}, h.addToken)
 	handleChange(s, route{
 		name: "revokeTokens", method: http.MethodDelete, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
 		summary: "Revoke all of a user's tokens", changesTokens: true,
-	}, s.revokeTokens)
+	}, h.revokeTokens)
 }
 
 // getMe takes the node's word only for those who may read the status, and must sign in to see an outage.
-func (s *Server) getMe(c *call, _ none) (apitypes.User, error) {
+func (h *userRoutes) getMe(c *call, _ none) (apitypes.User, error) {
 	if c.user.Roles.Has(catalog.Operator | catalog.Monitor) {
-		return describeUser(c.user), s.hear(c, route{witness: peers})
+		return describeUser(c.user), c.hear(route{witness: peers})
 	}
-	return describeUser(c.user), s.hear(c, route{witness: anyShard})
+	return describeUser(c.user), c.hear(route{witness: anyShard})
 }
 
-func (s *Server) listUsers(*call, none) (apitypes.UserList, error) {
+func (h *userRoutes) listUsers(*call, none) (apitypes.UserList, error) {
 	var list apitypes.UserList
-	for _, user := range s.Catalog.View().Users() {
+	for _, user := range h.catalog.View().Users() {
 		list.Users = append(list.Users, describeUser(user))
 	}
 	return list, nil
 }
 
-func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, error) {
+func (h *userRoutes) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, error) {
 	roles, err := catalog.ParseRoles(in.Roles...)
 	if err != nil {
 		return apitypes.Credential{}, err
@@ -64,45 +71,45 @@ func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, err
 	switch {
 	case err != nil:
 	case roles == catalog.Source:
-		err = s.Catalog.AddSourceUser(c.context(), c.user.Name, in.Name, strings.ToLower(in.Dataset), in.Source, issued.Token, issued.Expires)
+		err = h.catalog.AddSourceUser(c.context(), c.user.Name, in.Name, strings.ToLower(in.Dataset), in.Source, issued.Token, issued.Expires)
 	case roles.Has(catalog.Source) || in.Dataset+in.Source != "":
 		err = badRequest("bad_role", "--dataset and --source go with --role source, and that role goes with no other")
 	default:
-		err = s.Catalog.AddUser(c.context(), c.user.Name, in.Name, roles, issued.Token, issued.Expires)
+		err = h.catalog.AddUser(c.context(), c.user.Name, in.Name, roles, issued.Token, issued.Expires)
 	}
 	return issued, err
 }
 
-func (s *Server) changeUser(c *call, change apitypes.UserChange) (apitypes.User, error) {
+func (h *userRoutes) changeUser(c *call, change apitypes.UserChange) (apitypes.User, error) {
 	name := c.request.PathValue("user")
 	var admitted time.Time
 	if change.Admit {
-		admitted = signon.AwaitNextSecond(c.context(), s.Catalog.View().Provider)
+		admitted = signon.AwaitNextSecond(c.context(), h.catalog.View().Provider)
 	}
-	if err := s.awaitAccess(c, s.Catalog.ChangeUser(c.context(), c.user.Name, name, change, admitted)); err != nil {
+	if err := h.awaitAccess(c, h.catalog.ChangeUser(c.context(), c.user.Name, name, change, admitted)); err != nil {
 		return apitypes.User{}, err
 	}
-	return describeUser(s.Catalog.View().UserNamed(name)), nil
+	return describeUser(h.catalog.View().UserNamed(name)), nil
 }
 
-func (s *Server) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, error) {
+func (h *userRoutes) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, error) {
 	issued, err := newCredential(c.request.PathValue("user"), in.Token, in.Expires)
 	if err == nil {
-		err = s.Catalog.AddToken(settingTokens(c, issued.Name), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
+		err = h.catalog.AddToken(settingTokens(c, issued.Name), c.user.Name, issued.Name, issued.Token, issued.Expires, in.Replace)
 	}
 	if err == nil && in.Replace {
-		err = s.Accounts.AwaitRevocation(c.context(), s.Catalog.View().UserNamed(issued.Name))
+		err = h.accounts.AwaitRevocation(c.context(), h.catalog.View().UserNamed(issued.Name))
 	}
 	return issued, err
 }
 
-func (s *Server) revokeTokens(c *call, _ none) (apitypes.User, error) {
+func (h *userRoutes) revokeTokens(c *call, _ none) (apitypes.User, error) {
 	name := c.request.PathValue("user")
-	if err := s.Catalog.RevokeTokens(settingTokens(c, name), c.user.Name, name); err != nil {
+	if err := h.catalog.RevokeTokens(settingTokens(c, name), c.user.Name, name); err != nil {
 		return apitypes.User{}, err
 	}
-	user := s.Catalog.View().UserNamed(name)
-	return describeUser(user), s.Accounts.AwaitRevocation(c.context(), user)
+	user := h.catalog.View().UserNamed(name)
+	return describeUser(user), h.accounts.AwaitRevocation(c.context(), user)
 }
 
 func settingTokens(c *call, user string) context.Context {

@@ -7,7 +7,7 @@ import (
 	"ration/internal/catalog"
 )
 
-func (s *Server) addVaultRoutes() {
+func (h *clusterRoutes) addVaultRoutes(s *Server) {
 	handleChange(s, route{
 		name: "attachVault", method: http.MethodPut, path: "/v1/vault", roles: catalog.Operator,
 		summary: "Attach a vault, for good",
@@ -17,37 +17,37 @@ func (s *Server) addVaultRoutes() {
 		}
 		allowance, err := catalog.ParseAllowance(vault.Allowance)
 		if err == nil {
-			err = s.Cluster.AttachVault(c.context(), c.user.Name, apitypes.Vault{URL: vault.URL, Stores: vault.Stores}.URLs(), allowance)
+			err = h.cluster.AttachVault(c.context(), c.user.Name, apitypes.Vault{URL: vault.URL, Stores: vault.Stores}.URLs(), allowance)
 		}
-		return s.vaultInForce(c, err)
+		return h.vaultInForce(c, err)
 	})
 
 	handleChange(s, route{
 		name: "setVaultStores", method: http.MethodPut, path: "/v1/vault/stores", roles: catalog.Operator,
 		summary: "Grow the vault to three stores, or replace or refill one of them",
 	}, func(c *call, order apitypes.VaultStores) (apitypes.Vault, error) {
-		return s.vaultInForce(c, s.Cluster.SetVaultStores(c.context(), c.user.Name, order.Stores))
+		return h.vaultInForce(c, h.cluster.SetVaultStores(c.context(), c.user.Name, order.Stores))
 	})
 
 	handleChange(s, route{
 		name: "declineVault", method: http.MethodPost, path: "/v1/vault/decline", roles: catalog.Operator,
 		summary: "Record that the cluster is meant to run without a vault",
 	}, func(c *call, _ none) (struct{}, error) {
-		return struct{}{}, catalog.DeclineVault(c.context(), s.Catalog, c.user.Name)
+		return struct{}{}, catalog.DeclineVault(c.context(), h.catalog, c.user.Name)
 	})
 
 	handleChange(s, route{
 		name: "rebuildVault", method: http.MethodPost, path: "/v1/vault/rebuilds", roles: catalog.Operator, bodyIsOptional: true,
 		summary: "Fill a vault that has lost its files from the running cluster",
 	}, func(c *call, order apitypes.Rebuild) (apitypes.Vault, error) {
-		if view := s.Catalog.View(); view.Vault != nil && view.Vault.BackfillStarted > view.Vault.Attached {
-			if isRecorded, err := s.Catalog.CheckMadeSince(c.context(), view, view.Vault.BackfillStarted, "the vault"); isRecorded {
-				return s.vaultInForce(c, nil)
+		if view := h.catalog.View(); view.Vault != nil && view.Vault.BackfillStarted > view.Vault.Attached {
+			if isRecorded, err := h.catalog.CheckMadeSince(c.context(), view, view.Vault.BackfillStarted, "the vault"); isRecorded {
+				return h.vaultInForce(c, nil)
 			} else if err != nil {
 				return apitypes.Vault{}, err
 			}
 		}
-		return s.vaultInForce(c, s.Cluster.RebuildVault(c.context(), c.user.Name, order))
+		return h.vaultInForce(c, h.cluster.RebuildVault(c.context(), c.user.Name, order))
 	})
 
 	handleChange(s, route{
@@ -59,17 +59,17 @@ func (s *Server) addVaultRoutes() {
 		}
 		allowance, err := catalog.ParseAllowance(change.Allowance)
 		if err == nil {
-			_, err = s.Catalog.SetAllowance(catalog.Setting(c.context(), "the vault's allowance"), c.user.Name, allowance)
+			_, err = h.catalog.SetAllowance(catalog.Setting(c.context(), "the vault's allowance"), c.user.Name, allowance)
 		}
-		return s.vaultInForce(c, err)
+		return h.vaultInForce(c, err)
 	})
 }
 
 // vaultInForce is the reply to a change, unless that has failed.
-func (s *Server) vaultInForce(c *call, failure error) (described apitypes.Vault, _ error) {
-	vault := s.Catalog.View().Vault
+func (h *clusterRoutes) vaultInForce(c *call, failure error) (described apitypes.Vault, _ error) {
+	vault := h.catalog.View().Vault
 	if failure != nil || vault == nil {
 		return described, failure
 	}
-	return apitypes.DescribeVault(vault.URLs, vault.Allowance.String()), s.Cluster.AwaitVault(c.context())
+	return apitypes.DescribeVault(vault.URLs, vault.Allowance.String()), h.cluster.AwaitVault(c.context())
 }

@@ -10,24 +10,29 @@ import (
 	"ration/internal/query/syntax"
 )
 
-func (s *Server) addViewRoutes() {
+// viewRoutes show analysts' views, and compile cohorts.
+type viewRoutes struct {
+	catalog *catalog.Catalog
+}
+
+func (h *viewRoutes) addViewRoutes(s *Server) {
 	handleJSON(s, route{
 		name: "listViews", method: http.MethodGet, path: "/v1/views", roles: catalog.Analyst,
 		summary: "List your views and your projects', which a job with CREATE VIEW saves",
-	}, s.listViews)
+	}, h.listViews)
 	handleJSON(s, route{
 		name: "getView", method: http.MethodGet, path: "/v1/views/{name}", roles: catalog.Analyst,
 		summary: "Get one of your views, with its definition and its columns",
 		query:   []parameter{{"dataset", "Needed only if you have views of this name in several datasets.", ""}, {"project", "Get a view of this project of yours.", ""}},
-	}, s.getView)
+	}, h.getView)
 	handleJSON(s, route{
 		name: "compileAtlas", method: http.MethodPost, path: "/v1/datasets/{name}/atlas", roles: catalog.Analyst,
 		summary: "Get the SQL of an ATLAS cohort definition, free. Nothing is saved.",
-	}, s.compileAtlas)
+	}, h.compileAtlas)
 }
 
-func (s *Server) compileAtlas(c *call, request apitypes.AtlasRequest) (apitypes.AtlasCohort, error) {
-	dataset, err := s.dataset(c)
+func (h *viewRoutes) compileAtlas(c *call, request apitypes.AtlasRequest) (apitypes.AtlasCohort, error) {
+	dataset, err := c.dataset()
 	if err != nil {
 		return apitypes.AtlasCohort{}, err
 	}
@@ -42,14 +47,14 @@ func (s *Server) compileAtlas(c *call, request apitypes.AtlasRequest) (apitypes.
 	return apitypes.AtlasCohort{SQL: cohort.SQL, AttritionSQL: cohort.Attrition, Rules: cohort.Rules, Notes: cohort.Notes}, nil
 }
 
-func (s *Server) listViews(c *call, _ none) (apitypes.ViewList, error) {
+func (h *viewRoutes) listViews(c *call, _ none) (apitypes.ViewList, error) {
 	list := apitypes.ViewList{Views: []apitypes.View{}}
 	add := func(views *catalog.SavedViews, project string) {
 		for _, saved := range views.All() {
 			list.Views = append(list.Views, apitypes.View{Dataset: saved.Dataset, Name: saved.Name, Project: project})
 		}
 	}
-	view := s.Catalog.View()
+	view := h.catalog.View()
 	add(view.ViewsFor(c.user).Own, "")
 	for _, project := range view.Projects() {
 		if project.Has(c.user) {
@@ -64,8 +69,8 @@ func (c *call) inProject(name string) context.Context {
 	return catalog.WithActor(c.context(), c.user.InProject(name))
 }
 
-func (s *Server) getView(c *call, _ none) (apitypes.View, error) {
-	view, name, project := s.Catalog.View(), c.request.PathValue("name"), c.request.URL.Query().Get("project")
+func (h *viewRoutes) getView(c *call, _ none) (apitypes.View, error) {
+	view, name, project := h.catalog.View(), c.request.PathValue("name"), c.request.URL.Query().Get("project")
 	views := view.ViewsFor(c.user).Own
 	if project != "" {
 		views = view.ViewsFor(c.user.InProject(project)).Projects
@@ -77,12 +82,12 @@ func (s *Server) getView(c *call, _ none) (apitypes.View, error) {
 	case len(found) > 1:
 		return apitypes.View{}, badRequest(syntax.AmbiguousName, "you have views of this name in %s and %s: name the dataset", found[0].Dataset, found[1].Dataset)
 	}
-	sql, err := s.checks().QueryOf(c.inProject(project), view, found[0])
+	sql, err := c.server.checks().QueryOf(c.inProject(project), view, found[0])
 	if err != nil {
 		return apitypes.View{}, err
 	}
 	described := apitypes.View{Dataset: found[0].Dataset, Name: name, Project: project, SQL: sql}
-	columns, _ := s.checks().DescribeView(c.inProject(project), view, found[0]) // one that no longer makes sense must still be readable, to be mended
+	columns, _ := c.server.checks().DescribeView(c.inProject(project), view, found[0]) // one that no longer makes sense must still be readable, to be mended
 	for _, column := range columns {
 		described.Columns = append(described.Columns, apitypes.ViewColumn{Name: column.Name, Type: column.Type.String()})
 	}

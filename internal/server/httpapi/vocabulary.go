@@ -17,21 +17,21 @@ import (
 // Once enough nodes have a vocabulary, the others are waited for so long: while it is spread, and again before a schema names it.
 const spreadPatience, confirmPatience = time.Minute, time.Second
 
-func (s *Server) addVocabularyRoutes() {
+func (h *loadRoutes) addVocabularyRoutes(s *Server) {
 	s.handle(route{
 		name: "uploadVocabularyPiece", method: http.MethodPut, path: "/v1/vocabularies/pieces/{sha256}", roles: catalog.Steward,
 		summary: "Upload 16 MiB of a vocabulary's file, as the ration command and the Go client do.", query: []parameter{watchParameter},
 		request: mediaType("application/octet-stream"), response: struct{}{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {
-		defer s.steps.begin(c)()
+		defer h.steps.begin(c)()
 		piece, err := c.readBody(schema.PieceBytes)
 		if err == nil {
-			err = s.checkVocabularyIsKnown()
+			err = checkVocabularyIsKnown(h.catalog.View())
 		}
 		if err != nil {
 			return err
 		}
-		return c.replyWith(struct{}{}, explainVocabulary(s.Vocabularies.Put(c.request.PathValue("sha256"), piece)))
+		return c.replyWith(struct{}{}, explainVocabulary(h.vocabularies.Put(c.request.PathValue("sha256"), piece)))
 	})
 
 	s.handle(route{
@@ -39,30 +39,30 @@ func (s *Server) addVocabularyRoutes() {
 		summary: "Copy a vocabulary's uploaded pieces to every node and the vault, so that a schema can name it.", query: []parameter{watchParameter},
 		request: schema.Vocabulary{}, response: struct{}{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {
-		defer s.steps.begin(c)()
+		defer h.steps.begin(c)()
 		var sent schema.Vocabulary
 		if err := c.decode(&sent, maxBodyBytes); err != nil {
 			return err
 		}
-		if err := s.checkVocabularyIsKnown(); err != nil {
+		if err := checkVocabularyIsKnown(h.catalog.View()); err != nil {
 			return err
 		}
-		return c.replyWith(struct{}{}, explainVocabulary(s.Vocabularies.Confirm(c.context(), &sent, spreadPatience)))
+		return c.replyWith(struct{}{}, explainVocabulary(h.vocabularies.Confirm(c.context(), &sent, spreadPatience)))
 	})
 
 	s.handle(route{
 		name: "getConceptIDs", method: http.MethodGet, path: "/v1/datasets/{name}/vocabularies/{hash}/ids", roles: catalog.Steward | catalog.Source,
 		summary: "Get a vocabulary's concept IDs, as the ration command and the Go client do for a load.", response: mediaType("application/octet-stream"),
 		wait: bulkWait, timeout: uploadTimeout, query: []parameter{{"domain", "Only those of this domain_id, unless it has none.", ""}},
-	}, s.getConceptIDs)
+	}, h.getConceptIDs)
 }
 
-func (s *Server) checkVocabularyIsKnown() error {
-	return s.Catalog.View().CheckSchemaIsKnown(&schema.Dataset{Vocabulary: &schema.Vocabulary{}})
+func checkVocabularyIsKnown(view *catalog.View) error {
+	return view.CheckSchemaIsKnown(&schema.Dataset{Vocabulary: &schema.Vocabulary{}})
 }
 
-func (s *Server) getConceptIDs(c *call) error {
-	dataset, err := s.dataset(c)
+func (h *loadRoutes) getConceptIDs(c *call) error {
+	dataset, err := c.dataset()
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *Server) getConceptIDs(c *call) error {
 }
 
 // confirmVocabulary is the last step before a schema is committed. stored is the dataset that it updates, or nil.
-func (s *Server) confirmVocabulary(c *call, declared *schema.Dataset, stored *catalog.Dataset) error {
+func (h *datasetRoutes) confirmVocabulary(c *call, declared *schema.Dataset, stored *catalog.Dataset) error {
 	var before *schema.Vocabulary
 	if stored != nil {
 		before = stored.Schema.Vocabulary
@@ -103,10 +103,10 @@ func (s *Server) confirmVocabulary(c *call, declared *schema.Dataset, stored *ca
 	if declared.Vocabulary == nil || declared.Vocabulary.Hash() == before.Hash() {
 		return nil
 	}
-	if err := s.checkVocabularyIsKnown(); err != nil {
+	if err := checkVocabularyIsKnown(h.catalog.View()); err != nil {
 		return err
 	}
-	return explainVocabulary(s.Vocabularies.Confirm(c.context(), declared.Vocabulary, confirmPatience))
+	return explainVocabulary(h.vocabularies.Confirm(c.context(), declared.Vocabulary, confirmPatience))
 }
 
 func explainVocabulary(err error) error {
