@@ -71,7 +71,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 			s.Logger.Error("a PostgreSQL connection failed", "panic", bug, "stack", string(debug.Stack()))
 		}
 	}()
-	c := &session{Server: s, running: ctx, lifetime: lifetime, socket: socket, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	c := &session{Server: s, running: ctx, lifetime: lifetime, wire: wire{socket: socket}, statements: map[string]*statement{}, portals: map[string]*portal{}}
 	c.counted, _ = socket.(*admission.Connection)
 	defer c.close()
 	err := c.start()

@@ -1,14 +1,7 @@
 package pgwire
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
-	"errors"
-	"io"
-	"net"
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,11 +17,7 @@ type session struct {
 	*Server
 	running  context.Context // ends when the node begins to stop
 	lifetime context.Context // ends once its queries have had their time to finish
-	socket   net.Conn
-	counted  *admission.Connection // the socket beneath any TLS
-	input    *bufio.Reader
-	output   []byte // not yet written
-	broken   bool   // a write has failed
+	wire
 
 	trail     trail
 	token     string
@@ -126,57 +115,6 @@ func handler[Message any](answer func(*Message) error) (*Message, func() error) 
 	return message, func() error { return answer(message) }
 }
 
-// readSize reads a message's length, and returns that of its body.
-func readSize(input io.Reader, limit int) (int, error) {
-	var length [4]byte
-	if _, err := io.ReadFull(input, length[:]); err != nil {
-		return 0, errGone
-	}
-	size := int64(binary.BigEndian.Uint32(length[:])) - int64(len(length))
-	if size < 0 || size > int64(limit) {
-		return 0, refuse(stateTooLarge, "a message is over the limit of %d KiB", limit>>10)
-	}
-	return int(size), nil
-}
-
-func (s *session) readBody(message pgproto3.FrontendMessage, size int) error {
-	body := make([]byte, size)
-	if _, err := io.ReadFull(s.input, body); err != nil {
-		return errGone
-	}
-	if message.Decode(body) != nil {
-		return errMalformed
-	}
-	return nil
-}
-
-// isGone reports whether the client has closed its connection.
-func (s *session) isGone() bool {
-	_ = s.socket.SetReadDeadline(time.Now().Add(time.Millisecond))
-	return s.broken || s.counted.HasHungUp() || s.readsEnd()
-}
-
-// readsEnd reports whether the connection ends before its deadline. It takes no message from it.
-func (s *session) readsEnd() bool {
-	_, err := s.input.Peek(s.input.Size())
-	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
-}
-
-// whenGone calls a function as soon as the client closes its connection. Nothing else may read until stop has returned.
-func (s *session) whenGone(then func()) (stop func()) {
-	var watcher sync.WaitGroup
-	_ = s.socket.SetReadDeadline(time.Time{})
-	watcher.Go(func() {
-		if s.readsEnd() {
-			then()
-		}
-	})
-	return func() {
-		_ = s.socket.SetReadDeadline(time.Now())
-		watcher.Wait()
-	}
-}
-
 // nextKind waits for a message. Between queries, a node that stops does not wait.
 func (s *session) nextKind() (byte, error) {
 	isIdle := s.wanted == nil && s.input.Buffered() == 0
@@ -196,24 +134,6 @@ func (s *session) nextKind() (byte, error) {
 		return 0, errGone
 	}
 	return kind, nil
-}
-
-func (s *session) send(message pgproto3.BackendMessage) {
-	var err error
-	s.output, err = message.Encode(s.output)
-	if s.broken = s.broken || err != nil; len(s.output) >= admission.ProgressBytes {
-		s.flush()
-	}
-}
-
-func (s *session) flush() {
-	if len(s.output) > 0 && !s.broken {
-		_, err := s.socket.Write(s.output)
-		s.broken = err != nil
-	}
-	if s.output = nil; s.broken {
-		_ = s.socket.Close()
-	}
 }
 
 // ready tells the client that it may send its next query.

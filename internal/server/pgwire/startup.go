@@ -2,11 +2,9 @@ package pgwire
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
-	"io"
 	"net"
 	"strings"
 	"time"
@@ -30,7 +28,7 @@ type cancelKey [8]byte
 // start signs the client in.
 func (s *session) start() error {
 	_ = s.socket.SetReadDeadline(time.Now().Add(admission.ProgressTimeout))
-	hello, err := s.negotiate()
+	hello, err := s.negotiate(s.TLS, s.cancel)
 	if err != nil {
 		return err
 	}
@@ -65,77 +63,6 @@ func (s *session) start() error {
 	s.send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32(s.key[:]), SecretKey: s.key[4:]})
 	s.ready()
 	return nil
-}
-
-// replayed is a connection whose first byte has been looked at.
-type replayed struct {
-	net.Conn
-	input   io.Reader
-	counted *admission.Connection
-}
-
-// BeginHandshake is for the node's configuration of TLS.
-func (r *replayed) BeginHandshake() { r.counted.BeginHandshake() }
-
-func (r *replayed) Read(buffer []byte) (int, error) { return r.input.Read(buffer) }
-
-// takeDirectTLS serves a client with sslnegotiation=direct, which opens with a handshake. No packet's length starts with that byte.
-func (s *session) takeDirectTLS() error {
-	const handshake = 0x16
-	first := make([]byte, 1)
-	if _, err := io.ReadFull(s.socket, first); err != nil {
-		return errGone
-	}
-	if s.socket = (&replayed{s.socket, io.MultiReader(bytes.NewReader(first), s.socket), s.counted}); first[0] != handshake {
-		return nil
-	} else if s.TLS == nil {
-		return errGone
-	}
-	secured := tls.Server(s.socket, s.TLS)
-	if s.socket = secured; secured.Handshake() != nil {
-		return errGone
-	} else if secured.ConnectionState().NegotiatedProtocol == "" { // so that no other protocol's client can be led here
-		return refuse(stateProtocol, "a direct TLS connection must name the protocol postgresql, with ALPN")
-	}
-	return nil
-}
-
-// negotiate answers what may come before the startup message. It reads no byte beyond
-// each packet, so nothing that was sent in the clear can pass for a message under TLS.
-func (s *session) negotiate() (*pgproto3.StartupMessage, error) {
-	if err := s.takeDirectTLS(); err != nil {
-		return nil, err
-	}
-	for range 3 { // a client may ask for Kerberos, and then for TLS
-		size, err := readSize(s.socket, maxStartupBytes)
-		if err != nil || size < 4 {
-			return nil, refuse(stateProtocol, "this port speaks PostgreSQL's protocol, and expected a startup message")
-		}
-		packet := make([]byte, size)
-		if _, err := io.ReadFull(s.socket, packet); err != nil {
-			return nil, errGone
-		}
-		_, secured := s.socket.(*tls.Conn)
-		switch code := binary.BigEndian.Uint32(packet); {
-		case code == cancelCode:
-			s.cancel(packet[4:])
-			return nil, errGone
-		case code == tlsCode && s.TLS != nil && !secured:
-			s.output = append(s.output, 'S')
-			s.flush()
-			s.socket = tls.Server(s.socket, s.TLS)
-		case code == tlsCode || code == kerberosCode:
-			s.output = append(s.output, 'N')
-			s.flush()
-		default:
-			var hello pgproto3.StartupMessage
-			if hello.Decode(packet) != nil {
-				return nil, errMalformed
-			}
-			return &hello, nil
-		}
-	}
-	return nil, errMalformed
 }
 
 // cancel stops the waiting job of the session that has a key, and the jobs that were sent together with it.
