@@ -23,24 +23,30 @@ import (
 // Time shows nothing, so only an operator's word ends the test (journal/rollback-or-reboot.md).
 // That is given for one boot by Node.Vouch, or for every boot by Config.ConfirmWait.
 
-// A reach is how far a replica has got: its term, and the end of its log.
-type reach struct{ Term, LastTerm, LastIndex uint64 }
+// A logPosition is how far a replica has got: its term, and the end of its log.
+type logPosition struct{ Term, LastTerm, LastIndex uint64 }
 
-func (a reach) within(b reach) bool {
+func (a logPosition) within(b logPosition) bool {
 	return a.Term <= b.Term && (a.LastTerm < b.LastTerm || a.LastTerm == b.LastTerm && a.LastIndex <= b.LastIndex)
 }
 
 // A statement is a node's answer.
 type statement struct {
-	Reach       reach
+	Position    logPosition
 	Replica     uint64 // 0 if it has none
 	Unconfirmed bool
 }
 
-// confirmation is an unconfirmed replica's.
+// A confirmation decides which logs an unconfirmed replica may back. It changes nothing of the replica,
+// and sends nothing. A confirmed replica has a nil one, which does not abstain.
 type confirmation struct {
-	// reached has each node's first answer for a replica, which is past all that this one can have forgotten.
-	reached map[NodeID]statement
+	self      NodeID
+	group     GroupID
+	own       *application                                   // the replica's, for its members
+	vaultHead func(GroupID) (index, term uint64, known bool) // Config.VaultHead
+
+	// heard has each node's first answer for a replica, which is past all that this one can have forgotten.
+	heard map[NodeID]statement
 	// The newest members that a peer has shown, and as of which entry.
 	members *pb.ConfState
 	applied uint64
@@ -56,29 +62,32 @@ type confirmation struct {
 func (r *replica) loadConfirmation() {
 	reboot, id := r.node.Log.Standing().GetReboot(), uint32(r.group.id)
 	if r.origin.Created < reboot.GetSequence() && !slices.Contains(reboot.Confirmed, id) {
-		r.confirmation = &confirmation{reached: map[NodeID]statement{}, gaveUp: slices.Contains(reboot.GaveUp, id)}
+		r.confirmation = &confirmation{
+			self: r.node.Self, group: r.group.id, own: &r.application, vaultHead: r.node.VaultHead,
+			heard: map[NodeID]statement{}, gaveUp: slices.Contains(reboot.GaveUp, id),
+		}
 	}
 }
 
-func (r *replica) reach() reach {
+func (r *replica) logPosition() logPosition {
 	index, _ := r.log.LastIndex()
 	term, _ := r.log.Term(index)
-	return reach{r.term, term, index}
+	return logPosition{r.term, term, index}
 }
 
-func (r *replica) askReach(node NodeID) {
-	r.node.send(node, message{verb: verbAskReach, group: r.group.id})
+func (r *replica) askPosition(node NodeID) {
+	r.node.send(node, message{verb: verbAskPosition, group: r.group.id})
 }
 
-// tellReach answers for a node without a replica too, so that it is asked less often.
-func (g *group) tellReach(to NodeID, question message) {
+// tellPosition answers for a node without a replica too, so that it is asked less often.
+func (g *group) tellPosition(to NodeID, question message) {
 	if g.recreating {
 		return
 	}
 	var own statement
-	answer, members := message{verb: verbReach, group: g.id, replica: question.mark.Boot}, new(pb.ConfState)
+	answer, members := message{verb: verbPosition, group: g.id, replica: question.mark.Boot}, new(pb.ConfState)
 	if r := g.replica; r != nil {
-		own.Reach, own.Replica, own.Unconfirmed = r.reach(), r.id, r.confirmation != nil && !r.confirmation.saving
+		own.Position, own.Replica, own.Unconfirmed = r.logPosition(), r.id, r.confirmation != nil && !r.confirmation.saving
 		answer.number, members = r.applied, r.members
 	}
 	answer.body, _ = binary.Append(nil, binary.LittleEndian, own) // its size is fixed
@@ -86,15 +95,15 @@ func (g *group) tellReach(to NodeID, question message) {
 	g.node.send(to, answer)
 }
 
-func (r *replica) hearReach(from NodeID, m message) {
-	var reached statement
-	size, err := binary.Decode(m.body, binary.LittleEndian, &reached)
-	c := r.confirmation
-	if c == nil || err != nil || m.replica != r.node.Log.Mark().Boot {
+// hear takes a peer's answer, if that is to a question of this boot.
+func (c *confirmation) hear(from NodeID, m message, boot uint64) {
+	var said statement
+	size, err := binary.Decode(m.body, binary.LittleEndian, &said)
+	if c == nil || err != nil || m.replica != boot {
 		return
 	}
-	if first, heard := c.reached[from]; !heard || first.Replica != reached.Replica {
-		c.reached[from] = reached
+	if first, known := c.heard[from]; !known || first.Replica != said.Replica {
+		c.heard[from] = said
 	}
 	if m.number > c.applied {
 		voters, rest := decodeIDs(m.body[size:])
@@ -104,19 +113,19 @@ func (r *replica) hearReach(from NodeID, m message) {
 }
 
 // electorates are the newest known voters, and those whom they are replacing.
-func (r *replica) electorates() (voters, outgoing []uint64) {
-	if c := r.confirmation; c.applied > r.applied {
+func (c *confirmation) electorates() (voters, outgoing []uint64) {
+	if c.applied > c.own.applied {
 		return c.members.Voters, c.members.VotersOutgoing
 	}
-	return r.members.Voters, r.members.VotersOutgoing
+	return c.own.members.Voters, c.own.members.VotersOutgoing
 }
 
 // peersWithin counts the other voters that have answered, and had got no further than limit.
 // The unsure ones may have forgotten something too. A node without the voter may have it on a disk that is late.
-func (r *replica) peersWithin(voters []uint64, limit reach) (sure, unsure int) {
+func (c *confirmation) peersWithin(voters []uint64, limit logPosition) (sure, unsure int) {
 	for _, voter := range voters {
-		switch said := r.confirmation.reached[nodeOf(voter)]; {
-		case said.Replica != voter || !said.Reach.within(limit):
+		switch said := c.heard[nodeOf(voter)]; {
+		case said.Replica != voter || !said.Position.within(limit):
 		case said.Unconfirmed:
 			unsure++
 		default:
@@ -127,62 +136,64 @@ func (r *replica) peersWithin(voters []uint64, limit reach) (sure, unsure int) {
 }
 
 // vouchedFor reports whether every majority that this replica may have been in has another member within limit.
-func (r *replica) vouchedFor(limit reach) bool {
+func (c *confirmation) vouchedFor(limit logPosition) bool {
 	suffice := func(voters []uint64) bool {
-		alone := len(voters) == 1 && nodeOf(voters[0]) == r.node.Self
-		sure, unsure := r.peersWithin(voters, limit)
+		alone := len(voters) == 1 && nodeOf(voters[0]) == c.self
+		sure, unsure := c.peersWithin(voters, limit)
 		accomplices := max(0, (len(voters)-1)/2-1) // the rest of a minority with this one
 		return alone || 2*(sure+max(0, unsure-accomplices)) >= len(voters)
 	}
-	voters, outgoing := r.electorates()
+	voters, outgoing := c.electorates()
 	return len(voters) > 0 && suffice(voters) && suffice(outgoing)
 }
 
 // mayBack reports whether the peers or the vault show that a log which goes as far as limit has all that matters.
-func (r *replica) mayBack(limit reach) bool { return r.vouchedFor(limit) || r.vaultIsWithin(limit) }
+func (c *confirmation) mayBack(limit logPosition) bool {
+	return c.vouchedFor(limit) || c.vaultIsWithin(limit)
+}
 
 // waitsForPeers is false once the vault has answered.
-func (r *replica) waitsForPeers() bool {
-	return r.abstaining() && !r.vaultIsWithin(reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+func (c *confirmation) waitsForPeers() bool {
+	return c.abstaining() && !c.vaultIsWithin(logPosition{math.MaxUint64, math.MaxUint64, math.MaxUint64})
 }
 
 // isBehindVault reports whether the replica cannot lead, because the vault has entries that it lacks.
-func (r *replica) isBehindVault() bool { return !r.waitsForPeers() && !r.mayStand() }
+func (r *replica) isBehindVault() bool { return !r.confirmation.waitsForPeers() && !r.mayStand() }
 
-func (r *replica) vaultIsWithin(limit reach) bool {
-	if r.node.VaultHead == nil {
+func (c *confirmation) vaultIsWithin(limit logPosition) bool {
+	if c.vaultHead == nil {
 		return false
 	}
-	index, term, known := r.node.VaultHead(r.group.id)
-	return known && reach{term, term, index}.within(limit)
+	index, term, known := c.vaultHead(c.group)
+	return known && logPosition{term, term, index}.within(limit)
 }
 
-func (r *replica) abstaining() bool {
-	return r.confirmation != nil && !r.confirmation.gaveUp && !r.confirmation.saving
+func (c *confirmation) abstaining() bool {
+	return c != nil && !c.gaveUp && !c.saving
 }
 
 func (r *replica) mayStand() bool {
-	own := r.reach()
+	own := r.logPosition()
 	own.Term = math.MaxUint64 // it would stand in a new one
-	return !r.abstaining() || r.mayBack(own)
+	return !r.confirmation.abstaining() || r.confirmation.mayBack(own)
 }
 
 // abstainsFrom picks out the candidates and leaders that the replica may not back.
 func (r *replica) abstainsFrom(m *pb.Message) bool {
-	if !r.abstaining() {
+	if !r.confirmation.abstaining() {
 		return false
 	}
 	switch m.GetType() {
 	case pb.MsgPreVote:
-		return !r.mayBack(reach{math.MaxUint64, m.GetLogTerm(), m.GetIndex()})
+		return !r.confirmation.mayBack(logPosition{math.MaxUint64, m.GetLogTerm(), m.GetIndex()})
 	case pb.MsgVote:
-		return !r.mayBack(reach{m.GetTerm(), m.GetLogTerm(), m.GetIndex()})
+		return !r.confirmation.mayBack(logPosition{m.GetTerm(), m.GetLogTerm(), m.GetIndex()})
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
 		r.confirmation.led = true
-		if _, heard := r.confirmation.reached[nodeOf(m.GetFrom())]; !heard {
-			r.askReach(nodeOf(m.GetFrom())) // it knows the members
+		if _, heard := r.confirmation.heard[nodeOf(m.GetFrom())]; !heard {
+			r.askPosition(nodeOf(m.GetFrom())) // it knows the members
 		}
-		return !r.mayBack(reach{m.GetTerm(), m.GetTerm(), math.MaxUint64})
+		return !r.confirmation.mayBack(logPosition{m.GetTerm(), m.GetTerm(), math.MaxUint64})
 	default:
 		return false
 	}
@@ -193,30 +204,30 @@ func (r *replica) tickConfirmation() {
 	if c == nil || c.saving {
 		return
 	}
-	if r.vouchedFor(r.reach()) {
+	if c.vouchedFor(r.logPosition()) {
 		c.saving = true
 		r.amendReboot(func(reboot *raftlog.Reboot) { reboot.Confirmed = append(reboot.Confirmed, uint32(r.group.id)) },
 			func() { r.confirmation = nil })
 		return
 	}
-	voters, outgoing := r.electorates()
+	voters, outgoing := c.electorates()
 	peers := slices.Clone(r.node.wanted(r.group.id))
 	for _, voter := range slices.Concat(voters, outgoing) {
 		peers = append(peers, nodeOf(voter))
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
-		if _, heard := c.reached[peer]; peer != r.node.Self && (c.ticks%helloTicks == 0 || !heard && r.node.Network.Up(peer)) {
-			r.askReach(peer)
+		if _, heard := c.heard[peer]; peer != r.node.Self && (c.ticks%helloTicks == 0 || !heard && r.node.Network.Up(peer)) {
+			r.askPosition(peer)
 		}
 	}
-	sure, unsure := r.peersWithin(voters, reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+	sure, unsure := c.peersWithin(voters, logPosition{math.MaxUint64, math.MaxUint64, math.MaxUint64})
 	// Once the vault has answered, giving up could only elect a leader that it would fence.
-	if c.ticks > 0 && r.waitsForPeers() && (c.led || len(voters) > 0 && 2*(sure+unsure+1) > len(voters)) {
+	if c.ticks > 0 && c.waitsForPeers() && (c.led || len(voters) > 0 && 2*(sure+unsure+1) > len(voters)) {
 		c.waited += min(max(0, r.now.Sub(c.lastTick)), time.Second) // a pause is no time to be reached in
 	}
 	c.ticks, c.lastTick = c.ticks+1, r.now
-	if r.waitsForPeers() && (r.node.vouched.Load() || r.node.ConfirmWait > 0 && c.waited >= r.node.ConfirmWait) {
+	if c.waitsForPeers() && (r.node.vouched.Load() || r.node.ConfirmWait > 0 && c.waited >= r.node.ConfirmWait) {
 		r.node.Logger.Warn("voting unconfirmed, on an operator's word that this machine was not rolled back", "group", r.group.id)
 		c.gaveUp = true
 		r.amendReboot(func(reboot *raftlog.Reboot) { reboot.GaveUp = append(reboot.GaveUp, uint32(r.group.id)) }, func() {})

@@ -162,7 +162,7 @@ func (r *replica) defended() uint64 {
 
 // endsInDoubt reports whether the log ends where it was doubted, and before an entry.
 func (r *replica) endsInDoubt(before uint64) bool {
-	end := r.reach()
+	end := r.logPosition()
 	return r.doubted != nil && r.doubted.Index == end.LastIndex && r.doubted.Term == end.LastTerm && end.LastIndex < before
 }
 

@@ -114,11 +114,11 @@ func (g *group) receive(from NodeID, m message) {
 		}
 	case m.verb == verbInvite:
 		g.answerInvitation(from)
-	case m.verb == verbAskReach:
-		g.tellReach(from, m)
+	case m.verb == verbAskPosition:
+		g.tellPosition(from, m)
 	case r == nil:
-	case m.verb == verbReach:
-		r.hearReach(from, m)
+	case m.verb == verbPosition:
+		r.confirmation.hear(from, m, g.node.Log.Mark().Boot)
 	case m.verb == verbCopy:
 		r.sendCopy(m.body)
 	case m.verb == verbRemoved:

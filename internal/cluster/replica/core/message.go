@@ -72,10 +72,10 @@ const (
 	verbCopy
 	// verbPassOn has an append for replica. flag: it is for the receiver too.
 	verbPassOn
-	// verbAskReach comes from an unconfirmed replica.
-	verbAskReach
-	// verbReach has the sender's statement, and its voters as of entry number. replica: the boot that asked.
-	verbReach
+	// verbAskPosition comes from an unconfirmed replica.
+	verbAskPosition
+	// verbPosition has the sender's statement, and its voters as of entry number. replica: the boot that asked.
+	verbPosition
 )
 
 // Messages between routers.

@@ -341,7 +341,7 @@ func (r *replica) stop(orderly bool) {
 
 func (r *replica) publish() {
 	status := &Status{Group: r.group.id, Replica: r.id, Leader: nodeOf(r.leader), Leading: r.serving, Term: r.term, Committed: r.commit, Applied: r.applied}
-	status.Elections, status.Unconfirmed, status.Abstaining = r.elections, r.confirmation != nil, r.waitsForPeers()
+	status.Elections, status.Unconfirmed, status.Abstaining = r.elections, r.confirmation != nil, r.confirmation.waitsForPeers()
 	status.BehindVault = r.isBehindVault()
 	for _, s := range r.seats() {
 		status.Members = append(status.Members, Member{Node: nodeOf(s.id), Replica: s.id, Learner: s.learner, Gone: s.gone, Lag: s.lag})
