@@ -26,7 +26,7 @@ var arrayTypes = map[uint32]uint32{
 
 // A use is one place of a parameter.
 type use struct {
-	typing.Place
+	typing.Literal
 	number  int // from 0
 	isArray bool
 }
@@ -44,7 +44,7 @@ func (s *session) typed(prepared parameters) (parameters, error) {
 	}
 	sql := prepared.withStandIns(uses)
 	if sql, _ = sql.cut("explain"); isQuery(sql) {
-		if err := s.findPlaces(sql, types, uses); err != nil {
+		if err := s.findLiterals(sql, types, uses); err != nil {
 			return prepared, err
 		}
 	}
@@ -96,8 +96,8 @@ func (p parameters) withStandIns(uses map[int]use) (sql tokens) {
 	return sql
 }
 
-// findPlaces fills in the open types and the places of a query's uses.
-func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error {
+// findLiterals fills in the open types, and what is called for at each of a query's uses.
+func (s *session) findLiterals(sql tokens, types []uint32, uses map[int]use) error {
 	sql, usesAt := forPlanner(sql), map[int]int{}
 	for i, token := range sql {
 		if token.Kind == syntax.ParameterToken {
@@ -114,7 +114,7 @@ func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error
 	found, err := s.typesOfAny(sql, byOffset)
 	for i, at := range usesAt {
 		u := uses[at]
-		u.Place = found.Places[offsets[i]]
+		u.Literal = found.Literals[offsets[i]]
 		uses[at] = u
 	}
 	return err

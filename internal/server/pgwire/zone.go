@@ -104,12 +104,12 @@ func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 	}
 	sql := slices.Clone(q.tokens)
 	for i, offset := range q.offsets() {
-		kind := found.Places[offset].Type
+		kind := found.Literals[offset].Type
 		if !hasTime(sql[i]) || kind != pgtype.DateOID && kind != pgtype.TimestampOID && kind != pgtype.TimestamptzOID {
 			continue
 		}
 		moment, hasZone, _ := syntax.ParseTime(sql[i].Text)
-		hasTwoTypes := found.Places[offset].HasTwoTypes
+		hasTwoTypes := found.Literals[offset].HasTwoTypes
 		errTwoTypes := refuse(stateUnsupported, "'%s' would be a date in one comparison and an instant in another: cast it to date or to timestamptz", sql[i].Text)
 		if hasZone && (kind == pgtype.TimestamptzOID || hasTwoTypes) { // the other types ignore a zone
 			zone, err := zoneOf(name)
@@ -127,7 +127,7 @@ func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 			return nil, m, errTwoTypes
 		case kind == pgtype.DateOID:
 			sql[i].Text = moment.Format(time.DateOnly)
-		case !found.Places[offset].IsCast:
+		case !found.Literals[offset].IsCast:
 			sql[i] = syntax.Token{Spaced: true, Text: "timestamp " + sql[i].String()} // one token, so that the others keep their places
 		}
 	}

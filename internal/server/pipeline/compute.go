@@ -64,7 +64,7 @@ func (ex *executor) backgroundWork(draw *client.Draw) client.Work {
 func (ex *executor) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, err error) {
 	defer giveUpAtBug(&err)
 	defer bug.Catch(&err)
-	t.place, err = ex.Admission.Background(t.ctx)
+	t.slot, err = ex.Admission.Background(t.ctx)
 	if err == nil {
 		plan, err = ex.planner.replan(t.ctx, draw)
 	}

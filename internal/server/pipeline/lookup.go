@@ -98,11 +98,11 @@ func (s *Service) report(ctx context.Context, user *catalog.User, id string, unt
 
 // inTurn asks the ledger once the caller's turn has come.
 func (s *Service) inTurn(ctx context.Context, user *catalog.User, id string, ask question) (*client.Job, error) {
-	place, err := s.Admission.Lookup(ctx)
+	slot, err := s.Admission.Lookup(ctx)
 	if err != nil {
 		return nil, known(err)
 	}
-	defer place.Release()
+	defer slot.Release()
 	stored, err := ask(ctx, user, id)
 	if err != nil {
 		return nil, known(err)

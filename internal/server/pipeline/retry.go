@@ -28,11 +28,11 @@ func (s *Service) retryOfRefused(
 	} else if lacksRange(asked) {
 		return nil, s.planner.confirmMissing(ctx, user, request, refusal)
 	}
-	place, err := s.Admission.Lookup(ctx)
+	slot, err := s.Admission.Lookup(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer place.Release()
+	defer slot.Release()
 	named := &client.Request{ID: id, Text: identityOf(asked)}
 	homes, version := ledger.ShardsOf(asked.Days(), s.Ledger.Shards()), uint64(math.MaxUint64)
 	if missing, unknown := errors.AsType[notInCatalog](refusal); unknown {

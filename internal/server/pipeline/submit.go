@@ -72,11 +72,11 @@ func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id nam
 // submit returns the job's first durable state, or on a retry its present one. Nothing is
 // planned before the job has a place in the window, so a refusal costs next to nothing.
 func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest) (started job, err error) {
-	place, err := s.Admission.Window(ctx, len(request.SQL))
+	slot, err := s.Admission.Window(ctx, len(request.SQL))
 	if err != nil {
 		return job{}, err
 	}
-	t := &turn{place: place}
+	t := &turn{slot: slot}
 	defer func() {
 		if started.computation == nil {
 			t.end()
@@ -117,7 +117,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if client.HasClosed(ctx) {
 		return job{}, ErrClosed
 	}
-	takeBack := s.Admission.Loans.Lend(t.place)
+	takeBack := s.Admission.Loans.Lend(t.slot)
 	stored, err := s.decideOrExcerpt(deciding, user, p, planned, free)
 	takeBack()
 	if err != nil || !paysFor(stored, planned) {

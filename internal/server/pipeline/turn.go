@@ -9,7 +9,7 @@ import (
 
 // turn is what one job holds of its node while it is worked on. One goroutine has it at a time.
 type turn struct {
-	place  *admission.Allotment // in the window, among the background jobs, or aside
+	slot   *admission.Allotment // in the window, among the background jobs, or aside
 	memory *admission.Allotment
 	giant  *admission.Allotment
 	// ctx is for the work that follows the charge. leave ends it.
@@ -31,15 +31,15 @@ func (ex *executor) reserveMemory(ctx context.Context, t *turn, plan *query.Plan
 	return err
 }
 
-// stepAside changes the turn's place for one among the jobs that wait for a build, and reports whether there was room.
+// stepAside changes the turn's slot for one among the jobs that wait for a build, and reports whether there was room.
 func (t *turn) stepAside(node *admission.Controller, requestBytes int) bool {
 	if t.isAside {
 		return true
 	}
 	aside := node.Aside(t.ctx, requestBytes)
 	if aside != nil {
-		t.place.Release()
-		t.place, t.isAside = aside, true
+		t.slot.Release()
+		t.slot, t.isAside = aside, true
 	}
 	return t.isAside
 }
@@ -47,7 +47,7 @@ func (t *turn) stepAside(node *admission.Controller, requestBytes int) bool {
 // computed gives back all but the memory of an answer that is still to be stored. So a slow
 // disk lets fewer jobs in only once their answers fill the memory.
 func (t *turn) computed(answerBytes int) {
-	t.place.Release()
+	t.slot.Release()
 	t.giant.Release()
 	t.memory.Shrink(int64(answerBytes))
 	if t.leave != nil {

@@ -119,17 +119,17 @@ func firstColumn(rows [][]expr.Value) (values []expr.Value) {
 // grouped returns the first row of each group that passes HAVING, with the group's aggregates. Rows hold the values of some slots.
 func (m *machine) grouped(rows [][]expr.Value, slots []int, keys []formula, aggregates []aggregate, having []formula) (result [][]expr.Value) {
 	var groups [][][]expr.Value
-	places := map[string]int{}
+	positions := map[string]int{}
 	if keys == nil {
-		groups, places[""] = append(groups, nil), 0
+		groups, positions[""] = append(groups, nil), 0
 	}
 	for _, row := range rows {
 		m.restore(slots, row)
 		key := keyOf(m.keep(m.values(keys)))
-		if _, isKnown := places[key]; !isKnown {
-			places[key], groups = len(groups), append(groups, nil)
+		if _, isKnown := positions[key]; !isKnown {
+			positions[key], groups = len(groups), append(groups, nil)
 		}
-		groups[places[key]] = append(groups[places[key]], row)
+		groups[positions[key]] = append(groups[positions[key]], row)
 	}
 	for _, group := range groups {
 		totals := make([]expr.Value, len(aggregates))

@@ -49,7 +49,7 @@ func ask(sql string, facts *Facts) (Description, []Row, error) {
 func TestEveryTableCanBeRead(t *testing.T) {
 	for name, table := range tables() {
 		described, rows, err := ask("SELECT * FROM "+name, someFacts(2))
-		if err != nil || (len(rows) > 0) != (fillers[name].fill != nil) || len(described.Columns) != len(table.places) {
+		if err != nil || (len(rows) > 0) != (fillers[name].fill != nil) || len(described.Columns) != len(table.positions) {
 			t.Errorf("%s has %d rows of %d columns: %v", name, len(rows), len(described.Columns), err)
 		}
 		for _, c := range table.columns {

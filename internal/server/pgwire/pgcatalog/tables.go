@@ -24,11 +24,11 @@ const (
 var tableList string
 
 type table struct {
-	name    string // with its schema, unless that is pg_catalog
-	oid     uint32
-	columns []Column
-	places  map[string]int
-	blank   []expr.Value // a row that sets nothing
+	name      string // with its schema, unless that is pg_catalog
+	oid       uint32
+	columns   []Column
+	positions map[string]int
+	blank     []expr.Value // a row that sets nothing
 }
 
 // tableOID is the column that every stored table has after its own, and that a star leaves out.
@@ -42,7 +42,7 @@ var tables = sync.OnceValue(func() map[string]*table {
 			continue
 		}
 		oid, _ := strconv.Atoi(fields[1]) // 0 for a view
-		t := &table{name: fields[0], oid: uint32(oid), places: map[string]int{}}
+		t := &table{name: fields[0], oid: uint32(oid), positions: map[string]int{}}
 		for i, field := range fields[2:] {
 			name, kind, _ := strings.Cut(field, ":")
 			kind, notNull := strings.CutSuffix(kind, "!")
@@ -52,7 +52,7 @@ var tables = sync.OnceValue(func() map[string]*table {
 			} else if notNull {
 				blank = expr.Whole(0)
 			}
-			t.columns, t.blank, t.places[name] = append(t.columns, c), append(t.blank, blank), i
+			t.columns, t.blank, t.positions[name] = append(t.columns, c), append(t.blank, blank), i
 		}
 		if all[t.name] = t; oid != 0 {
 			t.columns, t.blank = append(t.columns, tableOID), append(t.blank, expr.Whole(int64(oid)))
@@ -78,11 +78,11 @@ func (t *table) row(parts []cells) []expr.Value {
 	row := slices.Clone(t.blank)
 	for _, part := range parts {
 		for column, cell := range part {
-			place, exists := t.places[column]
+			position, exists := t.positions[column]
 			if !exists {
 				panic(fmt.Sprintf("%s has no column %s", t.name, column))
 			}
-			row[place] = valueOf(cell)
+			row[position] = valueOf(cell)
 		}
 	}
 	return row

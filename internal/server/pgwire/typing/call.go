@@ -50,7 +50,7 @@ func (t *typer) call(e *syntax.Expr, in *scope) uint32 {
 			for literal.Kind == syntax.Cast {
 				literal.Expr = literal.Args[0]
 			}
-			t.note(literal, func(p *Place) { p.Sample = sample })
+			t.note(literal, func(p *Literal) { p.Sample = sample })
 		}
 	}
 	args = append(args, make([]value, max(0, 4-len(args)))...) // so that a call with too few needs no check

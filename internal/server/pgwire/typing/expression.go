@@ -54,7 +54,7 @@ func (t *typer) typeOf(e *syntax.Expr, in *scope) uint32 {
 	case syntax.Cast:
 		cast := t.values(e.Args[:1], in)
 		t.noteReals(e.Text == "float8", cast...)
-		t.note(cast[0], func(p *Place) { p.IsCast = true })
+		t.note(cast[0], func(p *Literal) { p.IsCast = true })
 		return t.settleAll(cast, typesByName[e.Text])
 	case syntax.Case:
 		if ends := t.values(t.overlaps[e], in); len(ends) > 0 {
@@ -144,7 +144,7 @@ func (t *typer) compare(sides []*syntax.Expr, in *scope) {
 	if slices.ContainsFunc(rows, func(row []Column) bool { return len(row) == 1 && slices.Contains(times, row[0].Type) }) {
 		for i, side := range sides {
 			if parameter := t.shifted[side]; parameter != nil {
-				*t.parameterAt(parameter), t.Places[parameter.Offset] = date, Place{Type: date}
+				*t.parameterAt(parameter), t.Literals[parameter.Offset] = date, Literal{Type: date}
 				t.typed[side], rows[i][0].Type = date, date
 			}
 		}
@@ -207,7 +207,7 @@ func (t *typer) arithmetic(e *syntax.Expr, a, b value) uint32 {
 	}
 	switch {
 	case b.kind == interval && e.Text == "*":
-		t.note(a, func(p *Place) { p.Multiplies, p.Sample = true, "1" })
+		t.note(a, func(p *Literal) { p.Multiplies, p.Sample = true, "1" })
 		if e.Offset == a.Offset { // the parser's spelling of make_interval
 			t.settle(a, int4)
 		} else {

@@ -88,9 +88,9 @@ func isComparison(e *syntax.Expr) bool {
 }
 
 // ignoresTime reports whether an expression of some type has the same value if the argument at a place is later in its day.
-func ignoresTime(e *syntax.Expr, kind uint32, place int) bool {
+func ignoresTime(e *syntax.Expr, kind uint32, side int) bool {
 	if isComparison(e) {
-		return slices.Contains([][]string{{">=", "<"}, {"<=", ">"}}[place], e.Text)
+		return slices.Contains([][]string{{">=", "<"}, {"<=", ">"}}[side], e.Text)
 	}
 	return e.Kind == syntax.Cast && kind == date || e.Kind == syntax.Call && slices.Contains([]string{"date_trunc", "extract", "date_part"}, e.Text)
 }

@@ -45,8 +45,8 @@ type Column struct {
 	value *syntax.Expr // of a query's column, whose type may still be open
 }
 
-// Place says what is called for where a quoted literal stands.
-type Place struct {
+// Literal says what is called for where a quoted literal stands.
+type Literal struct {
 	// Type is 0 if nothing calls for one.
 	Type uint32
 	// HasTwoTypes says that the literal stands in several tests, as before BETWEEN, which call for different types.
@@ -64,8 +64,8 @@ type Place struct {
 
 // Types is what Of finds.
 type Types struct {
-	// Places has the quoted literals, by their offsets.
-	Places map[int]Place
+	// Literals has the quoted literals, by their offsets.
+	Literals map[int]Literal
 	// SubtractsInstants says that the statement takes a difference of timestamps with a time zone.
 	SubtractsInstants bool
 	// Moved has each such timestamp whose time of day can matter.
@@ -95,7 +95,7 @@ const StandIn = "[]"
 // parameters points to the parameter's type, which Of sets if it is 0.
 func Of(statement *syntax.Select, columnsOf func(table string) []Column, parameters map[int]*uint32) Types {
 	t := typer{
-		Types: Types{Places: map[int]Place{}, Ages: map[int][2]Dates{}}, columnsOf: columnsOf, parameters: parameters, overlaps: statement.Overlaps,
+		Types: Types{Literals: map[int]Literal{}, Ages: map[int][2]Dates{}}, columnsOf: columnsOf, parameters: parameters, overlaps: statement.Overlaps,
 		typed: map[*syntax.Expr]uint32{}, commons: map[*syntax.Common][]Column{}, reading: map[*syntax.Expr]bool{}, dates: map[*syntax.Expr]Dates{},
 		shifted: map[*syntax.Expr]*syntax.Expr{}, moves: map[*syntax.Expr][]Move{}, isUsed: map[*syntax.Expr]bool{},
 	}
@@ -127,17 +127,17 @@ func (t *typer) settle(v value, kind uint32) {
 	if v.kind != unknown || v.Expr == nil || v.Kind != syntax.String {
 		return
 	}
-	t.note(v, func(p *Place) { p.Type, p.HasTwoTypes = kind, p.HasTwoTypes || p.Type != unknown && p.Type != kind })
+	t.note(v, func(p *Literal) { p.Type, p.HasTwoTypes = kind, p.HasTwoTypes || p.Type != unknown && p.Type != kind })
 	if own := t.parameterAt(v.Expr); own != nil && *own == unknown {
 		*own = kind
 	}
 }
 
-func (t *typer) note(v value, change func(*Place)) {
+func (t *typer) note(v value, change func(*Literal)) {
 	if v.Kind == syntax.String {
-		place := t.Places[v.Offset]
-		change(&place)
-		t.Places[v.Offset] = place
+		literal := t.Literals[v.Offset]
+		change(&literal)
+		t.Literals[v.Offset] = literal
 	}
 }
 
@@ -145,7 +145,7 @@ func (t *typer) note(v value, change func(*Place)) {
 func (t *typer) noteReals(widens bool, values ...value) {
 	for _, v := range values {
 		if v.kind == float4 {
-			t.note(v, func(p *Place) { p.Widens, p.StaysReal = p.Widens || widens, p.StaysReal || !widens })
+			t.note(v, func(p *Literal) { p.Widens, p.StaysReal = p.Widens || widens, p.StaysReal || !widens })
 		}
 	}
 }
