@@ -22,11 +22,16 @@ export function conceptSearch(datasets, insert, signal) {
     const current = AbortSignal.any([signal, (searching = new AbortController()).signal]);
     const [text, { name, schema }] = [words.value.trim(), withConcepts[dataset.selectedIndex]];
     if (text === "") return fill(found);
-    const ask = (order) => call("PUT", jobPath(newID()), { body: { sql: `${conceptsLike(name, text, standard.checked)} ${order} LIMIT ${mostFound + 1}` }, signal: current });
+    const ask = (test, order) => call("PUT", jobPath(newID()), { signal: current, body: {
+      sql: `SELECT concept_id, concept_name, domain_id, vocabulary_id, concept_code, standard_concept FROM ${quotedName(name)}.concept
+        WHERE ${test}${standard.checked ? " AND standard_concept = 'S'" : ""} ${order} LIMIT ${mostFound + 1}`,
+    } });
+    // The shortest names are the likeliest. If too many match for a node to sort, any will do.
+    const find = (test) => ask(test, "ORDER BY standard_concept IS NULL, LENGTH(concept_name), concept_name").catch((error) => (error.status === 400 ? ask(test, "") : Promise.reject(error)));
     try {
       await sleep(typingPauseMillis, current);
-      // The shortest names are the likeliest. If too many match for a node to sort, any will do.
-      const { rows } = await ask("ORDER BY standard_concept IS NULL, LENGTH(concept_name), concept_name").catch((error) => (error.status === 400 ? ask("") : Promise.reject(error)));
+      const answers = await Promise.all(testsFor(text).map(find));
+      const rows = [...new Map(answers.flatMap((answer) => answer.rows).map((row) => [row[0], row])).values()];
       const ancestors = schema.vocabulary.ancestors > 0 && `${withConcepts.length > 1 ? `${quotedName(name)}.` : ""}concept_ancestor`;
       const row = ([id, title, domain, vocabulary, code, kind]) => [
         String(id), [title, el("div.muted.small", [domain, `${vocabulary} ${code}`, { S: "standard", C: "classification" }[kind]].filter(Boolean).join(" · "))],
@@ -46,9 +51,12 @@ export function conceptSearch(datasets, insert, signal) {
     found);
 }
 
-function conceptsLike(dataset, text, onlyStandard) {
-  const named = text.split(/\s+/).map((word) => `concept_name ILIKE ${quotedText(`%${word.replace(/[\\%_]/g, "\\$&")}%`)}`).join(" AND ");
-  const ways = [named, `concept_code = ${quotedText(text)}`, /^\d{1,10}$/.test(text) && `concept_id = ${text}`].filter(Boolean);
-  return `SELECT concept_id, concept_name, domain_id, vocabulary_id, concept_code, standard_concept FROM ${quotedName(dataset)}.concept
-    WHERE (${ways.join(" OR ")})${onlyStandard ? " AND standard_concept = 'S'" : ""}`;
+// testsFor returns a query's test for each way to match. Joined with OR, they would take a node ten times as long.
+function testsFor(text) {
+  const words = text.split(/\s+/).sort((a, b) => b.length - a.length);
+  return [
+    /^\d{1,10}$/.test(text) && `concept_id = ${text}`,
+    `concept_code = ${quotedText(text)}`,
+    words.map((word) => `concept_name ILIKE ${quotedText(`%${word.replace(/[\\%_]/g, "\\$&")}%`)}`).join(" AND "),
+  ].filter(Boolean);
 }
