@@ -97,3 +97,21 @@ func TestANumberThatFillsLittleOfItsRangeIsFittedOrUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestACovariateThatDecidesTheOutcomeHasAnOpenInterval(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 4))
+	c := studytest.NewCohort(20_000, random)
+	for _, with := range []int64{0, 1} {
+		outcome, decisive := studytest.Test("outcome", slices.Clone(c.Arm.Values)), c.Covariates[15]
+		for p, has := range decisive.Values {
+			outcome.Values[p] += has * (with - outcome.Values[p])
+		}
+		for _, rho := range []float64{0.05, 0.5, 50, math.Inf(1)} {
+			result := studytest.Call{Name: "logistic_regression", Columns: []studytest.Column{outcome.As("outcome"), decisive.As("covariates"), c.Covariates[0].As("covariates")}}.Run(rho, random, nil)
+			got, age := result.At(1, "coefficient"), result.At(2, "coefficient")
+			if far := []float64{-got.Low, got.High}[with]; far < 15 || age.High-age.Low > 0.01 || result.Notes == nil {
+				t.Errorf("at a rho of %v it is %v to %v, age %v to %v, with the notes %q", rho, got.Low, got.High, age.Low, age.High, result.Notes)
+			}
+		}
+	}
+}

@@ -24,11 +24,14 @@ func (d design) lostNumbers(f *fit) (lost []int, isUnadjusted bool) {
 			continue
 		}
 		variance, noise := f.varianceOf(j)
-		if variance > clear*noise && (!t.isRounded || variance >= 1) || !t.isRounded && variance+float64(clear*noise) < none { // a constant confounds nothing
+		expected := square(radius / (f.length * float64(f.slopes[j])))
+		// The steps are short along a term that was scaled for a far wider spread, so it must stand clearer.
+		isSeen := variance > 2*clear*noise || variance > max(clear*noise, expected/4)
+		if isSeen && (!t.isRounded || variance >= 1) || !t.isRounded && variance+float64(clear*noise) < none { // a constant confounds nothing
 			continue
 		}
 		// If even a number of the expected spread would be lost, then all are flat, and their intervals allow for that.
-		lost, isUnadjusted = append(lost, j), isUnadjusted || square(radius/(f.length*float64(f.slopes[j]))) > clear*noise
+		lost, isUnadjusted = append(lost, j), isUnadjusted || expected > clear*noise
 	}
 	return lost, isUnadjusted
 }

@@ -52,6 +52,9 @@ func (r regression) Result(passes []Noisy) (table Table) {
 			row[2], e.noise = unknown, math.Inf(1)
 		} else if isUnadjusted {
 			row[2].Low, row[2].High, e.sampling = unknown.Low, unknown.High, math.Inf(1)
+		} else if way := r.runsAway(f, j); way != 0 {
+			row[2].Low, row[2].High = min(row[2].Low, way*math.Inf(1)), max(row[2].High, way*math.Inf(1))
+			table.Notes = []string{"A covariate nearly decides the outcome, so the fit can't tell how large its coefficient is."}
 		}
 		if r.ratio != "" {
 			row = append(row, ratioCell(row[2]))
@@ -59,8 +62,20 @@ func (r regression) Result(passes []Noisy) (table Table) {
 		table.Rows = append(table.Rows, append(row, pValue(row[2], e)))
 		tally.add(e)
 	}
-	table.Notes = slices.Concat(r.notesOfLost(lost), f.notes(), tally.notes("coefficient"))
+	table.Notes = slices.Concat(table.Notes, r.notesOfLost(lost), f.notes(), tally.notes("coefficient"))
 	return table
+}
+
+// runsAway returns the sign of a test's coefficient if that is large and may be infinite, and otherwise 0.
+// If the test decides the outcome, each step adds about 1 for ever, unless the few exceptions that the fit expects are lost in its error.
+func (r regression) runsAway(f *fit, term int) float64 {
+	const large, onward = 3, 0.4
+	e, step := f.estimateOf(f.rawOf(term)), dot(f.rawOf(term), f.lastStep)
+	way := math.Copysign(1, e.value)
+	if r.ratio != "" && term > 0 && r.terms[term].isTest() && way*e.value > large && (way*step > onward || Deviations*math.Sqrt(e.sampling+e.noise) > 1) {
+		return way
+	}
+	return 0
 }
 
 func (r regression) coefficient(f *fit, term int) estimate {
