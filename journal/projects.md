@@ -35,7 +35,7 @@ The catalog is the coordinator of a two-phase commit, and its log is the record.
 
 1. A steward's entry creates the project as **pending**. Its ID is that entry's version.
 2. A shard takes the reserve on all of its days, or on none, in the one entry in which it first passes that version. It never tries again, so a no is as final as a yes.
-3. A node reads every shard of the reserve. With a vault, it takes only a reply that the vault has. If all have the reserve it proposes **open**, and if one lacks it, **withdraw**. The catalog takes the first such entry.
+3. A node reads every shard of the reserve. With a vault, it takes only a reply that the vault has. One that is attached later first gets a state with the reserve. If all have the reserve it proposes **open**, and if one lacks it, **withdraw**. The catalog takes the first such entry.
    The node that took the request does this, and so does the catalog's leader, in case that node has gone.
 4. A shard charges a project only while it is open. It drops the reserve when the catalog no longer lists the project as pending or open.
 

@@ -95,12 +95,13 @@ func (p *projects) decide(t *task, created *project) error {
 	if t.learn(p.views[created.ID-1]); t.view.Version < created.ID {
 		return client.ErrBehind
 	}
-	isTaken, err := client.Reserves{Ledger: t.client}.AreTaken(context.Background(), t.view, created.Project)
+	view := t.view
+	isTaken, err := client.Reserves{Ledger: t.client}.AreTaken(context.Background(), view, created.Project)
 	if now := p.latest().ProjectByID(created.ID); err != nil || now == nil || now.State != apitypes.ProjectPending {
 		return err
 	}
 	if isTaken {
-		p.checkShipped(created, t.view)
+		p.checkShipped(created, view)
 		p.change(created.Project, &catalogpb.ChangeProject{Step: catalogpb.ChangeProject_OPEN})
 		return nil
 	}
@@ -110,6 +111,7 @@ func (p *projects) decide(t *task, created *project) error {
 }
 
 // checkShipped requires that no restore could lose the reserve of a project that is about to open.
+// A vault that is attached after the view gets no record from before the reserve.
 func (p *projects) checkShipped(own *project, view *catalog.View) {
 	if view.Vault == nil || p.model.fork != nil {
 		return
