@@ -10,8 +10,8 @@ and an opt-out under one ID leaves the other. The two IDs hash to different buck
 **A merge is an erasure of the old ID, and an append of its stored rows to the kept ID, in one entry of the dataset's order of loads.**
 
 1. The steward's node resolves each ID through earlier merges, and then through the file's own chains.
-2. It *surveys* every bucket at the newest load: which of the IDs are erased, and the old IDs' rows.
-3. Each bucket's parcel lists the IDs to erase, and has the rows that come to its own patients. The entry commits only directly after the loads that were surveyed, as any trial does.
+2. It *looks up* the IDs in every bucket, at the newest load: which of the IDs are erased, and the old IDs' rows.
+3. Each bucket's parcel lists the IDs to erase, and has the rows that come to its own patients. The entry commits only directly after the loads that were read, as any trial does.
 4. A bucket appends those rows, one table after another, with the code of any append. It then rewrites every segment once, without the erased.
 5. The catalog keeps the pairs of hashes. A node that takes an upload gives each row of an old ID to the kept one, before it deals the rows to buckets.
 
@@ -41,7 +41,7 @@ Neighbours have the same commands, as they have the same loads. So the pairs are
 |---|---|
 | Classes and shapes | Each table's append is a step of the counter in every bucket, with a seed of its own, whether or not a row comes. The kept ID rises by its own kept days. The old ID stays in the census, as any erased patient does. |
 | Numbers and areas | A kept ID with no row yet is numbered as a newcomer is, with draws from that table's seed. The old ID keeps its number. |
-| Which files are new | Every segment of every bucket. Each bucket reads every day in the survey and in the append, so their time doesn't follow the days on which the person had rows. |
+| Which files are new | Every segment of every bucket. Each bucket reads every day in the lookup and in the append, so their time doesn't follow the days on which the person had rows. |
 | Spans | Their copies move year by year, under the rule that drops a span from all years after one with no room. |
 | A table of patients | The kept ID's row stays. The old ID's rows wait in reserve, unless the kept ID has a row from the same source. One is shown if the kept ID had none. No price depends on which row that is. |
 | Keys | A moved row keeps its key and its source. If the key includes the patient's ID, the same row under the other ID has another key. Changing the stored key would let a correction of one ID's visit 1 remove the other's, so such a load [stops](../internal/bucket/rekeyed.go). |
@@ -63,13 +63,13 @@ Neighbours have the same commands, as they have the same loads. So the pairs are
 | Either ID was erased, or is in tonight's list | Both are erased, and no row moves. |
 | Either ID is erased later | The node resolves it to the kept ID, which has all rows. |
 
-An ID that is not merged away is in its bucket's list only if it was really erased. The survey asks only about such IDs, so it can't take a merged ID for an opt-out.
+An ID that is not merged away is in its bucket's list only if it was really erased. The lookup asks only about such IDs, so it can't take a merged ID for an opt-out.
 
 ## Faults
 
 | Fault | Why no row is lost or doubled |
 |---|---|
-| A load comes between the survey and the commit | The catalog refuses the entry, and the node starts again. |
+| A load comes between the lookup and the commit | The catalog refuses the entry, and the node starts again. |
 | A load was uploaded before the merge, and commits after it | Its rows of the old ID are in the wrong bucket, which would drop them. So it is refused as a conflict, and the loader sends it again by itself. |
 | The request is repeated | Its pairs are one person by then. |
 | A job was charged earlier | It keeps its pin, and the old files stay until its answer is stored. |
@@ -77,3 +77,22 @@ An ID that is not merged away is in its bucket's list only if it was really eras
 | Days are lost | A merge is refused until they are restored. A restore's rows follow the pairs, as any load's do. |
 | A file that the merge needs loses every copy before the checkpoint | A job may have seen the moved rows. So the bucket takes the merge for a lost load of every table: its days lose their rows and their record, and the counter starts again. |
 | The list of erased patients is lost | The steward sends the opt-outs again, and the node resolves them. It adds the old IDs from the catalog. |
+
+## What was measured
+
+All runs had a vault and the cap (10, 10⁻⁷), and shared their cores with 40 to 60 other runnable threads. Each figure is one run.
+
+| Case | Result |
+|---|---|
+| One pair, and 100,000 pairs, among 2.4 million rows on three nodes | 5.5 s, and 8.0 s until the last copy was gone |
+| 50 pairs and 20 opt-outs among 60 million rows, on one node of four cores (`bench/night`) | 55 s, and later 34 s |
+| The slowest cohort job beside that, where the aim is 2 s | 8.9 s, and 4.0 s once [the trial built its slabs](foreseen-erasures.md) with spare lanes. It was 1.2 s beside a plain erasure, and 0.4 s on a quiet node. |
+
+**The aim is missed.** A merge steps the counter, so the slabs are derived again after its commit. The foreseen set has room and a public shape, so it could serve as it is.
+A merge also reads every segment three times: for the lookup, the append and the rewrite.
+
+## What is left
+
+- An erasure deletes the rows of held loads, and now does so every night. The command says so first.
+- The search for a row under the other ID's key covers only the load's own days.
+- A merge can't be undone, and the catalog keeps its hashes for good.

@@ -27,3 +27,8 @@ A shard filed each draw under its question and the newest load of its days. It n
 | **The job names its tables, and each shard keeps versions by table** | Chosen. A load that is logged without a table, as by an earlier release, counts for all of them. So answers from before an upgrade are still found. |
 | Pass over each draw whose version a rollback has made ambiguous | Written first, and wrong: a replica that remembers an equal offer skips it, while another replaces the draw that it passes over. [The question's name](../internal/ledger/state/vintage.go) now keeps histories apart. |
 | Put the horizon into that version | Once it moves every night, it would end all reuse every night. So each draw notes its own version, and a search passes over those behind the horizon. |
+
+## What was measured
+
+[`bench/upkeep`](../docs/performance.md#a-month-of-upkeep) names 0.7% of the patients in 30 nights, and no job that leaves the table of patients alone had to pay. At that rate the first totals end on the 43rd night.
+A day doesn't buy an ended shared table again until its next load, as before.
