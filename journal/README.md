@@ -211,6 +211,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Failover and the transport](failover.md)
 - [A leader that is alive and useless](slow-leader.md)
 - [One view of which nodes are silent or slow](silent-and-slow.md)
+- [Copies of jobs, and nodes that return](copies-and-returns.md)
 - [Judging a node by the work that it finishes](judging-nodes.md)
 - [What a job costs the node that takes it](job-cost.md)
 - [Last trims of a job's cost, and a price that was too low](last-trims.md)
@@ -236,7 +237,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 
 - [A review of the limits, warnings and options](limits-review.md)
 - [The baseline, and measuring against it and the peers](baseline.md)
-- [Two hundred machines](200-machines.md)
+- [Two hundred machines](200-machines.md), and [the target under a real cap](the-target-under-a-real-cap.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [The simulator: how much is real, and whether it has teeth](simulation.md)
 - [Fault testing on real processes](fault-testing.md)
