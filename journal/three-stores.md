@@ -76,6 +76,8 @@ Three nodes with two shards and a real cap answered 30 jobs a second, with three
 
 None of the 6,156 jobs was refused. Every disk was then lost three times, and each time restored without another of the stores. Each day's spend equalled its answers, and the audit passed.
 With three folders, one of which was unmounted, emptied or rolled back, the slowest of 1,674 jobs took 0.49 s, and the three restores were exact too.
+With 100 ms to each store and 40 jobs a second, a second run added harder cases: a leader's death beside a silent or slow store, its return, and one store's return just as another fell silent.
+The slowest of 5,954 jobs took 1.46 s. The run before it had found the stall below, and five of its jobs took up to 2.3 s while an emptied store was refilled, on a machine with a load of 90.
 Growing a vault of one at 30 jobs a second, with 100 ms to each store, took a minute. It held 45 jobs for over 2 s, and the slowest for 5.3 s.
 
 ## Wrong guesses

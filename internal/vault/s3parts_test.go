@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -50,5 +51,27 @@ func TestALargeFileReachesS3InPartsAndLeavesNoneBehind(t *testing.T) {
 	}
 	if drafts := namesIn(t, store, Drafts); drafts != nil || unfinished() != 0 {
 		t.Errorf("%d uploads are left, with the drafts %q", unfinished(), drafts)
+	}
+}
+
+func TestEachWriteAsksForTheEncryptionThatItsURLNames(t *testing.T) {
+	for settings, want := range map[string]string{"": " ", "&encryption=AES256": "AES256 ", "&encryption=aws:kms&kms_key=arn:aws:kms:eu:1:key/a": "aws:kms arn:aws:kms:eu:1:key/a"} {
+		var asked []string
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			asked = append(asked, r.Header.Get("X-Amz-Server-Side-Encryption")+" "+r.Header.Get("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"))
+			w.WriteHeader(http.StatusForbidden)
+		}))
+		config := must(NewConfig(vaulttest.URL(server.Listener.Addr().String(), "") + settings))
+		store := must(openStore(Place{config.URL, testKeys}, 0)).(*s3Store)
+		store.partBytes = 1
+		_, swapped := store.Swap(t.Context(), "record", Absent, nil)
+		failures := []error{swapped, store.Put(t.Context(), "small", nil), store.Put(t.Context(), "large", []byte("in parts"))}
+		if server.Close(); !slices.Equal(asked, []string{want, want, want}) {
+			t.Errorf("with %q, the writes ask for %q: %v", settings, asked, failures)
+		}
+	}
+	for _, settings := range []string{"encryption=rot13", "kms_key=a", "encryption=AES256&kms_key=a"} {
+		_, err := NewConfig("s3://bucket?" + settings)
+		expect(t, settings, err, errEncryption)
 	}
 }

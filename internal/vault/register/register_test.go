@@ -255,3 +255,17 @@ func TestAStoreThatWasRolledBackIsNotBelievedBesideOneThatLags(t *testing.T) {
 		})
 	}
 }
+
+// A writer has store 2's promise beside store 1's, and has seen no value. Store 0 alone has a value of an older ballot.
+func TestARevivedStoreKeepsAPromiseAndCastsNoVoteAgainstIt(t *testing.T) {
+	for seed := range uint64(20) {
+		w, older, promised := newWorld(seed), Ballot{Round: 1}, Ballot{Round: 2}
+		w.stores[0].file = Cell{Promised: older, Value: Value{Proposal: Proposal{1, older, 1}}}.Encode()
+		w.stores[1].file, w.stores[2].isLost = Cell{Promised: promised}.Encode(), true
+		w.run(func() { w.revive(2) })
+		revived, _ := Decode(w.stores[2].file)
+		if revived.Promised.compare(promised) < 0 || revived.Ballot == older {
+			t.Errorf("seed %d: the store is revived with %+v", seed, revived)
+		}
+	}
+}
