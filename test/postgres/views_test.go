@@ -94,6 +94,10 @@ func TestASessionsProjectPaysAndLendsItsViews(t *testing.T) {
 	if _, err := f.exec(c, "SELECT COUNT(*) FROM own"); err == nil || !strings.Contains(err.Error(), "has 50 left") {
 		t.Errorf("a job that passes the reserve gets %v", err)
 	}
+	f.Run("project", "members", "flu", "--remove", "ada")
+	for _, sql := range []string{count, "SELECT COUNT(*) FROM women", "DROP VIEW women"} {
+		f.expect(c, sql, "42501") // which leaves the connection open
+	}
 	f.expect(c, "SET ration.project = ''", "")
 	f.number(c, "SELECT COUNT(*) FROM own")
 	f.expectSpent("200")

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ration/internal/catalog"
+	"ration/internal/ledger/scheduler"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
 	"ration/internal/server/door"
@@ -49,6 +50,7 @@ var (
 		query.AccessDenied: stateDenied, syntax.RawRows: stateDenied, syntax.ProtectedColumn: stateDenied, syntax.UnknownDataset: stateNoTable, syntax.UnknownColumn: "42703",
 		syntax.UnknownFunction: "42883", syntax.WrongType: "42804", syntax.Ungrouped: "42803", syntax.Misplaced: "42803", syntax.AmbiguousName: "42702",
 		catalog.CodeViewExists: "42P07", catalog.CodeUnknownView: stateNoTable, catalog.CodeViewInUse: "2BP01",
+		scheduler.CodeNotInProject: stateDenied, catalog.CodeUnknownProject: stateDenied,
 	}
 	statesByClass = map[int]string{
 		http.StatusBadRequest: "42000", http.StatusUnauthorized: stateBadPassword, http.StatusForbidden: stateNotAuthorized,
