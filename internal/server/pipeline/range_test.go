@@ -45,3 +45,12 @@ func TestTheClockWaitsForEveryNodesRelease(t *testing.T) {
 		}
 	}
 }
+
+// A node of 0.5.0 would refuse the retry of such a job, though it was charged.
+func TestAnOpenEndWaitsForEveryNodesRelease(t *testing.T) {
+	f, request := fixtureOf(t, catalog.ThisRelease-1, 1, immediate()), count()
+	request.From = apitypes.FromWhere
+	if _, err := f.submit(0, "job", request); !errors.Is(err, errUpgrading) {
+		t.Errorf("got %v", err)
+	}
+}
