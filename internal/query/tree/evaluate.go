@@ -112,7 +112,7 @@ func (cc *stepCompiler) project(s *step, expressions []*Expr) []formula {
 }
 
 func (cc *stepCompiler) stepOf(r *Relation, rows func(*Aggregate) int) *step {
-	if r.isLateralTotal() {
+	if r.isLateralTotal() && cc.rules.Has(expr.Sampler060) {
 		return cc.lateralStep(r, rows)
 	}
 	// It starts as its inputs side by side, with the rows of the first.

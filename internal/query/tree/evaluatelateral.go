@@ -1,6 +1,10 @@
 package tree
 
-import "slices"
+import (
+	"slices"
+
+	"ration/internal/query/expr"
+)
 
 // A subquery such as (SELECT SUM(n) FROM steps later WHERE later.step >= own.step) totals some rows of a noisy result for each row of another.
 // It is a lateral join to a Group with no key, which runs as a loop over the pairs of rows.
@@ -9,7 +13,7 @@ import "slices"
 func (sim *simplifier) pushUnderTotal(r *Relation, conditions []*Expr, padded bool) *Relation {
 	input, own := unfiltered(r.Inputs[0])
 	isCorrelated := func(e *Expr) bool { return !sim.readsOnly(e, input) }
-	if r.Op != Group || r.Keys > 0 || !r.has(Noisy) || !slices.ContainsFunc(own, isCorrelated) {
+	if r.Op != Group || r.Keys > 0 || !r.has(Noisy) || !sim.rules.Has(expr.Sampler060) || !slices.ContainsFunc(own, isCorrelated) {
 		return sim.push(r.Inputs[0], conditions, padded)
 	}
 	own = slices.Clone(sim.currentConditions(own))

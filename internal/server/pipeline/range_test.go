@@ -35,9 +35,13 @@ func TestARetryKeepsTheDateOfItsFirstTry(t *testing.T) {
 	}
 }
 
-func TestTheClockWaitsForEveryNodesRelease(t *testing.T) {
+func TestNewSQLWaitsForEveryNodesRelease(t *testing.T) {
 	f := fixtureOf(t, catalog.ThisRelease-1, 1, immediate())
-	for _, sql := range []string{onDay(10).SQL, "SELECT COUNT(*) FROM visits WHERE day > TIMESTAMP '1970-01-02 09:00' AND sex LIKE 'F' ESCAPE ''"} {
+	for _, sql := range []string{
+		onDay(10).SQL,
+		"SELECT COUNT(*) FROM visits WHERE day > TIMESTAMP '1970-01-02 09:00' AND sex LIKE 'F' ESCAPE ''",
+		"WITH t AS (SELECT sex, COUNT(*) AS n FROM visits GROUP BY 1) SELECT sex, (SELECT SUM(n) FROM t later WHERE later.sex >= t.sex) FROM t",
+	} {
 		request := count()
 		request.SQL, request.Today = sql, 10
 		if _, err := f.submit(0, "job", request); !errors.Is(err, errUpgrading) {
