@@ -78,4 +78,7 @@ func printError(command *cobra.Command, err error) {
 		_ = printJSON(command.OutOrStdout(), body) // the command fails in any case
 	}
 	fmt.Fprintln(command.ErrOrStderr(), "ration:", err)
+	if apitypes.HasCode(err, "unknown_path") || apitypes.HasCode(err, "unknown_field") {
+		fmt.Fprintln(command.ErrOrStderr(), `The node may be older than this command. This then works only once every node is upgraded: see "ration status".`)
+	}
 }

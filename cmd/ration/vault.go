@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
-	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/deploy"
 	"ration/internal/vault"
@@ -195,9 +194,7 @@ of most disks is final: docs/no-vault.md has all the limits. One can still be at
 		Args: cobra.NoArgs,
 	}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
-		if err := cluster.DeclineVault(command.Context()); apitypes.HasCode(err, "unknown_path") {
-			return errors.New(`a vault can be declined only once every node is upgraded: finish the upgrade, which "ration status" shows`)
-		} else if err != nil {
+		if err := cluster.DeclineVault(command.Context()); err != nil {
 			return err
 		}
 		return printResult(command, map[string]bool{"declined": true}, func(w io.Writer) {
