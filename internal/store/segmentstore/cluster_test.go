@@ -311,6 +311,8 @@ func (n *simulatedNode) isConnected() bool {
 
 func (n *simulatedNode) Self() transport.NodeID { return n.id }
 
+func (*simulatedNode) Slow(transport.NodeID) bool { return false }
+
 func (n *simulatedNode) Up(other transport.NodeID) bool {
 	return other == n.id || n.reaches(n.cluster.node(other))
 }

@@ -15,7 +15,12 @@ import (
 // Long scans are too few for a node to know from its own calls which holders are busy, so it asks them.
 // journal/scan-routing.md argues why that tells nothing of the rows.
 
-const mostSubstitutes = 3
+const (
+	mostSubstitutes = 4
+	// A holder that is spared for its shard's sake is offered a scan only if each other holder has this many for each core.
+	// Spared nodes are not spread evenly over the groups, so a group may have only one or two others.
+	backlogForSpared = 2
+)
 
 // isLong goes by public and noisy numbers alone.
 func (g *gather) isLong(base *catalog.Checkpoint, one batch) bool {
@@ -29,17 +34,17 @@ func (g *gather) isLong(base *catalog.Checkpoint, one batch) bool {
 	return time.Duration(len(one.buckets))*g.newLocalScan(base).bucketTime(m.state.Numbers()) >= g.store.limits.longScan
 }
 
-// substitutesFor returns the next best holders of all of a batch's buckets. None is spared.
+// substitutesFor returns the next best holders of all of a batch's buckets. Those that are spared come last, and none is slow.
 func (s *Store) substitutesFor(one batch, p *placement, choice scanning.Choice) (nodes []transport.NodeID) {
 	holders := func(b bucketID) []transport.NodeID { return p.ranking(b)[:choice.Holders] }
 	isUsable := choice.Usable
 	choice.Usable = func(node transport.NodeID) bool {
 		lacks := func(b bucketID) bool { return !slices.Contains(holders(b), node) }
-		return !choice.Called(node) && !slices.Contains(nodes, node) && !slices.ContainsFunc(one.buckets, lacks) && isUsable(node)
+		return !choice.Called(node) && !slices.Contains(nodes, node) && !slices.ContainsFunc(one.buckets, lacks) && isUsable(node) && !s.config.Network.Slow(node)
 	}
 	for len(nodes) < mostSubstitutes {
-		node, isWilling := s.peers.Choose(holders(one.buckets[0]), choice)
-		if !isWilling {
+		node, _ := s.peers.Choose(holders(one.buckets[0]), choice)
+		if node == 0 {
 			break
 		}
 		nodes = append(nodes, node)
@@ -57,11 +62,15 @@ func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorep
 	best, fewest := first.node, int64(math.MaxInt64)
 	if len(first.substitutes) > 0 {
 		for _, node := range append([]transport.NodeID{first.node}, first.substitutes...) {
+			isSpared := node != best && g.store.config.Spared(node)
+			if isSpared && fewest < backlogForSpared {
+				continue
+			}
 			reply, err := call(node, true)
 			if err != nil || reply.ScansPerCore == 0 {
 				return reply, err
 			}
-			if reply.ScansPerCore < fewest {
+			if reply.ScansPerCore < fewest && !isSpared {
 				best, fewest = node, reply.ScansPerCore
 			}
 		}

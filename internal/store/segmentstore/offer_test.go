@@ -36,3 +36,26 @@ func TestALongScanGoesToAnIdleHolderOrElseToTheLeastBusy(t *testing.T) {
 		c.must(c.scan(p.Rankings[0][0], c.view(), oldDays))
 	}, func(c *cluster) { c.limits.firstClassRows, c.limits.longScan = 25, 0 })
 }
+
+func TestASparedHolderTakesALongScanOnlyFromABacklog(t *testing.T) {
+	simulate(t, 15, 1, func(c *cluster) {
+		c.fill()
+		p := c.placement()
+		spared, asker := c.node(p.Rankings[0][0]).store, p.Rankings[1][0]
+		c.spared.Store(uint32(spared.self))
+		for _, one := range []struct {
+			own, others int64
+			scans       bool
+		}{{0, backlogForSpared - 1, false}, {0, backlogForSpared, true}, {1, 10, false}} {
+			cores := int64(spared.config.Admission.Cores.Count())
+			for _, id := range c.ids() {
+				c.node(id).store.scansUnderWay.Store(one.others * cores)
+			}
+			spared.scansUnderWay.Store(one.own * cores)
+			spared.Advanced()
+			if c.must(c.scan(asker, c.view(), oldDays)); spared.Advanced() != one.scans {
+				c.t.Errorf("with %d scans a core, and %d on the others, it is %t that the spared holder scanned", one.own, one.others, !one.scans)
+			}
+		}
+	}, func(c *cluster) { c.limits.longScan = 0 })
+}

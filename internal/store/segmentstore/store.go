@@ -53,6 +53,7 @@ var (
 type Network interface {
 	Self() transport.NodeID
 	Up(transport.NodeID) bool
+	Slow(transport.NodeID) bool
 	OnChange(func(node transport.NodeID, up bool))
 	Call(ctx context.Context, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error)
 	CallWithin(ctx context.Context, silence time.Duration, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error)
