@@ -23,6 +23,14 @@ type account struct {
 	changed  bool
 }
 
+// An accountTable has what each analyst has taken of the blocks.
+type accountTable struct {
+	*blockTable
+
+	notes        map[Analyst]*notes
+	changedNotes []Analyst
+}
+
 // add posts what a note has in use.
 func (a *account) add(from, to int, n note) {
 	a.used.add(from, to, n.used)
@@ -68,18 +76,18 @@ type notes struct {
 	ranges uint32
 }
 
-func (b *Book) notesOf(analyst Analyst) *notes {
-	own := b.notes[analyst]
+func (t *accountTable) notesOf(analyst Analyst) *notes {
+	own := t.notes[analyst]
 	if own == nil {
 		own = &notes{}
-		b.notes[analyst] = own
+		t.notes[analyst] = own
 	}
 	return own
 }
 
 // mostTaken is at least what an analyst has in use or proposed on any day that has room. It reads no account.
-func (b *Book) mostTaken(analyst Analyst) privacy.Rho {
-	own := b.notes[analyst]
+func (t *accountTable) mostTaken(analyst Analyst) privacy.Rho {
+	own := t.notes[analyst]
 	if own == nil {
 		return 0
 	}
@@ -100,19 +108,19 @@ func (p postedAccounts) on(r *run) *account {
 }
 
 // accountsOf posts an analyst's notes.
-func (b *Book) accountsOf(analyst Analyst) postedAccounts {
-	if own := b.notes[analyst]; own != nil && len(own.list) > 0 {
+func (t *accountTable) accountsOf(analyst Analyst) postedAccounts {
+	if own := t.notes[analyst]; own != nil && len(own.list) > 0 {
 		for _, n := range own.list {
-			b.post(analyst, n)
+			t.post(analyst, n)
 		}
 		own.list = own.list[:0]
-		b.changeNotes(analyst, own)
+		t.changeNotes(analyst, own)
 	}
 	return postedAccounts{analyst}
 }
 
-func (b *Book) post(analyst Analyst, n note) {
-	for _, r := range b.overlapping(n.days) {
+func (t *accountTable) post(analyst Analyst, n note) {
+	for _, r := range t.overlapping(n.days) {
 		from, to := offsets(r.number, n.days)
 		if n.used != 0 || n.wide != 0 {
 			r.changeAccount(analyst).add(from, to, n)
@@ -128,11 +136,11 @@ func (b *Book) post(analyst Analyst, n note) {
 }
 
 // note takes only days that have a balance, so the runs that they touch are the same when it is posted.
-func (b *Book) note(analyst Analyst, added note) {
-	own := b.notesOf(analyst)
-	own.claimed, own.proposed = min(b.cap, own.claimed+max(0, added.used)), own.proposed+added.proposed
+func (t *accountTable) note(analyst Analyst, added note) {
+	own := t.notesOf(analyst)
+	own.claimed, own.proposed = min(t.cap, own.claimed+max(0, added.used)), own.proposed+added.proposed
 	if added.used != 0 {
-		b.changeNotes(analyst, own)
+		t.changeNotes(analyst, own)
 	}
 	for i := range own.list {
 		if n := &own.list[i]; n.days == added.days {
@@ -141,14 +149,14 @@ func (b *Book) note(analyst Analyst, added note) {
 		}
 	}
 	if len(own.list) == mostNotes {
-		b.accountsOf(analyst)
+		t.accountsOf(analyst)
 	}
 	own.list = append(own.list, added)
 }
 
-func (b *Book) changeNotes(analyst Analyst, own *notes) {
+func (t *accountTable) changeNotes(analyst Analyst, own *notes) {
 	if !own.changed {
-		own.changed, b.changedNotes = true, append(b.changedNotes, analyst)
+		own.changed, t.changedNotes = true, append(t.changedNotes, analyst)
 	}
 }
 

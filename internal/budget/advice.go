@@ -158,24 +158,24 @@ func (b *Book) moveProposal(claim Claim, times privacy.Rho) {
 	}
 }
 
-func (b *Book) addProposed(analyst Analyst, days day.Range, cost privacy.Rho) {
-	for _, r := range b.overlapping(days) {
+func (t *accountTable) addProposed(analyst Analyst, days day.Range, cost privacy.Rho) {
+	for _, r := range t.overlapping(days) {
 		from, to := offsets(r.number, days)
 		r.proposed.add(from, to, cost)
 	}
-	b.note(analyst, note{days: days, proposed: cost})
+	t.note(analyst, note{days: days, proposed: cost})
 }
 
 // WithdrawAll undoes every Propose.
-func (b *Book) WithdrawAll() {
-	for _, r := range b.runs {
+func (t *accountTable) WithdrawAll() {
+	for _, r := range t.runs {
 		r.proposed, r.wide.proposed = amounts{}, amounts{}
 		r.reserves.withdrawAll()
 		for _, own := range r.accounts {
 			own.proposed = nil
 		}
 	}
-	for _, own := range b.notes {
+	for _, own := range t.notes {
 		own.proposed = 0
 		for i := range own.list {
 			own.list[i].proposed = 0

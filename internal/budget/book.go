@@ -9,11 +9,9 @@
 package budget
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"math/bits"
-	"slices"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -79,61 +77,42 @@ type run struct {
 // passes over all other days in any range that it is given. It is used by one
 // goroutine at a time, even for reading.
 type Book struct {
-	cap           privacy.Rho
-	shard, shards int
-	allShards     int  // the cluster's, even if the book is a copy of several
-	scratch       bool // it is a copy for trying claims on: see Assemble
-	settings      *Settings
-	totalWeight   int64
-	runs          []*run // in order
-	newest        day.Day
-	step          uint64
-	forecast      []byte
-	freshLevel    privacy.Rho
-	rates         map[Analyst]uint64  // jobs in RateDays
-	baseRate      uint64              // added to each of them
-	votes         map[uint32][]uint32 // by column: see popularity
-	projects      []*Project          // those whose reserves it has
-	changed       bool                // the fields above, runs apart, since the last savepoint
+	blockTable
+	accountTable
+	ceilingRules
 
-	notes        map[Analyst]*notes
-	changedNotes []Analyst
+	allShards   int  // the cluster's, even if the book is a copy of several
+	scratch     bool // it is a copy for trying claims on: see Assemble
+	settings    *Settings
+	totalWeight int64
+	step        uint64
+	forecast    []byte
+	freshLevel  privacy.Rho
+	rates       map[Analyst]uint64  // jobs in RateDays
+	baseRate    uint64              // added to each of them
+	votes       map[uint32][]uint32 // by column: see popularity
+	projects    []*Project          // those whose reserves it has
+	changed     bool                // the fields above, or newest, since the last savepoint
 
 	counters
-	crowding  Crowding
-	allowance *Allowance // nil with no vault
+	crowding Crowding
 }
 
 // NewBook returns an empty book for one of a cluster's shards. Shard 0 of 1
 // holds every day.
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
-	return &Book{
-		cap: cap, shard: shard, shards: shards, allShards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts,
-		votes: map[uint32][]uint32{}, rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, counters: newCounters(), changed: true,
+	b := &Book{
+		blockTable:   blockTable{cap: cap, shard: shard, shards: shards, newest: math.MinInt32},
+		accountTable: accountTable{notes: map[Analyst]*notes{}},
+		allShards:    shards, freshLevel: cap / firstLevelParts,
+		votes: map[uint32][]uint32{}, rates: map[Analyst]uint64{}, counters: newCounters(), changed: true,
 	}
+	b.linkParts()
+	return b
 }
-
-// Cap returns the cap of each block.
-func (b *Book) Cap() privacy.Rho { return b.cap }
 
 // Settings returns the settings in force, which the caller must not change.
 func (b *Book) Settings() *Settings { return b.settings }
-
-// Newest returns the dataset's newest loaded day, whichever shard holds it.
-func (b *Book) Newest() day.Day { return b.newest }
-
-// HasDays reports whether any shard holds a day of the dataset.
-func (b *Book) HasDays() bool { return b.newest != math.MinInt32 }
-
-// Span returns the days from the book's oldest loaded one to the newest day.
-func (b *Book) Span() day.Range {
-	for _, r := range b.runs {
-		if r.loaded != 0 {
-			return day.Range{First: r.day(bits.TrailingZeros32(r.loaded)), Last: b.newest}
-		}
-	}
-	return day.Range{First: 1}
-}
 
 // Configure puts settings in force, and keeps them. What is unlocked stays so.
 func (b *Book) Configure(settings *Settings) {
@@ -166,15 +145,6 @@ func (b *Book) Open(days day.Range, version uint64, newest day.Day) {
 	}
 }
 
-// Version returns the highest data version among days, or zero.
-func (b *Book) Version(days day.Range) (version uint64) {
-	for _, r := range b.overlapping(days) {
-		from, to := offsets(r.number, days)
-		version = max(version, slices.Max(r.versions[from:to]))
-	}
-	return version
-}
-
 // Block is the balance of one day. Held + Spent ≤ Unlocked ≤ Cap.
 type Block struct {
 	Day     day.Day
@@ -205,20 +175,6 @@ func (b Block) Common() privacy.Rho { return max(0, b.Cap-b.Reserved-b.Projects)
 // AllSpent is what the block's charges and write-offs come to.
 func (b Block) AllSpent() privacy.Rho { return b.Spent + b.Excess }
 
-// Blocks returns the balances of the loaded days among days, in order.
-func (b *Book) Blocks(days day.Range) []Block { return slices.Collect(b.All(days)) }
-
-// All yields what Blocks returns.
-func (b *Book) All(days day.Range) iter.Seq[Block] {
-	return func(yield func(Block) bool) {
-		for r, i := range b.loadedDays(days) {
-			if !yield(r.block(i, b.cap)) {
-				return
-			}
-		}
-	}
-}
-
 func (r *run) block(i int, cap privacy.Rho) Block {
 	unlocked := r.unreserved(i, r.unlocked[i])
 	reserved, wideReserved := r.reserved(i)
@@ -232,8 +188,8 @@ func (r *run) block(i int, cap privacy.Rho) Block {
 }
 
 // Spend returns what an analyst holds or has spent on each loaded day of a range.
-func (b *Book) Spend(analyst Analyst, days day.Range) []privacy.Rho {
-	runs, accounts := b.overlapping(days), b.accountsOf(analyst)
+func (t *accountTable) Spend(analyst Analyst, days day.Range) []privacy.Rho {
+	runs, accounts := t.overlapping(days), t.accountsOf(analyst)
 	spend := make([]privacy.Rho, 0, len(runs)*day.RunDays)
 	for _, r := range runs {
 		own := accounts.on(r)
@@ -254,75 +210,13 @@ type Stretch struct {
 }
 
 // Stretches yields the blocks of a claim that fits, without copying them.
-func (b *Book) Stretches(claim Claim) iter.Seq[Stretch] {
+func (t *accountTable) Stretches(claim Claim) iter.Seq[Stretch] {
 	return func(yield func(Stretch) bool) {
-		accounts := b.accountsOf(claim.Analyst)
-		for _, r := range b.overlapping(claim.Days) {
+		accounts := t.accountsOf(claim.Analyst)
+		for _, r := range t.overlapping(claim.Days) {
 			from, to := offsets(r.number, claim.Days)
 			if !yield(Stretch{r.unlocked[from:to], r.used[from:to], accounts.on(r).used[from:to]}) {
 				return
-			}
-		}
-	}
-}
-
-func (b *Book) owns(number day.Run) bool { return b.shards == 1 || number.Shard(b.shards) == b.shard }
-
-// position returns the index of the first run that is not before number.
-func (b *Book) position(number day.Run) int {
-	if len(b.runs) == 0 {
-		return 0
-	}
-	// Loaded days seldom have gaps, so the position can usually be computed.
-	if guess := int(number-b.runs[0].number) / b.shards; guess >= 0 && guess < len(b.runs) && b.runs[guess].number == number {
-		return guess
-	}
-	at, _ := slices.BinarySearchFunc(b.runs, number, func(r *run, number day.Run) int { return cmp.Compare(r.number, number) })
-	return at
-}
-
-func (b *Book) ensureRun(number day.Run) *run {
-	at := b.position(number)
-	if at == len(b.runs) || b.runs[at].number != number {
-		b.runs = slices.Insert(b.runs, at, &run{number: number, accounts: map[Analyst]*account{}})
-	}
-	return b.runs[at]
-}
-
-// overlapping returns the book's runs that days touch.
-func (b *Book) overlapping(days day.Range) []*run {
-	if days.Len() == 0 {
-		return nil
-	}
-	from, last := b.position(days.First.Run()), days.Last.Run()
-	to := b.position(last)
-	if to < len(b.runs) && b.runs[to].number == last {
-		to++
-	}
-	return b.runs[from:to]
-}
-
-// loadedDays yields the run and offset of each loaded day among days.
-func (b *Book) loadedDays(days day.Range) iter.Seq2[*run, int] {
-	return func(yield func(*run, int) bool) {
-		for _, r := range b.overlapping(days) {
-			for i, end := offsets(r.number, days); i < end; i++ {
-				if r.isLoaded(i) && !yield(r, i) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// everyDay is loadedDays for all the days that have a balance.
-func (b *Book) everyDay(days day.Range) iter.Seq2[*run, int] {
-	return func(yield func(*run, int) bool) {
-		for _, r := range b.overlapping(days) {
-			for i, end := offsets(r.number, days); i < end; i++ {
-				if !yield(r, i) {
-					return
-				}
 			}
 		}
 	}
@@ -347,4 +241,10 @@ func scale(amount privacy.Rho, numerator, denominator int64) privacy.Rho {
 	}
 	quotient, _ := bits.Div64(high, low, uint64(denominator))
 	return privacy.Rho(min(quotient, math.MaxInt64))
+}
+
+// linkParts gives each part the earlier ones that it uses. None has the Book itself, which must not be copied afterwards.
+func (b *Book) linkParts() {
+	b.accountTable.blockTable = &b.blockTable
+	b.ceilingRules.blockTable = &b.blockTable
 }

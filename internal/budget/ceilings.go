@@ -24,45 +24,54 @@ const (
 	stepsPerAllowance = 100
 )
 
+// ceilingRules sets the blocks' ceilings, which bound what they may spend while the vault is out of reach.
+type ceilingRules struct {
+	*blockTable
+
+	allowance *Allowance // nil with no vault
+}
+
 // None reports whether nothing may leave a shard before it is shipped.
 func (a Allowance) None() bool { return a.Limited && a.PartsPerMillion == 0 }
 
 // UseVault tells a book, new or read back from a savepoint, of the allowance that is in force.
-func (b *Book) UseVault(allowance Allowance) { b.allowance = &allowance }
+func (c *ceilingRules) UseVault(allowance Allowance) { c.allowance = &allowance }
 
 // ChangeAllowance lowers the logged ceilings to what a new allowance wants. Before the first, they are the cap.
 // Entries from before release 0.5.0 count holds.
-func (b *Book) ChangeAllowance(allowance Allowance, countsHolds bool) {
-	first := b.allowance == nil
-	b.UseVault(allowance)
-	for r, i := range b.loadedDays(b.Span()) {
-		parts := b.wantedCeiling(r, i)
+func (c *ceilingRules) ChangeAllowance(allowance Allowance, countsHolds bool) {
+	first := c.allowance == nil
+	c.UseVault(allowance)
+	for r, i := range c.loadedDays(c.Span()) {
+		parts := c.wantedCeiling(r, i)
 		if countsHolds {
-			parts = b.ceilingOver(r.used[i], r, i)
+			parts = c.ceilingOver(r.used[i], r, i)
 		}
-		if wanted := b.partOfCap(parts); first || wanted < r.ceilings[i] {
+		if wanted := c.partOfCap(parts); first || wanted < r.ceilings[i] {
 			r.ceilings[i], r.changed = wanted, true
 		}
 	}
 }
 
-func (b *Book) partOfCap(partsPerMillion int64) privacy.Rho {
-	return scale(b.cap, partsPerMillion, million)
+func (c *ceilingRules) partOfCap(partsPerMillion int64) privacy.Rho {
+	return scale(c.cap, partsPerMillion, million)
 }
 
 // wantedCeiling leaves holds out, since they may be refunded, and a ceiling does not fall.
-func (b *Book) wantedCeiling(r *run, i int) int64 { return b.ceilingOver(r.used[i]-r.held[i], r, i) }
+func (c *ceilingRules) wantedCeiling(r *run, i int) int64 {
+	return c.ceilingOver(r.used[i]-r.held[i], r, i)
+}
 
 // ceilingOver is in millionths of the cap.
-func (b *Book) ceilingOver(balance privacy.Rho, r *run, i int) int64 {
-	if b.allowance.None() || r.versions[i] == 0 {
+func (c *ceilingRules) ceilingOver(balance privacy.Rho, r *run, i int) int64 {
+	if c.allowance.None() || r.versions[i] == 0 {
 		return 0
 	}
-	above := int64(b.allowance.PartsPerMillion)
-	if !b.allowance.Limited {
+	above := int64(c.allowance.PartsPerMillion)
+	if !c.allowance.Limited {
 		balance, above = max(balance, r.unlocked[i]), unlockingAllowance
 	}
-	wanted := int64(scale(balance, million, int64(b.cap))) + above
+	wanted := int64(scale(balance, million, int64(c.cap))) + above
 	if wanted >= million {
 		return million
 	}
@@ -70,13 +79,13 @@ func (b *Book) ceilingOver(balance privacy.Rho, r *run, i int) int64 {
 }
 
 // Ceilings encodes the ceilings for the vault's next record. None is below the logged one, or the one in replaced.
-func (b *Book) Ceilings(replaced []byte) (encoded []byte) {
+func (c *ceilingRules) Ceilings(replaced []byte) (encoded []byte) {
 	var before int64
-	for r, parts := range b.decodeCeilings(replaced) {
+	for r, parts := range c.decodeCeilings(replaced) {
 		for i := range parts {
-			parts[i] = max(parts[i], b.wantedCeiling(r, i))
-			if b.partOfCap(parts[i]) < r.ceilings[i] {
-				parts[i] = million - int64(scale(b.cap-r.ceilings[i], million, int64(b.cap))) // rounded up
+			parts[i] = max(parts[i], c.wantedCeiling(r, i))
+			if c.partOfCap(parts[i]) < r.ceilings[i] {
+				parts[i] = million - int64(scale(c.cap-r.ceilings[i], million, int64(c.cap))) // rounded up
 			}
 		}
 		encoded = binary.AppendVarint(encoded, int64(r.number))
@@ -99,7 +108,7 @@ func (b *Book) Ceilings(replaced []byte) (encoded []byte) {
 //
 // The encoding is a list of varints. Each run has its number, and then each day's change from the day
 // before. A change of 0 is followed by the number of days that it stands for.
-func (b *Book) decodeCeilings(encoded []byte) iter.Seq2[*run, [day.RunDays]int64] {
+func (c *ceilingRules) decodeCeilings(encoded []byte) iter.Seq2[*run, [day.RunDays]int64] {
 	return func(yield func(*run, [day.RunDays]int64) bool) {
 		rest := encoded
 		next := func() int64 {
@@ -111,7 +120,7 @@ func (b *Book) decodeCeilings(encoded []byte) iter.Seq2[*run, [day.RunDays]int64
 			return number
 		}
 		var ceiling int64
-		for _, r := range b.runs {
+		for _, r := range c.runs {
 			var parts [day.RunDays]int64
 			// A book never loses a run, so it has every run that it once encoded.
 			if number, length := binary.Varint(rest); length > 0 && day.Run(number) == r.number {
@@ -137,12 +146,12 @@ func (b *Book) decodeCeilings(encoded []byte) iter.Seq2[*run, [day.RunDays]int64
 }
 
 // ceilingsIn yields each of the book's runs with its encoded ceilings, as amounts.
-func (b *Book) ceilingsIn(encoded []byte) iter.Seq2[*run, amounts] {
+func (c *ceilingRules) ceilingsIn(encoded []byte) iter.Seq2[*run, amounts] {
 	return func(yield func(*run, amounts) bool) {
-		for r, parts := range b.decodeCeilings(encoded) {
+		for r, parts := range c.decodeCeilings(encoded) {
 			var ceilings amounts
 			for i, part := range parts {
-				ceilings[i] = b.partOfCap(part)
+				ceilings[i] = c.partOfCap(part)
 			}
 			if !yield(r, ceilings) {
 				return
@@ -152,8 +161,8 @@ func (b *Book) ceilingsIn(encoded []byte) iter.Seq2[*run, amounts] {
 }
 
 // RaiseCeilings logs the ceilings of a record that the vault has.
-func (b *Book) RaiseCeilings(encoded []byte) {
-	for r, ceilings := range b.ceilingsIn(encoded) {
+func (c *ceilingRules) RaiseCeilings(encoded []byte) {
+	for r, ceilings := range c.ceilingsIn(encoded) {
 		for i, ceiling := range ceilings {
 			if ceiling > r.ceilings[i] {
 				r.ceilings[i], r.changed = ceiling, true
@@ -163,12 +172,12 @@ func (b *Book) RaiseCeilings(encoded []byte) {
 }
 
 // AwaitsCeiling reports whether one of some days has yet to get its first ceiling. In an outage, no job could run on it.
-func (b *Book) AwaitsCeiling(days day.Range) bool {
-	if b.allowance == nil {
+func (c *ceilingRules) AwaitsCeiling(days day.Range) bool {
+	if c.allowance == nil {
 		return false
 	}
-	for r, i := range b.loadedDays(days) {
-		if r.ceilings[i] == 0 && b.partOfCap(b.wantedCeiling(r, i)) > 0 {
+	for r, i := range c.loadedDays(days) {
+		if r.ceilings[i] == 0 && c.partOfCap(c.wantedCeiling(r, i)) > 0 {
 			return true
 		}
 	}

@@ -101,9 +101,9 @@ func (b *Book) limitOf(claim Claim) privacy.Rho {
 
 // runsOf returns the book's runs among a claim's days. It reports false if the
 // cost could fit no block, or one of this shard's days is missing.
-func (b *Book) runsOf(claim Claim) (runs []*run, possible bool) {
-	runs = b.overlapping(claim.Days)
-	if claim.Cost <= 0 || claim.Cost > b.cap || !claim.wellFormed() || len(runs) != b.ownedRuns(claim.Days) {
+func (t *blockTable) runsOf(claim Claim) (runs []*run, possible bool) {
+	runs = t.overlapping(claim.Days)
+	if claim.Cost <= 0 || claim.Cost > t.cap || !claim.wellFormed() || len(runs) != t.ownedRuns(claim.Days) {
 		return nil, false
 	}
 	if claim.onNeighbours {
@@ -120,16 +120,16 @@ func (b *Book) runsOf(claim Claim) (runs []*run, possible bool) {
 }
 
 // ownedRuns counts the runs among days that belong to this shard.
-func (b *Book) ownedRuns(days day.Range) int {
+func (t *blockTable) ownedRuns(days day.Range) int {
 	if days.Len() == 0 {
 		return 0
 	}
 	first, last := days.First.Run(), days.Last.Run()
-	first += day.Run((b.shard - first.Shard(b.shards) + b.shards) % b.shards)
+	first += day.Run((t.shard - first.Shard(t.shards) + t.shards) % t.shards)
 	if first > last {
 		return 0
 	}
-	return int(last-first)/b.shards + 1
+	return int(last-first)/t.shards + 1
 }
 
 // explain says why a claim was turned down. room gives the largest cost that a
@@ -172,18 +172,18 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 
 // missing returns a verdict on this shard's days that a claim reads and that are not loaded, if any.
 // A neighbour is missing only if it has no balance, as in a copy that lacks its shard.
-func (b *Book) missing(claim Claim) *Verdict {
+func (t *blockTable) missing(claim Claim) *Verdict {
 	var verdict *Verdict
 	for number, part := range claim.Days.Runs() {
-		if !b.owns(number) {
+		if !t.owns(number) {
 			continue
 		}
 		var loaded uint32
-		if at := b.position(number); at < len(b.runs) && b.runs[at].number == number {
+		if at := t.position(number); at < len(t.runs) && t.runs[at].number == number {
 			if claim.onNeighbours {
 				continue
 			}
-			loaded = b.runs[at].loaded
+			loaded = t.runs[at].loaded
 		}
 		for i, end := offsets(number, part); i < end; i++ {
 			if loaded&(1<<i) == 0 {
@@ -259,8 +259,8 @@ func (b *Book) move(claim Claim, how movement) {
 }
 
 // add adds to what some blocks have in use, and to the part that is held.
-func (b *Book) add(days day.Range, used, held privacy.Rho) {
-	for _, r := range b.overlapping(days) {
+func (t *blockTable) add(days day.Range, used, held privacy.Rho) {
+	for _, r := range t.overlapping(days) {
 		from, to := offsets(r.number, days)
 		r.used.add(from, to, used)
 		if held != 0 {

@@ -56,8 +56,8 @@ func (b *Book) Fullest(asked day.Range, column uint32, most int) []slicing.Peak 
 }
 
 // inUse returns the loaded days of a range, and what each has held and spent.
-func (b *Book) inUse(asked day.Range) (days []day.Day, used []privacy.Rho) {
-	for block := range b.All(asked) {
+func (t *blockTable) inUse(asked day.Range) (days []day.Day, used []privacy.Rho) {
+	for block := range t.All(asked) {
 		days, used = append(days, block.Day), append(used, block.Held+block.AllSpent())
 	}
 	return days, used

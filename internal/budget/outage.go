@@ -52,26 +52,26 @@ func (r *run) inOutage(i int, room privacy.Rho, saved slicing.Profile) privacy.R
 	return min(room, r.headroom(i)-r.less(saved, i, r.proposed[i]))
 }
 
-func (b *Book) countsWhole() bool { return b.allowance != nil && b.allowance.Limited }
+func (c *ceilingRules) countsWhole() bool { return c.allowance != nil && c.allowance.Limited }
 
 // addSavings stops at the cap, where no headroom is left anyway.
-func (b *Book) addSavings(days day.Range, saved privacy.Rho) {
-	if !b.countsWhole() {
+func (c *ceilingRules) addSavings(days day.Range, saved privacy.Rho) {
+	if !c.countsWhole() {
 		return
 	}
-	for r, i := range b.loadedDays(days) {
-		r.savings.present[i], r.changed = min(b.cap, r.savings.present[i]+saved), true
+	for r, i := range c.loadedDays(days) {
+		r.savings.present[i], r.changed = min(c.cap, r.savings.present[i]+saved), true
 	}
 }
 
 // HasSavings reports whether StartSavingsPeriod has anything to forget.
-func (b *Book) HasSavings() bool { return slices.ContainsFunc(b.runs, (*run).hasSavings) }
+func (c *ceilingRules) HasSavings() bool { return slices.ContainsFunc(c.runs, (*run).hasSavings) }
 
 func (r *run) hasSavings() bool { return r.savings != recent{} || r.returned != recent{} }
 
 // StartSavingsPeriod forgets the savings and the returns from before its last call. The vault must have every claim up to that call.
-func (b *Book) StartSavingsPeriod() {
-	for _, r := range b.runs {
+func (c *ceilingRules) StartSavingsPeriod() {
+	for _, r := range c.runs {
 		if r.hasSavings() {
 			r.savings, r.returned, r.changed = recent{earlier: r.savings.present}, recent{earlier: r.returned.present}, true
 		}
@@ -79,8 +79,8 @@ func (b *Book) StartSavingsPeriod() {
 }
 
 // UnderCeilings reports whether the exposure of each of some days is within its logged ceiling.
-func (b *Book) UnderCeilings(days day.Range) bool {
-	for _, r := range b.overlapping(days) {
+func (c *ceilingRules) UnderCeilings(days day.Range) bool {
+	for _, r := range c.overlapping(days) {
 		for i, end := offsets(r.number, days); i < end; i++ {
 			if r.headroom(i) < 0 {
 				return false
@@ -105,9 +105,9 @@ const (
 )
 
 // SetReach limits advice, here and in the book's snapshots. Like a proposal, an outage is no part of the replicated state.
-func (b *Book) SetReach(reach Reach) {
-	for _, r := range b.runs {
-		r.outage, r.barred, r.countsWhole = reach == OnAllowance || reach == Barred, reach == Barred, b.countsWhole()
+func (c *ceilingRules) SetReach(reach Reach) {
+	for _, r := range c.runs {
+		r.outage, r.barred, r.countsWhole = reach == OnAllowance || reach == Barred, reach == Barred, c.countsWhole()
 	}
 }
 
@@ -134,13 +134,13 @@ func (r *run) stored() *RunState {
 }
 
 // shown returns a run as passes and balances see it. Under an unlimited allowance, budget beyond the ceiling unlocks only once the vault is back.
-func (b *Book) shown(r *run) *RunState {
+func (c *ceilingRules) shown(r *run) *RunState {
 	if !r.outage {
 		return r.state()
 	}
 	state := r.stored()
 	state.Outage, state.CountsWhole = true, r.countsWhole
-	if b.allowance != nil && !b.allowance.Limited {
+	if c.allowance != nil && !c.allowance.Limited {
 		for i, ceiling := range r.ceilings {
 			state.Unlocked[i] = min(state.Unlocked[i], int64(ceiling))
 		}

@@ -25,11 +25,11 @@ type waitingClass struct {
 func costClass(cost privacy.Rho) uint32 { return uint32(bits.Len64(uint64(cost))) }
 
 // Enqueue counts a claim as waiting, until leave is called.
-func (b *Book) Enqueue(claim Claim) (leave func()) {
+func (t *blockTable) Enqueue(claim Claim) (leave func()) {
 	if claim.Project != 0 { // it is ahead of nobody
 		return func() {}
 	}
-	runs, days, class := slices.Clone(b.overlapping(claim.Days)), claim.Days, costClass(claim.Cost)
+	runs, days, class := slices.Clone(t.overlapping(claim.Days)), claim.Days, costClass(claim.Cost)
 	count := func(jobs int32) {
 		for _, r := range runs {
 			waiting := r.ensureWaiting(class)
@@ -66,16 +66,16 @@ func (q queue) ahead(i int, cost privacy.Rho) (jobs uint32) {
 }
 
 // ExportQueue adds what waits for some days to a snapshot, so that a scratch book can count the jobs ahead.
-func (b *Book) ExportQueue(snapshot *Snapshot, days day.Range) {
-	for _, r := range b.overlapping(days) {
+func (t *blockTable) ExportQueue(snapshot *Snapshot, days day.Range) {
+	for _, r := range t.overlapping(days) {
 		for _, waiting := range r.queue {
 			snapshot.Queue = append(snapshot.Queue, &Waiting{Run: int32(r.number), Class: waiting.class, Jobs: slices.Clone(waiting.byDay[:])})
 		}
 	}
 }
 
-func (b *Book) absorbQueue(s *Snapshot) {
+func (t *blockTable) absorbQueue(s *Snapshot) {
 	for _, waiting := range s.Queue {
-		copy(b.ensureRun(day.Run(waiting.Run)).ensureWaiting(waiting.Class).byDay[:], waiting.Jobs)
+		copy(t.ensureRun(day.Run(waiting.Run)).ensureWaiting(waiting.Class).byDay[:], waiting.Jobs)
 	}
 }

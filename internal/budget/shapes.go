@@ -24,15 +24,15 @@ func FeeOn(spent privacy.Rho, partsPerMillion uint32) privacy.Rho {
 }
 
 // Fees yields the fee of each day that has anything in use, from one on. A wide claim can spend on a day that is not loaded.
-func (b *Book) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
+func (t *blockTable) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
 	return func(yield func(Fee) bool) {
-		for _, r := range b.runs {
+		for _, r := range t.runs {
 			for i, used := range r.used {
 				if used == 0 || r.day(i) < first {
 					continue
 				}
 				amount := FeeOn(used, partsPerMillion)
-				if !yield(Fee{r.day(i), amount, amount <= r.unreserved(i, b.cap)-used && r.excess[i] == 0, r.held[i] > 0}) {
+				if !yield(Fee{r.day(i), amount, amount <= r.unreserved(i, t.cap)-used && r.excess[i] == 0, r.held[i] > 0}) {
 					return
 				}
 			}
@@ -42,11 +42,11 @@ func (b *Book) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
 
 // PayFees writes off the Fees, which count against no analyst's limit. All of them fitted when the dataset was last charged.
 // One that doesn't now fills its day, since the spend that a restore has added meanwhile was no job's.
-func (b *Book) PayFees(first day.Day, partsPerMillion uint32) {
-	for fee := range b.Fees(first, partsPerMillion) {
-		r := b.runs[b.position(fee.Day.Run())]
+func (t *blockTable) PayFees(first day.Day, partsPerMillion uint32) {
+	for fee := range t.Fees(first, partsPerMillion) {
+		r := t.runs[t.position(fee.Day.Run())]
 		i := fee.Day - r.day(0)
-		paid := min(fee.Amount, b.cap-r.used[i])
+		paid := min(fee.Amount, t.cap-r.used[i])
 		r.used[i], r.writtenOff[i], r.changed = r.used[i]+paid, r.writtenOff[i]+paid, true
 	}
 }

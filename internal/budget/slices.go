@@ -179,8 +179,8 @@ func (b *Book) count(of tally, claim Claim, times privacy.Rho, report func(day.R
 }
 
 // clip leaves out the days before this shard's first run among some days, and after its last.
-func (b *Book) clip(days day.Range) day.Range {
-	runs := b.overlapping(days)
+func (t *blockTable) clip(days day.Range) day.Range {
+	runs := t.overlapping(days)
 	if len(runs) == 0 {
 		return day.Range{First: 1}
 	}

@@ -91,11 +91,11 @@ func (b *Book) exportTallies(snapshot *Snapshot, days day.Range, columns []*Outl
 
 // ownedParts splits some days into the ranges that are this shard's. Its counters on the days
 // between them mean nothing, since it hears of only some of their claims.
-func (b *Book) ownedParts(days day.Range) (parts []day.Range) {
-	if b.shards == 1 {
-		return []day.Range{b.clip(days)}
+func (t *blockTable) ownedParts(days day.Range) (parts []day.Range) {
+	if t.shards == 1 {
+		return []day.Range{t.clip(days)}
 	}
-	for _, r := range b.overlapping(days) {
+	for _, r := range t.overlapping(days) {
 		parts = append(parts, days.Intersect(r.number.Days()))
 	}
 	return parts

@@ -8,9 +8,9 @@ type Spent map[day.Run]runSpent
 type runSpent struct{ all, wide amounts }
 
 // CopySpent returns what each day has spent now.
-func (b *Book) CopySpent() Spent {
-	spent := make(Spent, len(b.runs))
-	for _, r := range b.runs {
+func (t *blockTable) CopySpent() Spent {
+	spent := make(Spent, len(t.runs))
+	for _, r := range t.runs {
 		var settled runSpent
 		for i := range day.RunDays {
 			settled.all[i], settled.wide[i] = r.used[i]-r.held[i], r.wide.spent(i)

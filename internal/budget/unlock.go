@@ -81,10 +81,10 @@ func (b *Book) UnlockForArrival(days day.Range) {
 }
 
 // UnlockPart unlocks one of so many equal parts of the cap of each day, whatever the policy.
-func (b *Book) UnlockPart(days day.Range, parts int64) {
+func (t *blockTable) UnlockPart(days day.Range, parts int64) {
 	n := privacy.Rho(parts)
-	for r, i := range b.loadedDays(days) {
-		r.raise(i, min(r.unlocked[i]+(b.cap+n-1)/n, b.cap))
+	for r, i := range t.loadedDays(days) {
+		r.raise(i, min(r.unlocked[i]+(t.cap+n-1)/n, t.cap))
 	}
 }
 
@@ -127,9 +127,9 @@ func (b *Book) absorbOutlook(outlook *Outlook) {
 
 // UnlockEarly raises what is unlocked of the loaded days among days to at
 // least a part of the cap. Repeating it changes nothing.
-func (b *Book) UnlockEarly(days day.Range, partsPerMillion uint32) {
-	floor := scale(b.cap, int64(min(partsPerMillion, million)), million)
-	for r, i := range b.loadedDays(days) {
+func (t *blockTable) UnlockEarly(days day.Range, partsPerMillion uint32) {
+	floor := scale(t.cap, int64(min(partsPerMillion, million)), million)
+	for r, i := range t.loadedDays(days) {
 		if r.unlocked[i] < floor {
 			r.unlocked[i], r.changed = floor, true
 		}

@@ -29,9 +29,9 @@ func (r *run) peek(analyst Analyst, unposted *notes) (own account, exists bool) 
 }
 
 // Usage sums up Spend: the largest on one day, the total in whole units of rho, and the days with any.
-func (b *Book) Usage(analyst Analyst, days day.Range) (largest privacy.Rho, total float64, spentDays int) {
-	unposted := b.notes[analyst]
-	for _, r := range b.overlapping(days) {
+func (t *accountTable) Usage(analyst Analyst, days day.Range) (largest privacy.Rho, total float64, spentDays int) {
+	unposted := t.notes[analyst]
+	for _, r := range t.overlapping(days) {
 		own, _ := r.peek(analyst, unposted)
 		from, to := offsets(r.number, days)
 		for _, spend := range own.used[from:to] {

@@ -84,19 +84,19 @@ func (s *Settings) WideLimit(dayCap privacy.Rho) privacy.Rho {
 }
 
 // Prepare gives a balance to each of some days, so that wide claims can be charged on them before they are loaded.
-func (b *Book) Prepare(days day.Range) {
+func (t *blockTable) Prepare(days day.Range) {
 	for number := range days.Runs() {
-		if b.owns(number) && len(b.overlapping(number.Days())) == 0 {
-			b.ensureRun(number).changed = true
+		if t.owns(number) && len(t.overlapping(number.Days())) == 0 {
+			t.ensureRun(number).changed = true
 		}
 	}
 }
 
 // Unloaded yields the days among days that are not loaded, and have something held or spent. Their Version is 0.
-func (b *Book) Unloaded(days day.Range) iter.Seq[Block] {
+func (t *blockTable) Unloaded(days day.Range) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
-		for r, i := range b.everyDay(days) {
-			if !r.isLoaded(i) && r.used[i] > 0 && !yield(r.block(i, b.cap)) {
+		for r, i := range t.everyDay(days) {
+			if !r.isLoaded(i) && r.used[i] > 0 && !yield(r.block(i, t.cap)) {
 				return
 			}
 		}
@@ -105,8 +105,8 @@ func (b *Book) Unloaded(days day.Range) iter.Seq[Block] {
 
 // FirstRead returns the first of some loaded days that a job has read, or may have, or nil. Such a job has paid more than
 // its wide part there. A write-off that counts against no limit is a fee for shapes, and any other may hide a job.
-func (b *Book) FirstRead(days day.Range) *day.Day {
-	for r, i := range b.loadedDays(days) {
+func (t *blockTable) FirstRead(days day.Range) *day.Day {
+	for r, i := range t.loadedDays(days) {
 		if r.held[i] > 0 || r.excess[i] > 0 || r.againstLimits[i] > 0 || r.used[i]-r.writtenOff[i] > r.wide.used[i] {
 			return new(r.day(i))
 		}
@@ -126,8 +126,8 @@ func (b *Book) moveWhole(claim Claim, how movement) {
 }
 
 // moveWide counts one portion against the patient share.
-func (b *Book) moveWide(portion Claim, how movement) {
-	for _, r := range b.overlapping(portion.Days) {
+func (t *blockTable) moveWide(portion Claim, how movement) {
+	for _, r := range t.overlapping(portion.Days) {
 		from, to := offsets(r.number, portion.Days)
 		r.wide.used.add(from, to, how.used*portion.Wide.Cost)
 		r.wide.held.add(from, to, (how.used-how.spent)*portion.Wide.Cost)

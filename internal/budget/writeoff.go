@@ -20,13 +20,13 @@ type Restart struct {
 // Restarts yields each loaded day at its ceiling, or at what it has in use if that is more. The book's open holds
 // count at their whole cost, since a restore forgets their slices and their analysts. A day that is not loaded
 // has no ceiling, and is yielded only if it has a hold. No claim that has left the shard can have taken a reserve.
-func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
+func (c *ceilingRules) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 	return func(yield func(Restart) bool) {
-		for r, ceilings := range b.ceilingsIn(ceilings) {
+		for r, ceilings := range c.ceilingsIn(ceilings) {
 			for i, ceiling := range ceilings {
 				total := max(ceiling, r.used[i]) - r.held[i]
 				for _, hold := range holds {
-					total = min(b.cap, total+hold.CostOn(r.day(i)))
+					total = min(c.cap, total+hold.CostOn(r.day(i)))
 				}
 				total = max(r.unreserved(i, total), min(total, r.used[i]))
 				if (r.isLoaded(i) || r.held[i] > 0) && !yield(Restart{r.day(i), r.used[i] - r.held[i], total, r.wide.used[i]}) {

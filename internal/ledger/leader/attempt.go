@@ -292,16 +292,16 @@ func (l *leader) mayFitAfterSlices(a *attempt) bool {
 
 // pinFor names the data of a job that nothing else blocks, and blocks one that could not be
 // finished. It returns nil for a job whose own node has just done both.
-func (l *leader) pinFor(a *attempt) *pb.Pin {
-	version := l.DataVersion(a.claim)
+func (t *termState) pinFor(a *attempt) *pb.Pin {
+	version := t.DataVersion(a.claim)
 	if a.obstacle != nil || a.submitter != nil && a.dataVersion == version {
 		return nil
 	}
-	if a.submitter == nil && version != a.checkedVersion && l.env.Staleness(pb.Decode[pb.Job](a.encoded), version).ComesWithLoads() {
+	if a.submitter == nil && version != a.checkedVersion && t.env.Staleness(pb.Decode[pb.Job](a.encoded), version).ComesWithLoads() {
 		a.block() // a load has come since its check
 		return nil
 	}
-	pin := l.env.Pin(a.claim, version)
+	pin := t.env.Pin(a.claim, version)
 	if pin == nil {
 		a.block().NoData = true
 	}
@@ -375,13 +375,13 @@ func (l *leader) resolveAttempt(a *attempt, committed bool) {
 }
 
 // tellShards says nothing of an unknown outcome. The shards then ask.
-func (l *leader) tellShards(shards []int, attempt *pb.Attempt, outcome pb.Outcome) {
+func (rs *rounds) tellShards(shards []int, attempt *pb.Attempt, outcome pb.Outcome) {
 	if outcome == pb.Outcome_OUTCOME_UNKNOWN {
 		return
 	}
 	resolve := &pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}
 	for _, shard := range shards {
-		r := l.roundFor(shard, !resolve.Committed)
+		r := rs.roundFor(shard, !resolve.Committed)
 		r.message.Resolves = append(r.message.Resolves, resolve)
 	}
 }

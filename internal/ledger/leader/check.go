@@ -327,7 +327,7 @@ func (l *leader) wouldCancelInDoubt(key pb.Key) bool {
 }
 
 // awaitsDeletion reports whether a waiting job's dataset is closed for a deletion that may yet fail, and its token is still good.
-func (l *leader) awaitsDeletion(waiter *pb.Waiter) bool {
+func (t *termState) awaitsDeletion(waiter *pb.Waiter) bool {
 	claim := waiter.Claim
-	return l.Dataset(claim.Dataset).IsClosed() && !l.env.IsDeleted(claim.Dataset) && !l.IsRevoked(claim.Analyst, waiter.RevokedAt)
+	return t.Dataset(claim.Dataset).IsClosed() && !t.env.IsDeleted(claim.Dataset) && !t.IsRevoked(claim.Analyst, waiter.RevokedAt)
 }

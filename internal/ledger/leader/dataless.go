@@ -36,7 +36,7 @@ func (l *leader) stillLacksData(waiter *pb.Waiter) bool {
 	return note.lacking != nil
 }
 
-func (l *leader) lacksData(dataset uint32, days day.Range) bool {
+func (t *termState) lacksData(dataset uint32, days day.Range) bool {
 	claim := &pb.Claim{Dataset: dataset, First: int32(days.First), Last: int32(days.Last)}
-	return l.env.Pin(claim, l.DataVersion(claim)) == nil
+	return t.env.Pin(claim, t.DataVersion(claim)) == nil
 }

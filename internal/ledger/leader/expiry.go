@@ -21,14 +21,14 @@ const (
 	expiriesPerTick, sweptPerTick = 256, 4096
 )
 
-func (l *leader) advanceClock(now time.Time) {
+func (t *termState) advanceClock(now time.Time) {
 	switch {
-	case l.Format() == state.FormatV1:
-		l.clock = time.Duration(now.UnixMilli()) * time.Millisecond // its expiries are times of day
-	case !l.now.IsZero():
-		l.clock += min(max(now.Sub(l.now), 0), longestTurnGap)
+	case t.Format() == state.FormatV1:
+		t.clock = time.Duration(now.UnixMilli()) * time.Millisecond // its expiries are times of day
+	case !t.now.IsZero():
+		t.clock += min(max(now.Sub(t.now), 0), longestTurnGap)
 	}
-	l.now = now
+	t.now = now
 }
 
 // expiry names its job by ticket, so that a job that has left is not kept alive.
@@ -96,8 +96,8 @@ func (l *leader) sweepRevoked() {
 }
 
 // endsEarly reports whether something other than its patience is sure to end a waiting job. A withdrawal is left to the job's check.
-func (l *leader) endsEarly(waiter *pb.Waiter) bool {
-	return (l.HasLostAccess(waiter.Claim, waiter.RevokedAt) || l.IsRetired(waiter.Claim)) && l.Withdrawal(waiter) == 0 && !l.awaitsDeletion(waiter)
+func (t *termState) endsEarly(waiter *pb.Waiter) bool {
+	return (t.HasLostAccess(waiter.Claim, waiter.RevokedAt) || t.IsRetired(waiter.Claim)) && t.Withdrawal(waiter) == 0 && !t.awaitsDeletion(waiter)
 }
 
 // expire ends a waiting job, after a last look for an answer that it can reuse.
@@ -119,15 +119,15 @@ func (l *leader) expire(key pb.Key) {
 
 // tokenEnd returns when the token that sent a job expires, or 0. A job from before
 // format 3 does not say, so it stands while its analyst has any token.
-func (l *leader) tokenEnd(job *pb.Job) (millis int64) {
+func (t *termState) tokenEnd(job *pb.Job) (millis int64) {
 	if job.Plan != nil {
 		return job.UntilMillis
 	}
-	return l.env.TokensEnd(job.Claim.Analyst, l.CatalogVersion())
+	return t.env.TokensEnd(job.Claim.Analyst, t.CatalogVersion())
 }
 
-func (l *leader) isPast(untilMillis int64) bool {
-	return untilMillis != 0 && l.now.UnixMilli() >= untilMillis
+func (t *termState) isPast(untilMillis int64) bool {
+	return untilMillis != 0 && t.now.UnixMilli() >= untilMillis
 }
 
 // expiries is a heap, soonest first.

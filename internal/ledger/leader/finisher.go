@@ -37,6 +37,14 @@ const (
 )
 
 type finisher struct {
+	*termState
+	proposals *proposals
+	mail      *mail
+	gate      *gate
+
+	// answerWatcher tells a caller of a job as it now stands.
+	answerWatcher func(caller, pb.Key)
+
 	// Each unfinished job has a lease, which is in one of these at least, and may linger in others.
 	timed   []*lease // those that a node has, or that wait out a failure
 	resting []*lease // oldest first
@@ -97,8 +105,8 @@ func (f *finisher) newLease(job *state.UnfinishedJob) *lease {
 func (f *finisher) rest(e *lease) { f.resting = append(f.resting, e) }
 
 // leaseOf returns nil unless the job is unfinished.
-func (l *leader) leaseOf(key pb.Key) *lease {
-	job := l.Unfinished(key)
+func (f *finisher) leaseOf(key pb.Key) *lease {
+	job := f.Unfinished(key)
 	if job == nil {
 		return nil
 	}
@@ -106,90 +114,90 @@ func (l *leader) leaseOf(key pb.Key) *lease {
 }
 
 // give leases a job to a node, or with zero to none, from now until its patience ends.
-func (l *leader) give(e *lease, node uint32) {
+func (f *finisher) give(e *lease, node uint32) {
 	if e.handed && node != e.node {
 		e.handed = false
-		l.handed[e.node]--
+		f.handed[e.node]--
 	}
-	e.node, e.reminded, e.dueAt = node, false, l.now.Add(leaseLife)
+	e.node, e.reminded, e.dueAt = node, false, f.now.Add(leaseLife)
 	if node == 0 {
-		e.dueAt = l.now.Add(e.patience() - 2*leaseLife) // at once, the first time
+		e.dueAt = f.now.Add(e.patience() - 2*leaseLife) // at once, the first time
 	}
 	if !e.timed {
-		e.timed, l.timed = true, append(l.timed, e)
+		e.timed, f.timed = true, append(f.timed, e)
 	}
 }
 
 // lend reports whether a caller's node has an unfinished job's lease, or can take it. If not,
 // a watcher is told of its own job once the answer is stored or the lease is free.
-func (l *leader) lend(paid pb.Key, to caller, own pb.Key) bool {
-	e := l.leaseOf(paid)
-	if e.node != to.node && e.stored == nil && (e.node == 0 || l.hasGone(e.node)) {
-		l.give(e, to.node)
+func (f *finisher) lend(paid pb.Key, to caller, own pb.Key) bool {
+	e := f.leaseOf(paid)
+	if e.node != to.node && e.stored == nil && (e.node == 0 || f.hasGone(e.node)) {
+		f.give(e, to.node)
 	}
 	if e.node != to.node && to.watching {
 		if len(e.watchers.list) == 0 && e.node != 0 && e.stored == nil {
-			l.tellNode(e.node, &pb.Message{Awaited: true})
+			f.mail.tellNode(e.node, &pb.Message{Awaited: true})
 		}
-		l.addWatcher(&e.watchers, to, own)
+		f.addWatcher(&e.watchers, to, own)
 	}
 	return e.node == to.node
 }
 
 // hasGone reports whether a node whose job somebody wants is silent. The home may have no other reason to notice.
-func (l *leader) hasGone(node uint32) bool {
-	l.env.Expect(node)
-	return !l.env.Up(node)
+func (f *finisher) hasGone(node uint32) bool {
+	f.env.Expect(node)
+	return !f.env.Up(node)
 }
 
 // wakeWatchers gives each watcher the stored answer, or the lease, or a place to wait again.
-func (l *leader) wakeWatchers(e *lease) {
+func (f *finisher) wakeWatchers(e *lease) {
 	woken := e.watchers.list
 	e.watchers = watchers{}
 	for _, w := range woken {
-		if l.pending(w.until, ledger.WatchLife) {
-			l.replyRecord(w.caller, w.job, false)
+		if f.pending(w.until, ledger.WatchLife) {
+			f.answerWatcher(w.caller, w.job)
 		}
 	}
 }
 
-func (l *leader) noteWorking(from caller, key pb.Key) {
-	if e := l.leaseOf(key); e != nil && (e.node == from.node || e.node == 0) {
-		l.give(e, from.node)
+func (f *finisher) noteWorking(from caller, key pb.Key) {
+	if e := f.leaseOf(key); e != nil && (e.node == from.node || e.node == 0) {
+		f.give(e, from.node)
 	}
 }
 
 // noteUnable passes a job on at once if the node had asked for it. That node's client will ask
 // again, perhaps before each rest is over, and no other node would ever have a turn.
-func (l *leader) noteUnable(from caller, key pb.Key, cells uint32) {
-	e := l.leaseOf(key)
+func (f *finisher) noteUnable(from caller, key pb.Key, cells uint32) {
+	e := f.leaseOf(key)
 	if e == nil || e.node != from.node || e.stored != nil {
 		return
 	}
-	e.cells = max(e.cells, cells, l.Record(key).Job.Cells)
-	others := slices.DeleteFunc(slices.Clone(l.env.Nodes()), func(node uint32) bool { return node == from.node })
-	if e.handed || len(others) == 0 || l.canSleep(e) {
-		l.fail(e)
+	e.cells = max(e.cells, cells, f.Record(key).Job.Cells)
+	others := slices.DeleteFunc(slices.Clone(f.env.Nodes()), func(node uint32) bool { return node == from.node })
+	if e.handed || len(others) == 0 || f.canSleep(e) {
+		f.fail(e)
 		return
 	}
 	e.failures++
-	l.nextNode++
-	l.hand(e, others[l.nextNode%len(others)])
+	f.nextNode++
+	f.hand(e, others[f.nextNode%len(others)])
 }
 
-func (l *leader) fail(e *lease) {
+func (f *finisher) fail(e *lease) {
 	e.failures++
-	l.give(e, 0)
-	l.wakeWatchers(e)
+	f.give(e, 0)
+	f.wakeWatchers(e)
 }
 
 // noteStored logs the first report of a charge's answer, and compares any later one with it.
-func (l *leader) noteStored(encoded []byte) {
+func (f *finisher) noteStored(encoded []byte) {
 	stored := pb.Stored{Job: &pb.JobKey{}}
 	pb.Must(stored.UnmarshalVTUnsafe(encoded))
-	e := l.leaseOf(stored.Job.Key())
+	e := f.leaseOf(stored.Job.Key())
 	if e == nil || e.stored != nil {
-		l.compareAnswers(e, pb.Decode[pb.Stored](encoded))
+		f.compareAnswers(e, pb.Decode[pb.Stored](encoded))
 		return
 	}
 	e.stored = encoded
@@ -197,35 +205,35 @@ func (l *leader) noteStored(encoded []byte) {
 	if len(e.watchers.list) > 0 {
 		delay = 0
 	}
-	l.openEntry(delay).add(pb.StoredCommand(encoded), func(state.Result) {
+	f.proposals.openEntry(delay).add(pb.StoredCommand(encoded), func(state.Result) {
 		e.stored = nil // it may have been for another charge, which a rollback lost
-		l.endLease(e)
+		f.endLease(e)
 	})
 }
 
 // confirmStored tells a node that waits to release an answer whether the log has it.
-func (l *leader) confirmStored(from caller, encoded []byte) {
+func (f *finisher) confirmStored(from caller, encoded []byte) {
 	if from.call == 0 {
 		return
 	}
-	l.barrier(func() {
+	f.proposals.barrier(func() {
 		stored, reply := pb.Decode[pb.Stored](encoded), &pb.Reply{}
-		if !bytes.Equal(l.Record(stored.Job.Key()).GetDraw().GetAnswerSha256(), stored.AnswerSha256) {
+		if !bytes.Equal(f.Record(stored.Job.Key()).GetDraw().GetAnswerSha256(), stored.AnswerSha256) {
 			reply.Status = pb.Status_STATUS_UNREADABLE
 		}
-		l.reply(from, reply)
+		f.gate.reply(from, reply)
 	})
 }
 
-func (l *leader) compareAnswers(e *lease, second *pb.Stored) {
-	draw := l.Record(second.Job.Key()).GetDraw()
+func (f *finisher) compareAnswers(e *lease, second *pb.Stored) {
+	draw := f.Record(second.Job.Key()).GetDraw()
 	nonce, hash := draw.GetNonce(), draw.GetAnswerSha256()
 	if e != nil {
 		first := pb.Decode[pb.Stored](e.stored)
 		nonce, hash = first.Nonce, first.AnswerSha256
 	}
 	if hash != nil && bytes.HasPrefix(nonce, second.Nonce) && !bytes.Equal(hash, second.AnswerSha256) {
-		l.env.Alarm(second.Job.Key())
+		f.env.Alarm(second.Job.Key())
 	}
 }
 
@@ -241,66 +249,66 @@ func (l *leader) abandon(from caller, key pb.Key) {
 }
 
 // endLease follows an entry that may have finished a job.
-func (l *leader) endLease(e *lease) {
+func (f *finisher) endLease(e *lease) {
 	if e.job.Finished() {
 		if e.handed {
-			l.lately[e.node]++
+			f.lately[e.node]++
 		}
-		l.give(e, 0)
+		f.give(e, 0)
 	}
-	l.wakeWatchers(e)
+	f.wakeWatchers(e)
 }
 
-func (l *leader) tickLeases() {
-	if !l.recently(l.checkedAt, leaseInterval) {
-		l.checkedAt = l.now
-		l.checkLeases()
-		if !l.recently(l.ledAt, longestSleep) {
-			l.wakeDormant()
+func (f *finisher) tickLeases() {
+	if !f.recently(f.checkedAt, leaseInterval) {
+		f.checkedAt = f.now
+		f.checkLeases()
+		if !f.recently(f.ledAt, longestSleep) {
+			f.wakeDormant()
 		}
-		for node, jobs := range l.lately {
-			l.lately[node] = 2 * jobs / 3
+		for node, jobs := range f.lately {
+			f.lately[node] = 2 * jobs / 3
 		}
 	}
-	if !l.recently(l.ledAt, leaseLife) {
-		l.handOut()
+	if !f.recently(f.ledAt, leaseLife) {
+		f.handOut()
 	}
 }
 
 // checkLeases asks a node whose time is up for a sign of life, and takes the job from one that gives none.
 // If somebody waits for the job, a silent node loses it at once.
-func (l *leader) checkLeases() {
-	timed := l.timed
-	l.timed = nil
+func (f *finisher) checkLeases() {
+	timed := f.timed
+	f.timed = nil
 	for _, e := range timed {
 		switch {
 		case e.job.Finished():
 			e.timed = false
 			continue
-		case e.stored == nil && e.node != 0 && len(e.watchers.list) > 0 && l.hasGone(e.node):
-			l.fail(e)
-		case e.stored != nil || l.pending(e.dueAt, e.patience()):
+		case e.stored == nil && e.node != 0 && len(e.watchers.list) > 0 && f.hasGone(e.node):
+			f.fail(e)
+		case e.stored != nil || f.pending(e.dueAt, e.patience()):
 		case e.node == 0:
 			e.timed = false
-			l.rest(e)
+			f.rest(e)
 			continue
-		case e.reminded || !l.env.Up(e.node) || l.canSleep(e):
-			l.fail(e)
+		case e.reminded || !f.env.Up(e.node) || f.canSleep(e):
+			f.fail(e)
 		default:
-			l.send(e, e.node)
+			f.send(e, e.node)
 			e.reminded = true
 		}
-		l.timed = append(l.timed, e)
+		f.timed = append(f.timed, e)
 	}
 }
 
 // send leases a job to a node that has not asked for it.
-func (l *leader) send(e *lease, node uint32) {
-	l.give(e, node)
-	message := &pb.Message{Unfinished: [][]byte{l.Stored(e.job.Key())}}
-	l.atGate(func(shipped bool) {
-		if l.seedMayLeave(e, shipped) {
-			l.tellNode(node, message)
+func (f *finisher) send(e *lease, node uint32) {
+	f.give(e, node)
+	message := &pb.Message{Unfinished: [][]byte{f.Stored(e.job.Key())}}
+	f.gate.atGate(func(shipped bool) {
+		if f.gate.seedMayLeave(e, shipped) {
+			f.mail.tellNode(node, message)
 		} else if e.node == node {
 			e.reminded = false // the node has not failed, and is sent the job again when the lease runs out
 		}
@@ -308,41 +316,41 @@ func (l *leader) send(e *lease, node uint32) {
 }
 
 // handOut gives resting jobs to the nodes that have room, one to each in turn.
-func (l *leader) handOut() {
-	if len(l.resting) == 0 {
+func (f *finisher) handOut() {
+	if len(f.resting) == 0 {
 		return
 	}
-	nodes := l.env.Nodes()
-	for full, left := 0, handedPerTick; len(l.resting) > 0 && full < len(nodes) && left > 0; {
-		l.nextNode++
-		node := nodes[l.nextNode%len(nodes)]
-		if l.handed[node] >= handedPerNode+l.lately[node] {
+	nodes := f.env.Nodes()
+	for full, left := 0, handedPerTick; len(f.resting) > 0 && full < len(nodes) && left > 0; {
+		f.nextNode++
+		node := nodes[f.nextNode%len(nodes)]
+		if f.handed[node] >= handedPerNode+f.lately[node] {
 			full++
 			continue
 		}
-		e := l.resting[0]
-		l.resting[0], l.resting, full, left = nil, l.resting[1:], 0, left-1
+		e := f.resting[0]
+		f.resting[0], f.resting, full, left = nil, f.resting[1:], 0, left-1
 		switch {
 		case !e.isIdle() || e.timed:
-		case l.canSleep(e):
-			l.dormant = append(l.dormant, e)
+		case f.canSleep(e):
+			f.dormant = append(f.dormant, e)
 		default:
-			l.hand(e, node)
+			f.hand(e, node)
 		}
 	}
 }
 
-func (l *leader) hand(e *lease, node uint32) {
-	l.send(e, node)
+func (f *finisher) hand(e *lease, node uint32) {
+	f.send(e, node)
 	e.handed = true
-	l.handed[node]++
+	f.handed[node]++
 }
 
 // canSleep reports whether a job can be left until somebody reads it: it has outlasted a leader, its
 // token is revoked, and it keeps no replaced block alive. So if some bug lets a job end the nodes
 // that take it, revoking its user stops that.
-func (l *leader) canSleep(e *lease) bool {
-	return e.inherited && l.recently(l.ledAt, longestSleep) && l.IsRevoked(e.job.Claim.Analyst, e.job.RevokedAt) && !l.PinsReplacedData(e.job)
+func (f *finisher) canSleep(e *lease) bool {
+	return e.inherited && f.recently(f.ledAt, longestSleep) && f.IsRevoked(e.job.Claim.Analyst, e.job.RevokedAt) && !f.PinsReplacedData(e.job)
 }
 
 func (f *finisher) wakeDormant() { f.resting, f.dormant = append(f.resting, f.dormant...), nil }

@@ -26,6 +26,10 @@ const ceilingsInterval = 100 * time.Millisecond
 const longestVote = 10 * time.Second
 
 type gate struct {
+	*termState
+	proposals *proposals
+	mail      *mail
+
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
 	headMovedAt   time.Time
 	reach         budget.Reach
@@ -70,101 +74,101 @@ type lateVote struct {
 }
 
 // atGate calls send once the vault has all that is applied now, or in an outage. With no vault that is at once.
-func (l *leader) atGate(send func(shipped bool)) {
-	if !l.Attached() {
+func (g *gate) atGate(send func(shipped bool)) {
+	if !g.Attached() {
 		send(true)
 		return
 	}
-	l.parcels = append(l.parcels, parcel{l.applied, send})
+	g.parcels = append(g.parcels, parcel{g.applied, send})
 }
 
 // voteAtGate is atGate for a yes. That would become a no in a barred outage, which may be only a slow write, so it waits through one for a while.
-func (l *leader) voteAtGate(send func(shipped bool)) {
-	vote := lateVote{parcel{l.applied, send}, l.now}
-	l.atGate(func(shipped bool) {
+func (g *gate) voteAtGate(send func(shipped bool)) {
+	vote := lateVote{parcel{g.applied, send}, g.now}
+	g.atGate(func(shipped bool) {
 		if shipped {
 			send(true)
 		} else {
-			l.lateVotes = append(l.lateVotes, vote)
+			g.lateVotes = append(g.lateVotes, vote)
 		}
 	})
 }
 
 // isDue never lets a vote leave unshipped while the vault is in reach, since the allowance would then cover it.
-func (l *leader) isDue(vote lateVote) bool {
-	isOverdue := !l.recently(vote.since, longestVote) && !l.recently(l.headMovedAt, longestVote)
-	return vote.index <= l.head || l.reach == budget.OnAllowance || l.reach == budget.Barred && isOverdue
+func (g *gate) isDue(vote lateVote) bool {
+	isOverdue := !g.recently(vote.since, longestVote) && !g.recently(g.headMovedAt, longestVote)
+	return vote.index <= g.head || g.reach == budget.OnAllowance || g.reach == budget.Barred && isOverdue
 }
 
 // openGate sends the parcels that need wait no longer.
-func (l *leader) openGate() {
-	for len(l.parcels) > 0 && (l.reach != budget.InReach || l.parcels[0].index <= l.head) {
-		next := l.parcels[0]
-		l.parcels[0], l.parcels = parcel{}, l.parcels[1:]
-		next.send(next.index <= l.head)
+func (g *gate) openGate() {
+	for len(g.parcels) > 0 && (g.reach != budget.InReach || g.parcels[0].index <= g.head) {
+		next := g.parcels[0]
+		g.parcels[0], g.parcels = parcel{}, g.parcels[1:]
+		next.send(next.index <= g.head)
 	}
-	for len(l.lateVotes) > 0 && l.isDue(l.lateVotes[0]) {
-		next := l.lateVotes[0]
-		l.lateVotes[0], l.lateVotes = lateVote{}, l.lateVotes[1:]
-		next.send(next.index <= l.head)
+	for len(g.lateVotes) > 0 && g.isDue(g.lateVotes[0]) {
+		next := g.lateVotes[0]
+		g.lateVotes[0], g.lateVotes = lateVote{}, g.lateVotes[1:]
+		next.send(next.index <= g.head)
 	}
 }
 
 // isCovered reports whether a restore would count an applied claim, even if the vault never gets its entry.
 // Ceilings say nothing of the patient share, or of days that are not loaded, so they cover no wide claim. Nor do they cover a reserve.
-func (l *leader) isCovered(claim *pb.Claim) bool {
-	return l.Attached() && !claim.IsWide() && claim.Project == 0 && l.Dataset(claim.Dataset).Book().UnderCeilings(claim.Days())
+func (g *gate) isCovered(claim *pb.Claim) bool {
+	return g.Attached() && !claim.IsWide() && claim.Project == 0 && g.Dataset(claim.Dataset).Book().UnderCeilings(claim.Days())
 }
 
 // awaitsCeiling reports whether a read asks for ceilings that are not logged yet.
-func (l *leader) awaitsCeiling(read *pb.Read) bool {
-	dataset := l.Dataset(read.CeilingsOf)
+func (g *gate) awaitsCeiling(read *pb.Read) bool {
+	dataset := g.Dataset(read.CeilingsOf)
 	return dataset != nil && dataset.Book().AwaitsCeiling(ledger.Days(read.First, read.Last))
 }
 
 // hasAllowance reports whether anything that binds may leave before it is shipped.
-func (l *leader) hasAllowance() bool {
-	allowance, _ := l.Allowance()
-	return l.reach != budget.Barred && l.reach != budget.Slow && !allowance.None()
+func (g *gate) hasAllowance() bool {
+	allowance, _ := g.Allowance()
+	return g.reach != budget.Barred && g.reach != budget.Slow && !allowance.None()
 }
 
 // leaseCharged makes the lease of a job that the entry being applied has charged. It notes at once
 // whether the ceilings cover the charge, since later charges that pass them do not change that.
-func (l *leader) leaseCharged(job *state.UnfinishedJob) *lease {
-	e := l.newLease(job)
-	e.chargedAt, e.covered = l.applied, l.isCovered(job.Claim)
+func (f *finisher) leaseCharged(job *state.UnfinishedJob) *lease {
+	e := f.newLease(job)
+	e.chargedAt, e.covered = f.gate.applied, f.gate.isCovered(job.Claim)
 	return e
 }
 
 // seedMayLeave is the gate's test for a job's seed.
-func (l *leader) seedMayLeave(e *lease, shipped bool) bool {
-	return shipped || e.chargedAt <= l.head || l.hasAllowance() && (e.covered || l.isCovered(e.job.Claim))
+func (g *gate) seedMayLeave(e *lease, shipped bool) bool {
+	return shipped || e.chargedAt <= g.head || g.hasAllowance() && (e.covered || g.isCovered(e.job.Claim))
 }
 
 // replyWithSeed is reply for a record that has a lease's seed. Without the seed, the caller learns that its job is paid for and not finished.
-func (l *leader) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
-	l.atGate(func(shipped bool) {
-		if !l.seedMayLeave(e, shipped) {
+func (g *gate) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
+	g.atGate(func(shipped bool) {
+		if !g.seedMayLeave(e, shipped) {
 			if to.watching {
 				return // it asks again
 			}
 			reply.Record, reply.Original = withoutSeed(reply.Record), withoutSeed(reply.Original)
 		}
-		l.post(to, reply)
+		g.mail.post(to, reply)
 	})
 }
 
 // noteEnd follows the entry that has cancelled a job, or let it expire.
-func (l *leader) noteEnd(key pb.Key) {
-	if l.Attached() {
-		l.endedAt[pb.Key{Analyst: key.Analyst, ID: strings.Clone(key.ID)}] = l.applied
+func (g *gate) noteEnd(key pb.Key) {
+	if g.Attached() {
+		g.endedAt[pb.Key{Analyst: key.Analyst, ID: strings.Clone(key.ID)}] = g.applied
 	}
 }
 
 // noteDecision follows an entry that may have refused a job, or answered it for free. An allowance lets a restore forget those.
-func (l *leader) noteDecision(key pb.Key) {
-	if _, isNoted := l.endedAt[key]; !isNoted && l.IsStrict() {
-		l.noteEnd(key)
+func (g *gate) noteDecision(key pb.Key) {
+	if _, isNoted := g.endedAt[key]; !isNoted && g.IsStrict() {
+		g.noteEnd(key)
 	}
 }
 
@@ -175,24 +179,24 @@ func unconfirmed() *pb.Reply {
 
 // replyWithEnd is reply for the record of a job that has ended uncharged. Until the vault has that, a restore could bring
 // the job back and charge it. So in an outage the caller is told only to ask again. If the reply has a seed, chargedAt is its lease's.
-func (l *leader) replyWithEnd(to caller, reply *pb.Reply, key pb.Key, chargedAt uint64) {
-	endedBy := max(l.endedAt[key], l.ledFrom, chargedAt)
-	l.atGate(func(shipped bool) {
-		if !shipped && endedBy > l.head {
+func (g *gate) replyWithEnd(to caller, reply *pb.Reply, key pb.Key, chargedAt uint64) {
+	endedBy := max(g.endedAt[key], g.ledFrom, chargedAt)
+	g.atGate(func(shipped bool) {
+		if !shipped && endedBy > g.head {
 			reply = unconfirmed()
 		}
-		l.post(to, reply)
+		g.mail.post(to, reply)
 	})
 }
 
 // replyCharged replies to the submission that the entry being applied has charged. That entry has just checked the caller's token.
-func (l *leader) replyCharged(to caller, e *lease) {
+func (g *gate) replyCharged(to caller, e *lease) {
 	record := pb.WithoutJob(e.job.NewRecord())
-	if l.Attached() {
-		l.replyWithSeed(to, &pb.Reply{Created: true, Record: record}, e)
+	if g.Attached() {
+		g.replyWithSeed(to, &pb.Reply{Created: true, Record: record}, e)
 		return
 	}
-	letter := l.letterTo(to.node) // nearly every job comes this way, which keeps its reply off the heap
+	letter := g.mail.letterTo(to.node) // nearly every job comes this way, which keeps its reply off the heap
 	letter.message = pb.AppendReply(letter.message, &pb.Reply{Call: to.call, Created: true, Record: record})
 }
 
@@ -207,23 +211,23 @@ func withoutSeed(encoded []byte) []byte {
 
 // tellAbort calls tell with the outcome that others may be given of one of this home's attempts, which it will never commit.
 // With a vault the abort is logged first, or a leader that was rolled back with its memory could still commit the attempt.
-func (l *leader) tellAbort(attempt *pb.Attempt, tell func(pb.Outcome)) {
-	if !l.Attached() || l.Outcome(attempt.ID()) == pb.Outcome_OUTCOME_ABORTED {
-		l.tellOutcome(attempt, pb.Outcome_OUTCOME_ABORTED, tell)
+func (g *gate) tellAbort(attempt *pb.Attempt, tell func(pb.Outcome)) {
+	if !g.Attached() || g.Outcome(attempt.ID()) == pb.Outcome_OUTCOME_ABORTED {
+		g.tellOutcome(attempt, pb.Outcome_OUTCOME_ABORTED, tell)
 		return
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Attempt: attempt}}}, func(state.Result) {
-		l.tellOutcome(attempt, l.Outcome(attempt.ID()), tell)
+	g.proposals.propose(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Attempt: attempt}}}, func(state.Result) {
+		g.tellOutcome(attempt, g.Outcome(attempt.ID()), tell)
 	})
 }
 
 // tellOutcome passes a logged outcome through the gate. One that may not leave becomes "unknown".
-func (l *leader) tellOutcome(attempt *pb.Attempt, outcome pb.Outcome, tell func(pb.Outcome)) {
-	loggedBy := l.applied
-	l.atGate(func(shipped bool) {
-		mustBeShipped := outcome == pb.Outcome_OUTCOME_ABORTED && !l.hasAllowance() ||
-			outcome == pb.Outcome_OUTCOME_COMMITTED && l.IsStrict() && !l.spend.isAllShipped()
-		if mustBeShipped && !shipped && !l.isOutcomeShipped(attempt.ID(), loggedBy) {
+func (g *gate) tellOutcome(attempt *pb.Attempt, outcome pb.Outcome, tell func(pb.Outcome)) {
+	loggedBy := g.applied
+	g.atGate(func(shipped bool) {
+		mustBeShipped := outcome == pb.Outcome_OUTCOME_ABORTED && !g.hasAllowance() ||
+			outcome == pb.Outcome_OUTCOME_COMMITTED && g.IsStrict() && !g.spend.isAllShipped()
+		if mustBeShipped && !shipped && !g.isOutcomeShipped(attempt.ID(), loggedBy) {
 			outcome = pb.Outcome_OUTCOME_UNKNOWN
 		}
 		tell(outcome)
@@ -231,47 +235,47 @@ func (l *leader) tellOutcome(attempt *pb.Attempt, outcome pb.Outcome, tell func(
 }
 
 // isOutcomeShipped remembers an outcome that it holds back. On a slow vault the newest entries are never shipped, but that one soon is.
-func (l *leader) isOutcomeShipped(id pb.AttemptID, loggedBy uint64) bool {
-	if known, found := l.withheld[id]; found {
+func (g *gate) isOutcomeShipped(id pb.AttemptID, loggedBy uint64) bool {
+	if known, found := g.withheld[id]; found {
 		loggedBy = min(loggedBy, known.loggedBy)
 	}
-	l.withheld[id] = withheldOutcome{loggedBy, l.now}
-	return loggedBy <= l.head
+	g.withheld[id] = withheldOutcome{loggedBy, g.now}
+	return loggedBy <= g.head
 }
 
 // outcomeTo returns a tell for tellOutcome that replies to a caller.
-func (l *leader) outcomeTo(to caller) func(pb.Outcome) {
-	return func(outcome pb.Outcome) { l.post(to, &pb.Reply{Outcome: outcome}) }
+func (g *gate) outcomeTo(to caller) func(pb.Outcome) {
+	return func(outcome pb.Outcome) { g.mail.post(to, &pb.Reply{Outcome: outcome}) }
 }
 
 // setReach makes advice admit only the claims whose answers could leave. The others wait uncharged.
-func (l *leader) setReach(reach budget.Reach) {
-	if reach == budget.InReach && l.reach == reach {
+func (g *gate) setReach(reach budget.Reach) {
+	if reach == budget.InReach && g.reach == reach {
 		return
 	}
-	l.reach = reach
-	for _, id := range l.DatasetIDs() {
-		l.Dataset(id).Book().SetReach(reach)
+	g.reach = reach
+	for _, id := range g.DatasetIDs() {
+		g.Dataset(id).Book().SetReach(reach)
 	}
 }
 
 // logCeilings logs the vault's ceilings if they have changed, so that the next leader has them too.
 // The same command lets the books forget the savings of claims that are shipped.
-func (l *leader) logCeilings() {
-	if l.head == 0 || l.loggingCeilings || l.recently(l.ceilingsLoggedAt, ceilingsInterval) {
+func (g *gate) logCeilings() {
+	if g.head == 0 || g.loggingCeilings || g.recently(g.ceilingsLoggedAt, ceilingsInterval) {
 		return
 	}
-	hasSavings := func(id uint32) bool { return l.Dataset(id).Book().HasSavings() }
-	shipped := &pb.Shipped{StartsPeriod: l.head >= l.periodStart && slices.ContainsFunc(l.DatasetIDs(), hasSavings)}
-	if !bytes.Equal(l.vaultCeilings, l.loggedCeilings) {
-		shipped.Ceilings = l.vaultCeilings
+	hasSavings := func(id uint32) bool { return g.Dataset(id).Book().HasSavings() }
+	shipped := &pb.Shipped{StartsPeriod: g.head >= g.periodStart && slices.ContainsFunc(g.DatasetIDs(), hasSavings)}
+	if !bytes.Equal(g.vaultCeilings, g.loggedCeilings) {
+		shipped.Ceilings = g.vaultCeilings
 	} else if !shipped.StartsPeriod {
 		return
 	}
-	l.loggingCeilings, l.loggedCeilings, l.ceilingsLoggedAt = true, l.vaultCeilings, l.now
-	l.propose(&pb.Command{Kind: &pb.Command_Shipped{Shipped: shipped}}, func(state.Result) {
-		if l.loggingCeilings = false; shipped.StartsPeriod {
-			l.periodStart = l.applied
+	g.loggingCeilings, g.loggedCeilings, g.ceilingsLoggedAt = true, g.vaultCeilings, g.now
+	g.proposals.propose(&pb.Command{Kind: &pb.Command_Shipped{Shipped: shipped}}, func(state.Result) {
+		if g.loggingCeilings = false; shipped.StartsPeriod {
+			g.periodStart = g.applied
 		}
 	})
 }

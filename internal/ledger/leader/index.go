@@ -81,9 +81,9 @@ func (l *leader) claimEverywhere(a *attempt, listing *pb.Listing, index int) {
 }
 
 // shardsAfter goes round the shards but for an index, and returns those that are wanted.
-func (l *leader) shardsAfter(index int, wanted func(shard int) bool) (shards []int) {
-	for i := 1; i < l.shards; i++ {
-		if shard := (index + i) % l.shards; wanted(shard) {
+func (t *termState) shardsAfter(index int, wanted func(shard int) bool) (shards []int) {
+	for i := 1; i < t.shards; i++ {
+		if shard := (index + i) % t.shards; wanted(shard) {
 			shards = append(shards, shard)
 		}
 	}
@@ -119,9 +119,9 @@ func (l *leader) yield(a *attempt) {
 }
 
 // lackingIndexes lists the indexes that have missed some job of this home's, or are about to.
-func (l *leader) lackingIndexes() (indexes []uint32) {
-	for index := range l.shards {
-		if l.HasUnlisted(index) || l.MayHaveForgotten(index) || l.isDown(index) || l.unlisting[index] > 0 {
+func (x *indexer) lackingIndexes() (indexes []uint32) {
+	for index := range x.shards {
+		if x.HasUnlisted(index) || x.MayHaveForgotten(index) || x.mail.isDown(index) || x.unlisting[index] > 0 {
 			indexes = append(indexes, uint32(index))
 		}
 	}
@@ -129,24 +129,24 @@ func (l *leader) lackingIndexes() (indexes []uint32) {
 }
 
 // catchUpIndexes tells each index that is back of the jobs that it missed.
-func (l *leader) catchUpIndexes() {
-	l.relist()
-	for index := range l.shards {
-		if l.listing[index] > 0 || !l.reachable(index) {
+func (x *indexer) catchUpIndexes() {
+	x.relist()
+	for index := range x.shards {
+		if x.listing[index] > 0 || !x.mail.reachable(index) {
 			continue
 		}
-		for listing := range l.Unlisted(index) {
-			l.listing[index]++
+		for listing := range x.Unlisted(index) {
+			x.listing[index]++
 			missed := proto.CloneOf(listing)
 			missed.MissedMillis = cmp.Or(missed.MissedMillis, 1) // earlier formats noted no time
-			l.askToList(index, missed, func(_ *pb.Listing, heard bool) {
+			x.rounds.askToList(index, missed, func(_ *pb.Listing, heard bool) {
 				if !heard {
-					l.listing[index]--
+					x.listing[index]--
 					return
 				}
-				l.propose(&pb.Command{Kind: &pb.Command_Listed{Listed: listing}}, func(state.Result) { l.listing[index]-- })
+				x.proposals.propose(&pb.Command{Kind: &pb.Command_Listed{Listed: listing}}, func(state.Result) { x.listing[index]-- })
 			})
-			if l.listing[index] == listingsPerRound {
+			if x.listing[index] == listingsPerRound {
 				break
 			}
 		}

@@ -23,13 +23,9 @@ const (
 // leader is a shard's soft state for one term. It reads the shard freely, and
 // changes it only by proposing. Losing it costs time and nothing else.
 type leader struct {
-	*state.Shard
-	index, shards int
-	leadTerm      uint64
-	env           Env
-	now           time.Time
-	ledAt         time.Time // the first turn
-	tickedAt      time.Time
+	termState
+
+	tickedAt time.Time
 
 	inbox      []envelope
 	inboxBytes int
@@ -40,13 +36,7 @@ type leader struct {
 	configuring *pb.Configure
 	// planning and reading have the questions about waiting jobs.
 	planning, reading questionQueue
-	// clock is the shard's own, moved on by the time that this leader has seen pass.
-	clock      time.Duration
-	listing    map[int]int // by index shard, listings that it is being told of
-	unlisting  map[int]int // by index shard, attempts that go ahead without it
-	spreading  []spreading // by shard
-	relisting  relisting
-	forwarding int // recovered charges on their way to other shards
+	forwarding        int // recovered charges on their way to other shards
 
 	weighedAt         time.Time // when logCrowding last looked
 	isLoggingCrowding bool
@@ -57,6 +47,7 @@ type leader struct {
 	home
 	rounds
 	finisher
+	indexer
 	recovery
 	reader
 	planner
@@ -68,17 +59,36 @@ type envelope struct {
 	message []byte
 }
 
+// termState is what every part of a leader may read: the shard, the node, and the time of this turn. Only a turn's start moves that time.
+type termState struct {
+	*state.Shard
+	index, shards int
+	leadTerm      uint64
+	env           Env
+	now           time.Time
+	ledAt         time.Time // the first turn
+	// clock is the shard's own, moved on by the time that this leader has seen pass.
+	clock time.Duration
+}
+
 func newLeader(s *state.Shard, term, applied uint64, spend *shippedSpend, env Env) *leader {
 	finished := make(chan func(), maxPasses+planningWorkers+readingWorkers)
-	return &leader{
-		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: finished,
+	l := &leader{
+		termState: termState{
+			Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, clock: time.Duration(s.ClockMillis()) * time.Millisecond,
+		},
+		finished: finished,
 		planning: questionQueue{env: env, finished: finished, idle: planningWorkers, batch: planningBatch},
 		reading:  questionQueue{env: env, finished: finished, idle: readingWorkers, batch: 1},
-		listing:  map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
-		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s, applied),
+		indexer:  indexer{listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s)},
+		rounds:   newRounds(s.Shards()), finisher: newFinisher(s, applied),
 		gate: newGate(applied, spend), mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
+	l.linkParts()
+	l.answerWatcher = func(to caller, job pb.Key) { l.replyRecord(to, job, false) }
+	l.isAwaited = func() bool { return len(l.settling) > 0 }
+	return l
 }
 
 func (l *leader) turn(now time.Time) []byte {
@@ -267,4 +277,17 @@ func (l *leader) findJob(from caller, key pb.Key) {
 		return
 	}
 	l.barrier(func() { l.reply(from, &pb.Reply{Listings: l.Find(key)}) })
+}
+
+// linkParts gives each part the earlier ones that it uses. None has the leader itself, which must not be copied afterwards.
+func (l *leader) linkParts() {
+	l.proposals.termState = &l.termState
+	l.mail.termState = &l.termState
+	l.rounds.termState, l.rounds.mail = &l.termState, &l.mail
+	l.gate.termState, l.gate.proposals, l.gate.mail = &l.termState, &l.proposals, &l.mail
+	l.finisher.termState, l.finisher.proposals, l.finisher.mail, l.finisher.gate = &l.termState, &l.proposals, &l.mail, &l.gate
+	l.indexer.termState, l.indexer.proposals, l.indexer.mail, l.indexer.rounds, l.indexer.gate = &l.termState, &l.proposals, &l.mail, &l.rounds, &l.gate
+	l.recovery.termState, l.recovery.proposals, l.recovery.mail, l.recovery.gate, l.recovery.indexer = &l.termState, &l.proposals, &l.mail, &l.gate, &l.indexer
+	l.reader.termState, l.reader.proposals, l.reader.mail, l.reader.gate, l.reader.finisher, l.reader.indexer, l.reader.recovery = &l.termState, &l.proposals, &l.mail, &l.gate, &l.finisher, &l.indexer, &l.recovery
+	l.planner.termState, l.planner.proposals, l.planner.mail, l.planner.gate = &l.termState, &l.proposals, &l.mail, &l.gate
 }

@@ -52,6 +52,8 @@ type caller struct {
 // mail gathers what a leader sends, into one message a turn for each receiver,
 // and tracks its calls to other shards.
 type mail struct {
+	*termState
+
 	self     *uint32 // the shard, as its messages name it
 	toShards []outbox
 	links    []link         // by shard
@@ -109,61 +111,61 @@ func newMail(s *state.Shard, term uint64) mail {
 	}
 }
 
-func (l *leader) reachable(shard int) bool {
-	_, reachable := l.env.Route(shard)
-	return reachable || shard == l.index
+func (m *mail) reachable(shard int) bool {
+	_, reachable := m.env.Route(shard)
+	return reachable || shard == m.index
 }
 
 // tell sends a request that needs no reply. Unless it is urgent it waits a
 // little for a message to travel with.
-func (l *leader) tell(shard int, request *pb.Request, urgent bool) {
-	box := &l.toShards[shard]
+func (m *mail) tell(shard int, request *pb.Request, urgent bool) {
+	box := &m.toShards[shard]
 	box.requests, box.urgent = append(box.requests, request), box.urgent || urgent
 }
 
 // noteGap forgets what the other shards have told, if they may have taken this leader for gone since its last turn.
-func (l *leader) noteGap(now time.Time) {
-	if now.Sub(l.now) > outage/2 {
-		for shard := range l.links {
-			l.links[shard].told = false
+func (m *mail) noteGap(now time.Time) {
+	if now.Sub(m.now) > outage/2 {
+		for shard := range m.links {
+			m.links[shard].told = false
 		}
 	}
 }
 
 // isDown reports whether a shard has been unreachable for longer than an election takes.
-func (l *leader) isDown(shard int) bool {
-	since := l.links[shard].downSince
-	return !since.IsZero() && !l.recently(since, outage)
+func (m *mail) isDown(shard int) bool {
+	since := m.links[shard].downSince
+	return !since.IsZero() && !m.recently(since, outage)
 }
 
 // call asks a shard's leader, and later calls done once: with the reply, or
 // with nil if the shard is down, silent or stays behind the catalog.
-func (l *leader) call(shard int, request *pb.Request, done func(*pb.Reply)) {
-	l.await(shard, request, done)
-	l.tell(shard, request, true)
+func (m *mail) call(shard int, request *pb.Request, done func(*pb.Reply)) {
+	m.await(shard, request, done)
+	m.tell(shard, request, true)
 }
 
 // callNode asks a node once. done is given nil if it is down, or does not reply within longestCall.
-func (l *leader) callNode(node uint32, request *pb.Request, done func(*pb.Reply)) {
-	l.await(toNode, request, done).node = node
-	l.tellNode(node, &pb.Message{Requests: []*pb.Request{request}})
+func (m *mail) callNode(node uint32, request *pb.Request, done func(*pb.Reply)) {
+	m.await(toNode, request, done).node = node
+	m.tellNode(node, &pb.Message{Requests: []*pb.Request{request}})
 }
 
-func (l *leader) await(shard int, request *pb.Request, done func(*pb.Reply)) *call {
-	request.Call = l.firstCall + uint64(len(l.calls))
-	c := &call{shard: shard, request: request, madeAt: l.now, sentAt: l.now, resendAfter: firstResend, limit: longestCall, done: done}
+func (m *mail) await(shard int, request *pb.Request, done func(*pb.Reply)) *call {
+	request.Call = m.firstCall + uint64(len(m.calls))
+	c := &call{shard: shard, request: request, madeAt: m.now, sentAt: m.now, resendAfter: firstResend, limit: longestCall, done: done}
 	if shard != toNode {
-		c.epoch, _ = l.env.Route(shard)
+		c.epoch, _ = m.env.Route(shard)
 	}
-	l.calls = append(l.calls, c)
+	m.calls = append(m.calls, c)
 	return c
 }
 
 // callEach calls every one of shards, and then calls done once all have ended.
-func (l *leader) callEach(shards []int, request func(shard int) *pb.Request, each func(shard int, reply *pb.Reply), done func()) {
+func (m *mail) callEach(shards []int, request func(shard int) *pb.Request, each func(shard int, reply *pb.Reply), done func()) {
 	finishOne := countdown(len(shards), done)
 	for _, shard := range shards {
-		l.call(shard, request(shard), func(reply *pb.Reply) {
+		m.call(shard, request(shard), func(reply *pb.Reply) {
 			each(shard, reply)
 			finishOne()
 		})
@@ -183,17 +185,17 @@ func countdown(n int, done func()) func() {
 	}
 }
 
-func (l *leader) finishCall(number uint64, reply *pb.Reply) {
-	at := number - l.firstCall
-	if at >= uint64(len(l.calls)) || l.calls[at] == nil {
+func (m *mail) finishCall(number uint64, reply *pb.Reply) {
+	at := number - m.firstCall
+	if at >= uint64(len(m.calls)) || m.calls[at] == nil {
 		return
 	}
-	c := l.calls[at]
+	c := m.calls[at]
 	if reply.GetStatus() == pb.Status_STATUS_BEHIND {
 		c.behind, c.sentAt = true, time.Time{}
 		return
 	}
-	l.calls[at] = nil
+	m.calls[at] = nil
 	c.done(reply)
 }
 
@@ -237,41 +239,41 @@ func (l *leader) hasFailed(c *call) bool {
 }
 
 // reply sends a reply through the gate. It must have no seed, vote or outcome, since it leaves in any outage.
-func (l *leader) reply(to caller, reply *pb.Reply) {
-	if l.Attached() {
-		l.atGate(func(bool) { l.post(to, reply) })
+func (g *gate) reply(to caller, reply *pb.Reply) {
+	if g.Attached() {
+		g.atGate(func(bool) { g.mail.post(to, reply) })
 	} else {
-		l.post(to, reply) // the same, without the closure's garbage
+		g.mail.post(to, reply) // the same, without the closure's garbage
 	}
 }
 
 // post sends a reply that has passed the gate. It shows nothing to a caller whose token was revoked while it waited.
-func (l *leader) post(to caller, reply *pb.Reply) {
-	if refusal := l.RefusalOf(to.user, to.revokedAt); refusal != nil {
+func (m *mail) post(to caller, reply *pb.Reply) {
+	if refusal := m.RefusalOf(to.user, to.revokedAt); refusal != nil {
 		reply = refusal
 	}
 	reply.Call = to.call
 	if to.shard != nil {
-		box := &l.toShards[*to.shard]
+		box := &m.toShards[*to.shard]
 		box.replies, box.urgent = append(box.replies, reply), true
 		return
 	}
-	letter := l.letterTo(to.node)
+	letter := m.letterTo(to.node)
 	letter.message = pb.AppendReply(letter.message, reply)
 }
 
-func (l *leader) tellNode(node uint32, message *pb.Message) {
-	letter := l.letterTo(node)
+func (m *mail) tellNode(node uint32, message *pb.Message) {
+	letter := m.letterTo(node)
 	letter.message = append(letter.message, pb.Encode(message)...)
 }
 
-func (l *leader) letterTo(node uint32) *letter {
-	at, begun := l.letterOf[node]
+func (m *mail) letterTo(node uint32) *letter {
+	at, begun := m.letterOf[node]
 	if !begun {
-		at = len(l.toNodes)
-		l.letterOf[node], l.toNodes = at, append(l.toNodes, letter{node: node})
+		at = len(m.toNodes)
+		m.letterOf[node], m.toNodes = at, append(m.toNodes, letter{node: node})
 	}
-	return &l.toNodes[at]
+	return &m.toNodes[at]
 }
 
 func (l *leader) flushMail() {

@@ -6,8 +6,8 @@ import (
 )
 
 // makeupFor answers with the levels of a range, or with one column's fullest values.
-func (l *leader) makeupFor(read *pb.ReadMakeup) *pb.Reply {
-	d := l.Dataset(read.Dataset)
+func (r *reader) makeupFor(read *pb.ReadMakeup) *pb.Reply {
+	d := r.Dataset(read.Dataset)
 	if d == nil {
 		return &pb.Reply{Status: pb.Status_STATUS_BEHIND}
 	}

@@ -63,13 +63,13 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 
 // newerOriginal returns a draw for a job that was paid for, or that new settings allowed, while its attempt waited, or nil. One that is
 // paid for later still needs no check: it cannot be stored before the entry that decides this job.
-func (l *leader) newerOriginal(a *attempt) *pb.Original {
-	if !a.reuses || a.isDerived || searchStateOf(l.Dataset(a.claim.Dataset)) == a.searchedAt || a.submitter == nil && l.Waiter(a.key) == nil {
+func (t *termState) newerOriginal(a *attempt) *pb.Original {
+	if !a.reuses || a.isDerived || searchStateOf(t.Dataset(a.claim.Dataset)) == a.searchedAt || a.submitter == nil && t.Waiter(a.key) == nil {
 		return nil
 	}
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(a.encoded))
-	if original := l.OriginalFor(&job); original != nil && original.Key() != a.original {
+	if original := t.OriginalFor(&job); original != nil && original.Key() != a.original {
 		return original
 	}
 	return nil
@@ -172,12 +172,12 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	return nodes[l.nextNode%len(nodes)]
 }
 
-func (l *leader) reusableBy(job *pb.Job) *pb.Draw {
-	original := l.OriginalFor(job)
+func (t *termState) reusableBy(job *pb.Job) *pb.Draw {
+	original := t.OriginalFor(job)
 	if original == nil {
 		return nil
 	}
-	paid := l.Record(original.Key())
+	paid := t.Record(original.Key())
 	if paid.State != pb.State_STATE_ANSWERED {
 		return nil
 	}
@@ -187,20 +187,20 @@ func (l *leader) reusableBy(job *pb.Job) *pb.Draw {
 
 // wholeRecord returns the encoded record of a whole answer that holds a job's, without any seed. It returns nil if
 // there is none, or if the job has or can reuse an answer already.
-func (l *leader) wholeRecord(job *pb.Job) []byte {
+func (t *termState) wholeRecord(job *pb.Job) []byte {
 	if job.Derived != nil {
 		return nil
 	}
-	original := l.WholeFor(job)
-	if original == nil || l.OriginalFor(job) != nil || l.Record(original.Key()).State != pb.State_STATE_ANSWERED {
+	original := t.WholeFor(job)
+	if original == nil || t.OriginalFor(job) != nil || t.Record(original.Key()).State != pb.State_STATE_ANSWERED {
 		return nil
 	}
-	return withoutSeed(slices.Clone(l.Stored(original.Key())))
+	return withoutSeed(slices.Clone(t.Stored(original.Key())))
 }
 
 // describeReuse answers Read.Reuse.
-func (l *leader) describeReuse(job *pb.Job, reply *pb.Reply) {
-	if reply.Reusable = l.reusableBy(job); reply.Reusable == nil && len(job.Searches) > 0 {
-		reply.Original, reply.Coarser, reply.CoarserWholes = l.wholeRecord(job), l.ScalesUnder(job, job.Searches[0]), l.ScalesUnder(job, job.Wholes)
+func (r *reader) describeReuse(job *pb.Job, reply *pb.Reply) {
+	if reply.Reusable = r.reusableBy(job); reply.Reusable == nil && len(job.Searches) > 0 {
+		reply.Original, reply.Coarser, reply.CoarserWholes = r.wholeRecord(job), r.ScalesUnder(job, job.Searches[0]), r.ScalesUnder(job, job.Wholes)
 	}
 }

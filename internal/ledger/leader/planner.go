@@ -33,6 +33,11 @@ const (
 // shard with a dataset's newest day schedules it, since most jobs wait there. While
 // that shard is down, the next older one that is up does.
 type planner struct {
+	*termState
+	proposals *proposals
+	mail      *mail
+	gate      *gate
+
 	plans   map[uint32]*plan
 	passes  int
 	granted grantedJobs
@@ -62,11 +67,11 @@ type plan struct {
 	benchVersion uint64
 }
 
-func (l *leader) planFor(dataset uint32) *plan {
-	if l.plans[dataset] == nil {
-		l.plans[dataset] = &plan{benched: map[uint64]bool{}}
+func (pl *planner) planFor(dataset uint32) *plan {
+	if pl.plans[dataset] == nil {
+		pl.plans[dataset] = &plan{benched: map[uint64]bool{}}
 	}
-	return l.plans[dataset]
+	return pl.plans[dataset]
 }
 
 func (l *leader) tickPlans() {
@@ -97,36 +102,36 @@ func (l *leader) tickPlans() {
 }
 
 // nudge asks the dataset's scheduler for a pass, without depending on it.
-func (l *leader) nudge(id uint32, p *plan, central int) {
-	if l.WaitingOn(id) == 0 {
+func (pl *planner) nudge(id uint32, p *plan, central int) {
+	if pl.WaitingOn(id) == 0 {
 		p.unanswered = time.Time{}
 		return
 	}
-	if !p.unanswered.IsZero() && !l.pending(p.unanswered, nudgePatience) {
+	if !p.unanswered.IsZero() && !pl.pending(p.unanswered, nudgePatience) {
 		p.alone, p.unanswered = true, time.Time{}
 	}
-	if l.recently(p.nudgedAt, urgentGap) || !p.urgent && (l.recently(p.nudgedAt, nudgeInterval) || l.recently(p.servedAt, nudgeInterval)) {
+	if pl.recently(p.nudgedAt, urgentGap) || !p.urgent && (pl.recently(p.nudgedAt, nudgeInterval) || pl.recently(p.servedAt, nudgeInterval)) {
 		return
 	}
-	p.urgent, p.nudgedAt = false, l.now
-	if !l.reachable(central) {
+	p.urgent, p.nudgedAt = false, pl.now
+	if !pl.mail.reachable(central) {
 		p.alone = true
 		return
 	}
 	if p.unanswered.IsZero() {
-		p.unanswered = l.now.Add(nudgePatience)
+		p.unanswered = pl.now.Add(nudgePatience)
 	}
-	l.tell(central, &pb.Request{Kind: &pb.Request_Nudge{Nudge: id}}, true)
+	pl.mail.tell(central, &pb.Request{Kind: &pb.Request_Nudge{Nudge: id}}, true)
 }
 
 // stepDue reports whether it is time to unlock, and what time to record for
 // it. However far a clock jumps, that is worth one step.
-func (l *leader) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bool) {
-	settings, nowMillis := d.Book().Settings(), l.now.UnixMilli()
+func (pl *planner) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bool) {
+	settings, nowMillis := d.Book().Settings(), pl.now.UnixMilli()
 	between := scheduler.StepMillis(settings)
 	least := time.Duration(between) * time.Millisecond / 2
 	elapsed := nowMillis - d.SteppedMillis()
-	if !settings.Paced() || !d.Book().HasDays() || -between < elapsed && elapsed < between || l.pending(p.steppedAt.Add(least), least) {
+	if !settings.Paced() || !d.Book().HasDays() || -between < elapsed && elapsed < between || pl.pending(p.steppedAt.Add(least), least) {
 		return 0, false
 	}
 	if 0 < elapsed && elapsed < 2*between {
@@ -137,20 +142,20 @@ func (l *leader) stepDue(d *state.Dataset, p *plan) (steppedMillis int64, due bo
 
 // acceptStep logs a step, unless it is a second one for the same time. Two shards
 // that cannot reach each other may both schedule.
-func (l *leader) acceptStep(from caller, unlock *pb.Unlock) {
-	if d := l.Dataset(unlock.Dataset); d != nil && len(unlock.Step.GetUnlocked()) > 0 {
+func (pl *planner) acceptStep(from caller, unlock *pb.Unlock) {
+	if d := pl.Dataset(unlock.Dataset); d != nil && len(unlock.Step.GetUnlocked()) > 0 {
 		if apart := unlock.SteppedMillis - d.SteppedMillis(); max(apart, -apart) < scheduler.StepMillis(d.Book().Settings()) {
-			l.reply(from, &pb.Reply{})
+			pl.gate.reply(from, &pb.Reply{})
 			return
 		}
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: unlock}}, func(state.Result) { l.reply(from, &pb.Reply{}) })
+	pl.proposals.propose(&pb.Command{Kind: &pb.Command_Unlock{Unlock: unlock}}, func(state.Result) { pl.gate.reply(from, &pb.Reply{}) })
 }
 
 // forgetDemand drops what this replica saw as a follower, which the last leader has reported.
-func (l *leader) forgetDemand() {
-	for _, id := range l.DatasetIDs() {
-		*l.Dataset(id).Demand() = scheduler.Demand{}
+func (pl *planner) forgetDemand() {
+	for _, id := range pl.DatasetIDs() {
+		*pl.Dataset(id).Demand() = scheduler.Demand{}
 	}
 }
 
@@ -220,7 +225,7 @@ func (l *leader) acceptGrant(grant *pb.Grant) {
 
 // mayRetry reports whether there is room for another retryInTurn. Jobs that await
 // other shards do not count, or a slow one would hold up those that have no need of it.
-func (l *leader) mayRetry() bool { return l.startedBytes+l.decidingBytes < maxRetriedBytes }
+func (pl *planner) mayRetry() bool { return pl.startedBytes+pl.decidingBytes < maxRetriedBytes }
 
 // retryInTurn is retry for one of any number of jobs that the home takes up by itself.
 func (l *leader) retryInTurn(key pb.Key, probe bool) {

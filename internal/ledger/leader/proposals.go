@@ -22,6 +22,8 @@ const (
 // proposals are a leader's log entries that it has not applied yet. Raft
 // applies a term's entries in the order proposed, so a queue matches them up.
 type proposals struct {
+	*termState
+
 	entries    []*entry
 	inFlight   int // entries[:inFlight] have been proposed
 	proposedAt time.Time
@@ -37,28 +39,28 @@ type entry struct {
 }
 
 // openEntry returns the entry that new commands join.
-func (l *leader) openEntry(delay time.Duration) *entry {
-	dueAt := l.now.Add(delay)
-	if len(l.entries) > l.inFlight {
-		if last := l.entries[len(l.entries)-1]; last.bytes < entryBytes && len(last.applied) < entryCommands {
+func (p *proposals) openEntry(delay time.Duration) *entry {
+	dueAt := p.now.Add(delay)
+	if len(p.entries) > p.inFlight {
+		if last := p.entries[len(p.entries)-1]; last.bytes < entryBytes && len(last.applied) < entryCommands {
 			if dueAt.Before(last.dueAt) {
 				last.dueAt = dueAt
 			}
 			return last
 		}
 	}
-	l.entries = append(l.entries, &entry{dueAt: dueAt})
-	return l.entries[len(l.entries)-1]
+	p.entries = append(p.entries, &entry{dueAt: dueAt})
+	return p.entries[len(p.entries)-1]
 }
 
 // propose logs a command, and calls applied, if given, once it is committed.
-func (l *leader) propose(command *pb.Command, applied func(state.Result)) {
-	l.openEntry(0).add(pb.Encode(command), applied)
+func (p *proposals) propose(command *pb.Command, applied func(state.Result)) {
+	p.openEntry(0).add(pb.Encode(command), applied)
 }
 
 // proposeLazily is propose for a command that nobody is in a hurry for.
-func (l *leader) proposeLazily(command *pb.Command, applied func(state.Result)) {
-	l.openEntry(lazyDelay).add(pb.Encode(command), applied)
+func (p *proposals) proposeLazily(command *pb.Command, applied func(state.Result)) {
+	p.openEntry(lazyDelay).add(pb.Encode(command), applied)
 }
 
 func (e *entry) add(command []byte, applied func(state.Result)) {
@@ -69,44 +71,44 @@ func (e *entry) add(command []byte, applied func(state.Result)) {
 
 // barrier calls then once the state includes all that was committed before
 // now, which a deposed leader can never show.
-func (l *leader) barrier(then func()) {
-	open := l.openEntry(0)
+func (p *proposals) barrier(then func()) {
+	open := p.openEntry(0)
 	open.barriers = append(open.barriers, then)
 }
 
-func (l *leader) nextEntry() []byte {
-	if l.inFlight == len(l.entries) {
+func (p *proposals) nextEntry() []byte {
+	if p.inFlight == len(p.entries) {
 		return nil
 	}
-	next, open := l.entries[l.inFlight], l.inFlight == len(l.entries)-1
-	if open && (l.inFlight >= maxEntriesInFlight || l.pending(next.dueAt, lazyDelay)) {
+	next, open := p.entries[p.inFlight], p.inFlight == len(p.entries)-1
+	if open && (p.inFlight >= maxEntriesInFlight || p.pending(next.dueAt, lazyDelay)) {
 		return nil
 	}
-	if gap := l.env.EntryGap(); open && l.recently(l.proposedAt, gap) {
-		l.env.Wake(l.proposedAt.Add(gap).Sub(l.now))
+	if gap := p.env.EntryGap(); open && p.recently(p.proposedAt, gap) {
+		p.env.Wake(p.proposedAt.Add(gap).Sub(p.now))
 		return nil
 	}
-	l.inFlight, l.proposedAt = l.inFlight+1, l.now
-	next.batch.Format, next.batch.NowMillis, next.batch.ClockMillis = l.WriteFormat(), l.now.UnixMilli(), l.clock.Milliseconds()
+	p.inFlight, p.proposedAt = p.inFlight+1, p.now
+	next.batch.Format, next.batch.NowMillis, next.batch.ClockMillis = p.WriteFormat(), p.now.UnixMilli(), p.clock.Milliseconds()
 	next.data = pb.EncodeEntry(&next.batch)
 	return next.data
 }
 
 // pending reports whether a timer that was set at most longest ahead has yet
 // to fire. One that is further off was set before the clock went back.
-func (l *leader) pending(timer time.Time, longest time.Duration) bool {
-	left := timer.Sub(l.now)
+func (t *termState) pending(timer time.Time, longest time.Duration) bool {
+	left := timer.Sub(t.now)
 	return left > 0 && left <= longest
 }
 
 // applyOwn applies the oldest entry in flight, which saves unpacking it.
-func (l *leader) applyOwn(data []byte) {
-	if l.inFlight == 0 || !bytes.Equal(l.entries[0].data, data) {
+func (p *proposals) applyOwn(data []byte) {
+	if p.inFlight == 0 || !bytes.Equal(p.entries[0].data, data) {
 		panic("ledger: an entry of this leader's term is not the one that it proposed next")
 	}
-	oldest := l.entries[0]
-	l.entries[0], l.entries, l.inFlight = nil, l.entries[1:], l.inFlight-1
-	l.Apply(l.leadTerm, &oldest.batch, func(command int, r state.Result) {
+	oldest := p.entries[0]
+	p.entries[0], p.entries, p.inFlight = nil, p.entries[1:], p.inFlight-1
+	p.Apply(p.leadTerm, &oldest.batch, func(command int, r state.Result) {
 		if applied := oldest.applied[command]; applied != nil {
 			applied(r)
 		}
@@ -117,6 +119,6 @@ func (l *leader) applyOwn(data []byte) {
 }
 
 // recently reports whether less than gap has passed since then.
-func (l *leader) recently(then time.Time, gap time.Duration) bool {
-	return l.pending(then.Add(gap), gap)
+func (t *termState) recently(then time.Time, gap time.Duration) bool {
+	return t.pending(then.Add(gap), gap)
 }

@@ -22,6 +22,14 @@ const (
 
 // reader has the reads that wait.
 type reader struct {
+	*termState
+	proposals *proposals
+	mail      *mail
+	gate      *gate
+	finisher  *finisher
+	indexer   *indexer
+	recovery  *recovery
+
 	settling   []*settlingRead
 	longReads  []longRead // oldest first
 	longReadAt time.Time
@@ -40,68 +48,68 @@ type settlingRead struct {
 	deadline time.Time
 }
 
-func (l *leader) read(from caller, read *pb.Read) {
-	if l.IsBehind(read.Dataset, read.CatalogVersion) || read.Shipped && !l.Attached() || l.awaitsCeiling(read) {
-		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
+func (r *reader) read(from caller, read *pb.Read) {
+	if r.IsBehind(read.Dataset, read.CatalogVersion) || read.Shipped && !r.Attached() || r.gate.awaitsCeiling(read) {
+		r.gate.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
 	switch read.Freshness {
 	case pb.Freshness_FRESHNESS_LOOSE:
-		l.answerRead(from, read)
+		r.answerRead(from, read)
 	case pb.Freshness_FRESHNESS_CURRENT:
-		l.barrier(func() { l.answerRead(from, read) })
+		r.proposals.barrier(func() { r.answerRead(from, read) })
 	case pb.Freshness_FRESHNESS_SETTLED:
-		l.barrier(func() { l.settle(from, read) })
+		r.proposals.barrier(func() { r.settle(from, read) })
 	}
 }
 
-func (l *leader) settle(from caller, read *pb.Read) {
-	waiting := &settlingRead{from: from, read: read, deadline: l.now.Add(settleTimeout)}
-	for _, c := range l.chased {
+func (r *reader) settle(from caller, read *pb.Read) {
+	waiting := &settlingRead{from: from, read: read, deadline: r.now.Add(settleTimeout)}
+	for _, c := range r.recovery.chased {
 		claim := c.hold.Claim
-		if l.isOpen(c) && !c.inDoubt && claim.Dataset == read.Dataset && claim.Charged().Intersect(ledger.Days(read.First, read.Last)).Len() > 0 {
+		if r.isOpen(c) && !c.inDoubt && claim.Dataset == read.Dataset && claim.Charged().Intersect(ledger.Days(read.First, read.Last)).Len() > 0 {
 			waiting.holds = append(waiting.holds, c)
-			l.askAbout(c)
+			r.recovery.askAbout(c)
 		}
 	}
-	l.settling = append(l.settling, waiting)
+	r.settling = append(r.settling, waiting)
 }
 
-func (l *leader) answerSettledReads() {
-	l.settling = slices.DeleteFunc(l.settling, func(waiting *settlingRead) bool {
-		for len(waiting.holds) > 0 && !l.isOpen(waiting.holds[0]) {
+func (r *reader) answerSettledReads() {
+	r.settling = slices.DeleteFunc(r.settling, func(waiting *settlingRead) bool {
+		for len(waiting.holds) > 0 && !r.isOpen(waiting.holds[0]) {
 			waiting.holds = waiting.holds[1:]
 		}
-		if len(waiting.holds) > 0 && l.pending(waiting.deadline, settleTimeout) {
+		if len(waiting.holds) > 0 && r.pending(waiting.deadline, settleTimeout) {
 			return false
 		}
-		l.answerRead(waiting.from, waiting.read)
+		r.answerRead(waiting.from, waiting.read)
 		return true
 	})
 }
 
-func (l *leader) answerRead(to caller, read *pb.Read) {
-	reply := &pb.Reply{Holds: l.inDoubt}
-	defer l.replyToRead(to, read, reply)
+func (r *reader) answerRead(to caller, read *pb.Read) {
+	reply := &pb.Reply{Holds: r.recovery.inDoubt}
+	defer r.replyToRead(to, read, reply)
 	if read.OldestPin {
-		reply.CatalogVersion = l.OldestPin(read.Dataset, ledger.Days(read.First, read.Last))
+		reply.CatalogVersion = r.OldestPin(read.Dataset, ledger.Days(read.First, read.Last))
 	}
 	if read.Answers != nil {
-		reply.Answers = l.ListAnswers(read.Answers)
+		reply.Answers = r.ListAnswers(read.Answers)
 	}
 	if read.AnsweredJobs != nil {
-		reply.AnsweredJobs = l.answeredJobsFor(read.AnsweredJobs)
+		reply.AnsweredJobs = r.answeredJobsFor(read.AnsweredJobs)
 	}
 	if read.ListLacking {
-		reply.Lacking = l.lackingIndexes()
+		reply.Lacking = r.indexer.lackingIndexes()
 	}
 	if read.ListStuck {
-		reply.Stuck = l.stuck(mostStuck)
+		reply.Stuck = r.finisher.stuck(mostStuck)
 	}
 	if read.OldestPin || read.Dataset == 0 {
 		return
 	}
-	d, days := l.Dataset(read.Dataset), ledger.Days(read.First, read.Last)
+	d, days := r.Dataset(read.Dataset), ledger.Days(read.First, read.Last)
 	analysts := make([]budget.Analyst, len(read.Analysts))
 	for i, analyst := range read.Analysts {
 		analysts[i] = budget.Analyst(analyst)
@@ -122,59 +130,59 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		d.Book().ExportQueue(reply.Snapshot, days)
 	}
 	if read.Reuse != nil {
-		l.describeReuse(read.Reuse, reply)
+		r.describeReuse(read.Reuse, reply)
 	}
 	if read.ListHolds {
-		reply.CatalogVersion, reply.Restores, reply.ExactRestores = l.CatalogVersion(), l.ChargesAtRestores(d), d.ExactRestores()
-		reply.Holds = slices.DeleteFunc(l.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
+		reply.CatalogVersion, reply.Restores, reply.ExactRestores = r.CatalogVersion(), r.ChargesAtRestores(d), d.ExactRestores()
+		reply.Holds = slices.DeleteFunc(r.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
 	}
 }
 
-func (l *leader) answeredJobsFor(read *pb.ReadAnsweredJobs) *pb.AnsweredJobs {
-	if read.From != nil && read.From.Term != l.leadTerm {
+func (r *reader) answeredJobsFor(read *pb.ReadAnsweredJobs) *pb.AnsweredJobs {
+	if read.From != nil && read.From.Term != r.leadTerm {
 		read.From.Page = 0
 	}
-	found := l.AnsweredJobs(read.Dataset, read.From)
-	found.Next.Term = l.leadTerm
+	found := r.AnsweredJobs(read.Dataset, read.From)
+	found.Next.Term = r.leadTerm
 	return found
 }
 
-func (l *leader) replyToRead(to caller, read *pb.Read, reply *pb.Reply) {
+func (r *reader) replyToRead(to caller, read *pb.Read, reply *pb.Reply) {
 	if to.shard != nil {
-		l.post(to, reply) // it is for a pass, like a survey
+		r.mail.post(to, reply) // it is for a pass, like a survey
 		return
 	}
-	l.atGate(func(shipped bool) {
+	r.gate.atGate(func(shipped bool) {
 		switch {
 		case shipped:
-			l.post(to, reply)
+			r.mail.post(to, reply)
 		case !read.Shipped:
-			l.post(to, l.spend.shownInOutage(read, reply))
+			r.mail.post(to, r.gate.spend.shownInOutage(read, reply))
 		}
 	})
 }
 
 // queueLongRead puts off a read that would hold up jobs if many came at once.
-func (l *leader) queueLongRead(from caller, reply func() *pb.Reply) {
-	if !slices.ContainsFunc(l.longReads, func(queued longRead) bool { return queued.from == from }) {
-		l.longReads = append(l.longReads, longRead{from, reply})
+func (r *reader) queueLongRead(from caller, reply func() *pb.Reply) {
+	if !slices.ContainsFunc(r.longReads, func(queued longRead) bool { return queued.from == from }) {
+		r.longReads = append(r.longReads, longRead{from, reply})
 	}
 }
 
-func (l *leader) answerLongRead() {
-	if len(l.longReads) > 0 && !l.recently(l.longReadAt, longReadGap) {
-		l.reply(l.longReads[0].from, l.longReads[0].reply())
-		l.longReads, l.longReadAt = l.longReads[1:], l.now
+func (r *reader) answerLongRead() {
+	if len(r.longReads) > 0 && !r.recently(r.longReadAt, longReadGap) {
+		r.gate.reply(r.longReads[0].from, r.longReads[0].reply())
+		r.longReads, r.longReadAt = r.longReads[1:], r.now
 	}
-	if len(l.longReads) > 0 {
-		l.env.Wake(longReadGap)
+	if len(r.longReads) > 0 {
+		r.env.Wake(longReadGap)
 	}
 }
 
 // chargesFor needs no barrier: the log only grows, and the reader has a head
 // that says how much of it to expect.
-func (l *leader) chargesFor(read *pb.ReadCharges) *pb.Reply {
-	d := l.Dataset(read.Dataset)
+func (r *reader) chargesFor(read *pb.ReadCharges) *pb.Reply {
+	d := r.Dataset(read.Dataset)
 	if d == nil {
 		return &pb.Reply{Status: pb.Status_STATUS_BEHIND}
 	}
@@ -186,8 +194,8 @@ func (l *leader) chargesFor(read *pb.ReadCharges) *pb.Reply {
 }
 
 // usageFor leaves out the analysts who have spent nothing.
-func (l *leader) usageFor(read *pb.ReadUsage) *pb.Reply {
-	d := l.Dataset(read.Dataset)
+func (r *reader) usageFor(read *pb.ReadUsage) *pb.Reply {
+	d := r.Dataset(read.Dataset)
 	if d == nil {
 		return &pb.Reply{Status: pb.Status_STATUS_BEHIND}
 	}

@@ -19,6 +19,15 @@ const (
 // recovery is a leader's side of other homes' attempts: it finds out the
 // outcome of any hold whose home does not say.
 type recovery struct {
+	*termState
+	proposals *proposals
+	mail      *mail
+	gate      *gate
+	indexer   *indexer
+
+	// isAwaited reports whether a read waits for some hold to end.
+	isAwaited func() bool
+
 	chased []*chase // one for each hold, and for some that have ended
 	// inDoubt has the holds whose home has not answered, as of the last tick.
 	inDoubt       []*pb.Hold
@@ -40,71 +49,71 @@ func newRecovery(s *state.Shard) (r recovery) {
 	return r
 }
 
-func (l *leader) learnOutcome(resolve *pb.Resolve, urgent bool) {
-	if l.Outcome(resolve.Attempt.ID()) != pb.Outcome_OUTCOME_UNKNOWN && l.Hold(resolve.Attempt.ID()) == nil {
+func (rc *recovery) learnOutcome(resolve *pb.Resolve, urgent bool) {
+	if rc.Outcome(resolve.Attempt.ID()) != pb.Outcome_OUTCOME_UNKNOWN && rc.Hold(resolve.Attempt.ID()) == nil {
 		return
 	}
 	command := &pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}}
-	if urgent || len(l.settling) > 0 {
-		l.propose(command, nil)
+	if urgent || rc.isAwaited() {
+		rc.proposals.propose(command, nil)
 	} else {
-		l.proposeLazily(command, nil)
+		rc.proposals.proposeLazily(command, nil)
 	}
 }
 
 // fenceFor tells another shard what this one knows of an attempt. Only the epoch that the attempt names may refuse it for good.
-func (l *leader) fenceFor(from caller, attempt *pb.Attempt) {
+func (rc *recovery) fenceFor(from caller, attempt *pb.Attempt) {
 	id := attempt.ID()
-	if outcome := l.Outcome(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || l.Hold(id) != nil || !l.IsNamedBy(attempt) {
-		l.tellOutcome(attempt, outcome, l.outcomeTo(from))
+	if outcome := rc.Outcome(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || rc.Hold(id) != nil || !rc.IsNamedBy(attempt) {
+		rc.gate.tellOutcome(attempt, outcome, rc.gate.outcomeTo(from))
 		return
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r state.Result) { l.tellOutcome(attempt, r.Outcome, l.outcomeTo(from)) })
+	rc.proposals.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r state.Result) { rc.gate.tellOutcome(attempt, r.Outcome, rc.gate.outcomeTo(from)) })
 }
 
-func (l *leader) isOpen(c *chase) bool { return l.Hold(c.hold.Attempt.ID()) != nil }
+func (t *termState) isOpen(c *chase) bool { return t.Hold(c.hold.Attempt.ID()) != nil }
 
-func (l *leader) chaseHolds() {
-	l.chased = slices.DeleteFunc(l.chased, func(c *chase) bool { return !l.isOpen(c) })
-	l.inDoubt = nil
-	for _, c := range l.chased {
+func (rc *recovery) chaseHolds() {
+	rc.chased = slices.DeleteFunc(rc.chased, func(c *chase) bool { return !rc.isOpen(c) })
+	rc.inDoubt = nil
+	for _, c := range rc.chased {
 		if c.inDoubt {
-			l.inDoubt = append(l.inDoubt, c.hold)
+			rc.inDoubt = append(rc.inDoubt, c.hold)
 		}
-		if !l.pending(c.askAt, overdueAfter) {
-			l.askAbout(c)
+		if !rc.pending(c.askAt, overdueAfter) {
+			rc.askAbout(c)
 		}
 	}
 }
 
 // askAbout asks a hold's home for the outcome and, failing that, the job's
 // other shards. If all of them hold it too, only the home can end the doubt.
-func (l *leader) askAbout(c *chase) {
+func (rc *recovery) askAbout(c *chase) {
 	if c.asking {
 		return
 	}
 	c.asking = true
 	attempt, home := c.hold.Attempt, int(c.hold.Attempt.Home)
-	done := func() { c.asking, c.askAt = false, l.now.Add(overdueAfter) }
+	done := func() { c.asking, c.askAt = false, rc.now.Add(overdueAfter) }
 	learn := func(_ int, reply *pb.Reply) {
-		if outcome := reply.GetOutcome(); outcome != pb.Outcome_OUTCOME_UNKNOWN && l.isOpen(c) {
-			l.learnOutcome(&pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}, true)
+		if outcome := reply.GetOutcome(); outcome != pb.Outcome_OUTCOME_UNKNOWN && rc.isOpen(c) {
+			rc.learnOutcome(&pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}, true)
 		}
 	}
-	l.call(home, &pb.Request{Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
+	rc.mail.call(home, &pb.Request{Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
 		learn(home, reply)
 		c.inDoubt = reply == nil
-		if !c.inDoubt || l.pending(c.peerAt, peerInterval) {
+		if !c.inDoubt || rc.pending(c.peerAt, peerInterval) {
 			done()
 			return
 		}
-		c.peerAt = l.now.Add(peerInterval)
-		peers := slices.DeleteFunc(ledger.ShardsOf(c.hold.Claim.Charged(), l.shards), func(shard int) bool {
-			return shard == home || shard == l.index
+		c.peerAt = rc.now.Add(peerInterval)
+		peers := slices.DeleteFunc(ledger.ShardsOf(c.hold.Claim.Charged(), rc.shards), func(shard int) bool {
+			return shard == home || shard == rc.index
 		})
 		fence := func(int) *pb.Request {
 			return &pb.Request{Kind: &pb.Request_Fence{Fence: attempt}}
 		}
-		l.callEach(peers, fence, learn, done)
+		rc.mail.callEach(peers, fence, learn, done)
 	})
 }

@@ -21,37 +21,37 @@ type relisting struct {
 }
 
 // relist takes a step in telling this home's jobs again to the indexes that were restored.
-func (l *leader) relist() {
-	r := &l.relisting
-	if r.isBusy || l.pending(r.dueAt, relistingPause) {
+func (x *indexer) relist() {
+	r := &x.relisting
+	if r.isBusy || x.pending(r.dueAt, relistingPause) {
 		return
 	}
-	if r.dueAt = l.now.Add(relistingPause); r.next == nil {
-		r.untold, r.next = l.NextRelisting(r.isOwn)
+	if r.dueAt = x.now.Add(relistingPause); r.next == nil {
+		r.untold, r.next = x.NextRelisting(r.isOwn)
 	}
 	if r.next == nil {
 		return
 	}
-	for shard := range l.links { // the index may have forgotten their jobs too, so they are asked until they say otherwise
-		l.links[shard].told = false
+	for shard := range x.mail.links { // the index may have forgotten their jobs too, so they are asked until they say otherwise
+		x.mail.links[shard].told = false
 	}
 	if r.isBusy = true; len(r.untold) == 0 {
-		l.propose(&pb.Command{Kind: &pb.Command_Told{Told: &pb.Told{Relisting: r.next}}}, func(state.Result) { *r = relisting{isOwn: true} })
+		x.proposals.propose(&pb.Command{Kind: &pb.Command_Told{Told: &pb.Told{Relisting: r.next}}}, func(state.Result) { *r = relisting{isOwn: true} })
 		return
 	}
 	round := r.untold[:min(len(r.untold), listingsPerRound)]
 	r.untold = r.untold[len(round):]
-	finishOne := countdown(len(round), func() { r.isBusy, r.dueAt = false, l.now.Add(relistingPause) })
+	finishOne := countdown(len(round), func() { r.isBusy, r.dueAt = false, x.now.Add(relistingPause) })
 	for _, listing := range round {
-		index := ledger.IndexShard(listing.Analyst, l.shards)
+		index := ledger.IndexShard(listing.Analyst, x.shards)
 		told := func(_ *pb.Listing, heard bool) {
 			if !heard {
 				r.untold = append(r.untold, listing)
 			}
 			finishOne()
 		}
-		if listing.MissedMillis = 1; l.reachable(index) {
-			l.askToList(index, listing, told)
+		if listing.MissedMillis = 1; x.mail.reachable(index) {
+			x.rounds.askToList(index, listing, told)
 		} else {
 			told(nil, false)
 		}

@@ -13,6 +13,9 @@ import (
 
 // rounds is a home's side of that.
 type rounds struct {
+	*termState
+	mail *mail
+
 	open []*round // by shard: what has yet to be sent, or nil
 	// behind has the reservations that met a shard without their version of the catalog.
 	behind []reservation
@@ -33,24 +36,24 @@ func newRounds(shards int) rounds { return rounds{open: make([]*round, shards)} 
 
 // roundFor returns the round that goes with the next message to a shard. Unless something
 // in it is urgent, it waits a little for that.
-func (l *leader) roundFor(shard int, urgent bool) *round {
-	if l.open[shard] == nil {
-		l.open[shard] = &round{}
+func (rs *rounds) roundFor(shard int, urgent bool) *round {
+	if rs.open[shard] == nil {
+		rs.open[shard] = &round{}
 	}
-	l.toShards[shard].urgent = l.toShards[shard].urgent || urgent
-	return l.open[shard]
+	rs.mail.toShards[shard].urgent = rs.mail.toShards[shard].urgent || urgent
+	return rs.open[shard]
 }
 
 // askShard has a shard vote on an attempt, which must already be awaiting that.
-func (l *leader) askShard(a *attempt, shard int) {
+func (rs *rounds) askShard(a *attempt, shard int) {
 	a.votes++
-	r := l.roundFor(shard, true)
+	r := rs.roundFor(shard, true)
 	r.message.Reserves, r.reserved = append(r.message.Reserves, a.reserve), append(r.reserved, a)
 }
 
 // askToList claims an ID on a shard, and later calls done once.
-func (l *leader) askToList(shard int, listing *pb.Listing, done func(rival *pb.Listing, heard bool)) {
-	r := l.roundFor(shard, true)
+func (rs *rounds) askToList(shard int, listing *pb.Listing, done func(rival *pb.Listing, heard bool)) {
+	r := rs.roundFor(shard, true)
 	r.message.Listings, r.listed = append(r.message.Listings, listing), append(r.listed, done)
 }
 
@@ -102,10 +105,10 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 }
 
 // askAgain repeats the reservations that came too early for their shard.
-func (l *leader) askAgain() {
-	for _, early := range l.behind {
+func (rs *rounds) askAgain() {
+	for _, early := range rs.behind {
 		early.attempt.votes-- // it is the same vote
-		l.askShard(early.attempt, early.shard)
+		rs.askShard(early.attempt, early.shard)
 	}
-	l.behind = nil
+	rs.behind = nil
 }

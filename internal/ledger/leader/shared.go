@@ -24,17 +24,17 @@ func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
 }
 
 // readShared needs no barrier: a node that lacks a purchase does without it.
-func (l *leader) readShared(from caller, read *pb.ReadShared) {
+func (r *reader) readShared(from caller, read *pb.ReadShared) {
 	switch {
 	case read.Uses:
-		l.reply(from, &pb.Reply{SharedUses: l.Dataset(read.Dataset).SharedUses()})
+		r.gate.reply(from, &pb.Reply{SharedUses: r.Dataset(read.Dataset).SharedUses()})
 	case read.WaitingFrom != 0:
-		l.queueLongRead(from, func() *pb.Reply { return l.WaitingPage(read) })
-	case !l.KnowsSkipped(read):
-		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_STALE})
-	case l.HasPurchases(read):
-		l.queueLongRead(from, func() *pb.Reply { return l.Purchases(read) })
+		r.queueLongRead(from, func() *pb.Reply { return r.WaitingPage(read) })
+	case !r.KnowsSkipped(read):
+		r.gate.reply(from, &pb.Reply{Status: pb.Status_STATUS_STALE})
+	case r.HasPurchases(read):
+		r.queueLongRead(from, func() *pb.Reply { return r.Purchases(read) })
 	default:
-		l.reply(from, &pb.Reply{})
+		r.gate.reply(from, &pb.Reply{})
 	}
 }

@@ -9,22 +9,22 @@ import (
 // It holds through one only if that starts within mostHolding of its first hold. So no hold of a sound home lasts 30 seconds.
 const mostHolding = 14 * time.Second
 
-func (l *leader) hasHeldLong(a *attempt) bool { return !l.recently(a.heldAt, mostHolding) }
+func (t *termState) hasHeldLong(a *attempt) bool { return !t.recently(a.heldAt, mostHolding) }
 
 // timeFor returns how long a round's call may last. With a vault a vote can take two slow writes, so it gets all the time that its holds have left.
 // If that is too little for this vault, the holds last longer: no job across shards could run otherwise.
-func (l *leader) timeFor(r *round) time.Duration {
+func (g *gate) timeFor(r *round) time.Duration {
 	var held time.Duration
 	var holds bool
 	for _, a := range r.reserved {
 		if a.reserve.GetAttempt() != nil {
-			held, holds = max(held, l.now.Sub(a.heldAt).Abs()), true
+			held, holds = max(held, g.now.Sub(a.heldAt).Abs()), true
 		}
 	}
-	if !holds || !l.Attached() {
+	if !holds || !g.Attached() {
 		return longestCall
 	}
-	return max(longestCall+max(0, mostHolding-held), longestCall+3*l.vaultCall)
+	return max(longestCall+max(0, mostHolding-held), longestCall+3*g.vaultCall)
 }
 
 // releaseSlowAttempts ends the holds of those that wait only for the claim of their ID.

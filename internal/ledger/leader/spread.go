@@ -27,6 +27,20 @@ type spreading struct {
 	learning bool
 }
 
+// An indexer tells other shards of this one's job IDs, in the background, and knows which of them may have missed some.
+type indexer struct {
+	*termState
+	proposals *proposals
+	mail      *mail
+	rounds    *rounds
+	gate      *gate
+
+	listing   map[int]int // by index shard, listings that it is being told of
+	unlisting map[int]int // by index shard, attempts that go ahead without it
+	spreading []spreading // by shard
+	relisting relisting
+}
+
 func newSpreading(s *state.Shard) []spreading {
 	all := make([]spreading, s.Shards())
 	for shard := range all {
@@ -35,50 +49,50 @@ func newSpreading(s *state.Shard) []spreading {
 	return all
 }
 
-func (l *leader) spreadIDs() {
-	gap := time.Duration(l.shards) * spreadGapPerShard
-	for shard := range l.spreading {
-		to := &l.spreading[shard]
-		if shard == l.index || to.calling || l.pending(to.dueAt, gap) || !l.links[shard].downSince.IsZero() {
+func (x *indexer) spreadIDs() {
+	gap := time.Duration(x.shards) * spreadGapPerShard
+	for shard := range x.spreading {
+		to := &x.spreading[shard]
+		if shard == x.index || to.calling || x.pending(to.dueAt, gap) || !x.mail.links[shard].downSince.IsZero() {
 			continue
 		}
-		listings, next := l.ArrivalsFrom(to.next)
+		listings, next := x.ArrivalsFrom(to.next)
 		if next == to.next {
-			l.spreadOldIDs(shard, gap)
+			x.spreadOldIDs(shard, gap)
 			continue
 		}
 		endsPage := next.Page > to.next.Page
 		if to.calling = true; !endsPage {
-			to.dueAt = l.now.Add(gap)
+			to.dueAt = x.now.Add(gap)
 		}
-		l.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
+		x.mail.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
 			if to.calling = false; reply == nil {
 				return
 			}
-			if to.next = next; endsPage || next.Bytes-l.FirstUntold(shard).Bytes >= unloggedBytes {
+			if to.next = next; endsPage || next.Bytes-x.FirstUntold(shard).Bytes >= unloggedBytes {
 				told := &pb.Told{Shard: uint32(shard), Pages: next.Page, Bytes: uint32(next.Bytes)}
-				l.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, nil)
+				x.proposals.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, nil)
 			}
 		})
 	}
 }
 
 // spreadOldIDs uses the turns in which a shard has all of the arrivals.
-func (l *leader) spreadOldIDs(shard int, gap time.Duration) {
-	listings, told := l.OldIDs(shard)
+func (x *indexer) spreadOldIDs(shard int, gap time.Duration) {
+	listings, told := x.OldIDs(shard)
 	if told == nil {
 		return
 	}
-	to := &l.spreading[shard]
-	to.calling, to.dueAt = true, l.now.Add(gap)
+	to := &x.spreading[shard]
+	to.calling, to.dueAt = true, x.now.Add(gap)
 	log := func() {
-		l.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, func(state.Result) { to.calling = false })
+		x.proposals.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, func(state.Result) { to.calling = false })
 	}
 	if len(listings) == 0 {
 		log()
 		return
 	}
-	l.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
+	x.mail.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
 		if to.calling = reply != nil; to.calling {
 			log()
 		}
@@ -86,14 +100,14 @@ func (l *leader) spreadOldIDs(shard int, gap time.Duration) {
 }
 
 // learnFrom is the other shard's side. It drops what comes meanwhile, or a slow shard would log every resend.
-func (l *leader) learnFrom(from caller, listings []byte) {
-	home := &l.spreading[*from.shard]
+func (x *indexer) learnFrom(from caller, listings []byte) {
+	home := &x.spreading[*from.shard]
 	if home.learning {
 		return
 	}
 	home.learning = true
-	l.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(r state.Result) {
+	x.proposals.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(r state.Result) {
 		home.learning = false
-		l.reply(from, &pb.Reply{Status: r.Status})
+		x.gate.reply(from, &pb.Reply{Status: r.Status})
 	})
 }

@@ -10,9 +10,9 @@ import (
 
 // vote is a shard's side of a round. Every yes is durable before the reply leaves, and a
 // repeat of the round logs nothing.
-func (l *leader) vote(from caller, round *pb.Round) {
+func (rc *recovery) vote(from caller, round *pb.Round) {
 	for _, resolve := range round.Resolves {
-		l.learnOutcome(resolve, !resolve.Committed)
+		rc.learnOutcome(resolve, !resolve.Committed)
 	}
 	if from.call == 0 {
 		return
@@ -20,7 +20,7 @@ func (l *leader) vote(from caller, round *pb.Round) {
 	reply, logged := &pb.Reply{}, len(round.Listings) > 0
 	var holding []uint32
 	for i, reserve := range round.Reserves {
-		if refusal := l.reserve(reserve); refusal != nil {
+		if refusal := rc.reserve(reserve); refusal != nil {
 			refusal.Reserve = uint32(i)
 			reply.Refusals = append(reply.Refusals, refusal)
 		} else if reserve.Attempt != nil {
@@ -28,38 +28,38 @@ func (l *leader) vote(from caller, round *pb.Round) {
 		}
 	}
 	for i, listing := range round.Listings {
-		l.claim(listing, func(rival *pb.Listing) {
+		rc.claim(listing, func(rival *pb.Listing) {
 			reply.Conflicts, reply.Listings = append(reply.Conflicts, uint32(i)), append(reply.Listings, rival)
 		})
 	}
 	answer := func(shipped bool) {
 		if !shipped {
-			l.refuseUncovered(round, holding, reply)
-			l.spend.softenRefusals(round, reply)
+			rc.refuseUncovered(round, holding, reply)
+			rc.gate.spend.softenRefusals(round, reply)
 		}
-		l.post(from, reply)
+		rc.mail.post(from, reply)
 	}
 	if !logged {
-		l.atGate(answer)
+		rc.gate.atGate(answer)
 		return
 	}
-	l.barrier(func() {
+	rc.proposals.barrier(func() {
 		for _, i := range holding {
-			if reserve := round.Reserves[i]; l.Hold(reserve.Attempt.ID()) == nil {
-				verdict := l.Dataset(reserve.Claim.Dataset).Book().Bar(reserve.Claim.Budget())
+			if reserve := round.Reserves[i]; rc.Hold(reserve.Attempt.ID()) == nil {
+				verdict := rc.Dataset(reserve.Claim.Dataset).Book().Bar(reserve.Claim.Budget())
 				reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: verdict})
 			}
 		}
 		if len(round.Listings) > 0 {
-			reply.Lacking = l.lackingIndexes()
+			reply.Lacking = rc.indexer.lackingIndexes()
 		}
 		switch {
 		case len(holding) > 0:
-			l.voteAtGate(answer)
+			rc.gate.voteAtGate(answer)
 		case onlyClaimsNewIDs(round, reply):
-			l.post(from, reply)
+			rc.mail.post(from, reply)
 		default:
-			l.atGate(answer)
+			rc.gate.atGate(answer)
 		}
 	})
 }
@@ -72,41 +72,41 @@ func onlyClaimsNewIDs(round *pb.Round, reply *pb.Reply) bool {
 }
 
 // refuseUncovered takes back each yes that a restore might not count. Its home then aborts the attempt, which ends the hold.
-func (l *leader) refuseUncovered(round *pb.Round, holding []uint32, reply *pb.Reply) {
+func (rc *recovery) refuseUncovered(round *pb.Round, holding []uint32, reply *pb.Reply) {
 	for _, i := range holding {
-		if claim := round.Reserves[i].Claim; !l.hasAllowance() || !l.isCovered(claim) {
-			reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: l.advise(claim)})
+		if claim := round.Reserves[i].Claim; !rc.gate.hasAllowance() || !rc.gate.isCovered(claim) {
+			reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: rc.advise(claim)})
 		}
 	}
 }
 
 // reserve proposes a hold, unless it is refused, made already, or only a question.
-func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
+func (rc *recovery) reserve(reserve *pb.Reserve) *pb.Refusal {
 	claim, id := reserve.Claim, reserve.Attempt.ID()
 	switch {
-	case l.IsBehind(claim.Dataset, reserve.CatalogVersion), reserve.Attempt != nil && !l.IsNamedBy(reserve.Attempt):
+	case rc.IsBehind(claim.Dataset, reserve.CatalogVersion), reserve.Attempt != nil && !rc.IsNamedBy(reserve.Attempt):
 		return &pb.Refusal{Behind: true}
-	case l.Hold(id) != nil || l.proposedHolds[id]:
+	case rc.Hold(id) != nil || rc.proposedHolds[id]:
 		return nil
-	case reserve.Attempt != nil && l.Dataset(claim.Dataset).IsClosed(): // so that the balances that were read stay final
+	case reserve.Attempt != nil && rc.Dataset(claim.Dataset).IsClosed(): // so that the balances that were read stay final
 		return &pb.Refusal{Behind: true}
-	case reserve.Attempt != nil && l.Outcome(id) != pb.Outcome_OUTCOME_UNKNOWN:
+	case reserve.Attempt != nil && rc.Outcome(id) != pb.Outcome_OUTCOME_UNKNOWN:
 		return &pb.Refusal{} // a late copy, of an attempt that has ended
 	}
-	if verdict := l.advise(claim); verdict != nil {
+	if verdict := rc.advise(claim); verdict != nil {
 		return &pb.Refusal{Verdict: verdict}
 	}
 	if reserve.Attempt == nil {
 		return nil
 	}
-	book := l.Dataset(claim.Dataset).Book()
-	l.proposedHolds[id] = true
+	book := rc.Dataset(claim.Dataset).Book()
+	rc.proposedHolds[id] = true
 	book.Propose(claim.Budget())
-	l.propose(&pb.Command{Kind: &pb.Command_Hold{Hold: &pb.Hold{Attempt: reserve.Attempt, Claim: claim}}}, func(state.Result) {
-		delete(l.proposedHolds, id)
+	rc.proposals.propose(&pb.Command{Kind: &pb.Command_Hold{Hold: &pb.Hold{Attempt: reserve.Attempt, Claim: claim}}}, func(state.Result) {
+		delete(rc.proposedHolds, id)
 		book.Withdraw(claim.Budget())
-		if held := l.Hold(id); held != nil {
-			l.chased = append(l.chased, &chase{hold: held, askAt: l.now.Add(overdueAfter)})
+		if held := rc.Hold(id); held != nil {
+			rc.chased = append(rc.chased, &chase{hold: held, askAt: rc.now.Add(overdueAfter)})
 		}
 	})
 	return nil
@@ -114,17 +114,17 @@ func (l *leader) reserve(reserve *pb.Reserve) *pb.Refusal {
 
 // claim logs the claim of an ID, unless it is there. If the ID names another
 // request, conflict is called before the next barrier.
-func (l *leader) claim(listing *pb.Listing, conflict func(rival *pb.Listing)) {
-	known, rival := l.Standing(listing)
+func (rc *recovery) claim(listing *pb.Listing, conflict func(rival *pb.Listing)) {
+	known, rival := rc.Standing(listing)
 	if rival != nil {
 		conflict(rival)
 	}
 	if known || rival != nil {
 		return
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_List{List: listing}}, func(r state.Result) {
+	rc.proposals.propose(&pb.Command{Kind: &pb.Command_List{List: listing}}, func(r state.Result) {
 		if r.Status == pb.Status_STATUS_CONFLICT {
-			_, rival := l.Standing(listing)
+			_, rival := rc.Standing(listing)
 			conflict(rival)
 		}
 	})
@@ -132,12 +132,12 @@ func (l *leader) claim(listing *pb.Listing, conflict func(rival *pb.Listing)) {
 
 // advise returns nil if the policy lets a claim have this shard's days now. The book counts what
 // this leader has proposed and not yet applied, or a burst would be judged on one old balance.
-func (l *leader) advise(claim *pb.Claim) *budget.Verdict {
-	book := l.Dataset(claim.Dataset).Book()
+func (rc *recovery) advise(claim *pb.Claim) *budget.Verdict {
+	book := rc.Dataset(claim.Dataset).Book()
 	if book.Fits(claim.Budget()) {
 		return nil
 	}
 	verdict := book.Check(claim.Budget())
-	pb.NoteDoubt(verdict, claim.Dataset, l.inDoubt)
+	pb.NoteDoubt(verdict, claim.Dataset, rc.inDoubt)
 	return verdict
 }

@@ -23,14 +23,14 @@ type watchers struct {
 }
 
 // addWatcher adds a caller, or renews one.
-func (l *leader) addWatcher(w *watchers, from caller, job pb.Key) {
-	added := watcher{from, job, l.now.Add(ledger.WatchLife)}
+func (f *finisher) addWatcher(w *watchers, from caller, job pb.Key) {
+	added := watcher{from, job, f.now.Add(ledger.WatchLife)}
 	if at, known := w.places[from]; known {
 		w.list[at] = added
 		return
 	}
 	if len(w.list) >= w.pruneAt {
-		w.list = slices.DeleteFunc(w.list, func(other watcher) bool { return !l.pending(other.until, ledger.WatchLife) })
+		w.list = slices.DeleteFunc(w.list, func(other watcher) bool { return !f.pending(other.until, ledger.WatchLife) })
 		w.places, w.pruneAt = map[caller]int{}, 2*len(w.list)+1
 		for at, other := range w.list {
 			w.places[other.caller] = at

@@ -26,7 +26,7 @@ func RunAimed(seed uint64, trace io.Writer) Report {
 
 // cutCancellationsShort kills a node whose cancellations have reached only some shards. Their jobs come later.
 func (w *world) cutCancellationsShort() {
-	door := pick(w, w.inService()...)
+	door := pick(w.random, w.inService()...)
 	mend := w.cut([]*node{door}, []*node{w.leader(0)}, false)
 	for _, user := range w.users {
 		id := w.drawJob(w.newIDOf(user)).id
@@ -48,13 +48,13 @@ func (w *world) cutCancellationsShort() {
 // slowVaultDown has every call to the vault take many seconds. Jobs across all shards must run all the same, among other jobs.
 func (w *world) slowVaultDown() {
 	w.count("fault: every call to the vault takes many seconds")
-	w.vault.latency = pick(w, 4*time.Second, 8*time.Second, 13*time.Second, 28*time.Second)
+	w.vault.latency = pick(w.random, 4*time.Second, 8*time.Second, 13*time.Second, 28*time.Second)
 	send := func(j *job) {
 		j.makeCheap()
 		j.patience = time.Hour
 		w.askAs(j.id, &errand{name: "submission of " + j.String(), shard: j.home}, func(r *request) (*client.Job, error) { return r.submit(j) })
 	}
-	othersPerCheck := pick(w, 0, 0.03)
+	othersPerCheck := pick(w.random, 0, 0.03)
 	for range 2 {
 		wide := w.newJob(w.newID(), 0, w.newestDay())
 		send(wide)

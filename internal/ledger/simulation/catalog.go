@@ -28,6 +28,9 @@ const (
 // catalogLog stands in for the catalog's Raft group: a change commits at once, and
 // each node learns of it in its own time. The views are the production ones.
 type catalogLog struct {
+	*simulator
+	cluster *cluster
+
 	views          []*catalog.View // views[i] has version i+1
 	users          []*analyst
 	shippedCatalog *shippedCatalog // makes the views, in a run that restores the catalog
@@ -72,8 +75,8 @@ func (w *world) foundCatalog() {
 		w.users = append(w.users, user)
 	}
 	settings := &budget.Settings{
-		Policy:    pick(w, budget.PolicyFair, budget.PolicyFair, budget.PolicyFair, budget.PolicyDPFT),
-		Parameter: 3, Immediate: w.chance(0.4), HorizonDays: pick[uint32](w, 3, 30, 200),
+		Policy:    pick(w.random, budget.PolicyFair, budget.PolicyFair, budget.PolicyFair, budget.PolicyDPFT),
+		Parameter: 3, Immediate: w.chance(0.4), HorizonDays: pick[uint32](w.random, 3, 30, 200),
 		DaySeconds: stepSeconds * budget.StepsPerDay, Sharing: w.sharing,
 	}
 	schemaJSON, err := json.Marshal(schema.Schema{Name: datasetName, Cap: privacy.Cap{Rho: blockCap}, Unit: w.unit()})
@@ -84,21 +87,21 @@ func (w *world) foundCatalog() {
 	version := w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: created}})
 	w.model.noteSettings(version, settings)
 	// Sometimes the last run is still to be begun, on a shard that has no days yet.
-	w.commitLoad(0, max(day.RunDays/2, w.days-1-pick[int32](w, 0, 10, day.RunDays+1)), false)
+	w.commitLoad(0, max(day.RunDays/2, w.days-1-pick[int32](w.random, 0, 10, day.RunDays+1)), false)
 	for _, n := range w.nodes {
 		n.view = w.latest()
 	}
 }
 
 // upgrade opens this release's gates, if the cluster was founded by the one before.
-func (w *world) upgrade() {
-	if w.release == catalog.ThisRelease {
+func (c *catalogLog) upgrade() {
+	if c.release == catalog.ThisRelease {
 		return
 	}
-	w.count("confirmed: upgrade")
-	w.release = catalog.ThisRelease
-	change := &catalogpb.RaiseRelease{Release: uint32(w.release), BaseVersion: w.latest().Arranged}
-	w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_RaiseRelease{RaiseRelease: change}})
+	c.count("confirmed: upgrade")
+	c.release = catalog.ThisRelease
+	change := &catalogpb.RaiseRelease{Release: uint32(c.release), BaseVersion: c.latest().Arranged}
+	c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_RaiseRelease{RaiseRelease: change}})
 }
 
 func (a *analyst) newToken() *catalogpb.Token {
@@ -112,26 +115,26 @@ func storedToken(text string) *catalogpb.Token {
 	return &catalogpb.Token{Hash: hash[:]}
 }
 
-func (w *world) commitLoad(first, last int32, appends bool) (version uint64) {
-	load := &catalogpb.CommitLoad{Dataset: datasetName, LoadId: w.drawID(), FirstDay: first, LastDay: last, Appends: appends}
-	version = w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: load}})
-	w.model.noteLoad(version, first, last, appends)
+func (c *catalogLog) commitLoad(first, last int32, appends bool) (version uint64) {
+	load := &catalogpb.CommitLoad{Dataset: datasetName, LoadId: c.drawID(), FirstDay: first, LastDay: last, Appends: appends}
+	version = c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: load}})
+	c.cluster.model.noteLoad(version, first, last, appends)
 	return version
 }
 
 // arrangement describes the nodes and the placement as they now are.
-func (w *world) arrangement(baseVersion uint64) *catalogpb.Arrange {
+func (c *cluster) arrangement(baseVersion uint64) *catalogpb.Arrange {
 	arranged := &catalogpb.Arrange{BaseVersion: baseVersion, Placement: []*catalogpb.Members{catalog.Group: {}}}
-	for _, n := range w.nodes {
+	for _, n := range c.nodes {
 		state := catalog.Active
 		if n.spare || n.drained {
 			state = catalog.Draining
 		}
 		arranged.Nodes = append(arranged.Nodes, &catalogpb.Node{Id: uint32(n.id), State: uint32(state)})
 	}
-	for shard := range w.shards {
+	for shard := range c.shards {
 		members := &catalogpb.Members{}
-		for _, id := range w.placement[groupOf(shard)] {
+		for _, id := range c.placement[groupOf(shard)] {
 			members.Nodes = append(members.Nodes, uint32(id))
 		}
 		arranged.Placement = append(arranged.Placement, members)
@@ -140,25 +143,25 @@ func (w *world) arrangement(baseVersion uint64) *catalogpb.Arrange {
 }
 
 // commit makes a change, and lets it spread.
-func (w *world) commit(entry *catalogpb.Entry) (version uint64) {
+func (c *catalogLog) commit(entry *catalogpb.Entry) (version uint64) {
 	previous := &catalog.View{}
-	if len(w.views) > 0 {
-		previous = w.latest()
+	if len(c.views) > 0 {
+		previous = c.latest()
 	}
-	entry.Release = uint32(w.release)
+	entry.Release = uint32(c.release)
 	apply := previous.Apply
-	if w.shippedCatalog != nil {
-		apply = w.shippedCatalog.apply
+	if c.shippedCatalog != nil {
+		apply = c.shippedCatalog.apply
 	}
 	view, err := apply(entry)
 	if err != nil {
 		failf("the catalog refuses %v: %v", entry, err)
 	}
-	w.logf("catalog version %d: %v", view.Version, entry)
-	w.views = append(w.views, view)
-	slowest := pick(w, 10*time.Millisecond, 2*time.Second)
-	for _, n := range w.nodes {
-		w.after(w.between(0, slowest), func() { n.learn(view) })
+	c.logf("catalog version %d: %v", view.Version, entry)
+	c.views = append(c.views, view)
+	slowest := pick(c.random, 10*time.Millisecond, 2*time.Second)
+	for _, n := range c.cluster.nodes {
+		c.after(c.between(0, slowest), func() { n.learn(view) })
 	}
 	return view.Version
 }
@@ -177,20 +180,20 @@ func (n *node) learn(view *catalog.View) {
 
 // forgetCatalog leaves a harmed node with any earlier view, until it has caught up.
 func (n *node) forgetCatalog() {
-	n.view = pick(n.world, n.views[:n.view.Version]...)
+	n.view = pick(n.world.random, n.views[:n.view.Version]...)
 	n.after(n.between(0, 2*time.Second), func() { n.learn(n.latest()) })
 }
 
 // cutCatalog keeps changes from a node and from some others, though they reach their shards.
-func (w *world) cutCatalog(victim *node) {
-	for _, n := range w.nodes {
-		if n != victim && w.chance(0.5) {
+func (m *nemesis) cutCatalog(victim *node) {
+	for _, n := range m.cluster.nodes {
+		if n != victim && m.chance(0.5) {
 			continue
 		}
 		n.catalogCuts++
-		w.undoLater(func() {
+		m.undoLater(func() {
 			n.catalogCuts--
-			n.learn(w.latest())
+			n.learn(m.catalogLog.latest())
 		})
 	}
 }

@@ -87,19 +87,19 @@ func (w *world) restoreCatalog() {
 	if _, err := old.apply(&catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: rival}}); err == nil {
 		failf("the old catalog ships a change after its restore")
 	}
-	pick(w, w.inService()...).process.replicas.Recharter(shipping.Epoch(record.Epoch))
+	pick(w.random, w.inService()...).process.replicas.Recharter(shipping.Epoch(record.Epoch))
 	for _, n := range w.nodes {
 		n.catalogCuts--
 		w.after(w.between(0, time.Second), func() { n.learn(restored) })
 	}
 }
 
-func (w *world) checkRestored(before, restored *catalog.View) {
+func (c *catalogLog) checkRestored(before, restored *catalog.View) {
 	was, is := before.DatasetByID(datasetID), restored.DatasetByID(datasetID)
 	if restored.Version <= before.Version || is.History(before.Version) != was.History(before.Version) || !proto.Equal(is.Settings, was.Settings) {
 		failf("the catalog was at version %d, and is restored at %d without all of its loads and settings", before.Version, restored.Version)
 	}
-	for _, user := range w.users {
+	for _, user := range c.users {
 		for _, issued := range user.tokens {
 			if _, err := restored.Authenticate(issued.text, epoch); (err != nil) != (issued.revokedAt != 0) {
 				failf("the token %s, revoked at version %d, gets %v from the restored catalog", issued.text, issued.revokedAt, err)

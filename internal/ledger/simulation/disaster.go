@@ -31,7 +31,7 @@ type disaster struct {
 func (w *world) disaster(strike func(*disaster)) {
 	w.commandChance = 0
 	w.setAllowance(w.drawAllowance())
-	w.setLimit(pick(w, w.users...), blockCap/4)
+	w.setLimit(pick(w.random, w.users...), blockCap/4)
 	w.loadNewDays()
 	w.run(3 * time.Second)
 	w.demandProgress()
@@ -45,7 +45,7 @@ func (w *world) disaster(strike func(*disaster)) {
 	}
 	w.model.fork, w.model.disaster = newFork(), d
 	w.expectLossless(d)
-	w.meanCost = pick[int64](w, w.meanCost, blockCap/100, blockCap/300)
+	w.meanCost = pick[int64](w.random, w.meanCost, blockCap/100, blockCap/300)
 	for range 1 + w.random.IntN(2) {
 		if strike(d); d.siteLost {
 			w.count("disaster: every disk set aside")
@@ -64,9 +64,9 @@ func (w *world) disaster(strike func(*disaster)) {
 	}
 }
 
-func (w *world) releasesOnlyShipped() bool {
-	vault := w.latest().Vault
-	return !w.model.disaster.outages || vault != nil && vault.Allowance == catalog.NoAllowance
+func (c *catalogLog) releasesOnlyShipped() bool {
+	vault := c.latest().Vault
+	return !c.cluster.model.disaster.outages || vault != nil && vault.Allowance == catalog.NoAllowance
 }
 
 func (w *world) demandCoveringSpend() {
@@ -116,7 +116,7 @@ func (w *world) strikeAndRestore(d *disaster) {
 
 // cutVaultOff lets the cluster work for a while without its vault.
 func (w *world) cutVaultOff() {
-	w.weather = weather{loss: pick(w, 0, 0.05), longDelay: pick(w, 0, 0.03)}
+	w.weather = weather{loss: pick(w.random, 0, 0.05), longDelay: pick(w.random, 0, 0.03)}
 	w.undoAfter(15*time.Second, func() { w.weather = weather{} })
 	w.forAWhile(&w.vault.flaky)
 	w.vault.outages++
@@ -155,16 +155,16 @@ func (w *world) restoreShards(shards []int, avoided []*node) {
 }
 
 // keepIgnorant keeps the news of a restore from some nodes until the next healing. They may still reach all others.
-func (w *world) keepIgnorant(nodes []*node, withoutVault bool) {
+func (m *nemesis) keepIgnorant(nodes []*node, withoutVault bool) {
 	for _, n := range nodes {
 		n.catalogCuts++
-		w.undoAfter(time.Hour, func() {
+		m.undoAfter(time.Hour, func() {
 			n.catalogCuts--
-			n.learn(w.latest())
+			n.learn(m.catalogLog.latest())
 		})
 		if withoutVault {
 			n.vaultCuts++
-			w.undoAfter(time.Hour, func() { n.vaultCuts-- })
+			m.undoAfter(time.Hour, func() { n.vaultCuts-- })
 		}
 	}
 }
@@ -173,7 +173,7 @@ func (p *process) mayRestore() bool { return p != nil && p.replicas != nil && p.
 
 // restoreShard does what an operator's command and then one node do. It reports whether the new group has started.
 func (w *world) restoreShard(shard int, avoided []*node) bool {
-	p := pick(w, w.nodes...).process
+	p := pick(w.random, w.nodes...).process
 	if !p.mayRestore() || slices.Contains(avoided, p.node) {
 		return false
 	}
@@ -205,7 +205,7 @@ func (w *world) readRecord(group core.GroupID) shipping.Reading {
 }
 
 func (w *world) orderAndClaim(group core.GroupID) shipping.Reading {
-	for range pick(w, 1, 1, 1, 2) { // an order that nobody takes up is given again
+	for range pick(w.random, 1, 1, 1, 2) { // an order that nobody takes up is given again
 		must(shipping.Order(w.vault, w.readRecord(group), w.drawID))
 	}
 	return must(shipping.Claim(w.vault, w.readRecord(group), w.drawID()))

@@ -74,12 +74,12 @@ func (f *file) sync() {
 // losePower keeps all, none, the start or the end of each unsynced write.
 func (f *file) losePower(w *world) {
 	for _, whole := range f.unsynced {
-		cut := pick(w, 0, len(whole.data), w.random.IntN(len(whole.data)+1))
+		cut := pick(w.random, 0, len(whole.data), w.random.IntN(len(whole.data)+1))
 		if f.atomic {
-			cut = pick(w, 0, len(whole.data))
+			cut = pick(w.random, 0, len(whole.data))
 		}
 		start, end := write{whole.offset, whole.data[:cut]}, write{whole.offset + cut, whole.data[cut:]}
-		f.synced = pick(w, start, end).onto(f.synced)
+		f.synced = pick(w.random, start, end).onto(f.synced)
 	}
 	*f = *f.clone()
 }

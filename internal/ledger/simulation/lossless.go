@@ -74,12 +74,12 @@ func (w *world) demandExactSpend() {
 }
 
 // lookUpUnanswered has an analyst's charged jobs finished. One whose token was revoked would otherwise rest for an hour.
-func (w *world) lookUpUnanswered(user *analyst) {
-	w.await("the new token of "+user.name, time.Minute, func() bool { return user.tokens[len(user.tokens)-1].revokedAt == 0 })
+func (l *workload) lookUpUnanswered(user *analyst) {
+	l.cluster.await("the new token of "+user.name, time.Minute, func() bool { return user.tokens[len(user.tokens)-1].revokedAt == 0 })
 	token := user.tokens[len(user.tokens)-1]
-	for _, j := range w.jobs {
-		if _, ended := w.model.disaster.lossless.ends[j]; j.id.analyst == user && j.final == nil && !ended {
-			w.ask(&errand{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
+	for _, j := range l.jobs {
+		if _, ended := l.cluster.model.disaster.lossless.ends[j]; j.id.analyst == user && j.final == nil && !ended {
+			l.ask(&errand{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
 				if err := t.serve(token, j.id, 0, (*request).locate); !errors.Is(err, client.ErrUnknownJob) {
 					return err
 				}

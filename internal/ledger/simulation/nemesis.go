@@ -13,6 +13,11 @@ const clockJump = "fault: clock jump"
 
 // nemesis is the faults in force.
 type nemesis struct {
+	*simulator
+	cluster    *cluster
+	catalogLog *catalogLog
+	network    *network
+
 	undos []*func() // each is set to nil once it has run
 	// trap, if set, springs on the home of the next job that takes a hold.
 	trap func(home int)
@@ -37,7 +42,7 @@ var faults = []fault{
 		}
 	}},
 	{"fault: shutdown with hand-over", (*world).shutDown},
-	{"fault: fuse lit", func(w *world, n *node) { n.fuse = 1 + w.random.IntN(pick(w, 5, 100)) }},
+	{"fault: fuse lit", func(w *world, n *node) { n.fuse = 1 + w.random.IntN(pick(w.random, 5, 100)) }},
 	{"fault: pause", func(w *world, n *node) {
 		n.pauses++
 		w.undoLater(n.resume)
@@ -47,19 +52,19 @@ var faults = []fault{
 	{"fault: one-way partition", func(w *world, _ *node) { w.partition(false) }},
 	{"fault: single links cut", func(w *world, n *node) {
 		for range 1 + w.random.IntN(3) {
-			other := pick(w, w.nodes...)
+			other := pick(w.random, w.nodes...)
 			w.undoLater(w.cut([]*node{n}, []*node{other}, w.chance(0.5)))
 		}
 	}},
 	{"fault: lost, repeated, reordered and delayed messages", func(w *world, _ *node) {
-		w.weather = weather{pick(w, 0, 0.02, 0.3), pick(w, 0, 0.05, 0.4), pick(w, 0, 0.05, 0.5), pick(w, 0, 0.01, 0.1)}
+		w.weather = weather{pick(w.random, 0, 0.02, 0.3), pick(w.random, 0, 0.05, 0.4), pick(w.random, 0, 0.05, 0.5), pick(w.random, 0, 0.01, 0.1)}
 		w.undoLater(func() { w.weather = weather{} })
 	}},
-	{"fault: link stalled", func(w *world, n *node) { w.stall(n, pick(w, w.nodes...), w.between(0, 4*time.Second)) }},
+	{"fault: link stalled", func(w *world, n *node) { w.stall(n, pick(w.random, w.nodes...), w.between(0, 4*time.Second)) }},
 	{"fault: aimed at a late reservation", (*world).plotLateReservation},
 	{clockJump, func(w *world, n *node) {
-		reach := pick(w, 5*time.Second, time.Hour, 10*365*24*time.Hour)
-		n.clockOffset = pick(w, 0, w.between(-reach, reach), w.between(-reach, reach))
+		reach := pick(w.random, 5*time.Second, time.Hour, 10*365*24*time.Hour)
+		n.clockOffset = pick(w.random, 0, w.between(-reach, reach), w.between(-reach, reach))
 	}},
 	{"fault: failing writes", func(w *world, n *node) {
 		n.failingDisk++
@@ -90,20 +95,20 @@ var faults = []fault{
 // analysts work, and then heals everything.
 func (w *world) storm(faults []fault) {
 	duration := w.between(6*time.Second, 18*time.Second)
-	meanGap := pick(w, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
+	meanGap := pick(w.random, 300*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.chance(0.4) })
 	w.work(duration)
 	if w.chance(0.8) {
 		w.after(w.between(0, duration), w.upgrade)
 	}
 	for end := w.now + duration; w.now < end || w.now < w.calmUntil; w.run(w.between(0, 2*meanGap)) {
-		w.takeBackup(pick(w, w.nodes...))
+		w.takeBackup(pick(w.random, w.nodes...))
 		if len(enabled) == 0 || w.now < w.calmUntil {
 			continue
 		}
-		switch chosen := pick(w, enabled...); w.random.IntN(4) {
+		switch chosen := pick(w.random, enabled...); w.random.IntN(4) {
 		case 0:
-			w.inject(chosen, pick(w, w.nodes...))
+			w.inject(chosen, pick(w.random, w.nodes...))
 		case 1:
 			w.inject(chosen, w.leader(w.random.IntN(w.shards)))
 		case 2:
@@ -131,27 +136,27 @@ func (w *world) inject(chosen fault, victim *node) {
 	chosen.inject(w, victim)
 }
 
-func (w *world) note(fault string, victim *node) {
-	w.count(fault)
-	w.logf("%s (node %d)", fault, victim.id)
+func (s *simulator) note(fault string, victim *node) {
+	s.count(fault)
+	s.logf("%s (node %d)", fault, victim.id)
 }
 
-func (w *world) spring(hold *pb.Hold) {
-	if w.trap != nil {
-		w.after(w.between(0, 4*time.Millisecond), func() {
-			if trap := w.trap; trap != nil {
-				w.trap = nil
+func (m *nemesis) spring(hold *pb.Hold) {
+	if m.trap != nil {
+		m.after(m.between(0, 4*time.Millisecond), func() {
+			if trap := m.trap; trap != nil {
+				m.trap = nil
 				trap(int(hold.Attempt.Home))
 			}
 		})
 	}
 }
 
-func (w *world) springOnCharge(n *node) {
-	if w.chargeTrap != nil {
-		w.after(w.between(0, pick(w, time.Millisecond, 200*time.Millisecond)), func() {
-			if trap := w.chargeTrap; trap != nil {
-				w.chargeTrap = nil
+func (m *nemesis) springOnCharge(n *node) {
+	if m.chargeTrap != nil {
+		m.after(m.between(0, pick(m.random, time.Millisecond, 200*time.Millisecond)), func() {
+			if trap := m.chargeTrap; trap != nil {
+				m.chargeTrap = nil
 				trap(n)
 			}
 		})
@@ -181,20 +186,20 @@ func (w *world) plotRevocationBehindCharge(*node) {
 }
 
 // leader returns the node that led the shard's latest term, or any node.
-func (w *world) leader(shard int) *node {
-	if leaders := w.model.logs[shard].leaders; len(leaders) > 0 {
-		return w.node(leaders[slices.Max(slices.Collect(maps.Keys(leaders)))])
+func (c *cluster) leader(shard int) *node {
+	if leaders := c.model.logs[shard].leaders; len(leaders) > 0 {
+		return c.node(leaders[slices.Max(slices.Collect(maps.Keys(leaders)))])
 	}
-	return w.nodes[0]
+	return c.nodes[0]
 }
 
-func (w *world) undoLater(undo func()) {
-	w.undoAfter(w.between(0, pick(w, 300*time.Millisecond, 3*time.Second, 8*time.Second)), undo)
+func (m *nemesis) undoLater(undo func()) {
+	m.undoAfter(m.between(0, pick(m.random, 300*time.Millisecond, 3*time.Second, 8*time.Second)), undo)
 }
 
-func (w *world) undoAfter(delay time.Duration, undo func()) {
-	w.undos = append(w.undos, &undo)
-	w.after(delay, func() { runOnce(&undo) })
+func (m *nemesis) undoAfter(delay time.Duration, undo func()) {
+	m.undos = append(m.undos, &undo)
+	m.after(delay, func() { runOnce(&undo) })
 }
 
 func runOnce(undo *func()) {
@@ -205,59 +210,59 @@ func runOnce(undo *func()) {
 }
 
 // heal ends every fault. Clocks stay wrong, and delayed messages still come.
-func (w *world) heal() {
-	w.logf("healing")
-	w.trap, w.chargeTrap = nil, nil
-	for _, n := range w.nodes {
+func (m *nemesis) heal() {
+	m.logf("healing")
+	m.trap, m.chargeTrap = nil, nil
+	for _, n := range m.cluster.nodes {
 		n.fuse = 0
 	}
-	for i := 0; i < len(w.undos); i++ { // the second half of a plot may add more
-		runOnce(w.undos[i])
+	for i := 0; i < len(m.undos); i++ { // the second half of a plot may add more
+		runOnce(m.undos[i])
 	}
-	w.undos = nil
-	for _, n := range w.nodes {
+	m.undos = nil
+	for _, n := range m.cluster.nodes {
 		n.start()
 	}
 }
 
-func (w *world) takeDown(n *node, powerCut bool) {
+func (m *nemesis) takeDown(n *node, powerCut bool) {
 	n.keptDown++
 	n.kill(powerCut)
-	w.undoLater(func() {
+	m.undoLater(func() {
 		n.keptDown--
 		n.start()
 	})
 }
 
-func (w *world) shutDown(n *node) {
+func (m *nemesis) shutDown(n *node) {
 	if p := n.process; p != nil && p.replicas != nil {
 		p.later(0, p.replicas.Retire)
-		w.undoAfter(w.between(0, time.Second), func() {
+		m.undoAfter(m.between(0, time.Second), func() {
 			if n.process == p {
-				w.takeDown(n, false)
+				m.takeDown(n, false)
 			}
 		})
 	}
 }
 
-func (w *world) isolate(n *node) { w.undoLater(w.cut([]*node{n}, w.nodes, true)) }
+func (m *nemesis) isolate(n *node) { m.undoLater(m.cut([]*node{n}, m.cluster.nodes, true)) }
 
-func (w *world) partition(bothWays bool) {
-	nodes := slices.Clone(w.nodes)
-	w.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	split := 1 + w.random.IntN(len(nodes)-1)
-	w.undoLater(w.cut(nodes[:split], nodes[split:], bothWays))
+func (m *nemesis) partition(bothWays bool) {
+	nodes := slices.Clone(m.cluster.nodes)
+	m.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	split := 1 + m.random.IntN(len(nodes)-1)
+	m.undoLater(m.cut(nodes[:split], nodes[split:], bothWays))
 }
 
-func (w *world) cut(senders, receivers []*node, bothWays bool) (mend func()) {
+func (m *nemesis) cut(senders, receivers []*node, bothWays bool) (mend func()) {
 	var links []*link
 	for _, from := range senders {
 		for _, to := range receivers {
 			if from == to {
 				continue
 			}
-			if links = append(links, w.link(from.id, to.id)); bothWays {
-				links = append(links, w.link(to.id, from.id))
+			if links = append(links, m.network.link(from.id, to.id)); bothWays {
+				links = append(links, m.network.link(to.id, from.id))
 			}
 		}
 	}
@@ -272,10 +277,10 @@ func (w *world) cut(senders, receivers []*node, bothWays bool) (mend func()) {
 }
 
 // stall holds back a link's messages, though both ends seem to be up.
-func (w *world) stall(from, to *node, duration time.Duration) {
-	link := w.link(from.id, to.id)
-	link.clearAt = max(link.clearAt, w.now+duration)
-	w.undoAfter(duration, func() { link.clearAt = 0 })
+func (m *nemesis) stall(from, to *node, duration time.Duration) {
+	link := m.network.link(from.id, to.id)
+	link.clearAt = max(link.clearAt, m.now+duration)
+	m.undoAfter(duration, func() { link.clearAt = 0 })
 }
 
 // plotLateReservation has one shard of a wide job lose touch with the home, and ask another that
@@ -286,7 +291,7 @@ func (w *world) plotLateReservation(*node) {
 	j.makeCheap() // so that it is likely to be held
 	others := slices.DeleteFunc(slices.Clone(j.shards), func(shard int) bool { return shard == j.home })
 	if len(others) < 2 {
-		others = []int{pick(w, j.shards...), pick(w, j.shards...)}
+		others = []int{pick(w.random, j.shards...), pick(w.random, j.shards...)}
 	}
 	w.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 	home, late, holder := w.leader(j.home), w.leader(others[0]), w.leader(others[1])

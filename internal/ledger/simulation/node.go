@@ -64,8 +64,19 @@ type process struct {
 // crash is the panic that ends a process in the middle of a step.
 type crash struct{}
 
-func (w *world) nodeIDs() (ids []core.NodeID) {
-	for _, n := range w.nodes {
+// A cluster is the machines of a run, and the model that checks what they do.
+type cluster struct {
+	*simulator
+
+	shape
+	nodes     []*node // nodes[i] has the ID i+1
+	strays    []*node // the machines of a lost site, while analysts can reach them again
+	placement core.Placement
+	model     *model
+}
+
+func (c *cluster) nodeIDs() (ids []core.NodeID) {
+	for _, n := range c.nodes {
 		ids = append(ids, n.id)
 	}
 	return ids
@@ -117,14 +128,14 @@ func (p *process) openDisk() (err error) {
 	return err
 }
 
-func (w *world) virtualTime(_ []string, attribute slog.Attr) slog.Attr {
+func (s *simulator) virtualTime(_ []string, attribute slog.Attr) slog.Attr {
 	if attribute.Key == slog.TimeKey {
-		return slog.Duration(slog.TimeKey, w.now)
+		return slog.Duration(slog.TimeKey, s.now)
 	}
 	return attribute
 }
 
-func (w *world) drawID() uint64 { return max(1, w.random.Uint64()) }
+func (s *simulator) drawID() uint64 { return max(1, s.random.Uint64()) }
 
 func (p *process) later(delay time.Duration, action func()) { p.schedule(delay, p, action) }
 

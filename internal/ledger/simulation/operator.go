@@ -16,8 +16,8 @@ import (
 const catalogDelay = time.Second
 
 // inService lists the nodes on which groups may be placed.
-func (w *world) inService() []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.spare || n.drained })
+func (c *cluster) inService() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.spare || n.drained })
 }
 
 func (w *world) addNode(*node) {
@@ -45,7 +45,7 @@ func (w *world) drainNode(n *node) {
 			outside := slices.DeleteFunc(w.inService(), func(other *node) bool {
 				return slices.Contains(members, other.id)
 			})
-			members[i] = pick(w, outside...).id
+			members[i] = pick(w.random, outside...).id
 		}
 		placement[groupOf(shard)] = members
 	}
@@ -68,20 +68,20 @@ func (w *world) place(placement core.Placement) {
 
 // reinstall gives a stopped node a new machine with its first configuration. One first
 // node is spared: if all of them forget, only their configuration could tell.
-func (w *world) reinstall(n *node) {
-	if n == w.spared {
-		w.harm(n, "empty disk")
+func (m *nemesis) reinstall(n *node) {
+	if n == m.spared {
+		m.harm(n, "empty disk")
 		n.disk = newDisk()
 		return
 	}
-	w.harm(n, "new machine, without data or mark")
-	n.disk, n.mark, n.placement = newDisk(), &file{atomic: true}, w.founding
-	w.undoAfter(w.between(0, catalogDelay), func() { n.learnPlacement(w.placement) })
+	m.harm(n, "new machine, without data or mark")
+	n.disk, n.mark, n.placement = newDisk(), &file{atomic: true}, m.cluster.founding
+	m.undoAfter(m.between(0, catalogDelay), func() { n.learnPlacement(m.cluster.placement) })
 }
 
 // restore rolls a running node's whole machine back.
-func (w *world) restore(n *node, old backup) {
-	w.harm(n, "whole machine rolled back")
+func (m *nemesis) restore(n *node, old backup) {
+	m.harm(n, "whole machine rolled back")
 	n.kill(true)
 	n.disk, n.mark = old.disk.clone(), old.mark.clone()
 	n.start()
@@ -95,27 +95,27 @@ func (w *world) maintain() {
 	}
 	for range 1 + w.random.IntN(3) {
 		w.work(time.Second)
-		pick(w, steps...)(pick(w, w.nodes...))
+		pick(w.random, steps...)(pick(w.random, w.nodes...))
 		w.awaitHealth()
 	}
 	w.demandProgress()
 }
 
-func (w *world) awaitHealth() {
-	w.run(catalogDelay + checkInterval)
-	w.await("a step of maintenance", time.Minute, w.whole)
+func (c *cluster) awaitHealth() {
+	c.run(catalogDelay + checkInterval)
+	c.await("a step of maintenance", time.Minute, c.whole)
 }
 
-func (w *world) reinstallRunning(n *node) {
+func (m *nemesis) reinstallRunning(n *node) {
 	n.kill(true)
-	w.reinstall(n)
+	m.reinstall(n)
 	n.start()
 }
 
-func (w *world) restartAll(*node) {
-	for _, n := range w.nodes {
+func (c *cluster) restartAll(*node) {
+	for _, n := range c.nodes {
 		n.kill(true)
-		w.after(w.between(0, 500*time.Millisecond), n.start)
+		c.after(c.between(0, 500*time.Millisecond), n.start)
 	}
 }
 
@@ -135,7 +135,7 @@ func (w *world) reinstallFormerHosts(*node) {
 	restoring := w.chance(0.3)
 	for _, n := range hosts {
 		if restoring {
-			w.restore(n, pick(w, n.backups...))
+			w.restore(n, pick(w.random, n.backups...))
 		} else {
 			w.reinstallRunning(n)
 		}
@@ -193,7 +193,7 @@ func (w *world) restoreBehindRestarts(*node) {
 	}
 	w.count("fault: aimed at a witness of an unknown boot")
 	w.takeBackup(accused)
-	resumeAndRestart(pick(w, 1, 2))
+	resumeAndRestart(pick(w.random, 1, 2))
 	w.work(3 * time.Second)
 	w.run(3 * time.Second)
 	w.takeBackup(witness)

@@ -29,9 +29,9 @@ func (w *world) withPayment() {
 	}
 }
 
-func (w *world) takeStep(step catalogpb.DeleteDataset_Step) (version uint64) {
-	change := &catalogpb.DeleteDataset{Dataset: datasetName, Id: datasetID, Step: step, Closed: w.dataset().Closed}
-	return w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_DeleteDataset{DeleteDataset: change}})
+func (c *catalogLog) takeStep(step catalogpb.DeleteDataset_Step) (version uint64) {
+	change := &catalogpb.DeleteDataset{Dataset: datasetName, Id: datasetID, Step: step, Closed: c.dataset().Closed}
+	return c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_DeleteDataset{DeleteDataset: change}})
 }
 
 // pay closes the dataset, and has the production code read its spend. It tries again if a load comes between.
@@ -64,21 +64,21 @@ func (w *world) pay(tries int) {
 }
 
 // commitCensus reports whether the catalog takes a census that was checked in a view.
-func (w *world) commitCensus(checked *catalog.View) bool {
-	dataset, newest := checked.DatasetByID(datasetID), w.newestDay()
+func (c *catalogLog) commitCensus(checked *catalog.View) bool {
+	dataset, newest := checked.DatasetByID(datasetID), c.newestDay()
 	entry := &catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
-		Dataset: datasetName, LoadId: w.drawID(), LastDay: newest, Appends: true, Delivery: &catalogpb.Delivery{Kind: uint32(bucket.TakeCensus)},
+		Dataset: datasetName, LoadId: c.drawID(), LastDay: newest, Appends: true, Delivery: &catalogpb.Delivery{Kind: uint32(bucket.TakeCensus)},
 		Begun: checked.Version, History: dataset.History(checked.Version), Counted: checked.Version,
 	}}}
-	if _, err := w.latest().Apply(entry); err != nil {
-		w.count("confirmed: a payment for shapes was overtaken")
+	if _, err := c.latest().Apply(entry); err != nil {
+		c.count("confirmed: a payment for shapes was overtaken")
 		return false
 	}
-	w.count("confirmed: payment for shapes")
-	version := w.commit(entry)
+	c.count("confirmed: payment for shapes")
+	version := c.commit(entry)
 	// The dataset was closed, so the payment binds at once.
-	w.model.noteLoad(version, 0, newest, true)
-	w.model.bindLoad(version, 0, newest)
+	c.cluster.model.noteLoad(version, 0, newest, true)
+	c.cluster.model.bindLoad(version, 0, newest)
 	return true
 }
 

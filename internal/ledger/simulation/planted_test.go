@@ -31,11 +31,11 @@ var plantedBugs = map[string][]patch{
 		}`,
 	}},
 	"hold freed by a timer": {{
-		"ledger/leader/recovery.go", "		if !l.pending(c.askAt,",
-		`		if l.now.UnixMilli() > c.hold.SinceMillis+5000 {
-			l.learnOutcome(&pb.Resolve{Attempt: c.hold.Attempt}, true)
+		"ledger/leader/recovery.go", "		if !rc.pending(c.askAt,",
+		`		if rc.now.UnixMilli() > c.hold.SinceMillis+5000 {
+			rc.learnOutcome(&pb.Resolve{Attempt: c.hold.Attempt}, true)
 		}
-		if !l.pending(c.askAt,`,
+		if !rc.pending(c.askAt,`,
 	}},
 	"attempt number reused after an abort": {{
 		"ledger/leader/attempt.go", "delete(l.undecided, name.Sequence)",
@@ -43,15 +43,15 @@ var plantedBugs = map[string][]patch{
 	}},
 	"a shard's no is not logged": {{
 		"ledger/leader/recovery.go",
-		"l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, " +
-			"func(r state.Result) { l.tellOutcome(attempt, r.Outcome, l.outcomeTo(from)) })",
-		"l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
+		"rc.proposals.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, " +
+			"func(r state.Result) { rc.gate.tellOutcome(attempt, r.Outcome, rc.gate.outcomeTo(from)) })",
+		"rc.gate.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
 	}},
 	"a deposed leader answers look-ups": {{
 		"ledger/leader/proposals.go", "open.barriers = append(open.barriers, then)", "_ = open\nthen()",
 	}},
 	"only the home is asked about a hold": {{
-		"ledger/leader/recovery.go", "return shard == home || shard == l.index", "return true",
+		"ledger/leader/recovery.go", "return shard == home || shard == rc.index", "return true",
 	}},
 	"a home depends on the scheduler": {{
 		"ledger/leader/planner.go", "(p.wanted || p.alone)", "p.wanted",
@@ -114,7 +114,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/client/catalog.go", " || pin.History != 0 && pin.History != dataset.History(version)", "",
 	}},
 	"reuse of an answer that nobody has read": {{
-		"ledger/state/reuse.go", "s.format >= FormatV3 && key != readable.Key()", "false",
+		"ledger/state/reuse.go", "x.format >= FormatV3 && key != readable.Key()", "false",
 	}},
 	"a cancellation that overtakes its job binds only the first shard": {{
 		"ledger/state/decide.go", "case !arrives && (record.State", "case !arrives && record.Unsent() && s.index > 0:\n" +
@@ -140,7 +140,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/state/unfinished.go", "oldest = job.catalogVersion", "",
 	}},
 	"a resting job keeps other days' blocks": {{
-		"ledger/state/unfinished.go", " && s.PinsReplacedData(job)", "",
+		"ledger/state/unfinished.go", " && u.catalogCopy.PinsReplacedData(job)", "",
 	}},
 	"a home without the index asks no other shard": {{
 		"ledger/leader/index.go", "{ return !l.isDown(shard) })", "{ return false })",
@@ -154,7 +154,7 @@ var plantedBugs = map[string][]patch{
 		"cluster/replica/core/witness.go", "n.Log.PeerAncestry(remembered)", "nil",
 	}},
 	"patience follows the time of day": {{
-		"ledger/leader/expiry.go", "min(max(now.Sub(l.now), 0), longestTurnGap)", "max(now.Sub(l.now), 0)",
+		"ledger/leader/expiry.go", "min(max(now.Sub(t.now), 0), longestTurnGap)", "max(now.Sub(t.now), 0)",
 	}},
 	"an index forgets that an ID is taken": {{
 		"ledger/state/index.go", "return known, rival", "return known, nil",
@@ -167,20 +167,20 @@ var plantedBugs = map[string][]patch{
 // plantedVaultBugs show only in runs with a vault.
 var plantedVaultBugs = map[string][]patch{
 	"a restore starts at the shipped spend":       {{"budget/writeoff.go", "max(ceiling, r.used[i])", "max(0*ceiling, r.used[i])"}},
-	"a seed skips the ceiling":                    {{"ledger/leader/gate.go", "(e.covered || l.isCovered(e.job.Claim))", "true"}},
-	"a lease skips the gate":                      {{"ledger/leader/finisher.go", "l.seedMayLeave(e, shipped)", "true"}},
-	"a yes skips the ceiling":                     {{"ledger/leader/vote.go", "l.refuseUncovered(round, holding, reply)", ""}},
+	"a seed skips the ceiling":                    {{"ledger/leader/gate.go", "(e.covered || g.isCovered(e.job.Claim))", "true"}},
+	"a lease skips the gate":                      {{"ledger/leader/finisher.go", "f.gate.seedMayLeave(e, shipped)", "true"}},
+	"a yes skips the ceiling":                     {{"ledger/leader/vote.go", "rc.refuseUncovered(round, holding, reply)", ""}},
 	"a lossless restore spends an abandoned hold": {{"ledger/state/restore.go", "case slices.Contains(s.intactEpochs, named) && ", "case false && "}},
-	"a lossless restore writes off its holds":     {{"ledger/state/restore.go", "return s.allowance.GetLossless() && ", "return false && "}},
+	"a lossless restore writes off its holds":     {{"ledger/state/restore.go", "return v.allowance.GetLossless() && ", "return false && "}},
 	"a commit skips the gate":                     {{"ledger/leader/attempt.go", "case l.IsStrict():", "case false:"}},
 	"a refusal skips the gate":                    {{"ledger/leader/home.go", "pb.State_STATE_ANSWERED && l.IsStrict()", "pb.State_STATE_ANSWERED && record.State != pb.State_STATE_REFUSED && l.IsStrict()"}},
-	"a balance shows an unshipped charge":         {{"ledger/leader/read.go", "l.spend.shownInOutage(read, reply)", "reply"}},
+	"a balance shows an unshipped charge":         {{"ledger/leader/read.go", "r.gate.spend.shownInOutage(read, reply)", "reply"}},
 	"a ceiling is logged before the vault has it": {{
-		"ledger/leader/gate.go", "	hasSavings :=", "l.vaultCeilings = l.Ceilings(l.vaultCeilings)\nhasSavings :=",
+		"ledger/leader/gate.go", "	hasSavings :=", "g.vaultCeilings = g.Ceilings(g.vaultCeilings)\nhasSavings :=",
 	}},
 	"a ceiling falls in the vault alone": {
 		{"budget/ceilings.go", "first || wanted < r.ceilings[i]", "first"},
-		{"budget/ceilings.go", "b.partOfCap(parts[i]) < r.ceilings[i]", "false"},
+		{"budget/ceilings.go", "c.partOfCap(parts[i]) < r.ceilings[i]", "false"},
 	},
 	"the default ceiling ignores what is unlocked": {{"budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
 	"a write-off counts against no limit":          {{"budget/writeoff.go", "r.writtenOff[i]+lost\n\t\t\tr.againstLimits[i] += lost", "0"}},

@@ -51,12 +51,12 @@ func (w *world) demandProgress() {
 }
 
 // healthyShards says of each shard whether most of its nodes may run.
-func (w *world) healthyShards() []bool {
-	healthy := make([]bool, w.shards)
+func (c *cluster) healthyShards() []bool {
+	healthy := make([]bool, c.shards)
 	for shard := range healthy {
-		keptDown := func(id core.NodeID) bool { return w.node(id).keptDown > 0 }
-		up := slices.DeleteFunc(slices.Clone(w.placement[groupOf(shard)]), keptDown)
-		healthy[shard] = 2*len(up) > w.replicas
+		keptDown := func(id core.NodeID) bool { return c.node(id).keptDown > 0 }
+		up := slices.DeleteFunc(slices.Clone(c.placement[groupOf(shard)]), keptDown)
+		healthy[shard] = 2*len(up) > c.replicas
 	}
 	return healthy
 }
@@ -132,15 +132,15 @@ func (m *model) fits(claim *pb.Claim) bool {
 
 // whole reports whether each wanted node has a replica, and all of those know
 // that they are the group's only members and all vote.
-func (w *world) whole() bool {
-	for shard := range w.shards {
-		nodes := slices.Sorted(slices.Values(w.placement[groupOf(shard)]))
+func (c *cluster) whole() bool {
+	for shard := range c.shards {
+		nodes := slices.Sorted(slices.Values(c.placement[groupOf(shard)]))
 		current := func(member core.Member, id core.NodeID) bool {
-			own, _ := w.node(id).status(shard)
+			own, _ := c.node(id).status(shard)
 			return !member.Learner && member.Replica == own.Replica
 		}
 		for _, id := range nodes {
-			if status, _ := w.node(id).status(shard); !slices.EqualFunc(status.Members, nodes, current) {
+			if status, _ := c.node(id).status(shard); !slices.EqualFunc(status.Members, nodes, current) {
 				return false
 			}
 		}
@@ -164,7 +164,7 @@ func (w *world) outage() {
 			w.node(nodes[i]).kill(w.chance(0.5))
 		}
 	}
-	w.weather.loss = pick(w, 0, 0.2)
+	w.weather.loss = pick(w.random, 0, 0.2)
 	w.trap = strike
 	w.work(4 * time.Second)
 	w.run(1500 * time.Millisecond)
@@ -210,25 +210,25 @@ func (w *world) audit() {
 }
 
 // awaitBalances reads the shards until they hold nothing, and each day's spend is right.
-func (w *world) awaitBalances(name string, right func(day int, used int64) bool) {
-	w.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
+func (l *workload) awaitBalances(name string, right func(day int, used int64) bool) {
+	l.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
 		dataset := t.view.DatasetByID(datasetID)
 		if dataset == nil {
 			return client.ErrBehind
 		}
-		days := w.chargeableDays()
+		days := l.catalogLog.chargeableDays()
 		book, err := t.client.Settled(context.Background(), t.view.User(1), dataset, days)
 		blocks := book.Blocks(days)
-		if w.sharePercent > 0 && err == nil {
+		if l.cluster.sharePercent > 0 && err == nil {
 			blocks = everyBlock(book, days)
 		}
 		for _, block := range blocks {
-			lacksWide := int64(block.Wide+block.Excess) < w.model.blockOn(int(block.Day)).answered.wide
+			lacksWide := int64(block.Wide+block.Excess) < l.cluster.model.blockOn(int(block.Day)).answered.wide
 			if block.Held != 0 || lacksWide || !right(int(block.Day), int64(block.AllSpent())) {
 				return fmt.Errorf("a day is %+v", block)
 			}
 		}
 		return err
 	})
-	w.await("the wait for "+name, time.Minute, func() bool { return len(w.errands) == 0 })
+	l.cluster.await("the wait for "+name, time.Minute, func() bool { return len(l.errands) == 0 })
 }

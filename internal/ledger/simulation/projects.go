@@ -22,8 +22,8 @@ import (
 // members' jobs run beside wide and sliced ones. Most seeds have a vault, and some of those lose their whole site.
 func RunWithProjects(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
-		w.release, w.sharePercent, w.sliced, w.projects = catalog.ThisRelease, pick[int64](w, 0, 50, 100), w.chance(0.3), &projects{world: w}
-		pick(w, w.withoutVault, w.withoutVault, w.withVault, w.withVault, w.withVault, w.withVault, w.withLostSite)()
+		w.release, w.sharePercent, w.sliced, w.projects = catalog.ThisRelease, pick[int64](w.random, 0, 50, 100), w.chance(0.3), &projects{world: w}
+		pick(w.random, w.withoutVault, w.withoutVault, w.withVault, w.withVault, w.withVault, w.withVault, w.withLostSite)()
 		if d := w.model.disaster; d != nil && !d.siteLost || w.model.fork == nil && !w.reckless {
 			w.projects.demandWholeReserves()
 		}
@@ -63,9 +63,9 @@ func (p *projects) act() {
 		p.create()
 		return
 	}
-	chosen := pick(p.world, live...)
+	chosen := pick(p.world.random, live...)
 	change := &catalogpb.ChangeProject{Step: catalogpb.ChangeProject_SET_MEMBERS}
-	switch user := []string{pick(p.world, p.users...).name}; p.random.IntN(3) {
+	switch user := []string{pick(p.world.random, p.users...).name}; p.random.IntN(3) {
 	case 0:
 		change.Add = user
 	case 1:
@@ -78,10 +78,10 @@ func (p *projects) act() {
 
 // create does not look for room first, so some shards take the reserve where others can't.
 func (p *projects) create() {
-	cost := pick[int64](p.world, blockCap/20, blockCap/5, blockCap/2)
+	cost := pick[int64](p.world.random, blockCap/20, blockCap/5, blockCap/2)
 	id := p.commitChange(&catalogpb.ChangeProject{
 		Name: fmt.Sprint("project", len(p.created)), Dataset: datasetName, Add: []string{p.users[0].name, p.users[1].name, p.users[2].name},
-		FirstDay: pick(p.world, 0, 0, p.random.Int32N(p.days)), LastDay: p.days - 1, Cost: cost, WideCost: min(cost, p.wideLimit()) / pick[int64](p.world, 1, 2),
+		FirstDay: pick(p.world.random, 0, 0, p.random.Int32N(p.days)), LastDay: p.days - 1, Cost: cost, WideCost: min(cost, p.wideLimit()) / pick[int64](p.world.random, 1, 2),
 		Approval: "approved", EndsUnixMillis: epoch.AddDate(100, 0, 0).UnixMilli(),
 	})
 	created := &project{Project: p.latest().ProjectByID(id), answered: map[day.Day]meter{}, left: map[day.Day]budget.Left{}, takenAt: map[int]uint64{}}

@@ -13,7 +13,7 @@ import (
 // RunWithSharedTables plays a seed with slices in which nodes also buy shared tables, and answer jobs from them.
 func RunWithSharedTables(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
-		w.sharing = &budget.Sharing{Percent: pick[uint32](w, 5, budget.MaxSharedPercent)}
+		w.sharing = &budget.Sharing{Percent: pick[uint32](w.random, 5, budget.MaxSharedPercent)}
 		w.withSlices()
 	})
 }

@@ -36,11 +36,23 @@ type Report struct {
 	LongestFitting time.Duration
 }
 
+// A simulator has a run's virtual time, its events and its one source of chance. It knows nothing of Ration.
+type simulator struct {
+	random *rand.Rand
+	trace  io.Writer
+	report *Report
+
+	now       time.Duration
+	agenda    agenda
+	running   *task // the last to have been resumed
+	stopTasks []func()
+}
+
 // Run plays one seed. If trace is not nil it is told what happens.
 func Run(seed uint64, trace io.Writer) Report { return play(seed, trace, (*world).withoutVault) }
 
 func play(seed uint64, trace io.Writer, phases func(*world)) (report Report) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, report: &report}
+	w := newWorld(seed, trace, &report)
 	report.Counts = map[string]int{}
 	if seed%3 == 0 {
 		w.release = catalog.ThisRelease - 1
@@ -80,8 +92,8 @@ func (w *world) withoutVault() {
 	}
 }
 
-func (w *world) endTasks() {
-	for _, stop := range w.stopTasks {
+func (s *simulator) endTasks() {
+	for _, stop := range s.stopTasks {
 		stop()
 	}
 }
@@ -92,24 +104,13 @@ type violation string
 func failf(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
 
 type world struct {
-	random *rand.Rand
-	trace  io.Writer
-	report *Report
-
-	now       time.Duration
-	agenda    agenda
-	running   *task // the last to have been resumed
-	stopTasks []func()
-
-	shape
-	nodes     []*node // nodes[i] has the ID i+1
-	strays    []*node // the machines of a lost site, while analysts can reach them again
-	placement core.Placement
+	simulator
+	cluster
 	catalogLog
 	network
 	nemesis
 	workload
-	model    *model
+
 	vault    *vault    // nil in a run without one
 	projects *projects // likewise
 	upkeep   *upkeep   // likewise
@@ -139,18 +140,18 @@ func shardOf(group core.GroupID) int { return catalog.ShardOf(group.Base()) }
 
 // found draws a cluster and starts it. A node may crash meanwhile.
 func (w *world) found() {
-	w.shards, w.replicas = pick(w, 1, 2, 3, 3, 4), pick(w, 3, 3, 3, 5)
+	w.shards, w.replicas = pick(w.random, 1, 2, 3, 3, 4), pick(w.random, 3, 3, 3, 5)
 	if w.resizes {
 		w.replicas = manyReplicas
 	}
-	w.logFileBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
-	w.firstNodes = w.replicas + pick(w, 0, 1, 2, 3)
+	w.logFileBytes, w.reckless = pick[int64](w.random, 1<<10, 4<<10, 16<<10), w.chance(0.1)
+	w.firstNodes = w.replicas + pick(w.random, 0, 1, 2, 3)
 	first := &site{}
-	for i := range w.firstNodes + pick(w, 0, 0, 1, 2) {
+	for i := range w.firstNodes + pick(w.random, 0, 0, 1, 2) {
 		w.addMachine(first).spare = i >= w.firstNodes
 	}
 	w.nodes = first.machines
-	w.spared = pick(w, w.nodes[:w.firstNodes]...)
+	w.spared = pick(w.random, w.nodes[:w.firstNodes]...)
 	w.placement = core.Placement{}
 	for shard := range w.shards {
 		w.placement[groupOf(shard)] = w.drawPlacement()
@@ -159,11 +160,11 @@ func (w *world) found() {
 	w.network = newNetwork(len(w.nodes))
 	w.relays = relay.ThresholdsFor(1)
 	if w.chance(0.4) {
-		w.relays = relay.Thresholds{BusyMessages: pick(w, 0, 2, 6)}
+		w.relays = relay.Thresholds{BusyMessages: pick(w.random, 0, 2, 6)}
 	}
-	w.days = int32(day.RunDays * (w.shards + pick(w, 0, 1)))
-	w.meanCost = pick[int64](w, blockCap/100, blockCap/30, blockCap/10)
-	w.commandChance = pick(w, 0, 0.05, 0.1, 0.25)
+	w.days = int32(day.RunDays * (w.shards + pick(w.random, 0, 1)))
+	w.meanCost = pick[int64](w.random, blockCap/100, blockCap/30, blockCap/10)
+	w.commandChance = pick(w.random, 0, 0.05, 0.1, 0.25)
 	w.model = newModel(w)
 	w.logf("%d nodes, %+v", len(w.nodes), w.shape)
 	w.foundCatalog()
@@ -173,86 +174,86 @@ func (w *world) found() {
 		n.placement = w.placement
 		w.after(w.between(0, 300*time.Millisecond), n.start)
 	}
-	for range pick(w, 0, 0, 1, 3) {
-		pick(w, w.nodes[0], pick(w, w.nodes...)).fuse = 1 + w.random.IntN(pick(w, 30, 100))
+	for range pick(w.random, 0, 0, 1, 3) {
+		pick(w.random, w.nodes[0], pick(w.random, w.nodes...)).fuse = 1 + w.random.IntN(pick(w.random, 30, 100))
 	}
 	w.await("the founding", time.Minute, func() bool {
 		return w.whole() && w.spared.process != nil && w.spared.process.router.Lineage() != 0
 	})
 }
 
-func (w *world) drawPlacement() (nodes []core.NodeID) {
-	candidates := w.inService()
-	for _, i := range w.random.Perm(len(candidates))[:w.replicas] {
+func (c *cluster) drawPlacement() (nodes []core.NodeID) {
+	candidates := c.inService()
+	for _, i := range c.random.Perm(len(candidates))[:c.replicas] {
 		nodes = append(nodes, candidates[i].id)
 	}
 	return nodes
 }
 
-func (w *world) node(id core.NodeID) *node { return w.nodes[id-1] }
+func (c *cluster) node(id core.NodeID) *node { return c.nodes[id-1] }
 
-func (w *world) chance(probability float64) bool {
-	return probability > 0 && w.random.Float64() < probability
+func (s *simulator) chance(probability float64) bool {
+	return probability > 0 && s.random.Float64() < probability
 }
 
-func (w *world) between(least, most time.Duration) time.Duration {
-	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+func (s *simulator) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(s.random.Int64N(int64(most-least)+1))
 }
 
-func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func (w *world) logf(format string, args ...any) {
-	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%10.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+func (s *simulator) logf(format string, args ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%10.4f %s\n", s.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
-func (w *world) count(name string) { w.report.Counts[name]++ }
+func (s *simulator) count(name string) { s.report.Counts[name]++ }
 
 // after schedules something that happens whatever the nodes do.
-func (w *world) after(delay time.Duration, action func()) { w.schedule(delay, nil, action) }
+func (s *simulator) after(delay time.Duration, action func()) { s.schedule(delay, nil, action) }
 
 // mostPending ends a run in which two nodes answer each other for ever, while the network
 // repeats their messages. It would otherwise use all of the machine's memory.
 const mostPending = 50_000
 
-func (w *world) schedule(delay time.Duration, owner *process, action func()) {
-	if len(w.agenda) == mostPending {
+func (s *simulator) schedule(delay time.Duration, owner *process, action func()) {
+	if len(s.agenda) == mostPending {
 		failf("messages multiply without end")
 	}
-	w.report.Events++
-	heap.Push(&w.agenda, &event{w.now + delay, w.report.Events, owner, action})
+	s.report.Events++
+	heap.Push(&s.agenda, &event{s.now + delay, s.report.Events, owner, action})
 }
 
-func (w *world) run(duration time.Duration) {
-	end := w.now + duration
-	for len(w.agenda) > 0 && w.agenda[0].at <= end {
-		next := heap.Pop(&w.agenda).(*event)
-		w.now = next.at
+func (s *simulator) run(duration time.Duration) {
+	end := s.now + duration
+	for len(s.agenda) > 0 && s.agenda[0].at <= end {
+		next := heap.Pop(&s.agenda).(*event)
+		s.now = next.at
 		if next.owner == nil {
 			next.action()
 		} else {
 			next.owner.step(next.action)
 		}
 	}
-	w.now = end
+	s.now = end
 }
 
 const checkInterval = 100 * time.Millisecond
 
-func (w *world) await(what string, limit time.Duration, done func() bool) {
-	for deadline := w.now + limit; !done(); w.run(checkInterval) {
-		if w.now > deadline {
-			failf("%s did not end within %v\n%s", what, limit, w.describe())
+func (c *cluster) await(what string, limit time.Duration, done func() bool) {
+	for deadline := c.now + limit; !done(); c.run(checkInterval) {
+		if c.now > deadline {
+			failf("%s did not end within %v\n%s", what, limit, c.describe())
 		}
 	}
 }
 
-func (w *world) describe() (text string) {
-	for _, n := range w.nodes {
+func (c *cluster) describe() (text string) {
+	for _, n := range c.nodes {
 		text += fmt.Sprintf("node %d, running %v: %+v\n", n.id, n.process != nil, n.statuses)
 	}
-	return text + fmt.Sprint("placement ", w.placement)
+	return text + fmt.Sprint("placement ", c.placement)
 }
 
 type event struct {
@@ -275,4 +276,18 @@ func (a *agenda) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
 	return last
+}
+
+func newWorld(seed uint64, trace io.Writer, report *Report) *world {
+	w := &world{simulator: simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, report: report}}
+	w.linkParts()
+	return w
+}
+
+// linkParts gives each part the earlier ones that it uses. None has the world itself, which must not be copied afterwards.
+func (w *world) linkParts() {
+	w.cluster.simulator = &w.simulator
+	w.catalogLog.simulator, w.catalogLog.cluster = &w.simulator, &w.cluster
+	w.nemesis.simulator, w.nemesis.cluster, w.nemesis.catalogLog, w.nemesis.network = &w.simulator, &w.cluster, &w.catalogLog, &w.network
+	w.workload.simulator, w.workload.cluster, w.workload.catalogLog = &w.simulator, &w.cluster, &w.catalogLog
 }

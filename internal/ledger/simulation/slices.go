@@ -24,16 +24,16 @@ func (w *world) withSlices() {
 }
 
 // drawSlice puts most of a claim's cost on one or two values of a column.
-func (w *world) drawSlice(claim *pb.Claim) {
-	if !w.sliced || claim.Cost < 2 || w.chance(0.2) {
+func (l *workload) drawSlice(claim *pb.Claim) {
+	if !l.cluster.sliced || claim.Cost < 2 || l.chance(0.2) {
 		return
 	}
 	var values []slicing.Range
-	for range pick(w, 1, 1, 2) {
-		value := w.random.Uint32N(sliceValues)
+	for range pick(l.random, 1, 1, 2) {
+		value := l.random.Uint32N(sliceValues)
 		values = append(values, slicing.Range{First: value, Last: value})
 	}
-	claim.Slice = []byte(slicing.New(pick[uint32](w, 1, 1, sliceColumns), values...))
+	claim.Slice = []byte(slicing.New(pick[uint32](l.random, 1, 1, sliceColumns), values...))
 	claim.SlicedCost = claim.Cost - 1 - claim.Cost/100
 }
 
@@ -53,7 +53,7 @@ func (w *world) plotFoldBehindHold() {
 	w.stall(w.leader(0), w.leader(wide.home), w.between(time.Second, 2*time.Second))
 	w.submit(wide)
 	w.undoAfter(w.between(0, 300*time.Millisecond), func() {
-		w.load(0, pick(w, 3, w.newestDay()))
+		w.load(0, pick(w.random, 3, w.newestDay()))
 		if w.chance(0.3) {
 			w.cancel(wide.id)
 		}

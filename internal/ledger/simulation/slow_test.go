@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -13,7 +12,7 @@ func inCalmWorlds(t *testing.T, test func(*testing.T, *world)) { inManyCalmWorld
 func inManyCalmWorlds(t *testing.T, seeds uint64, test func(*testing.T, *world)) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w := &world{random: rand.New(rand.NewPCG(seed, 0)), report: &Report{Counts: map[string]int{}}}
+			w := newWorld(seed, nil, &Report{Counts: map[string]int{}})
 			defer w.endTasks()
 			w.found()
 			for _, n := range w.nodes {

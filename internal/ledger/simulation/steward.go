@@ -19,32 +19,32 @@ import (
 // production code confirms it, and from then on the model holds every charge to it.
 
 func (w *world) command() {
-	user := pick(w, w.users...)
+	user := pick(w.random, w.users...)
 	switch w.random.IntN(6) {
 	case 0:
 		w.revoke(user)
 	case 1, 2:
-		w.setLimit(user, pick(w, 0, w.meanCost, 4*w.meanCost, blockCap/2, blockCap))
+		w.setLimit(user, pick(w.random, 0, w.meanCost, 4*w.meanCost, blockCap/2, blockCap))
 	case 3:
 		w.loadNewDays()
 	default:
 		first := w.random.Int32N(w.newestDay() + 1)
-		w.loadOrAppend(first, min(w.newestDay(), first+pick[int32](w, 0, 4, day.RunDays)), w.sliced && w.chance(0.6))
+		w.loadOrAppend(first, min(w.newestDay(), first+pick[int32](w.random, 0, 4, day.RunDays)), w.sliced && w.chance(0.6))
 	}
 }
 
 // confirm waits for the change with a version to bind, and then tells the model.
-func (w *world) confirm(name string, version uint64, await func(*task) error, confirmed func()) {
-	w.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
-		t.learn(w.views[version-1])
+func (l *workload) confirm(name string, version uint64, await func(*task) error, confirmed func()) {
+	l.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
+		t.learn(l.catalogLog.views[version-1])
 		if t.view.Version < version {
 			return client.ErrBehind
 		}
 		if err := await(t); err != nil {
 			return err
 		}
-		w.logf("catalog version %d is confirmed", version)
-		w.count("confirmed: " + name)
+		l.logf("catalog version %d is confirmed", version)
+		l.count("confirmed: " + name)
 		confirmed()
 		return nil
 	})
@@ -103,7 +103,7 @@ func (w *world) configure(settings *budget.Settings) {
 
 // loadNewDays may also load the newest days again.
 func (w *world) loadNewDays() {
-	first := w.newestDay() + 1 - pick[int32](w, 0, 0, 3)
+	first := w.newestDay() + 1 - pick[int32](w.random, 0, 0, 3)
 	if first < w.days {
 		w.load(first, min(w.days-1, first+w.random.Int32N(10)))
 	}
@@ -124,7 +124,7 @@ func (w *world) loadOrAppend(first, last int32, appends bool) {
 // followPins has one node after another ask which replaced blocks can go.
 func (w *world) followPins() {
 	w.after(w.between(0, time.Second), w.followPins)
-	if p := pick(w, w.nodes...).process; p != nil && len(w.model.superseded(p.view.Version)) > 0 {
+	if p := pick(w.random, w.nodes...).process; p != nil && len(w.model.superseded(p.view.Version)) > 0 {
 		p.spawn((*task).dropSuperseded)
 	}
 }
@@ -173,7 +173,7 @@ func (w *world) plotLimitBehindHold(*node) {
 // followStuck has the steward give up, now and then, the charges that pin a lost load.
 func (w *world) followStuck() {
 	w.after(w.between(time.Second, 5*time.Second), w.followStuck)
-	if p := pick(w, w.nodes...).process; p != nil && w.twins > 0 {
+	if p := pick(w.random, w.nodes...).process; p != nil && w.twins > 0 {
 		p.spawn(func(t *task) {
 			stuck, _ := t.client.Stuck(context.Background())
 			stranded := slices.DeleteFunc(stuck, func(job client.Stuck) bool {

@@ -97,7 +97,7 @@ func (c registerCall) Ask(manner register.Manner, visit func(int, register.File)
 			return cell, err
 		}
 		if len(replies) == register.Majority && manner.Wait == register.NoWait && c.node != nil {
-			w.after(w.between(0, pick(w, 5*time.Millisecond, 200*time.Millisecond)), func() { _, _ = ask() }) // nobody waits for it
+			w.after(w.between(0, pick(w.random, 5*time.Millisecond, 200*time.Millisecond)), func() { _, _ = ask() }) // nobody waits for it
 		} else if cell, err := ask(); err == nil {
 			replies = append(replies, register.Reply{Store: store, Cell: cell})
 		}

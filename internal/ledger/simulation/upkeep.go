@@ -16,7 +16,7 @@ import (
 func RunWithUpkeep(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
 		w.release, w.sharing, w.upkeep = catalog.ThisRelease, &budget.Sharing{SurvivesErasures: w.chance(0.8)}, &upkeep{world: w}
-		pick(w, w.withoutVault, w.withVault)()
+		pick(w.random, w.withoutVault, w.withVault)()
 	})
 }
 

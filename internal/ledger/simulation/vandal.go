@@ -15,58 +15,58 @@ type backup struct {
 	mark *file
 }
 
-func (w *world) takeBackup(n *node) {
+func (m *nemesis) takeBackup(n *node) {
 	n.backups = append(n.backups, backup{n.disk.clone(), n.mark.clone()})
 }
 
-func (w *world) mayHarm() bool { return w.reckless || w.whole() }
+func (m *nemesis) mayHarm() bool { return m.cluster.reckless || m.cluster.whole() }
 
-func (w *world) harm(n *node, name string) {
-	w.note("fault: "+name, n)
+func (m *nemesis) harm(n *node, name string) {
+	m.note("fault: "+name, n)
 	n.harmed, n.statuses = true, nil
 	n.forgetCatalog()
 }
 
 // harmDisk changes a stopped node's data and leaves its mark, as a failing disk or
 // an operator might.
-func (w *world) harmDisk(n *node) {
-	if !w.mayHarm() || len(n.disk.files) == 0 {
+func (m *nemesis) harmDisk(n *node) {
+	if !m.mayHarm() || len(n.disk.files) == 0 {
 		return
 	}
-	w.takeDown(n, w.chance(0.5))
-	switch kind := w.random.IntN(6); {
+	m.takeDown(n, m.chance(0.5))
+	switch kind := m.random.IntN(6); {
 	case kind == 0:
-		w.reinstall(n)
+		m.reinstall(n)
 	case kind == 1 && len(n.backups) > 0:
-		w.harm(n, "old copy of the data")
-		n.disk = pick(w, n.backups...).disk.clone()
+		m.harm(n, "old copy of the data")
+		n.disk = pick(m.random, n.backups...).disk.clone()
 	case kind == 2:
-		w.harm(n, "bit flipped in the log")
-		if f := n.disk.files[pick(w, n.disk.names()...)]; len(f.synced) > 0 {
-			f.synced[w.random.IntN(len(f.synced))] ^= 1 << w.random.IntN(8)
+		m.harm(n, "bit flipped in the log")
+		if f := n.disk.files[pick(m.random, n.disk.names()...)]; len(f.synced) > 0 {
+			f.synced[m.random.IntN(len(f.synced))] ^= 1 << m.random.IntN(8)
 			*f = *f.clone()
 		}
 	case kind == 3:
-		w.harm(n, "log file deleted")
-		delete(n.disk.files, pick(w, n.disk.names()...))
+		m.harm(n, "log file deleted")
+		delete(n.disk.files, pick(m.random, n.disk.names()...))
 	case kind == 4 && len(n.backups) > 0:
-		w.harm(n, "old copy of the state beside the new log")
-		n.disk.stores = pick(w, n.backups...).disk.clone().stores
+		m.harm(n, "old copy of the state beside the new log")
+		n.disk.stores = pick(m.random, n.backups...).disk.clone().stores
 	default:
-		w.harm(n, "empty disk")
+		m.harm(n, "empty disk")
 		n.disk = newDisk()
 	}
 }
 
 // loseEveryDisk must leave every shard frozen.
-func (w *world) loseEveryDisk(*node) {
-	if !w.reckless {
+func (m *nemesis) loseEveryDisk(*node) {
+	if !m.cluster.reckless {
 		return
 	}
-	w.count("fault: every disk lost")
-	for _, n := range w.nodes {
-		w.takeDown(n, true)
-		w.reinstall(n)
+	m.count("fault: every disk lost")
+	for _, n := range m.cluster.nodes {
+		m.takeDown(n, true)
+		m.reinstall(n)
 	}
 }
 
@@ -97,16 +97,16 @@ func (w *world) plotAmnesia(*node) {
 
 // rollBackMachine restores the data and the mark together. Only peers can expose
 // that, so it happens in a calm in which they are all there.
-func (w *world) rollBackMachine(n *node) {
+func (m *nemesis) rollBackMachine(n *node) {
 	const calm = 2500 * time.Millisecond
-	if w.reckless || !w.whole() || len(n.backups) == 0 {
+	if m.cluster.reckless || !m.cluster.whole() || len(n.backups) == 0 {
 		return
 	}
-	w.calmUntil = w.now + 2*calm
-	w.heal()
-	w.after(calm, func() {
-		if w.whole() {
-			w.restore(n, pick(w, n.backups...))
+	m.calmUntil = m.now + 2*calm
+	m.heal()
+	m.after(calm, func() {
+		if m.cluster.whole() {
+			m.restore(n, pick(m.random, n.backups...))
 		}
 	})
 }

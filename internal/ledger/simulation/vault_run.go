@@ -16,7 +16,7 @@ func RunWithVault(seed uint64, trace io.Writer) Report { return play(seed, trace
 
 func (w *world) drawVault() *vault {
 	small := shipping.Sizes{Tail: 1 << 10, File: 4 << 10, Log: 8 << 10, Memory: 16 << 10}
-	return &vault{files: map[string]vaultFile{}, sizes: pick(w, small, shipping.Sizes{})}
+	return &vault{files: map[string]vaultFile{}, sizes: pick(w.random, small, shipping.Sizes{})}
 }
 
 func (w *world) drawAttachment() *catalogpb.Entry {
@@ -34,7 +34,7 @@ func (w *world) withDrawnVault() {
 	attaches := w.chance(0.9)
 	if attaches {
 		attachment := w.drawAttachment()
-		w.after(pick(w, 0, w.between(0, 5*time.Second)), func() { w.commit(attachment) })
+		w.after(pick(w.random, 0, w.between(0, 5*time.Second)), func() { w.commit(attachment) })
 	}
 	w.storm(slices.Concat(faults, slices.Repeat(vaultFaults, 3)))
 	w.demandProgress()
@@ -53,20 +53,20 @@ var vaultFaults = []fault{
 	{"fault: allowance changed", func(w *world, _ *node) { w.setAllowance(w.drawAllowance()) }},
 }
 
-func (w *world) forAWhile(inForce *int) {
+func (m *nemesis) forAWhile(inForce *int) {
 	*inForce++
-	w.undoLater(func() { *inForce-- })
+	m.undoLater(func() { *inForce-- })
 }
 
 func (w *world) drawAllowance() catalog.Allowance {
-	return pick(w, catalog.NoAllowance, catalog.NoAllowance, catalog.NoAllowance, catalog.Allowance{},
+	return pick(w.random, catalog.NoAllowance, catalog.NoAllowance, catalog.NoAllowance, catalog.Allowance{},
 		catalog.Allowance{Limited: true, PartsPerMillion: 30_000}, catalog.Allowance{Limited: true, PartsPerMillion: 150_000})
 }
 
-func (w *world) setAllowance(allowance catalog.Allowance) {
-	if w.latest().Vault != nil {
+func (c *catalogLog) setAllowance(allowance catalog.Allowance) {
+	if c.latest().Vault != nil {
 		change := &catalogpb.Allowance{Limited: allowance.Limited, PartsPerMillion: allowance.PartsPerMillion}
-		w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: change}})
+		c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: change}})
 	}
 }
 

@@ -59,13 +59,13 @@ func (w *world) drawHazards(j *job) {
 }
 
 // withdraw takes the dataset from every analyst, and gives it back.
-func (w *world) withdraw() {
-	if w.twins > 0 || w.model.fork != nil {
+func (c *catalogLog) withdraw() {
+	if c.twins > 0 || c.cluster.model.fork != nil {
 		return // the versions of the catalog are no longer one line
 	}
-	w.count("check: access withdrawn")
+	c.count("check: access withdrawn")
 	for _, rule := range []*catalogpb.SetAccess{{Dataset: datasetName}, {Dataset: datasetName, Everyone: true}} {
-		w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_SetAccess{SetAccess: rule}})
+		c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_SetAccess{SetAccess: rule}})
 	}
 }
 
@@ -76,7 +76,7 @@ func (w *world) holdConnection(j *job) {
 		return
 	}
 	w.after(step, func() { w.holdConnection(j) })
-	if p := pick(w, w.nodes...).process; p != nil && j.logged != nil {
+	if p := pick(w.random, w.nodes...).process; p != nil && j.logged != nil {
 		tokens := j.id.analyst.tokens
 		p.spawn(func(t *task) {
 			_ = t.serve(tokens[len(tokens)-1], j.id, step, func(r *request) (*client.Job, error) { // the next step tries again
@@ -134,7 +134,7 @@ func (w worker) Staleness(sampler, _ uint32, _, _ uint64) ledger.Staleness {
 // Check takes its time, and often cannot tell.
 func (w worker) Check(q client.Question) ledger.Finding {
 	j := w.jobOf(q.Job.Text)
-	w.running.sleep(w.between(0, pick(w.world, time.Millisecond, 100*time.Millisecond)))
+	w.running.sleep(w.between(0, pick(w.world.random, time.Millisecond, 100*time.Millisecond)))
 	switch {
 	case w.chance(0.2) || w.view.DatasetByID(datasetID) == nil:
 		return ledger.Unknown

@@ -20,7 +20,7 @@ const neighbourDays = 30 * day.RunDays
 // wide charge. Some others have slices. Two seeds in three have a vault, and end in a disaster.
 func RunWithWideCharges(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
-		w.release, w.sharePercent, w.sliced = catalog.ThisRelease, pick[int64](w, 20, 50, 100), w.chance(0.3)
+		w.release, w.sharePercent, w.sliced = catalog.ThisRelease, pick[int64](w.random, 20, 50, 100), w.chance(0.3)
 		if w.chance(0.67) {
 			w.withVault()
 		} else {
@@ -41,23 +41,23 @@ func (s shape) wideLimit() int64 { return blockCap * s.sharePercent / 100 }
 
 // drawWide may put most of a claim's cost on its neighbours too. The ledger takes any number
 // of those, so some claims have few, and leave shards out.
-func (w *world) drawWide(j *job) {
+func (l *workload) drawWide(j *job) {
 	claim := j.claim
-	if w.sharePercent == 0 || claim.Cost < 2 || j.isPurchase() || w.chance(0.5) {
+	if l.cluster.sharePercent == 0 || claim.Cost < 2 || j.isPurchase() || l.chance(0.5) {
 		return
 	}
-	side := pick[int32](w, 1, day.RunDays, schema.YearDays-1)
+	side := pick[int32](l.random, 1, day.RunDays, schema.YearDays-1)
 	claim.Slice, claim.SlicedCost = nil, 0
 	claim.WideFirst, claim.WideLast, claim.WideCost = claim.First-side, claim.Last+side, claim.Cost-1-claim.Cost/100
-	j.shards = ledger.ShardsOf(claim.Charged(), w.shards)
+	j.shards = ledger.ShardsOf(claim.Charged(), l.cluster.shards)
 }
 
 // chargeableDays returns all days that have a balance.
-func (w *world) chargeableDays() day.Range {
-	if w.sharePercent == 0 {
-		return ledger.Days(0, w.days-1)
+func (c *catalogLog) chargeableDays() day.Range {
+	if c.cluster.sharePercent == 0 {
+		return ledger.Days(0, c.days-1)
 	}
-	return ledger.Days(-neighbourDays, w.days-1+neighbourDays)
+	return ledger.Days(-neighbourDays, c.days-1+neighbourDays)
 }
 
 // blockOn takes any of chargeableDays.

@@ -19,6 +19,10 @@ import (
 // workload is the analysts and the steward. They are outside the cluster, and try one
 // node after another until they get a reply.
 type workload struct {
+	*simulator
+	cluster    *cluster
+	catalogLog *catalogLog
+
 	meanCost int64
 	// commandChance is the steward's share of all actions.
 	commandChance float64
@@ -91,10 +95,10 @@ type errand struct {
 
 const everyShard = -1
 
-func (w *world) jobOf(text []byte) *job { return w.jobs[numberIn(text)] }
+func (l *workload) jobOf(text []byte) *job { return l.jobs[numberIn(text)] }
 
-func (w *world) submissionOf(logged *pb.Job) *submission {
-	return w.submissions[logged.Sampler]
+func (l *workload) submissionOf(logged *pb.Job) *submission {
+	return l.submissions[logged.Sampler]
 }
 
 func numberIn(text []byte) int {
@@ -113,7 +117,7 @@ func (w *world) work(duration time.Duration) {
 		if w.now >= w.busyUntil {
 			return
 		}
-		for range pick(w, 1, 1, 1, 2, 5) {
+		for range pick(w.random, 1, 1, 1, 2, 5) {
 			w.after(w.between(0, 5*time.Millisecond), w.act)
 		}
 		w.after(w.between(0, 700*time.Millisecond), burst)
@@ -135,7 +139,7 @@ func (w *world) act() {
 	}
 	if len(w.jobs) == 0 || w.chance(0.6) {
 		j := w.drawJob(w.newID())
-		for range pick(w, 1, 1, 1, 2) {
+		for range pick(w.random, 1, 1, 1, 2) {
 			w.submit(j)
 		}
 		if w.chance(0.03) {
@@ -143,7 +147,7 @@ func (w *world) act() {
 		}
 		return
 	}
-	j := w.jobs[len(w.jobs)-1-w.random.IntN(min(len(w.jobs), pick(w, 3, 1000)))]
+	j := w.jobs[len(w.jobs)-1-w.random.IntN(min(len(w.jobs), pick(w.random, 3, 1000)))]
 	if j.isPurchase() {
 		return // no person has its ID
 	}
@@ -160,18 +164,18 @@ func (w *world) act() {
 	}
 }
 
-func (w *world) newID() *jobID { return w.newIDOf(pick(w, w.users...)) }
+func (l *workload) newID() *jobID { return l.newIDOf(pick(l.random, l.catalogLog.users...)) }
 
-func (w *world) newIDOf(user *analyst) *jobID {
-	id := &jobID{analyst: user, text: strconv.Itoa(len(w.ids))}
-	w.ids = append(w.ids, id)
+func (l *workload) newIDOf(user *analyst) *jobID {
+	id := &jobID{analyst: user, text: strconv.Itoa(len(l.ids))}
+	l.ids = append(l.ids, id)
 	return id
 }
 
 func (w *world) drawJob(id *jobID) *job {
 	days := w.newestDay() + 1
-	last := days - 1 - pick(w, 0, 0, w.random.Int32N(days))
-	return w.newJob(id, max(0, last-pick(w, 6, day.RunDays, w.random.Int32N(days), days)), last)
+	last := days - 1 - pick(w.random, 0, 0, w.random.Int32N(days))
+	return w.newJob(id, max(0, last-pick(w.random, 6, day.RunDays, w.random.Int32N(days), days)), last)
 }
 
 func (w *world) newJob(id *jobID, first, last int32) *job {
@@ -182,7 +186,7 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 			Dataset: datasetID, Analyst: id.analyst.id, First: first, Last: last,
 			Cost: 1 + w.random.Int64N(2*w.meanCost),
 		},
-		patience: pick(w, 0, 3*time.Second, time.Hour, time.Hour),
+		patience: pick(w.random, 0, 3*time.Second, time.Hour, time.Hour),
 		home:     ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
 	}
 	w.drawSlice(j.claim)
@@ -194,18 +198,18 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 	return j
 }
 
-func (w *world) submit(j *job) {
-	e := &errand{name: "submission of " + j.String(), shard: j.home, once: w.chance(0.2)}
-	w.askAs(j.id, e, func(r *request) (*client.Job, error) { return r.submit(j) })
+func (l *workload) submit(j *job) {
+	e := &errand{name: "submission of " + j.String(), shard: j.home, once: l.chance(0.2)}
+	l.askAs(j.id, e, func(r *request) (*client.Job, error) { return r.submit(j) })
 }
 
-func (w *world) cancel(id *jobID) {
+func (l *workload) cancel(id *jobID) {
 	id.cancelled = true
-	w.askAs(id, &errand{name: "cancellation", shard: everyShard}, (*request).cancel)
+	l.askAs(id, &errand{name: "cancellation", shard: everyShard}, (*request).cancel)
 }
 
-func (w *world) lookUp(id *jobID) {
-	w.askAs(id, &errand{name: "look-up of " + id.text, shard: everyShard}, (*request).locate)
+func (l *workload) lookUp(id *jobID) {
+	l.askAs(id, &errand{name: "look-up of " + id.text, shard: everyShard}, (*request).locate)
 }
 
 func (j *job) String() string {
@@ -213,12 +217,12 @@ func (j *job) String() string {
 }
 
 // askAs asks about a job with its analyst's newest token, or sometimes with an older one.
-func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, error)) {
+func (l *workload) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, error)) {
 	tokens := id.analyst.tokens
-	sent := tokens[max(0, len(tokens)-pick(w, 1, 1, 1, 2))]
-	wait := pick(w, 0, 0, 2*time.Second, 6*time.Second)
+	sent := tokens[max(0, len(tokens)-pick(l.random, 1, 1, 1, 2))]
+	wait := pick(l.random, 0, 0, 2*time.Second, 6*time.Second)
 	e.byAnalyst = true
-	w.ask(e, func(t *task) error {
+	l.ask(e, func(t *task) error {
 		err := t.serve(sent, id, wait, handle)
 		switch {
 		case errors.Is(err, catalog.ErrRevokedToken) && sent.revokedAt == 0:
@@ -226,8 +230,8 @@ func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, 
 		case errors.Is(err, client.ErrConflict) && len(id.jobs) == 1:
 			failf("the ID of %v is said to name another request", id.jobs[0])
 		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnknownJob),
-			errors.Is(err, client.ErrNoRoom) && id.analyst.id == pb.Buyer && !w.model.hasRoomFor(id.jobs[0]):
-			w.count("reply: " + err.Error())
+			errors.Is(err, client.ErrNoRoom) && id.analyst.id == pb.Buyer && !l.cluster.model.hasRoomFor(id.jobs[0]):
+			l.count("reply: " + err.Error())
 			return nil
 		}
 		return err
@@ -235,31 +239,31 @@ func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, 
 }
 
 // ask tries an errand through any node, and through others until one try succeeds.
-func (w *world) ask(e *errand, try func(*task) error) {
+func (l *workload) ask(e *errand, try func(*task) error) {
 	if !e.once {
-		w.errands = append(w.errands, e)
+		l.errands = append(l.errands, e)
 	}
 	var again func()
 	again = func() {
 		if e.ended {
 			return
 		}
-		doors := w.nodes
+		doors := l.cluster.nodes
 		if e.byAnalyst {
-			doors = slices.Concat(doors, w.strays)
+			doors = slices.Concat(doors, l.cluster.strays)
 		}
-		if p := pick(w, doors...).process; p != nil {
+		if p := pick(l.random, doors...).process; p != nil {
 			p.spawn(func(t *task) {
 				if err := try(t); err != nil {
-					w.logf("the %s fails on node %d: %v", e.name, t.id, err)
+					l.logf("the %s fails on node %d: %v", e.name, t.id, err)
 					return
 				}
 				e.ended = true
-				w.errands = slices.DeleteFunc(w.errands, func(other *errand) bool { return other == e })
+				l.errands = slices.DeleteFunc(l.errands, func(other *errand) bool { return other == e })
 			})
 		}
 		if !e.once {
-			w.after(w.between(time.Second, 3*time.Second), again)
+			l.after(l.between(time.Second, 3*time.Second), again)
 		}
 	}
 	again()

@@ -71,11 +71,11 @@ func (s *Shard) finalRecords(from *pb.RecordCursor, use func(*pb.Record)) (next 
 
 // pageAt returns the page of the archive at which a cursor goes on, and whether that is only after its last record.
 // If a rollback has forgotten that record, reading starts again.
-func (s *Shard) pageAt(cursor *pb.RecordCursor) (page uint64, afterLast bool) {
+func (t *jobTable) pageAt(cursor *pb.RecordCursor) (page uint64, afterLast bool) {
 	if cursor.Page > 0 {
 		return cursor.Page, false
 	}
-	if value, page := s.records.archive.Find(cursor.LastKey); value != nil && crc32.ChecksumIEEE(value) == cursor.LastChecksum {
+	if value, page := t.records.archive.Find(cursor.LastKey); value != nil && crc32.ChecksumIEEE(value) == cursor.LastChecksum {
 		return page, true
 	}
 	return 0, false

@@ -72,30 +72,30 @@ func (a *arrivals) markTold(told *pb.Told) {
 }
 
 // FirstUntold returns a position before which a shard is known to have this home's arrivals.
-func (s *Shard) FirstUntold(shard int) Position {
-	return Position{s.arrivals.untold[shard], int(s.arrivals.toldBytes[shard])}
+func (x *idIndex) FirstUntold(shard int) Position {
+	return Position{x.arrivals.untold[shard], int(x.arrivals.toldBytes[shard])}
 }
 
 // ArrivalsFrom returns the rest of a page as an encoded Listings, and the position after it.
-func (s *Shard) ArrivalsFrom(from Position) (listings []byte, next Position) {
-	if a := &s.arrivals; from.Page == a.untold[a.home] {
+func (x *idIndex) ArrivalsFrom(from Position) (listings []byte, next Position) {
+	if a := &x.arrivals; from.Page == a.untold[a.home] {
 		return a.tail[from.Bytes:], Position{from.Page, len(a.tail)}
 	}
-	return slices.Clone(s.store.Get(arrivalsKey(from.Page))[from.Bytes:]), Position{Page: from.Page + 1}
+	return slices.Clone(x.store.Get(arrivalsKey(from.Page))[from.Bytes:]), Position{Page: from.Page + 1}
 }
 
 // noteArrival counts a new job towards unlocking.
-func (s *Shard) noteArrival(claim *pb.Claim) {
-	d := s.datasets[claim.Dataset]
-	if !d.book.UnlocksByArrival() || s.format < FormatV3 || claim.Project != 0 {
+func (x *idIndex) noteArrival(claim *pb.Claim) {
+	d := x.catalogCopy.datasets[claim.Dataset]
+	if !d.book.UnlocksByArrival() || x.format < FormatV3 || claim.Project != 0 {
 		d.demand.Observe(claim.Budget())
 		return
 	}
 	d.book.UnlockForArrival(claim.Charged())
-	if ledger.SpansShards(claim.Charged(), s.shards) {
-		s.arrivals.unlocked[s.index]++
-		s.arrivals.append(&pb.Listings{Arrivals: []*pb.Arrival{{
-			Number: s.arrivals.unlocked[s.index], Claim: claim, CatalogVersion: max(d.settingsVersion, s.DataVersion(claim)),
+	if ledger.SpansShards(claim.Charged(), x.shards) {
+		x.arrivals.unlocked[x.index]++
+		x.arrivals.append(&pb.Listings{Arrivals: []*pb.Arrival{{
+			Number: x.arrivals.unlocked[x.index], Claim: claim, CatalogVersion: max(d.settingsVersion, x.catalogCopy.DataVersion(claim)),
 			Parts: int64(d.book.Settings().PolicyParameter()),
 		}}})
 	}
@@ -103,20 +103,20 @@ func (s *Shard) noteArrival(claim *pb.Claim) {
 
 // learn takes some of another home's arrivals, and may be given them again. It claims
 // their IDs, but for those whose index this is, which hears of them by itself.
-func (s *Shard) learn(arrived *pb.Listings) pb.Status {
+func (x *idIndex) learn(arrived *pb.Listings) pb.Status {
 	for _, listing := range arrived.GetListings() {
-		if !s.isIndexOf(listing.Key()) && !slices.ContainsFunc(s.claimsOf(listing.Key()), listing.SameRequest) {
-			s.addClaim(listing)
+		if !x.isIndexOf(listing.Key()) && !slices.ContainsFunc(x.claimsOf(listing.Key()), listing.SameRequest) {
+			x.addClaim(listing)
 		}
 	}
 	for _, arrival := range arrived.GetArrivals() {
 		claim := arrival.Claim
-		if s.IsBehind(claim.Dataset, arrival.CatalogVersion) {
+		if x.catalogCopy.IsBehind(claim.Dataset, arrival.CatalogVersion) {
 			return pb.Status_STATUS_BEHIND
 		}
-		if last := &s.arrivals.unlocked[ledger.Home(claim.Days(), s.shards)]; arrival.Number > *last {
+		if last := &x.arrivals.unlocked[ledger.Home(claim.Days(), x.shards)]; arrival.Number > *last {
 			*last = arrival.Number
-			if book := s.datasets[claim.Dataset].book; arrival.Parts > 0 {
+			if book := x.catalogCopy.datasets[claim.Dataset].book; arrival.Parts > 0 {
 				book.UnlockPart(claim.Charged(), arrival.Parts)
 			} else {
 				book.UnlockForArrival(claim.Charged())

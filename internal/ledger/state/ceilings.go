@@ -8,48 +8,59 @@ import (
 // A ceiling rises in the vault first, and falls in the log first. So the vault's is never below the
 // one that a leader goes by. Each new allowance starts an edition, and only that lets a ceiling fall.
 
+// vaultTerms has the allowance for an outage of the vault, and which edition of the ceilings the vault has seen.
+type vaultTerms struct {
+	*common
+	catalogCopy *catalogCopy
+
+	allowance *pb.Allowance // nil with no vault
+	edition   uint64        // see pb.Ceilings
+	// shippedEdition is the last edition that a record in the vault is known to have had.
+	shippedEdition uint64
+}
+
 // Allowance returns the allowance in force, and whether the shard has logged that a vault is attached.
-func (s *Shard) Allowance() (allowance budget.Allowance, attached bool) {
-	return budget.Allowance{Limited: s.allowance.GetLimited(), PartsPerMillion: s.allowance.GetPartsPerMillion()}, s.Attached()
+func (v *vaultTerms) Allowance() (allowance budget.Allowance, attached bool) {
+	return budget.Allowance{Limited: v.allowance.GetLimited(), PartsPerMillion: v.allowance.GetPartsPerMillion()}, v.Attached()
 }
 
 // Attached reports whether the shard has logged that a vault is attached.
-func (s *Shard) Attached() bool { return s.allowance != nil }
+func (v *vaultTerms) Attached() bool { return v.allowance != nil }
 
 // IsStrict reports whether the vault's record may have no allowance, so that a restore counts on nothing having left unshipped.
 // That is so until a record is known to have the allowance, since the vault may never get the entry that gave it.
-func (s *Shard) IsStrict() bool {
-	allowance, attached := s.Allowance()
-	return attached && (allowance.None() || s.shippedEdition != s.edition)
+func (v *vaultTerms) IsStrict() bool {
+	allowance, attached := v.Allowance()
+	return attached && (allowance.None() || v.shippedEdition != v.edition)
 }
 
-func (s *Shard) changeAllowance(next *pb.Allowance) {
+func (v *vaultTerms) changeAllowance(next *pb.Allowance) {
 	if next == nil {
 		return
 	}
-	isSame := s.Attached() && next.Limited == s.allowance.Limited && next.PartsPerMillion == s.allowance.PartsPerMillion
-	if s.allowance = next; isSame {
+	isSame := v.Attached() && next.Limited == v.allowance.Limited && next.PartsPerMillion == v.allowance.PartsPerMillion
+	if v.allowance = next; isSame {
 		return
 	}
-	s.edition++
-	allowance, _ := s.Allowance()
-	for _, d := range s.datasets {
+	v.edition++
+	allowance, _ := v.Allowance()
+	for _, d := range v.catalogCopy.datasets {
 		d.book.ChangeAllowance(allowance, !next.Exact)
 	}
 }
 
 // Ceilings returns the encoded ceilings for a record of the state as it is, given those of the record before.
-func (s *Shard) Ceilings(replaced []byte) []byte {
-	before, next := s.ofThisEdition(replaced), &pb.Ceilings{Edition: s.edition}
-	for _, id := range s.DatasetIDs() {
-		next.Datasets = append(next.Datasets, &pb.DatasetCeilings{Id: id, Days: s.datasets[id].book.Ceilings(ceilingsOf(before, id))})
+func (v *vaultTerms) Ceilings(replaced []byte) []byte {
+	before, next := v.ofThisEdition(replaced), &pb.Ceilings{Edition: v.edition}
+	for _, id := range v.catalogCopy.DatasetIDs() {
+		next.Datasets = append(next.Datasets, &pb.DatasetCeilings{Id: id, Days: v.catalogCopy.datasets[id].book.Ceilings(ceilingsOf(before, id))})
 	}
 	return pb.Encode(next)
 }
 
 // ofThisEdition decodes ceilings, and returns nil if the allowance has changed since they were made.
-func (s *Shard) ofThisEdition(encoded []byte) *pb.Ceilings {
-	if ceilings := pb.Decode[pb.Ceilings](encoded); ceilings.GetEdition() == s.edition {
+func (v *vaultTerms) ofThisEdition(encoded []byte) *pb.Ceilings {
+	if ceilings := pb.Decode[pb.Ceilings](encoded); ceilings.GetEdition() == v.edition {
 		return ceilings
 	}
 	return nil
@@ -65,12 +76,12 @@ func ceilingsOf(ceilings *pb.Ceilings, dataset uint32) []byte {
 }
 
 // markShipped logs what a leader has learned from a record that the vault has.
-func (s *Shard) markShipped(shipped *pb.Shipped) {
-	ceilings := s.ofThisEdition(shipped.Ceilings)
+func (v *vaultTerms) markShipped(shipped *pb.Shipped) {
+	ceilings := v.ofThisEdition(shipped.Ceilings)
 	if ceilings != nil {
-		s.shippedEdition = s.edition
+		v.shippedEdition = v.edition
 	}
-	for id, d := range s.datasets {
+	for id, d := range v.catalogCopy.datasets {
 		d.book.RaiseCeilings(ceilingsOf(ceilings, id))
 		if shipped.StartsPeriod {
 			d.book.StartSavingsPeriod()

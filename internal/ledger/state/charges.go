@@ -10,11 +10,11 @@ import (
 	"ration/internal/privacy"
 )
 
-func (s *Shard) chargeOf(claim *pb.Claim, onBase bool, attempt *pb.Attempt, id string, seal []byte) ledger.Charge {
+func (c *common) chargeOf(claim *pb.Claim, onBase bool, attempt *pb.Attempt, id string, seal []byte) ledger.Charge {
 	days := ledger.Days(claim.First, claim.Last)
 	return ledger.Charge{
-		Millis: s.nowMillis, Analyst: claim.Analyst, Days: days, Cost: privacy.Rho(claim.Cost), Sliced: claim.Budget().Sliced, OnBase: onBase, Wide: claim.Wide(), Project: claim.Project,
-		Home: uint32(ledger.Home(days, s.shards)), Term: attempt.GetTerm(), Sequence: attempt.GetSequence(), Seal: seal, ID: id,
+		Millis: c.nowMillis, Analyst: claim.Analyst, Days: days, Cost: privacy.Rho(claim.Cost), Sliced: claim.Budget().Sliced, OnBase: onBase, Wide: claim.Wide(), Project: claim.Project,
+		Home: uint32(ledger.Home(days, c.shards)), Term: attempt.GetTerm(), Sequence: attempt.GetSequence(), Seal: seal, ID: id,
 	}
 }
 

@@ -15,6 +15,19 @@ import (
 	"ration/internal/slicing"
 )
 
+// A catalogCopy is what a shard has logged of the catalog, as of catalogVersion, with each dataset's book.
+type catalogCopy struct {
+	*common
+
+	catalogVersion uint64
+	meanings       uint64                    // see meaning.go
+	fork           *pb.Fork                  // nil unless the catalog has lost a history
+	revocations    map[uint32]*pb.Revocation // by user
+	datasets       map[uint32]*Dataset
+	crowding       budget.Crowding
+	epochs         []uint64 // as in the last Configure
+}
+
 // configure follows the catalog. From this entry on, every charge is under the
 // new revocations, limits and loads. A cap is read once, so nothing can raise it.
 func (s *Shard) configure(configure *pb.Configure) {
@@ -81,15 +94,15 @@ func (d *Dataset) prepareNeighbours() {
 func chargeableBy(read day.Range) day.Range { return schema.WideDays(read, true) }
 
 // forgetCatalog leaves every day its spend, and folds it, since the other history may have other rows.
-func (s *Shard) forgetCatalog(fork *pb.Fork) {
-	for _, id := range s.DatasetIDs() {
-		s.datasets[id].book.Fold(slicing.AllDays, fork.Through)
-		s.forgetLoads(id)
+func (c *catalogCopy) forgetCatalog(fork *pb.Fork) {
+	for _, id := range c.DatasetIDs() {
+		c.datasets[id].book.Fold(slicing.AllDays, fork.Through)
+		c.forgetLoads(id)
 	}
-	for _, user := range slices.Sorted(maps.Keys(s.revocations)) {
-		s.store.Delete(numberedKey(prefixRevocation, user))
+	for _, user := range slices.Sorted(maps.Keys(c.revocations)) {
+		c.store.Delete(numberedKey(prefixRevocation, user))
 	}
-	clear(s.revocations)
+	clear(c.revocations)
 }
 
 func openRevocations(store kv.Store) map[uint32]*pb.Revocation {
@@ -103,30 +116,30 @@ func openRevocations(store kv.Store) map[uint32]*pb.Revocation {
 
 // ToHold returns a job's claim as its other shards are to hold it. A sliced one names the rows that
 // this home would pin now. The shards refuse it, and so does the home's own entry, if a fold comes between.
-func (s *Shard) ToHold(claim *pb.Claim) *pb.Claim {
+func (c *catalogCopy) ToHold(claim *pb.Claim) *pb.Claim {
 	if len(claim.Slice) == 0 {
 		return claim
 	}
-	return claim.At(max(s.DataVersion(claim), s.fork.GetThrough()))
+	return claim.At(max(c.DataVersion(claim), c.fork.GetThrough()))
 }
 
 // isOutdated reports whether a claim has a slice, and one of its days may have been folded since its version.
-func (s *Shard) isOutdated(claim *pb.Claim) bool {
+func (c *catalogCopy) isOutdated(claim *pb.Claim) bool {
 	if len(claim.Slice) == 0 {
 		return false
 	}
-	fold := s.datasets[claim.Dataset].loads.folds.newest(claim.Days())
-	return fold > claim.Version || claim.Version > s.catalogVersion || claim.Version < s.fork.GetThrough()
+	fold := c.datasets[claim.Dataset].loads.folds.newest(claim.Days())
+	return fold > claim.Version || claim.Version > c.catalogVersion || claim.Version < c.fork.GetThrough()
 }
 
 // IsRevoked reports whether a token is revoked that was accepted when its user had a standing.
-func (s *Shard) IsRevoked(user uint32, standing uint64) bool {
-	return s.revocations[user].GetVersion() > standing
+func (c *catalogCopy) IsRevoked(user uint32, standing uint64) bool {
+	return c.revocations[user].GetVersion() > standing
 }
 
 // RefusalOf returns the reply to a caller whose standing is out of date, or nil.
-func (s *Shard) RefusalOf(user uint32, standing uint64) *pb.Reply {
-	switch revocation := s.revocations[user]; {
+func (c *catalogCopy) RefusalOf(user uint32, standing uint64) *pb.Reply {
+	switch revocation := c.revocations[user]; {
 	case revocation.GetVersion() > standing:
 		return &pb.Reply{Status: pb.Status_STATUS_REVOKED}
 	case revocation.GetAccessChangedAt() > standing:
@@ -136,15 +149,15 @@ func (s *Shard) RefusalOf(user uint32, standing uint64) *pb.Reply {
 }
 
 // HasLostAccess reports whether a claim's analyst has lost their token, or any part of the claim's dataset, since they had a standing.
-func (s *Shard) HasLostAccess(claim *pb.Claim, standing uint64) bool {
-	revocation := s.revocations[claim.Analyst]
+func (c *catalogCopy) HasLostAccess(claim *pb.Claim, standing uint64) bool {
+	revocation := c.revocations[claim.Analyst]
 	withdrawnAt := revocation.GetWithdrawnAt()
 	return revocation.GetVersion() > standing || int(claim.Dataset) < len(withdrawnAt) && withdrawnAt[claim.Dataset] > standing
 }
 
 // IsBehind reports whether the shard lacks a catalog version, or a dataset other than 0.
-func (s *Shard) IsBehind(dataset uint32, catalogVersion uint64) bool {
-	return s.catalogVersion < catalogVersion || dataset != 0 && s.datasets[dataset] == nil
+func (c *catalogCopy) IsBehind(dataset uint32, catalogVersion uint64) bool {
+	return c.catalogVersion < catalogVersion || dataset != 0 && c.datasets[dataset] == nil
 }
 
 func settingsIn(change *pb.DatasetChange) *budget.Settings {

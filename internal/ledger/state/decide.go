@@ -10,11 +10,11 @@ import (
 )
 
 // Stored returns a job's encoded Record, or nil.
-func (s *Shard) Stored(key pb.Key) []byte {
-	if job := s.unfinished.byKey[key]; job != nil && job.record != nil {
+func (t *jobTable) Stored(key pb.Key) []byte {
+	if job := t.unfinished.byKey[key]; job != nil && job.record != nil {
 		return job.record
 	}
-	return s.records.get(key)
+	return t.records.get(key)
 }
 
 // decide is the only way to a draw. It checks what must never fail, at the
@@ -170,8 +170,8 @@ func (s *Shard) end(end *pb.End) []byte {
 }
 
 // hasLapsed reports whether the token that sent a job has expired by the leader's clock, or one of its days is retired.
-func (s *Shard) hasLapsed(job *pb.Job) bool {
-	return job.UntilMillis != 0 && s.nowMillis >= job.UntilMillis || s.IsRetired(job.Claim)
+func (c *catalogCopy) hasLapsed(job *pb.Job) bool {
+	return job.UntilMillis != 0 && c.nowMillis >= job.UntilMillis || c.IsRetired(job.Claim)
 }
 
 func (s *Shard) finishRevoked(record *pb.Record) []byte {

@@ -115,10 +115,10 @@ func (l *listings) newestFirst(analyst uint32, before uint64) iter.Seq2[uint64, 
 }
 
 // Page returns an analyst's listings, newest first, and where the rest start.
-func (s *Shard) Page(page *pb.Page) (listed []*pb.Listing, next uint64) {
-	listings := s.listings.newestFirst(page.Analyst, page.Before)
+func (x *idIndex) Page(page *pb.Page) (listed []*pb.Listing, next uint64) {
+	listings := x.listings.newestFirst(page.Analyst, page.Before)
 	if page.Waiting != nil {
-		listings = s.waitingFor(page)
+		listings = x.jobTable.waitingFor(page)
 	}
 	for cursor, listing := range listings {
 		if len(listed) == int(page.Limit) {
@@ -130,12 +130,12 @@ func (s *Shard) Page(page *pb.Page) (listed []*pb.Listing, next uint64) {
 }
 
 // waitingFor yields the jobs that a page's Waiting asks for, by their tickets.
-func (s *Shard) waitingFor(page *pb.Page) iter.Seq2[uint64, *pb.Listing] {
+func (t *jobTable) waitingFor(page *pb.Page) iter.Seq2[uint64, *pb.Listing] {
 	return func(yield func(uint64, *pb.Listing) bool) {
-		tickets := s.waiting.lines[line{page.Analyst, page.Waiting.Days()}]
+		tickets := t.waiting.lines[line{page.Analyst, page.Waiting.Days()}]
 		first, _ := slices.BinarySearch(tickets, page.Before+1)
 		for _, ticket := range tickets[first:] {
-			if !yield(ticket, &pb.Listing{Analyst: page.Analyst, Id: s.waiting.withTicket(ticket).Id, Home: uint32(s.index)}) {
+			if !yield(ticket, &pb.Listing{Analyst: page.Analyst, Id: t.waiting.withTicket(ticket).Id, Home: uint32(t.index)}) {
 				return
 			}
 		}

@@ -116,32 +116,32 @@ func openLoads(store kv.Store, dataset uint32) (loads loadVersions) {
 	return loads
 }
 
-func (s *Shard) addLoad(dataset uint32, load *pb.DayChange) {
-	s.store.Set(numberedKey(prefixLoad, dataset, load.Version), pb.Encode(load))
-	for _, version := range s.datasets[dataset].loads.add(load) {
-		s.store.Delete(numberedKey(prefixLoad, dataset, version))
+func (c *catalogCopy) addLoad(dataset uint32, load *pb.DayChange) {
+	c.store.Set(numberedKey(prefixLoad, dataset, load.Version), pb.Encode(load))
+	for _, version := range c.datasets[dataset].loads.add(load) {
+		c.store.Delete(numberedKey(prefixLoad, dataset, version))
 	}
 }
 
-func (s *Shard) forgetLoads(dataset uint32) {
+func (c *catalogCopy) forgetLoads(dataset uint32) {
 	var keys [][]byte
-	for key := range s.store.Range(numberedKey(prefixLoad, dataset), numberedKey(prefixLoad, dataset+1)) {
+	for key := range c.store.Range(numberedKey(prefixLoad, dataset), numberedKey(prefixLoad, dataset+1)) {
 		keys = append(keys, slices.Clone(key))
 	}
 	for _, key := range keys {
-		s.store.Delete(key)
+		c.store.Delete(key)
 	}
-	s.datasets[dataset].loads = loadVersions{}
+	c.datasets[dataset].loads = loadVersions{}
 }
 
 // DataVersion returns the version of the newest load of any of a claim's days,
 // which determines the version of every one of them.
-func (s *Shard) DataVersion(claim *pb.Claim) uint64 {
-	return s.datasets[claim.Dataset].loads.lasts.newest(claim.Days())
+func (c *catalogCopy) DataVersion(claim *pb.Claim) uint64 {
+	return c.datasets[claim.Dataset].loads.lasts.newest(claim.Days())
 }
 
 // IsRetired reports whether one of a claim's days is retired. All count as such while their dataset is closed.
-func (s *Shard) IsRetired(claim *pb.Claim) bool {
-	d := s.datasets[claim.Dataset]
+func (c *catalogCopy) IsRetired(claim *pb.Claim) bool {
+	d := c.datasets[claim.Dataset]
 	return d != nil && (d.isClosed || d.loads.retired != nil && claim.Days().First <= *d.loads.retired)
 }

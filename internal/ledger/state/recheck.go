@@ -7,11 +7,11 @@ import "ration/internal/ledger/internal/pb"
 
 // Withdrawal returns the catalog version at which a waiting job's analyst last lost some of its dataset,
 // if that alone would now end the job. Otherwise it returns 0. The waiter may be nil.
-func (s *Shard) Withdrawal(waiter *pb.Waiter) uint64 {
-	if waiter == nil || !s.knowsMeanings() || !s.HasLostAccess(waiter.Claim, waiter.RevokedAt) || s.IsRetired(waiter.Claim) {
+func (c *catalogCopy) Withdrawal(waiter *pb.Waiter) uint64 {
+	if waiter == nil || !c.knowsMeanings() || !c.HasLostAccess(waiter.Claim, waiter.RevokedAt) || c.IsRetired(waiter.Claim) {
 		return 0
 	}
-	revocation := s.revocations[waiter.Claim.Analyst]
+	revocation := c.revocations[waiter.Claim.Analyst]
 	if revocation.Version > waiter.RevokedAt {
 		return 0
 	}

@@ -21,8 +21,8 @@ func epochAt(epochs []uint64, shard int) uint64 {
 }
 
 // MayHaveForgotten reports whether an index has been restored, and has not heard of all jobs here since.
-func (s *Shard) MayHaveForgotten(index int) bool {
-	return index != s.index && epochAt(s.epochs, index) != epochAt(s.relisting.GetToldEpochs(), index)
+func (x *idIndex) MayHaveForgotten(index int) bool {
+	return index != x.index && epochAt(x.catalogCopy.epochs, index) != epochAt(x.relisting.GetToldEpochs(), index)
 }
 
 // NextRelisting returns the next jobs to tell such indexes of, and what to log once they have them. That is nil if there is nothing to do.

@@ -51,20 +51,20 @@ func (s *Shard) WriteOffs(ceilings []byte) (days []ledger.WriteOff) {
 }
 
 // restoresExactly reports whether the vault has every charge that was released.
-func (s *Shard) restoresExactly(ceilings []byte) bool {
-	allowance, _ := s.Allowance()
-	return s.allowance.GetExact() && allowance.None() && len(ceilings) > 0
+func (v *vaultTerms) restoresExactly(ceilings []byte) bool {
+	allowance, _ := v.Allowance()
+	return v.allowance.GetExact() && allowance.None() && len(ceilings) > 0
 }
 
 // restoresLosslessly reports whether the vault also has every commit that another shard was told of.
-func (s *Shard) restoresLosslessly(ceilings []byte) bool {
-	return s.allowance.GetLossless() && s.restoresExactly(ceilings)
+func (v *vaultTerms) restoresLosslessly(ceilings []byte) bool {
+	return v.allowance.GetLossless() && v.restoresExactly(ceilings)
 }
 
 // FoldedByRestore lists the datasets whose counters of slices Restore would fold.
-func (s *Shard) FoldedByRestore(ceilings []byte) []uint32 {
-	return slices.DeleteFunc(slices.Clone(s.DatasetIDs()), func(id uint32) bool {
-		return s.restoresExactly(ceilings) || !s.datasets[id].book.HasCounters()
+func (v *vaultTerms) FoldedByRestore(ceilings []byte) []uint32 {
+	return slices.DeleteFunc(slices.Clone(v.catalogCopy.DatasetIDs()), func(id uint32) bool {
+		return v.restoresExactly(ceilings) || !v.catalogCopy.datasets[id].book.HasCounters()
 	})
 }
 
@@ -102,9 +102,9 @@ func (s *Shard) Epoch() shipping.Epoch { return s.epoch }
 func (s *Shard) Restores() int { return s.epoch.Restores() }
 
 // isFromBeforeARestore reports whether an answer may be made from purchases that the ledger has since forgotten.
-func (s *Shard) isFromBeforeARestore(derived *pb.Derived) bool {
+func (c *catalogCopy) isFromBeforeARestore(derived *pb.Derived) bool {
 	var restores int
-	for _, epoch := range s.epochs {
+	for _, epoch := range c.epochs {
 		restores += shipping.Epoch(epoch).Restores()
 	}
 	return derived.Restores != nil && int(*derived.Restores) < restores
@@ -112,9 +112,9 @@ func (s *Shard) isFromBeforeARestore(derived *pb.Derived) bool {
 
 // mayBeForgotten reports whether this home may have answered a job before a restart that forgot it. Such a job's last
 // day is full, so it cannot pay. It must get no free answer either, since that may not be the one that it had.
-func (s *Shard) mayBeForgotten(claim *pb.Claim) bool {
-	return slices.ContainsFunc(s.datasets[claim.Dataset].forfeits, func(forfeit *pb.Forfeit) bool {
-		return int(forfeit.Shard) == s.index && forfeit.First <= claim.Last && claim.Last <= forfeit.Last
+func (c *catalogCopy) mayBeForgotten(claim *pb.Claim) bool {
+	return slices.ContainsFunc(c.datasets[claim.Dataset].forfeits, func(forfeit *pb.Forfeit) bool {
+		return int(forfeit.Shard) == c.index && forfeit.First <= claim.Last && claim.Last <= forfeit.Last
 	})
 }
 

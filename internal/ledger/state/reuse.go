@@ -25,14 +25,23 @@ type accuracy struct {
 	scales    *pb.Scales // nil for a job that was planned before every node ran 0.4.0
 }
 
+// A reuseIndex files paid answers by their questions, and finds one that can answer a new job free.
+type reuseIndex struct {
+	*common
+	catalogCopy *catalogCopy
+	jobTable    *jobTable
+
+	offers offers
+}
+
 func accuracyOf(job *pb.Job) accuracy { return accuracy{job.Claim.Cost, job.NoiseSize, job.Scales} }
 
 // satisfies goes by the noise alone where it can, since a release may price the same noise differently.
-func (s *Shard) satisfies(a, wanted accuracy) bool {
+func (x *reuseIndex) satisfies(a, wanted accuracy) bool {
 	if wanted.scales != nil {
 		return a.scales.Value().Within(wanted.scales.Value())
 	}
-	if s.format >= FormatV3 && a.noiseSize > 0 && wanted.noiseSize > 0 {
+	if x.format >= FormatV3 && a.noiseSize > 0 && wanted.noiseSize > 0 {
 		return a.noiseSize <= wanted.noiseSize
 	}
 	return a.cost >= wanted.cost && (wanted.noiseSize == 0 || a.noiseSize <= wanted.noiseSize)
@@ -40,11 +49,11 @@ func (s *Shard) satisfies(a, wanted accuracy) bool {
 
 // accuracyOfOriginal returns enough of a draw's accuracy to compare it with another. What an earlier
 // format did not note in the original is read from the record of the job that paid.
-func (s *Shard) accuracyOfOriginal(original *pb.Original, other accuracy) accuracy {
+func (x *reuseIndex) accuracyOfOriginal(original *pb.Original, other accuracy) accuracy {
 	if original.Scales != nil || original.NoiseSize > 0 && other.scales == nil {
 		return accuracy{original.Cost, original.NoiseSize, original.Scales}
 	}
-	record := pb.Decode[pb.Record](s.Stored(pb.Key{Analyst: original.Analyst, ID: original.Id}))
+	record := pb.Decode[pb.Record](x.jobTable.Stored(pb.Key{Analyst: original.Analyst, ID: original.Id}))
 	var noises []privacy.Noise
 	// Only one of the two is present, and a node wrote it from these same types.
 	_ = json.Unmarshal(slices.Concat(record.Job.Noise, record.Draw.GetNoise()), &noises)
@@ -52,8 +61,8 @@ func (s *Shard) accuracyOfOriginal(original *pb.Original, other accuracy) accura
 }
 
 // questionOf names what a job asks, under one of its fingerprints, of the rows that it reads as they are now. It may return nil.
-func (s *Shard) questionOf(job *pb.Job, fingerprint []byte) []byte {
-	rows := vintageOf(job, s.datasets[job.Claim.Dataset], s.fork)
+func (x *reuseIndex) questionOf(job *pb.Job, fingerprint []byte) []byte {
+	rows := vintageOf(job, x.catalogCopy.datasets[job.Claim.Dataset], x.catalogCopy.fork)
 	if fingerprint == nil {
 		if rows.now > job.DataVersion {
 			return nil
@@ -72,8 +81,8 @@ func (s *Shard) questionOf(job *pb.Job, fingerprint []byte) []byte {
 
 // originalKeys returns where the draws for a job's question are noted: those that anyone may be
 // given, and its own analyst's. Both are nil if it has no question.
-func (s *Shard) originalKeys(job *pb.Job, fingerprint []byte) (shared, own []byte) {
-	question := s.questionOf(job, fingerprint)
+func (x *reuseIndex) originalKeys(job *pb.Job, fingerprint []byte) (shared, own []byte) {
+	question := x.questionOf(job, fingerprint)
 	if question == nil {
 		return nil, nil
 	}
@@ -81,69 +90,69 @@ func (s *Shard) originalKeys(job *pb.Job, fingerprint []byte) (shared, own []byt
 	return own[:1+len(question)], own
 }
 
-func (s *Shard) scopeOf(job *pb.Job) budget.Reuse {
-	return s.datasets[job.Claim.Dataset].book.Settings().GetReuse()
+func (x *reuseIndex) scopeOf(job *pb.Job) budget.Reuse {
+	return x.catalogCopy.datasets[job.Claim.Dataset].book.Settings().GetReuse()
 }
 
-func (s *Shard) mayReuse(job *pb.Job) bool {
-	if !job.Reuse || s.scopeOf(job) == budget.Reuse_REUSE_OFF || s.mayBeForgotten(job.Claim) {
+func (x *reuseIndex) mayReuse(job *pb.Job) bool {
+	if !job.Reuse || x.scopeOf(job) == budget.Reuse_REUSE_OFF || x.catalogCopy.mayBeForgotten(job.Claim) {
 		return false
 	}
 	// A limit of 0 allows nothing. Replicas of release 0.3.0 do not know this rule, so it waits for format 4.
-	limit, limited := s.datasets[job.Claim.Dataset].book.Settings().Limit(budget.Analyst(job.Claim.Analyst))
-	return !limited || limit != 0 || s.WriteFormat() < FormatV4
+	limit, limited := x.catalogCopy.datasets[job.Claim.Dataset].book.Settings().Limit(budget.Analyst(job.Claim.Analyst))
+	return !limited || limit != 0 || x.WriteFormat() < FormatV4
 }
 
 // OriginalFor returns an earlier draw that can answer the job, or nil.
-func (s *Shard) OriginalFor(job *pb.Job) *pb.Original { return s.originalBy(job, job.Searches...) }
+func (x *reuseIndex) OriginalFor(job *pb.Job) *pb.Original { return x.originalBy(job, job.Searches...) }
 
 // WholeFor returns an earlier draw that the job's answer can be worked out from, or nil.
-func (s *Shard) WholeFor(job *pb.Job) *pb.Original {
+func (x *reuseIndex) WholeFor(job *pb.Job) *pb.Original {
 	if job.Wholes == nil {
 		return nil
 	}
-	return s.originalBy(job, job.Wholes)
+	return x.originalBy(job, job.Wholes)
 }
 
 // ScalesUnder returns those of all the draws that a job's search, which may be nil, would find if it had no limits.
-func (s *Shard) ScalesUnder(job *pb.Job, search *pb.Search) (scales []*pb.Scales) {
-	if !s.mayReuse(job) {
+func (x *reuseIndex) ScalesUnder(job *pb.Job, search *pb.Search) (scales []*pb.Scales) {
+	if !x.mayReuse(job) {
 		return nil
 	}
 	for _, fingerprint := range search.GetFingerprints() {
-		shared, own := s.originalKeys(job, fingerprint)
-		originals := s.originalsUnder(own)
-		if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
-			originals = append(originals, s.originalsUnder(shared)...)
+		shared, own := x.originalKeys(job, fingerprint)
+		originals := x.originalsUnder(own)
+		if x.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
+			originals = append(originals, x.originalsUnder(shared)...)
 		}
-		for _, original := range vintageOf(job, s.datasets[job.Claim.Dataset], s.fork).inUse(originals) {
+		for _, original := range vintageOf(job, x.catalogCopy.datasets[job.Claim.Dataset], x.catalogCopy.fork).inUse(originals) {
 			scales = append(scales, original.Scales)
 		}
 	}
 	return scales
 }
 
-func (s *Shard) originalBy(job *pb.Job, searches ...*pb.Search) *pb.Original {
-	if !s.mayReuse(job) {
+func (x *reuseIndex) originalBy(job *pb.Job, searches ...*pb.Search) *pb.Original {
+	if !x.mayReuse(job) {
 		return nil
 	}
-	original := s.search(job, searches)
+	original := x.search(job, searches)
 	// Until the shard has heard of a fork, one version may name two loads.
 	if history := original.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory &&
-		job.DataVersion == vintageOf(job, s.datasets[job.Claim.Dataset], s.fork).versionOf(original) {
+		job.DataVersion == vintageOf(job, x.catalogCopy.datasets[job.Claim.Dataset], x.catalogCopy.fork).versionOf(original) {
 		return nil
 	}
 	return original
 }
 
 // search returns a draw that is at least as accurate as a job asks, in every statistic.
-func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Original {
+func (x *reuseIndex) search(job *pb.Job, searches []*pb.Search) *pb.Original {
 	if len(searches) == 0 {
-		return s.searchAs030(job)
+		return x.searchAs030(job)
 	}
 	for _, search := range searches {
 		for _, fingerprint := range search.Fingerprints {
-			if original := s.originalWith(job, fingerprint, accuracy{scales: search.Limits}); original != nil {
+			if original := x.originalWith(job, fingerprint, accuracy{scales: search.Limits}); original != nil {
 				return original
 			}
 		}
@@ -152,11 +161,11 @@ func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Original {
 }
 
 // searchAs030 compares the sums of scales, as a replica of release 0.3.0 or earlier does with the same entry of the log.
-func (s *Shard) searchAs030(job *pb.Job) *pb.Original {
-	original := s.originalWith(job, job.Fingerprint, accuracyOf(job))
+func (x *reuseIndex) searchAs030(job *pb.Job) *pb.Original {
+	original := x.originalWith(job, job.Fingerprint, accuracyOf(job))
 	for _, alike := range job.Alikes {
 		if original == nil && alike.Wants > 0 {
-			original = s.originalWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Wants})
+			original = x.originalWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Wants})
 		}
 	}
 	return original
@@ -164,18 +173,18 @@ func (s *Shard) searchAs030(job *pb.Job) *pb.Original {
 
 // originalWith looks under one fingerprint. From format 3 on, an analyst's own draw
 // will do under whichever scope it was paid for.
-func (s *Shard) originalWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb.Original {
-	first, second := s.originalKeys(job, fingerprint)
+func (x *reuseIndex) originalWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb.Original {
+	first, second := x.originalKeys(job, fingerprint)
 	if first == nil {
 		return nil
 	}
-	if s.scopeOf(job) == budget.Reuse_REUSE_OWN {
+	if x.scopeOf(job) == budget.Reuse_REUSE_OWN {
 		first, second = second, first
 	}
-	if original := s.originalUnder(first, job, wanted); original != nil || s.format < FormatV3 {
+	if original := x.originalUnder(first, job, wanted); original != nil || x.format < FormatV3 {
 		return original
 	}
-	if original := s.originalUnder(second, job, wanted); original.GetAnalyst() == job.Claim.Analyst {
+	if original := x.originalUnder(second, job, wanted); original.GetAnalyst() == job.Claim.Analyst {
 		return original
 	}
 	return nil
@@ -183,10 +192,10 @@ func (s *Shard) originalWith(job *pb.Job, fingerprint []byte, wanted accuracy) *
 
 // originalsUnder returns a key's draws, oldest first. None is as good as an older one in every way. Most questions
 // have only ever had one, which is in the archive. The store has the list once that has changed.
-func (s *Shard) originalsUnder(key []byte) []*pb.Original {
-	encoded := s.store.Get(key)
+func (x *reuseIndex) originalsUnder(key []byte) []*pb.Original {
+	encoded := x.store.Get(key)
 	if encoded == nil {
-		encoded = s.records.archive.Get(key)
+		encoded = x.jobTable.records.archive.Get(key)
 	}
 	newest := pb.Decode[pb.Original](encoded)
 	if newest == nil {
@@ -198,13 +207,13 @@ func (s *Shard) originalsUnder(key []byte) []*pb.Original {
 }
 
 // originalUnder returns the newest draw that will do.
-func (s *Shard) originalUnder(key []byte, job *pb.Job, wanted accuracy) *pb.Original {
-	originals := s.originalsUnder(key)
+func (x *reuseIndex) originalUnder(key []byte, job *pb.Job, wanted accuracy) *pb.Original {
+	originals := x.originalsUnder(key)
 	if originals == nil {
 		return nil
 	}
-	for _, original := range slices.Backward(vintageOf(job, s.datasets[job.Claim.Dataset], s.fork).inUse(originals)) {
-		if s.satisfies(s.accuracyOfOriginal(original, wanted), wanted) {
+	for _, original := range slices.Backward(vintageOf(job, x.catalogCopy.datasets[job.Claim.Dataset], x.catalogCopy.fork).inUse(originals)) {
+		if x.satisfies(x.accuracyOfOriginal(original, wanted), wanted) {
 			return original
 		}
 	}
@@ -213,13 +222,13 @@ func (s *Shard) originalUnder(key []byte, job *pb.Job, wanted accuracy) *pb.Orig
 
 // reuse points the record at an earlier draw, if there is one that will do. A logged reuse
 // never falls back, so the draw must be one that a node can compute, or has just read.
-func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
-	original := s.OriginalFor(record.Job)
+func (x *reuseIndex) reuse(record *pb.Record, readable *pb.JobKey) bool {
+	original := x.OriginalFor(record.Job)
 	if original == nil {
 		return false
 	}
 	key := original.Key()
-	if s.format >= FormatV3 && key != readable.Key() && s.unfinished.byKey[key] == nil {
+	if x.format >= FormatV3 && key != readable.Key() && x.jobTable.unfinished.byKey[key] == nil {
 		return false
 	}
 	record.Original, record.Obstacle = key.Message(), nil
@@ -227,57 +236,57 @@ func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 }
 
 // offerForReuse notes a draw as an original for its question.
-func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
-	s.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
+func (x *reuseIndex) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
+	x.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
 	for _, fingerprint := range job.Whole.GetFingerprints() {
-		s.offerWith(job, fingerprint, accuracy{job.Claim.Cost, job.NoiseSize, job.Whole.Limits}, history, unreadable)
+		x.offerWith(job, fingerprint, accuracy{job.Claim.Cost, job.NoiseSize, job.Whole.Limits}, history, unreadable)
 	}
 	for _, alike := range job.Alikes {
 		if alike.Gives > 0 {
-			s.offerWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Gives}, history, unreadable)
+			x.offerWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Gives}, history, unreadable)
 		}
 	}
 }
 
 // offerWith notes a draw under one fingerprint. One that is paid for while the scope
 // is narrower than anyone stays its analyst's own for good.
-func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, history uint64, unreadable bool) {
-	shared, own := s.originalKeys(job, fingerprint)
+func (x *reuseIndex) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, history uint64, unreadable bool) {
+	shared, own := x.originalKeys(job, fingerprint)
 	if shared == nil {
 		return
 	}
-	if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
-		s.offerUnder(shared, job, offered, history, unreadable)
+	if x.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
+		x.offerUnder(shared, job, offered, history, unreadable)
 	}
-	if s.scopeOf(job) == budget.Reuse_REUSE_OWN || s.format >= FormatV3 {
-		s.offerUnder(own, job, offered, history, unreadable)
+	if x.scopeOf(job) == budget.Reuse_REUSE_OWN || x.format >= FormatV3 {
+		x.offerUnder(own, job, offered, history, unreadable)
 	}
 }
 
 // offerUnder makes a draw the newest original of a key, in place of all that are no better. It leaves out one that is
 // no better than the newest, unless the job paid because it could not read its original, or the newest is from before an erasure.
-func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
-	rows := vintageOf(job, s.datasets[job.Claim.Dataset], s.fork)
-	if s.offers.repeats(key, offered, rows.erased, s.fork.GetThrough()) && !unreadable && s.satisfies(offered, offered) {
+func (x *reuseIndex) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
+	rows := vintageOf(job, x.catalogCopy.datasets[job.Claim.Dataset], x.catalogCopy.fork)
+	if x.offers.repeats(key, offered, rows.erased, x.catalogCopy.fork.GetThrough()) && !unreadable && x.satisfies(offered, offered) {
 		return
 	}
 	original := &pb.Original{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
 	if rows.now != rows.filed {
 		original.DataVersion = rows.now
 	}
-	earlier := s.originalsUnder(key)
+	earlier := x.originalsUnder(key)
 	if earlier == nil {
-		s.records.archive.Add(key, pb.Encode(original))
+		x.jobTable.records.archive.Add(key, pb.Encode(original))
 		return
 	}
-	if newest := earlier[len(earlier)-1]; !unreadable && !rows.outdates(newest) && s.satisfies(s.accuracyOfOriginal(newest, offered), offered) {
+	if newest := earlier[len(earlier)-1]; !unreadable && !rows.outdates(newest) && x.satisfies(x.accuracyOfOriginal(newest, offered), offered) {
 		return
 	}
-	if s.format >= FormatV3 {
-		original.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Original) bool { return s.satisfies(offered, s.accuracyOfOriginal(other, offered)) })
+	if x.format >= FormatV3 {
+		original.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Original) bool { return x.satisfies(offered, x.accuracyOfOriginal(other, offered)) })
 	}
 	if offered.scales != nil && len(original.PassedOver) > maxPassedOver {
 		original.PassedOver = original.PassedOver[1:]
 	}
-	s.store.Set(key, pb.Encode(original))
+	x.store.Set(key, pb.Encode(original))
 }

@@ -19,46 +19,23 @@ import (
 // Shard is the replicated state. It changes only in apply, the same way on
 // every replica. What grows with history is in the store; the rest is here.
 type Shard struct {
-	index, shards int
-	store         kv.Store
+	common
+	catalogCopy
+	vaultTerms
+	jobTable
+	reuseIndex
+	idIndex
+	unvaultedAnswers
 
-	format         uint32
-	readableFormat uint32 // by every node
-	catalogVersion uint64
-	meanings       uint64                    // see meaning.go
-	fork           *pb.Fork                  // nil unless the catalog has lost a history
-	revocations    map[uint32]*pb.Revocation // by user
-	datasets       map[uint32]*Dataset
-	holds          map[pb.AttemptID]*pb.Hold
-	outcomes       outcomes
-	waiting        waitingJobs
-	records        *records
-	answers        *answerList
-	unfinished     unfinishedJobs
-	unvaulted      *pb.Unvaulted // nil while there is no vault
-	listings       listings
-	arrivals       arrivals
-	oldUntold      [][]byte               // as in the Header
-	relisting      *pb.Relisting          // nil until another shard is restored
-	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
-	forwards       map[string]*pb.Forward // by key
-	offers         offers
-	crowding       budget.Crowding
-
-	allowance *pb.Allowance // nil with no vault
-	edition   uint64        // see pb.Ceilings
-	epoch     shipping.Epoch
-	epochs    []uint64 // as in the last Configure
+	holds    map[pb.AttemptID]*pb.Hold
+	outcomes outcomes
+	answers  *answerList
+	forwards map[string]*pb.Forward // by key
+	epoch    shipping.Epoch
 	// intactEpochs are the earlier epochs that ended in a lossless restore. This log has every commit that they told anybody of.
 	intactEpochs []uint64
-	// shippedEdition is the last edition that a record in the vault is known to have had.
-	shippedEdition uint64
 
-	// Of the entry being applied.
-	term        uint64
-	nowMillis   int64
-	clockMillis int64
-	decoded     decoded
+	decoded decoded
 }
 
 // decoded is where the two commands that every job has are decoded, so that they leave no
@@ -98,15 +75,34 @@ type Result struct {
 	Number  uint64 // of a computation
 }
 
+// common is what every part of a Shard may read. Only the Shard itself moves its format and its clocks.
+type common struct {
+	index, shards int
+	store         kv.Store
+
+	format         uint32
+	readableFormat uint32 // by every node
+
+	// Of the entry being applied.
+	term        uint64
+	nowMillis   int64
+	clockMillis int64
+}
+
 // Open returns the state that the last savepoint left in store. Nothing that is
 // replicated depends on random.
 func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s := &Shard{
-		index: index, shards: shards, store: store, format: FormatV1, revocations: openRevocations(store),
-		datasets: map[uint32]*Dataset{}, holds: map[pb.AttemptID]*pb.Hold{}, unlisted: map[int]int{}, offers: offers{},
-		outcomes: newOutcomes(store), waiting: openWaitingJobs(store),
-		forwards: openForwards(store), records: openRecords(store, random),
+		common:      common{index: index, shards: shards, store: store, format: FormatV1},
+		catalogCopy: catalogCopy{revocations: openRevocations(store), datasets: map[uint32]*Dataset{}},
+		outcomes:    newOutcomes(store),
+		jobTable:    jobTable{waiting: openWaitingJobs(store), records: openRecords(store, random)},
+		reuseIndex:  reuseIndex{offers: offers{}},
+		idIndex:     idIndex{unlisted: map[int]int{}},
+		holds:       map[pb.AttemptID]*pb.Hold{},
+		forwards:    openForwards(store),
 	}
+	s.linkParts()
 	header := pb.Decode[pb.Header](store.Get([]byte{prefixHeader}))
 	s.listings, s.unfinished = newListings(s.records), openUnfinishedJobs(s.records)
 	s.answers = openAnswerList(s.records)
@@ -166,7 +162,7 @@ func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 }
 
 // DatasetIDs lists the datasets in order.
-func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.datasets)) }
+func (c *catalogCopy) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(c.datasets)) }
 
 // Savepoint writes to the store all state that is only in memory.
 func (s *Shard) Savepoint() {
@@ -281,8 +277,18 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 	return r
 }
 
-func (s *Shard) unlock(unlock *pb.Unlock) {
-	if d := s.datasets[unlock.Dataset]; d != nil && d.book.Unlock(unlock.Step) {
+func (c *catalogCopy) unlock(unlock *pb.Unlock) {
+	if d := c.datasets[unlock.Dataset]; d != nil && d.book.Unlock(unlock.Step) {
 		d.steppedMillis = unlock.SteppedMillis
 	}
+}
+
+// linkParts gives each part the earlier ones that it uses. None has the Shard itself, which must not be copied afterwards.
+func (s *Shard) linkParts() {
+	s.catalogCopy.common = &s.common
+	s.vaultTerms.common, s.vaultTerms.catalogCopy = &s.common, &s.catalogCopy
+	s.jobTable.common, s.jobTable.catalogCopy = &s.common, &s.catalogCopy
+	s.reuseIndex.common, s.reuseIndex.catalogCopy, s.reuseIndex.jobTable = &s.common, &s.catalogCopy, &s.jobTable
+	s.idIndex.common, s.idIndex.catalogCopy, s.idIndex.jobTable = &s.common, &s.catalogCopy, &s.jobTable
+	s.unvaultedAnswers.common, s.unvaultedAnswers.catalogCopy, s.unvaultedAnswers.jobTable = &s.common, &s.catalogCopy, &s.jobTable
 }

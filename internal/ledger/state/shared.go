@@ -74,15 +74,15 @@ func (d *Dataset) SharedUses() (uses []*pb.SharedUse) {
 }
 
 // WaitingPage returns some of a dataset's waiting jobs that allow reuse. Next is the ticket that the rest start from.
-func (s *Shard) WaitingPage(read *pb.ReadShared) *pb.Reply {
+func (t *jobTable) WaitingPage(read *pb.ReadShared) *pb.Reply {
 	reply, seen, size := &pb.Reply{}, 0, 0
-	for waiter := range s.waiting.from(s.waiting.queue, read.WaitingFrom) {
+	for waiter := range t.waiting.from(t.waiting.queue, read.WaitingFrom) {
 		if seen == recordsPerRead || size >= oldBytesPerPage {
 			reply.Next = waiter.Ticket
 			break
 		}
 		seen++
-		if stored := s.Stored(waiter.Key()); waiter.Claim.Dataset == read.Dataset && pb.Decode[pb.Record](stored).Job.Reuse {
+		if stored := t.Stored(waiter.Key()); waiter.Claim.Dataset == read.Dataset && pb.Decode[pb.Record](stored).Job.Reuse {
 			reply.Pages, size = append(reply.Pages, slices.Clone(stored)), size+len(stored)
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 }
 
 // isWholeFor reports whether a job may have an excerpt of another's answer, which must have been stored.
-func (s *Shard) isWholeFor(job *pb.Job, paid pb.Key) bool {
-	original := s.WholeFor(job)
-	return original != nil && original.Key() == paid && s.Record(paid).Draw.GetAnswerSha256() != nil
+func (x *reuseIndex) isWholeFor(job *pb.Job, paid pb.Key) bool {
+	original := x.WholeFor(job)
+	return original != nil && original.Key() == paid && x.jobTable.Record(paid).Draw.GetAnswerSha256() != nil
 }

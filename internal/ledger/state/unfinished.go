@@ -121,9 +121,9 @@ func (s *Shard) markStored(stored *pb.Stored) {
 }
 
 // markAnswer notes a stored answer beside its charge, if that is sealed as format 3 does it.
-func (s *Shard) markAnswer(record *pb.Record, place uint64) {
+func (c *catalogCopy) markAnswer(record *pb.Record, place uint64) {
 	if record.Job.Plan != nil && record.Draw.AnswerSha256 != nil {
-		s.datasets[record.Job.Claim.Dataset].charges.mark(place, ledger.AnswerMark(record.Draw.Nonce, record.Draw.AnswerSha256))
+		c.datasets[record.Job.Claim.Dataset].charges.mark(place, ledger.AnswerMark(record.Draw.Nonce, record.Draw.AnswerSha256))
 	}
 }
 
@@ -161,14 +161,14 @@ func (u *unfinishedJobs) savepoint() {
 // OldestPin returns a catalog version such that no job on any of days, charged now or
 // later, needs a block that was replaced by then. A job whose own blocks are all current
 // does not count: it may rest for good, and would keep other days' old rows alive.
-func (s *Shard) OldestPin(dataset uint32, days day.Range) uint64 {
-	oldest := s.catalogVersion
-	if s.UnvaultedCount() > 0 {
-		oldest = min(oldest, s.unvaulted.CatalogVersion)
+func (u *unvaultedAnswers) OldestPin(dataset uint32, days day.Range) uint64 {
+	oldest := u.catalogCopy.catalogVersion
+	if u.UnvaultedCount() > 0 {
+		oldest = min(oldest, u.unvaulted.CatalogVersion)
 	}
-	for _, job := range s.unfinished.byKey {
+	for _, job := range u.jobTable.unfinished.byKey {
 		overlaps := job.Claim.Dataset == dataset && days.Intersect(job.Claim.Days()).Len() > 0
-		if overlaps && job.catalogVersion < oldest && s.PinsReplacedData(job) {
+		if overlaps && job.catalogVersion < oldest && u.catalogCopy.PinsReplacedData(job) {
 			oldest = job.catalogVersion
 		}
 	}
@@ -176,6 +176,6 @@ func (s *Shard) OldestPin(dataset uint32, days day.Range) uint64 {
 }
 
 // PinsReplacedData reports whether any of a job's days has been loaded again since its charge.
-func (s *Shard) PinsReplacedData(job *UnfinishedJob) bool {
-	return s.DataVersion(job.Claim) > job.catalogVersion
+func (c *catalogCopy) PinsReplacedData(job *UnfinishedJob) bool {
+	return c.DataVersion(job.Claim) > job.catalogVersion
 }

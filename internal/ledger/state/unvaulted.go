@@ -17,66 +17,77 @@ import (
 // shortQueue is the length up to which the queue is read again to find what it still pins.
 const shortQueue = 4096
 
-func unvaultedKey(number uint64) []byte { return numberedKey(prefixUnvaulted, 0, number) }
+// unvaultedAnswers lists the answers that are stored on nodes and not yet in the vault.
+type unvaultedAnswers struct {
+	*common
+	catalogCopy *catalogCopy
+	jobTable    *jobTable
 
-func (s *Shard) setUnvaulted(queue *pb.Unvaulted) {
-	s.unvaulted = queue
-	s.store.Set([]byte{prefixUnvaulted}, pb.Encode(queue))
+	unvaulted *pb.Unvaulted // nil while there is no vault
 }
 
-func (s *Shard) keepUnvaulted(record *pb.Record) {
-	queue := s.unvaulted
+func unvaultedKey(number uint64) []byte { return numberedKey(prefixUnvaulted, 0, number) }
+
+func (u *unvaultedAnswers) setUnvaulted(queue *pb.Unvaulted) {
+	u.unvaulted = queue
+	u.store.Set([]byte{prefixUnvaulted}, pb.Encode(queue))
+}
+
+func (u *unvaultedAnswers) keepUnvaulted(record *pb.Record) {
+	queue := u.unvaulted
 	if queue == nil {
 		return
 	}
-	if s.UnvaultedCount() == 0 || record.CatalogVersion < queue.CatalogVersion {
+	if u.UnvaultedCount() == 0 || record.CatalogVersion < queue.CatalogVersion {
 		queue.CatalogVersion = record.CatalogVersion
 	}
-	s.store.Set(unvaultedKey(queue.End), pb.Encode(record))
+	u.store.Set(unvaultedKey(queue.End), pb.Encode(record))
 	queue.End++
-	s.setUnvaulted(queue)
+	u.setUnvaulted(queue)
 }
 
 // markVaulted forgets the jobs before a number.
-func (s *Shard) markVaulted(end uint64) {
-	queue := s.unvaulted
+func (u *unvaultedAnswers) markVaulted(end uint64) {
+	queue := u.unvaulted
 	if end <= queue.GetFirst() || end > queue.GetEnd() {
 		return
 	}
 	for ; queue.First < end; queue.First++ {
-		s.store.Delete(unvaultedKey(queue.First))
+		u.store.Delete(unvaultedKey(queue.First))
 	}
-	if s.UnvaultedCount() <= shortQueue {
-		queue.CatalogVersion = s.catalogVersion
-		for _, record := range s.unvaultedRecords() {
+	if u.UnvaultedCount() <= shortQueue {
+		queue.CatalogVersion = u.catalogCopy.catalogVersion
+		for _, record := range u.unvaultedRecords() {
 			queue.CatalogVersion = min(queue.CatalogVersion, pb.Decode[pb.Record](record).CatalogVersion)
 		}
 	}
-	s.setUnvaulted(queue)
+	u.setUnvaulted(queue)
 }
 
-func (s *Shard) unvaultedRecords() iter.Seq2[[]byte, []byte] {
-	return s.store.Range(unvaultedKey(s.unvaulted.GetFirst()), unvaultedKey(s.unvaulted.GetEnd()))
+func (u *unvaultedAnswers) unvaultedRecords() iter.Seq2[[]byte, []byte] {
+	return u.store.Range(unvaultedKey(u.unvaulted.GetFirst()), unvaultedKey(u.unvaulted.GetEnd()))
 }
 
 // UnvaultedCount returns the length of the queue.
-func (s *Shard) UnvaultedCount() int { return int(s.unvaulted.GetEnd() - s.unvaulted.GetFirst()) }
+func (u *unvaultedAnswers) UnvaultedCount() int {
+	return int(u.unvaulted.GetEnd() - u.unvaulted.GetFirst())
+}
 
 // Unvaulted returns the first encoded Records of the queue, up to about some size, and the number after the last.
-func (s *Shard) Unvaulted(roomBytes int) (records [][]byte, end uint64) {
-	for _, record := range s.unvaultedRecords() {
+func (u *unvaultedAnswers) Unvaulted(roomBytes int) (records [][]byte, end uint64) {
+	for _, record := range u.unvaultedRecords() {
 		records = append(records, slices.Clone(record))
 		if roomBytes -= len(record); roomBytes <= 0 {
 			break
 		}
 	}
-	return records, s.unvaulted.GetFirst() + uint64(len(records))
+	return records, u.unvaulted.GetFirst() + uint64(len(records))
 }
 
 // VaultedAnswers passes on each stored answer that a restore could not compute again, in no order. It reads every record.
-func (s *Shard) VaultedAnswers(use func(tally.Key)) {
+func (u *unvaultedAnswers) VaultedAnswers(use func(tally.Key)) {
 	seeded := map[tally.Key]bool{}
-	for _, record := range s.unvaultedRecords() {
+	for _, record := range u.unvaultedRecords() {
 		key, _ := answerOf(pb.Decode[pb.Record](record))
 		seeded[key] = true
 	}
@@ -85,13 +96,13 @@ func (s *Shard) VaultedAnswers(use func(tally.Key)) {
 			use(key)
 		}
 	}
-	list := &answerList{records: s.records, nextOldKey: firstRecordKey}
+	list := &answerList{records: u.jobTable.records, nextOldKey: firstRecordKey}
 	for !bytes.Equal(list.nextOldKey, pastRecordKeys) {
 		for _, key := range list.takeOldKeys() {
 			list.read(answerLocation{oldKey: key}, unlessSeeded)
 		}
 	}
-	for page := range s.records.archive.OpenPage() + 1 {
+	for page := range u.jobTable.records.archive.OpenPage() + 1 {
 		list.read(answerLocation{page: page}, unlessSeeded)
 	}
 }

@@ -13,31 +13,41 @@ import (
 
 // This file is what a leader may read. It must not change what it is given.
 
+// A jobTable finds the jobs whose home the shard is: waiting, charged and unfinished, or final. It decides none of them.
+type jobTable struct {
+	*common
+	catalogCopy *catalogCopy
+
+	waiting    waitingJobs
+	records    *records
+	unfinished unfinishedJobs
+}
+
 // Index returns the shard's number.
-func (s *Shard) Index() int { return s.index }
+func (c *common) Index() int { return c.index }
 
 // Shards returns how many shards the ledger has.
-func (s *Shard) Shards() int { return s.shards }
+func (c *common) Shards() int { return c.shards }
 
 // Format returns the format of the last entry.
-func (s *Shard) Format() uint32 { return s.format }
+func (c *common) Format() uint32 { return c.format }
 
 // WriteFormat returns the format of a leader's next entry. A leader may propose what only a
 // later format has once this is that format, which is when every node has been upgraded.
-func (s *Shard) WriteFormat() uint32 { return max(FormatV3, s.readableFormat) }
+func (c *common) WriteFormat() uint32 { return max(FormatV3, c.readableFormat) }
 
 // CatalogVersion returns how much of the catalog the shard has applied.
-func (s *Shard) CatalogVersion() uint64 { return s.catalogVersion }
+func (c *catalogCopy) CatalogVersion() uint64 { return c.catalogVersion }
 
 // ClockMillis returns the shard's own clock, as of the last entry.
-func (s *Shard) ClockMillis() int64 { return s.clockMillis }
+func (c *common) ClockMillis() int64 { return c.clockMillis }
 
 // Dataset returns nil for one that the shard has not heard of.
-func (s *Shard) Dataset(id uint32) *Dataset { return s.datasets[id] }
+func (c *catalogCopy) Dataset(id uint32) *Dataset { return c.datasets[id] }
 
 // AllCharges counts the charges of every dataset.
-func (s *Shard) AllCharges() (count uint64) {
-	for _, d := range s.datasets {
+func (c *catalogCopy) AllCharges() (count uint64) {
+	for _, d := range c.datasets {
 		count += d.charges.length
 	}
 	return count
@@ -71,7 +81,7 @@ func (d *Dataset) SteppedMillis() int64 { return d.steppedMillis }
 func (d *Dataset) SettingsVersion() uint64 { return d.settingsVersion }
 
 // Record returns a job, or nil.
-func (s *Shard) Record(key pb.Key) *pb.Record { return pb.Decode[pb.Record](s.Stored(key)) }
+func (t *jobTable) Record(key pb.Key) *pb.Record { return pb.Decode[pb.Record](t.Stored(key)) }
 
 // Hold returns an attempt's open hold, or nil.
 func (s *Shard) Hold(id pb.AttemptID) *pb.Hold { return s.holds[id] }
@@ -83,44 +93,44 @@ func (s *Shard) Held() int { return len(s.holds) }
 func (s *Shard) Outcome(id pb.AttemptID) pb.Outcome { return s.outcomes.get(id) }
 
 // Waiter returns a job that waits, or nil.
-func (s *Shard) Waiter(key pb.Key) *pb.Waiter { return s.waiting.byKey[key] }
+func (t *jobTable) Waiter(key pb.Key) *pb.Waiter { return t.waiting.byKey[key] }
 
 // WaiterWithTicket returns a job that still waits, or nil.
-func (s *Shard) WaiterWithTicket(ticket uint64) *pb.Waiter { return s.waiting.withTicket(ticket) }
+func (t *jobTable) WaiterWithTicket(ticket uint64) *pb.Waiter { return t.waiting.withTicket(ticket) }
 
 // WaitersFrom yields the waiting jobs with this ticket or a later one, in order.
-func (s *Shard) WaitersFrom(ticket uint64) iter.Seq[*pb.Waiter] {
-	return s.waiting.from(s.waiting.queue, ticket)
+func (t *jobTable) WaitersFrom(ticket uint64) iter.Seq[*pb.Waiter] {
+	return t.waiting.from(t.waiting.queue, ticket)
 }
 
 // WaitersOn is WaitersFrom for one dataset.
-func (s *Shard) WaitersOn(dataset uint32, ticket uint64) iter.Seq[*pb.Waiter] {
-	return s.waiting.from(s.waiting.queues[dataset], ticket)
+func (t *jobTable) WaitersOn(dataset uint32, ticket uint64) iter.Seq[*pb.Waiter] {
+	return t.waiting.from(t.waiting.queues[dataset], ticket)
 }
 
 // Waiting counts the jobs that wait.
-func (s *Shard) Waiting() int { return len(s.waiting.byKey) }
+func (t *jobTable) Waiting() int { return len(t.waiting.byKey) }
 
 // WaitingOn counts the jobs that wait for a dataset's budget.
-func (s *Shard) WaitingOn(dataset uint32) int { return s.waiting.perDataset[dataset] }
+func (t *jobTable) WaitingOn(dataset uint32) int { return t.waiting.perDataset[dataset] }
 
 // WaitingOf counts an analyst's waiting jobs.
-func (s *Shard) WaitingOf(analyst uint32) int { return s.waiting.perAnalyst[analyst].jobs }
+func (t *jobTable) WaitingOf(analyst uint32) int { return t.waiting.perAnalyst[analyst].jobs }
 
 // QueueIsFull reports whether an analyst may have no more jobs waiting here, under a ledger.QueueLimit.
-func (s *Shard) QueueIsFull(analyst uint32, limit int) bool {
-	queue := s.waiting.perAnalyst[analyst]
+func (t *jobTable) QueueIsFull(analyst uint32, limit int) bool {
+	queue := t.waiting.perAnalyst[analyst]
 	return queue.jobs >= limit || queue.bytes >= ledger.MaxWaitingBytes*limit/ledger.MaxWaitingJobs
 }
 
 // Unfinished returns a job whose answer is still to be stored, or nil.
-func (s *Shard) Unfinished(key pb.Key) *UnfinishedJob { return s.unfinished.byKey[key] }
+func (t *jobTable) Unfinished(key pb.Key) *UnfinishedJob { return t.unfinished.byKey[key] }
 
 // UnfinishedCount counts those jobs.
-func (s *Shard) UnfinishedCount() int { return len(s.unfinished.byKey) }
+func (t *jobTable) UnfinishedCount() int { return len(t.unfinished.byKey) }
 
 // AllUnfinished yields them, in no order.
-func (s *Shard) AllUnfinished() iter.Seq[*UnfinishedJob] { return maps.Values(s.unfinished.byKey) }
+func (t *jobTable) AllUnfinished() iter.Seq[*UnfinishedJob] { return maps.Values(t.unfinished.byKey) }
 
 // Finished reports whether the job's answer has been stored since, or it was abandoned.
 func (j *UnfinishedJob) Finished() bool { return j.finished }
@@ -129,12 +139,12 @@ func (j *UnfinishedJob) Finished() bool { return j.finished }
 func (j *UnfinishedJob) NewRecord() []byte { return j.record }
 
 // Unlisted yields the jobs here that an index has not heard of.
-func (s *Shard) Unlisted(index int) iter.Seq[*pb.Listing] {
+func (x *idIndex) Unlisted(index int) iter.Seq[*pb.Listing] {
 	return func(yield func(*pb.Listing) bool) {
-		if s.unlisted[index] == 0 {
+		if x.unlisted[index] == 0 {
 			return
 		}
-		for _, value := range s.store.Range(numberedKey(prefixUnlisted, uint32(index)), numberedKey(prefixUnlisted, uint32(index+1))) {
+		for _, value := range x.store.Range(numberedKey(prefixUnlisted, uint32(index)), numberedKey(prefixUnlisted, uint32(index+1))) {
 			if !yield(pb.Decode[pb.Listing](slices.Clone(value))) {
 				return
 			}

@@ -102,8 +102,8 @@ func (s *Shard) enqueue(record *pb.Record) []byte {
 }
 
 // countInBook makes a job's book count it among those ahead of others.
-func (s *Shard) countInBook(waiter *pb.Waiter) {
-	s.waiting.leaveBook[waiter.Ticket] = s.datasets[waiter.Claim.Dataset].book.Enqueue(waiter.Claim.Budget())
+func (t *jobTable) countInBook(waiter *pb.Waiter) {
+	t.waiting.leaveBook[waiter.Ticket] = t.catalogCopy.datasets[waiter.Claim.Dataset].book.Enqueue(waiter.Claim.Budget())
 }
 
 func (w *waitingJobs) save(waiter *pb.Waiter) {
