@@ -35,12 +35,12 @@ type gate struct {
 	reach         budget.Reach
 	vaultCall     time.Duration // how long the last call to the vault took
 	// endedAt has an index by which each job had ended uncharged, until that is shipped. Earlier leaders' jobs had by ledFrom.
-	endedAt  map[pb.Key]uint64
-	ledFrom  uint64
-	parcels  []parcel // oldest first
-	withheld map[pb.AttemptID]withheldOutcome
-	spend    *shippedSpend // the Machine's
-	// lateVotes are the parcels with a yes that an outage has let through the gate unshipped.
+	endedAt        map[pb.Key]uint64
+	ledFrom        uint64
+	pendingReplies []pendingReply // oldest first
+	withheld       map[pb.AttemptID]withheldOutcome
+	spend          *shippedSpend // the Machine's
+	// lateVotes are the replies with a yes that an outage has let through the gate unshipped.
 	lateVotes []lateVote
 
 	vaultCeilings, loggedCeilings []byte // as this leader last heard of them, and logged them
@@ -54,8 +54,8 @@ func newGate(applied uint64, spend *shippedSpend) gate {
 	return gate{spend: spend, applied: applied, periodStart: applied, ledFrom: applied, endedAt: map[pb.Key]uint64{}, withheld: map[pb.AttemptID]withheldOutcome{}}
 }
 
-// A parcel is mail that rests on the entries up to an index. It is sent once, and is told whether those are shipped.
-type parcel struct {
+// A pendingReply is held until the vault has stored the log up to index, or an outage begins. It is sent once, and is told whether the vault has that.
+type pendingReply struct {
 	index uint64
 	send  func(shipped bool)
 }
@@ -69,7 +69,7 @@ type withheldOutcome struct {
 const withheldLife = time.Minute
 
 type lateVote struct {
-	parcel
+	pendingReply
 	since time.Time
 }
 
@@ -79,12 +79,12 @@ func (g *gate) atGate(send func(shipped bool)) {
 		send(true)
 		return
 	}
-	g.parcels = append(g.parcels, parcel{g.applied, send})
+	g.pendingReplies = append(g.pendingReplies, pendingReply{g.applied, send})
 }
 
 // voteAtGate is atGate for a yes. That would become a no in a barred outage, which may be only a slow write, so it waits through one for a while.
 func (g *gate) voteAtGate(send func(shipped bool)) {
-	vote := lateVote{parcel{g.applied, send}, g.now}
+	vote := lateVote{pendingReply{g.applied, send}, g.now}
 	g.atGate(func(shipped bool) {
 		if shipped {
 			send(true)
@@ -100,11 +100,11 @@ func (g *gate) isDue(vote lateVote) bool {
 	return vote.index <= g.head || g.reach == budget.OnAllowance || g.reach == budget.Barred && isOverdue
 }
 
-// openGate sends the parcels that need wait no longer.
+// openGate sends the replies that need wait no longer.
 func (g *gate) openGate() {
-	for len(g.parcels) > 0 && (g.reach != budget.InReach || g.parcels[0].index <= g.head) {
-		next := g.parcels[0]
-		g.parcels[0], g.parcels = parcel{}, g.parcels[1:]
+	for len(g.pendingReplies) > 0 && (g.reach != budget.InReach || g.pendingReplies[0].index <= g.head) {
+		next := g.pendingReplies[0]
+		g.pendingReplies[0], g.pendingReplies = pendingReply{}, g.pendingReplies[1:]
 		next.send(next.index <= g.head)
 	}
 	for len(g.lateVotes) > 0 && g.isDue(g.lateVotes[0]) {

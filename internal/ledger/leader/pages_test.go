@@ -46,7 +46,7 @@ func TestAPassLeavesManySlicedJobsToTheNext(t *testing.T) {
 	job := slicedJob("a", 1)
 	c.submit(job)
 	l := c.members[0].machine.leader
-	p := &pass{leader: l, dataset: job.Claim.Dataset, jobs: listsOfCodes(400, day.Range{First: 0, Last: 6}), places: make([]place, 400)}
+	p := &pass{leader: l, dataset: job.Claim.Dataset, jobs: listsOfCodes(400, day.Range{First: 0, Last: 6}), tickets: make([]homeTicket, 400)}
 	p.snapshots = []*budget.Snapshot{l.Dataset(p.dataset).Book().Survey(false)}
 	grants := make([]*pb.Grant, 1)
 	if more := p.rank(grants, false); !more || len(grants[0].Tickets) != rangesPerPass/64 {

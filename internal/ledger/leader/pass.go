@@ -37,11 +37,11 @@ type pass struct {
 	blind     []uint32
 	snapshots []*budget.Snapshot
 	jobs      []scheduler.Job
-	places    []place // of each of jobs
+	tickets   []homeTicket // of each of jobs
 	pages     []page
 }
 
-type place struct {
+type homeTicket struct {
 	home   int
 	ticket uint64
 }
@@ -139,7 +139,7 @@ func (p *pass) schedule() {
 		}
 		for _, waiter := range reply.Waiters {
 			p.jobs = append(p.jobs, scheduler.Job{Claim: waiter.Claim.Budget(), ArrivalMillis: waiter.ArrivalMillis})
-			p.places = append(p.places, place{shard, waiter.Ticket})
+			p.tickets = append(p.tickets, homeTicket{shard, waiter.Ticket})
 		}
 		if reply.Next == 0 {
 			return nil
@@ -234,17 +234,17 @@ func (p *pass) grant() {
 // rank fills in a grant for each home that has jobs waiting. It reports whether it has left jobs that fit to the next pass.
 func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
 	book := budget.Assemble(p.snapshots...)
-	for i, place := range p.places {
-		if grants[place.home] == nil {
-			grants[place.home] = &pb.Grant{Dataset: p.dataset}
+	for i, queued := range p.tickets {
+		if grants[queued.home] == nil {
+			grants[queued.home] = &pb.Grant{Dataset: p.dataset}
 			if p.central {
-				grants[place.home].Blind = p.blind
+				grants[queued.home].Blind = p.blind
 			}
 		}
-		if grant := grants[place.home]; sweep && len(grant.Doomed) < doomedPerGrant {
+		if grant := grants[queued.home]; sweep && len(grant.Doomed) < doomedPerGrant {
 			// Days are missing only because their shard did not answer.
 			if verdict := book.Bar(p.jobs[i].Claim); verdict.Final() && verdict.Obstacle != budget.Obstacle_OBSTACLE_MISSING_DAY {
-				grant.Doomed = append(grant.Doomed, place.ticket)
+				grant.Doomed = append(grant.Doomed, queued.ticket)
 			}
 		}
 	}
@@ -264,8 +264,8 @@ func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
 		together = scheduler.InAnyOrder(book, p.jobs, order) // no shard hears of them in their order
 	}
 	for _, i := range together {
-		grant := grants[p.places[i].home]
-		grant.Tickets = append(grant.Tickets, p.places[i].ticket)
+		grant := grants[p.tickets[i].home]
+		grant.Tickets = append(grant.Tickets, p.tickets[i].ticket)
 	}
 	return more || len(together) < len(order)
 }

@@ -52,7 +52,7 @@ func (w *world) slowVaultDown() {
 	send := func(j *job) {
 		j.makeCheap()
 		j.patience = time.Hour
-		w.askAs(j.id, &errand{name: "submission of " + j.String(), shard: j.home}, func(r *request) (*client.Job, error) { return r.submit(j) })
+		w.askAs(j.id, &clientCall{name: "submission of " + j.String(), shard: j.home}, func(r *request) (*client.Job, error) { return r.submit(j) })
 	}
 	othersPerCheck := pick(w.random, 0, 0.03)
 	for range 2 {

@@ -86,7 +86,7 @@ func (w *world) forkHistory() {
 			w.demandDraw(j, paid)
 		}
 	}
-	w.await("the return of the lost answers", time.Minute, func() bool { return len(w.errands) == 0 })
+	w.await("the return of the lost answers", time.Minute, func() bool { return len(w.clientCalls) == 0 })
 }
 
 // leaveHolds sends cheap jobs across a home's edge. It returns as soon as one is provably
@@ -108,7 +108,7 @@ func (w *world) leaveHolds(home int) {
 
 // demandDraw looks a job up until it shows its first charge, unless its ID was used again.
 func (w *world) demandDraw(j *job, draw *client.Draw) {
-	w.ask(&errand{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
+	w.ask(&clientCall{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
 		tokens := j.id.analyst.tokens
 		return t.serve(tokens[len(tokens)-1], j.id, 0, func(r *request) (*client.Job, error) {
 			stored, err := r.locate()

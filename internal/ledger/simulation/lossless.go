@@ -26,7 +26,7 @@ func (w *world) expectLossless(d *disaster) {
 	d.lossless = &lossless{ends: map[*job]client.State{}, spent: make([]int64, w.days)}
 	var read func()
 	read = func() {
-		w.ask(&errand{name: "reading of balances", once: true, byAnalyst: true}, d.lossless.readBalances)
+		w.ask(&clientCall{name: "reading of balances", once: true, byAnalyst: true}, d.lossless.readBalances)
 		w.after(w.between(0, 2*time.Second), read)
 	}
 	read()
@@ -79,7 +79,7 @@ func (l *workload) lookUpUnanswered(user *analyst) {
 	token := user.tokens[len(user.tokens)-1]
 	for _, j := range l.jobs {
 		if _, ended := l.cluster.model.disaster.lossless.ends[j]; j.id.analyst == user && j.final == nil && !ended {
-			l.ask(&errand{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
+			l.ask(&clientCall{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
 				if err := t.serve(token, j.id, 0, (*request).locate); !errors.Is(err, client.ErrUnknownJob) {
 					return err
 				}

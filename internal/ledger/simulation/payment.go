@@ -38,7 +38,7 @@ func (c *catalogLog) takeStep(step catalogpb.DeleteDataset_Step) (version uint64
 func (w *world) pay(tries int) {
 	closed := w.takeStep(catalogpb.DeleteDataset_CLOSE_TO_PAY)
 	isOver := false
-	w.ask(&errand{name: "payment", shard: everyShard}, func(t *task) error {
+	w.ask(&clientCall{name: "payment", shard: everyShard}, func(t *task) error {
 		t.learn(w.views[closed-1])
 		view := t.view
 		if view.Version < closed {

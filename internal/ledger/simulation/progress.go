@@ -30,7 +30,7 @@ func (w *world) demandProgress() {
 		if job := w.owedJob(fittingSince, healthy); job != "" {
 			owed = job
 		}
-		for _, e := range w.errands {
+		for _, e := range w.clientCalls {
 			if allUp || e.shard != everyShard && healthy[e.shard] {
 				owed = "a reply to the " + e.name
 			}
@@ -211,7 +211,7 @@ func (w *world) audit() {
 
 // awaitBalances reads the shards until they hold nothing, and each day's spend is right.
 func (l *workload) awaitBalances(name string, right func(day int, used int64) bool) {
-	l.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
+	l.ask(&clientCall{name: name, shard: everyShard}, func(t *task) error {
 		dataset := t.view.DatasetByID(datasetID)
 		if dataset == nil {
 			return client.ErrBehind
@@ -230,5 +230,5 @@ func (l *workload) awaitBalances(name string, right func(day int, used int64) bo
 		}
 		return err
 	})
-	l.cluster.await("the wait for "+name, time.Minute, func() bool { return len(l.errands) == 0 })
+	l.cluster.await("the wait for "+name, time.Minute, func() bool { return len(l.clientCalls) == 0 })
 }

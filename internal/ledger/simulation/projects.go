@@ -87,7 +87,7 @@ func (p *projects) create() {
 	created := &project{Project: p.latest().ProjectByID(id), answered: map[day.Day]meter{}, left: map[day.Day]budget.Left{}, takenAt: map[int]uint64{}}
 	p.created = append(p.created, created)
 	for range 2 { // the node that took the order, and the catalog's leader
-		p.ask(&errand{name: "decision on " + created.Name, shard: everyShard}, func(t *task) error { return p.decide(t, created) })
+		p.ask(&clientCall{name: "decision on " + created.Name, shard: everyShard}, func(t *task) error { return p.decide(t, created) })
 	}
 }
 
@@ -303,8 +303,8 @@ func (p *project) leftAfter(d day.Day, used meter) budget.Left {
 // Only a restore with an allowance may have taken more, and no more than the project's own jobs have asked for.
 func (p *projects) demandWholeReserves() {
 	p.busyUntil = p.now
-	p.await("the steward's orders", time.Minute, func() bool { return len(p.errands) == 0 })
-	p.ask(&errand{name: "reading of the reserves", shard: everyShard}, func(t *task) error {
+	p.await("the steward's orders", time.Minute, func() bool { return len(p.clientCalls) == 0 })
+	p.ask(&clientCall{name: "reading of the reserves", shard: everyShard}, func(t *task) error {
 		if t.learn(p.latest()); t.view != p.latest() {
 			return client.ErrBehind
 		}
@@ -316,7 +316,7 @@ func (p *projects) demandWholeReserves() {
 		}
 		return err
 	})
-	p.await("the wait for whole reserves", time.Minute, func() bool { return len(p.errands) == 0 })
+	p.await("the wait for whole reserves", time.Minute, func() bool { return len(p.clientCalls) == 0 })
 }
 
 func (p *projects) checkWhole(book *budget.Book, own *project) error {

@@ -35,7 +35,7 @@ func (w *world) command() {
 
 // confirm waits for the change with a version to bind, and then tells the model.
 func (l *workload) confirm(name string, version uint64, await func(*task) error, confirmed func()) {
-	l.ask(&errand{name: name, shard: everyShard}, func(t *task) error {
+	l.ask(&clientCall{name: name, shard: everyShard}, func(t *task) error {
 		t.learn(l.catalogLog.views[version-1])
 		if t.view.Version < version {
 			return client.ErrBehind

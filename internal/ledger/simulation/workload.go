@@ -30,7 +30,7 @@ type workload struct {
 	ids         []*jobID
 	jobs        []*job
 	submissions []*submission
-	errands     []*errand // those still open
+	clientCalls []*clientCall // those still open
 	busyUntil   time.Duration
 }
 
@@ -83,8 +83,8 @@ type submission struct {
 	ledIndex      uint64 // of the job's home
 }
 
-// An errand is something that a person wants of the cluster.
-type errand struct {
+// A clientCall is something that a person wants of the cluster.
+type clientCall struct {
 	name  string
 	shard int // the only one that it may depend on, or everyShard
 	// once means that the person never comes back.
@@ -199,17 +199,17 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 }
 
 func (l *workload) submit(j *job) {
-	e := &errand{name: "submission of " + j.String(), shard: j.home, once: l.chance(0.2)}
+	e := &clientCall{name: "submission of " + j.String(), shard: j.home, once: l.chance(0.2)}
 	l.askAs(j.id, e, func(r *request) (*client.Job, error) { return r.submit(j) })
 }
 
 func (l *workload) cancel(id *jobID) {
 	id.cancelled = true
-	l.askAs(id, &errand{name: "cancellation", shard: everyShard}, (*request).cancel)
+	l.askAs(id, &clientCall{name: "cancellation", shard: everyShard}, (*request).cancel)
 }
 
 func (l *workload) lookUp(id *jobID) {
-	l.askAs(id, &errand{name: "look-up of " + id.text, shard: everyShard}, (*request).locate)
+	l.askAs(id, &clientCall{name: "look-up of " + id.text, shard: everyShard}, (*request).locate)
 }
 
 func (j *job) String() string {
@@ -217,7 +217,7 @@ func (j *job) String() string {
 }
 
 // askAs asks about a job with its analyst's newest token, or sometimes with an older one.
-func (l *workload) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, error)) {
+func (l *workload) askAs(id *jobID, e *clientCall, handle func(*request) (*client.Job, error)) {
 	tokens := id.analyst.tokens
 	sent := tokens[max(0, len(tokens)-pick(l.random, 1, 1, 1, 2))]
 	wait := pick(l.random, 0, 0, 2*time.Second, 6*time.Second)
@@ -238,10 +238,10 @@ func (l *workload) askAs(id *jobID, e *errand, handle func(*request) (*client.Jo
 	})
 }
 
-// ask tries an errand through any node, and through others until one try succeeds.
-func (l *workload) ask(e *errand, try func(*task) error) {
+// ask tries a clientCall through any node, and through others until one try succeeds.
+func (l *workload) ask(e *clientCall, try func(*task) error) {
 	if !e.once {
-		l.errands = append(l.errands, e)
+		l.clientCalls = append(l.clientCalls, e)
 	}
 	var again func()
 	again = func() {
@@ -259,7 +259,7 @@ func (l *workload) ask(e *errand, try func(*task) error) {
 					return
 				}
 				e.ended = true
-				l.errands = slices.DeleteFunc(l.errands, func(other *errand) bool { return other == e })
+				l.clientCalls = slices.DeleteFunc(l.clientCalls, func(other *clientCall) bool { return other == e })
 			})
 		}
 		if !e.once {
