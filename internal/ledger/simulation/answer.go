@@ -106,7 +106,7 @@ func (t *task) compute(draw *client.Draw) []byte {
 	for _, span := range spans {
 		rows += fmt.Sprint(" ", span.Load.ID)
 	}
-	slowest := pick(t.world.random, 10*time.Millisecond, 300*time.Millisecond)
+	slowest := pick(t.random, 10*time.Millisecond, 300*time.Millisecond)
 	if t.chance(0.03) {
 		slowest = 4 * time.Second
 	}

@@ -180,7 +180,7 @@ func (n *node) learn(view *catalog.View) {
 
 // forgetCatalog leaves a harmed node with any earlier view, until it has caught up.
 func (n *node) forgetCatalog() {
-	n.view = pick(n.world.random, n.views[:n.view.Version]...)
+	n.view = pick(n.random, n.views[:n.view.Version]...)
 	n.after(n.between(0, 2*time.Second), func() { n.learn(n.latest()) })
 }
 

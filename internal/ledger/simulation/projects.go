@@ -63,9 +63,9 @@ func (p *projects) act() {
 		p.create()
 		return
 	}
-	chosen := pick(p.world.random, live...)
+	chosen := pick(p.random, live...)
 	change := &catalogpb.ChangeProject{Step: catalogpb.ChangeProject_SET_MEMBERS}
-	switch user := []string{pick(p.world.random, p.users...).name}; p.random.IntN(3) {
+	switch user := []string{pick(p.random, p.users...).name}; p.random.IntN(3) {
 	case 0:
 		change.Add = user
 	case 1:
@@ -78,10 +78,10 @@ func (p *projects) act() {
 
 // create does not look for room first, so some shards take the reserve where others can't.
 func (p *projects) create() {
-	cost := pick[int64](p.world.random, blockCap/20, blockCap/5, blockCap/2)
+	cost := pick[int64](p.random, blockCap/20, blockCap/5, blockCap/2)
 	id := p.commitChange(&catalogpb.ChangeProject{
 		Name: fmt.Sprint("project", len(p.created)), Dataset: datasetName, Add: []string{p.users[0].name, p.users[1].name, p.users[2].name},
-		FirstDay: pick(p.world.random, 0, 0, p.random.Int32N(p.days)), LastDay: p.days - 1, Cost: cost, WideCost: min(cost, p.wideLimit()) / pick[int64](p.world.random, 1, 2),
+		FirstDay: pick(p.random, 0, 0, p.random.Int32N(p.days)), LastDay: p.days - 1, Cost: cost, WideCost: min(cost, p.wideLimit()) / pick[int64](p.random, 1, 2),
 		Approval: "approved", EndsUnixMillis: epoch.AddDate(100, 0, 0).UnixMilli(),
 	})
 	created := &project{Project: p.latest().ProjectByID(id), answered: map[day.Day]meter{}, left: map[day.Day]budget.Left{}, takenAt: map[int]uint64{}}

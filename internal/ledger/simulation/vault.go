@@ -115,7 +115,7 @@ func (l vaultLink) write(apply func() error) error {
 			l.count("vault: a write lands, and its reply is lost")
 		}
 	default:
-		l.after(l.between(0, pick(l.world.random, 300*time.Millisecond, 5*time.Second)), func() {
+		l.after(l.between(0, pick(l.random, 300*time.Millisecond, 5*time.Second)), func() {
 			if apply() == nil {
 				l.count("vault: a write lands late")
 			}

@@ -134,7 +134,7 @@ func (w worker) Staleness(sampler, _ uint32, _, _ uint64) ledger.Staleness {
 // Check takes its time, and often cannot tell.
 func (w worker) Check(q client.Question) ledger.Finding {
 	j := w.jobOf(q.Job.Text)
-	w.running.sleep(w.between(0, pick(w.world.random, time.Millisecond, 100*time.Millisecond)))
+	w.running.sleep(w.between(0, pick(w.random, time.Millisecond, 100*time.Millisecond)))
 	switch {
 	case w.chance(0.2) || w.view.DatasetByID(datasetID) == nil:
 		return ledger.Unknown
