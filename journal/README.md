@@ -247,6 +247,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Checking all features together](all-features-together.md)
 - [The final check of release 0.4.0](final-check.md), and [of 0.5.0](final-check-of-0.5.0.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
+- [Splitting the largest types, and the quick suite](splitting-types.md)
 - [Rare failures of the fault tests](rare-failures-of-fault-tests.md)
 - [What the fixes after 0.2.0 cost in speed](cost-of-fixes.md)
 - [What was kept of the work after 0.2.0](unreleased-work.md)
