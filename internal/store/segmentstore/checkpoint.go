@@ -245,7 +245,7 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 }
 
 // writeManifest makes a merged state's manifest and new files durable. The files that it inherits are live already.
-func (s *Store) writeManifest(dataset uint32, checkpoint uint64, base *manifest, state *bucket.State) (key, error) {
+func (mc *manifestCache) writeManifest(dataset uint32, checkpoint uint64, base *manifest, state *bucket.State) (key, error) {
 	inherited := map[key]uint64{}
 	for _, file := range base.files {
 		inherited[file.key] = file.born
@@ -256,12 +256,12 @@ func (s *Store) writeManifest(dataset uint32, checkpoint uint64, base *manifest,
 		return key{}, err
 	}
 	k := key{sha256.Sum256(data), checkpoint, dataset, manifestFile}
-	if err := s.shelf.writeUnlessHung(k, data); err != nil {
+	if err := mc.localDisk.shelf.writeUnlessHung(k, data); err != nil {
 		return k, err
 	}
 	m.encoded = data
-	s.manifests.Store(k, m)
-	return k, s.shelf.secureAll(append(keysOf(m.bornAt(checkpoint)), k)...)
+	mc.manifests.Store(k, m)
+	return k, mc.localDisk.shelf.secureAll(append(keysOf(m.bornAt(checkpoint)), k)...)
 }
 
 // bornAt returns the files that a checkpoint was the first to name.

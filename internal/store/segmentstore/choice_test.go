@@ -46,7 +46,7 @@ func TestOnlyAScanThatRunsSteadilyGetsASteadyScansJitter(t *testing.T) {
 
 func TestOnlyAScanThatIsEvenOnAllOfItsSegmentsGetsAnEvenScansJitter(t *testing.T) {
 	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 24, Burst: 3}, Columns: []schema.Column{{Type: schema.Integer, Max: 1999}}}
-	days, store := day.Range{Last: 27}, &Store{config: Config{Admission: admissiontest.New(1)}}
+	days, store := day.Range{Last: 27}, &Store{common: common{config: Config{Admission: admissiontest.New(1)}}}
 	pieces := []piece{{tables: cohort.Segments{{must(segment.Build(table, segment.Header{Days: days, Patients: 1}, nil))}}}}
 	for name, c := range map[string]struct {
 		where       *scan.Filter

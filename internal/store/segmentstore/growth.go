@@ -31,9 +31,9 @@ func (l limits) classRows(dataset *schema.Dataset, class int) float64 {
 
 // growthOf returns the size class that the newest checkpoint should have, and whether its buckets should be cut.
 // Both are public, so they follow only from the stated size and from noisy counts: see docs/privacy.md, under Sizes.
-func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
+func (mc *manifestCache) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 	newest, stated := dataset.Storage.Newest, dataset.Schema.Size
-	for class = newest.SizeClass; float64(stated.Rows) > s.limits.firstClassRows*math.Pow(classRatio, float64(class)); {
+	for class = newest.SizeClass; float64(stated.Rows) > mc.limits.firstClassRows*math.Pow(classRatio, float64(class)); {
 		class++
 	}
 	if buckets := len(newest.Manifests); buckets < leastBuckets(class) || stated.Patients > buckets*mostStatedPatients(dataset.Schema) {
@@ -42,7 +42,7 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 	var rows float64
 	var seed bucket.Seed
 	for _, b := range bucketsOf(dataset) {
-		m := s.knownManifest(dataset.ID, newest, b)
+		m := mc.knownManifest(dataset.ID, newest, b)
 		if m == nil {
 			return class, false
 		}
@@ -51,7 +51,7 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 	}
 	for ; newest.Version > 0; class++ {
 		noise := secretNoise(dataset, seed, class, 0) + secretNoise(dataset, seed, class, newest.Version)
-		if rows < s.limits.classRows(dataset.Schema, class)*(1+classNoise*noise) {
+		if rows < mc.limits.classRows(dataset.Schema, class)*(1+classNoise*noise) {
 			break
 		}
 	}
@@ -82,9 +82,9 @@ func secretNoise(dataset *catalog.Dataset, seed bucket.Seed, class int, version 
 
 // isGrowing reports whether grow has something to do. Both checkpoints must have
 // the same buckets, so a dataset grows only while it has just one.
-func (s *Store) isGrowing(dataset *catalog.Dataset) bool {
-	class, cut := s.growthOf(dataset)
-	return dataset.Storage.Oldest == dataset.Storage.Newest && (cut || class > dataset.Storage.Newest.SizeClass) && !s.hasLostFiles(dataset)
+func (a *availability) isGrowing(dataset *catalog.Dataset) bool {
+	class, cut := a.manifestCache.growthOf(dataset)
+	return dataset.Storage.Oldest == dataset.Storage.Newest && (cut || class > dataset.Storage.Newest.SizeClass) && !a.hasLostFiles(dataset)
 }
 
 // grow takes every step of growth that is due.

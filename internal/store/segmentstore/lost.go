@@ -17,45 +17,45 @@ import (
 // A lost file may only be on a disk that is mounted late, so the store waits for it. Once a steward loads one of its days
 // again, a checkpoint gives the file up. That checkpoint marks the file's days as lost, until loads have replaced them all.
 
-func (s *Store) hasLostFiles(dataset *catalog.Dataset) bool {
-	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool { return len(s.doubts.of(bucketKey{dataset.ID, b}).lost) > 0 })
+func (a *availability) hasLostFiles(dataset *catalog.Dataset) bool {
+	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool { return len(a.doubts.of(bucketKey{dataset.ID, b}).lost) > 0 })
 }
 
-func (s *Store) hasGivenUpDays(dataset *catalog.Dataset, b bucketID) bool {
+func (mc *manifestCache) hasGivenUpDays(dataset *catalog.Dataset, b bucketID) bool {
 	return slices.ContainsFunc(checkpointsOf(dataset), func(checkpoint *catalog.Checkpoint) bool {
-		m := s.knownManifest(dataset.ID, checkpoint, b)
+		m := mc.knownManifest(dataset.ID, checkpoint, b)
 		return m != nil && len(m.givenUp) > 0
 	})
 }
 
 // FindsAllFiles reports whether some node has each file of a dataset's newest rows. The Dataset value may be of a history that the catalog has lost.
-func (s *Store) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
+func (f *fetcher) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
 	if dataset.KeepsBlocks() {
 		return false
 	}
-	p := s.placementOf(s.view(), dataset)
-	return !s.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, isComplete bool) bool {
-		return !isComplete || len(s.locate(ctx, p, b, keys)) < len(setOf(keys))
+	p := f.placementOf(f.view(), dataset)
+	return !f.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, isComplete bool) bool {
+		return !isComplete || len(f.locate(ctx, p, b, keys)) < len(setOf(keys))
 	})
 }
 
 // mayHaveAllFiles is FindsAllFiles, but takes a silent node to have every file.
-func (s *Store) mayHaveAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
-	everyone := slices.Collect(maps.Keys(s.view().Peers()))
-	return !s.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, _ bool) bool {
-		replies := s.askEach(ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, keys...))
+func (f *fetcher) mayHaveAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
+	everyone := slices.Collect(maps.Keys(f.view().Peers()))
+	return !f.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, _ bool) bool {
+		replies := f.askEach(ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, keys...))
 		return len(replies) == len(everyone) && len(namedBy(dataset.ID, replies)) < len(setOf(keys))
 	})
 }
 
 // anyNewestFiles reports whether the files of some bucket's newest rows pass a test. Their list is complete if the manifest could be read.
-func (s *Store) anyNewestFiles(ctx context.Context, dataset *catalog.Dataset, pass func(b bucketID, keys []key, isComplete bool) bool) bool {
-	defer s.shelf.beginTask()()
+func (f *fetcher) anyNewestFiles(ctx context.Context, dataset *catalog.Dataset, pass func(b bucketID, keys []key, isComplete bool) bool) bool {
+	defer f.localDisk.shelf.beginTask()()
 	newest := *dataset
 	newest.Storage = &catalog.Storage{Oldest: dataset.Storage.Newest, Newest: dataset.Storage.Newest}
 	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
-		err := s.learnManifests(ctx, &newest, b)
-		files, isComplete := s.liveFiles(&newest, b)
+		err := f.learnManifests(ctx, &newest, b)
+		files, isComplete := f.manifestCache.liveFiles(&newest, b)
 		return len(files) > 0 && pass(b, keysOf(files), isComplete && err == nil)
 	})
 }
@@ -70,10 +70,10 @@ func (unconfirmedError) Error() string {
 
 // ConfirmFiles must pass before a change that later files would follow from, and that reads none. After an unnoticed
 // rollback the rows may be only in a lost history's files, and such a change would keep the catalog from regaining them.
-func (s *Store) ConfirmFiles(ctx context.Context, id uint32) error {
+func (f *fetcher) ConfirmFiles(ctx context.Context, id uint32) error {
 	return persist(ctx, func() error {
-		view := s.view()
-		if dataset := view.DatasetByID(id); view.Vault != nil || dataset.KeepsBlocks() || s.FindsAllFiles(ctx, dataset) {
+		view := f.view()
+		if dataset := view.DatasetByID(id); view.Vault != nil || dataset.KeepsBlocks() || f.FindsAllFiles(ctx, dataset) {
 			return nil
 		}
 		return unconfirmedError{}
@@ -84,50 +84,50 @@ var errMayRegain = errors.New("some of the dataset's files are out of reach, and
 
 // accountForFiles does for a bucket's next load or checkpoint what ConfirmFiles does for other changes.
 // But it also passes if every node says that it can't regain the files.
-func (s *Store) accountForFiles(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) error {
-	view := s.view()
+func (f *fetcher) accountForFiles(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) error {
+	view := f.view()
 	if view.Vault != nil {
 		return nil
 	}
-	absent := s.allNeeds(dataset, b, at)
-	nodes := s.locate(ctx, s.placementOf(view, dataset), b, keysOf(absent))
+	absent := f.manifestCache.allNeeds(dataset, b, at)
+	nodes := f.locate(ctx, f.placementOf(view, dataset), b, keysOf(absent))
 	if !slices.ContainsFunc(absent, func(file liveFile) bool { return nodes[file.key] == nil }) {
 		return nil
 	}
 	everyone := slices.Collect(maps.Keys(view.Peers()))
-	if len(s.askEach(ctx, everyone, &fileRequest{Verb: segmentstorepb.FileRequest_CONFIRM_LOSS, Dataset: dataset.ID})) < len(everyone) {
+	if len(f.askEach(ctx, everyone, &fileRequest{Verb: segmentstorepb.FileRequest_CONFIRM_LOSS, Dataset: dataset.ID})) < len(everyone) {
 		return errMayRegain
 	}
 	return nil
 }
 
-func (s *Store) confirmLoss(ctx context.Context, dataset uint32) error {
-	if s.config.Catalog.MayRegain(ctx, dataset, s.mayHaveAllFiles) {
+func (f *fetcher) confirmLoss(ctx context.Context, dataset uint32) error {
+	if f.config.Catalog.MayRegain(ctx, dataset, f.mayHaveAllFiles) {
 		return errMayRegain
 	}
 	return ctx.Err()
 }
 
 // allNeeds returns the files that a bucket's rows depend on, and that this node lacks.
-func (s *Store) allNeeds(dataset *catalog.Dataset, b bucketID, at point) []liveFile {
-	absent, _ := s.needs(dataset, b, at, day.Range{First: day.Undated, Last: dataset.Newest})
+func (mc *manifestCache) allNeeds(dataset *catalog.Dataset, b bucketID, at point) []liveFile {
+	absent, _ := mc.needs(dataset, b, at, day.Range{First: day.Undated, Last: dataset.Newest})
 	return absent
 }
 
 // lacksRetiredRecord reports whether the record of who was kept on retired days is lost. No job reads it, but loads do.
-func (s *Store) lacksRetiredRecord(dataset *catalog.Dataset) bool {
-	return dataset.Retired != nil && s.needsLostFile(dataset, day.Range{First: dataset.Oldest, Last: *dataset.Retired})
+func (a *availability) lacksRetiredRecord(dataset *catalog.Dataset) bool {
+	return dataset.Retired != nil && a.needsLostFile(dataset, day.Range{First: dataset.Oldest, Last: *dataset.Retired})
 }
 
 // lostDays returns the loaded days on which a new job could never be answered, and the retired ones if they stop loads.
-func (s *Store) lostDays() (lost []LostDays) {
-	for _, dataset := range datasetsOf(s.view()) {
-		if s.lacksRetiredRecord(dataset) {
+func (a *availability) lostDays() (lost []LostDays) {
+	for _, dataset := range datasetsOf(a.view()) {
+		if a.lacksRetiredRecord(dataset) {
 			lost = append(lost, LostDays{dataset.Schema.Name, day.Range{First: dataset.Oldest, Last: *dataset.Retired}})
 		}
 		var days []day.Range
 		for _, span := range dataset.Stored() {
-			days = s.appendLost(days, dataset, day.Range{First: span.From, Last: span.To})
+			days = a.appendLost(days, dataset, day.Range{First: span.From, Last: span.To})
 		}
 		for _, joined := range days {
 			lost = append(lost, LostDays{dataset.Schema.Name, joined})
@@ -137,14 +137,14 @@ func (s *Store) lostDays() (lost []LostDays) {
 }
 
 // appendLost finds the lost ones among some days by halving.
-func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.Range) []day.Range {
+func (a *availability) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.Range) []day.Range {
 	switch last := len(lost) - 1; {
-	case !s.needsLostFile(dataset, days):
+	case !a.needsLostFile(dataset, days):
 		return lost
 	case days.Len() > 1:
 		middle := days.First + day.Day(days.Len()/2)
-		lost = s.appendLost(lost, dataset, day.Range{First: days.First, Last: middle - 1})
-		return s.appendLost(lost, dataset, day.Range{First: middle, Last: days.Last})
+		lost = a.appendLost(lost, dataset, day.Range{First: days.First, Last: middle - 1})
+		return a.appendLost(lost, dataset, day.Range{First: middle, Last: days.Last})
 	case last >= 0 && lost[last].Last+1 == days.First:
 		lost[last].Last = days.Last
 		return lost
@@ -153,14 +153,14 @@ func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.
 }
 
 // lostFiles returns the lost files of each bucket that still needs one.
-func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
+func (a *availability) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
 	files := map[bucketID][]key{}
 	for _, b := range bucketsOf(dataset) {
-		lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
+		lost := a.doubts.of(bucketKey{dataset.ID, b}).lost
 		if len(lost) == 0 {
 			continue
 		}
-		if slices.ContainsFunc(s.allNeeds(dataset, b, headOf(dataset)), func(file liveFile) bool { return lost[file.key] }) {
+		if slices.ContainsFunc(a.manifestCache.allNeeds(dataset, b, headOf(dataset)), func(file liveFile) bool { return lost[file.key] }) {
 			files[b] = slices.Collect(maps.Keys(lost))
 		}
 	}
@@ -168,18 +168,18 @@ func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
 }
 
 // replacesLostFiles reports whether a load brings a lost day again, or the erased patients.
-func (s *Store) replacesLostFiles(dataset *catalog.Dataset, load catalog.Load) bool {
+func (a *availability) replacesLostFiles(dataset *catalog.Dataset, load catalog.Load) bool {
 	if load.Kind == bucket.Erase {
 		return load.Restore == bucket.RestoreAll
 	}
 	if load.Kind != bucket.ReplaceAll && load.Kind != bucket.Prepare {
 		return false
 	}
-	if load.Restore != "" && s.lacksRetiredRecord(dataset) {
+	if load.Restore != "" && a.lacksRetiredRecord(dataset) {
 		return true // no load can name those days
 	}
 	return slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
-		return overlap(span.Days(), load.Days) && s.needsLostFile(dataset, span.Days().Intersect(load.Days))
+		return overlap(span.Days(), load.Days) && a.needsLostFile(dataset, span.Days().Intersect(load.Days))
 	})
 }
 

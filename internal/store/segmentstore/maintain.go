@@ -169,17 +169,17 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 }
 
 // mayLackMore reports whether a survey missed a manifest that is not lost. Even if that has arrived since, the files that it names may not have.
-func (s *Store) mayLackMore(v *survey) bool {
+func (a *availability) mayLackMore(v *survey) bool {
 	return !v.isComplete && !slices.ContainsFunc(checkpointsOf(v.dataset), func(checkpoint *catalog.Checkpoint) bool {
-		return s.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost[manifestFileOf(v.dataset.ID, checkpoint, v.bucket).key]
+		return a.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost[manifestFileOf(v.dataset.ID, checkpoint, v.bucket).key]
 	})
 }
 
 // absentFiles leaves out the lost ones, since waiting for those would never end.
-func (s *Store) absentFiles(v *survey) []liveFile {
-	lost := s.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost
+func (a *availability) absentFiles(v *survey) []liveFile {
+	lost := a.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost
 	return those(v.wanted, func(file liveFile) bool {
-		return s.shelf.lacks(file) && (!lost[file.key] || s.remembered(file.key) != nil)
+		return a.localDisk.shelf.lacks(file) && (!lost[file.key] || a.manifestCache.remembered(file.key) != nil)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
@@ -21,6 +22,14 @@ type liveFile struct {
 	isSegment bool
 	table     int   // of a segment
 	sizeBytes int64 // is 0 for a manifest
+}
+
+// A manifestCache has the manifests that this node has read. It asks no other node for one.
+type manifestCache struct {
+	*common
+	localDisk *localDisk
+
+	manifests sync.Map // from a key to a *manifest
 }
 
 func keysOf(files []liveFile) []key {
@@ -101,52 +110,52 @@ func manifestFileOf(dataset uint32, checkpoint *catalog.Checkpoint, b bucketID) 
 func manifestWith(k key) liveFile { return liveFile{key: k, born: k.owner, days: noDays} }
 
 // knownManifest returns a bucket's manifest if it is in memory, and otherwise nil.
-func (s *Store) knownManifest(dataset uint32, checkpoint *catalog.Checkpoint, b bucketID) *manifest {
+func (mc *manifestCache) knownManifest(dataset uint32, checkpoint *catalog.Checkpoint, b bucketID) *manifest {
 	if checkpoint.Number == 0 {
 		return emptyManifest(b)
 	}
-	known, _ := s.manifests.Load(manifestFileOf(dataset, checkpoint, b).key)
+	known, _ := mc.manifests.Load(manifestFileOf(dataset, checkpoint, b).key)
 	m, _ := known.(*manifest)
 	return m
 }
 
 // manifestOf returns a bucket's manifest, from wherever a copy is.
-func (s *Store) manifestOf(ctx context.Context, dataset *catalog.Dataset, checkpoint *catalog.Checkpoint, b bucketID) (*manifest, error) {
-	if m := s.knownManifest(dataset.ID, checkpoint, b); m != nil {
+func (f *fetcher) manifestOf(ctx context.Context, dataset *catalog.Dataset, checkpoint *catalog.Checkpoint, b bucketID) (*manifest, error) {
+	if m := f.manifestCache.knownManifest(dataset.ID, checkpoint, b); m != nil {
 		return m, nil
 	}
 	file := manifestFileOf(dataset.ID, checkpoint, b)
-	data, err := s.obtain(ctx, dataset, b, file)
+	data, err := f.obtain(ctx, dataset, b, file)
 	if err != nil {
 		return nil, err
 	}
-	return s.rememberManifest(file.key, data)
+	return f.manifestCache.rememberManifest(file.key, data)
 }
 
 // ownManifest returns a manifest that is in this node's memory or on its disk.
-func (s *Store) ownManifest(k key) (*manifest, error) {
-	if known, found := s.manifests.Load(k); found {
+func (mc *manifestCache) ownManifest(k key) (*manifest, error) {
+	if known, found := mc.manifests.Load(k); found {
 		return known.(*manifest), nil
 	}
-	data, err := s.shelf.read(k)
+	data, err := mc.localDisk.shelf.read(k)
 	if err != nil {
 		return nil, err
 	}
-	return s.rememberManifest(k, data)
+	return mc.rememberManifest(k, data)
 }
 
-func (s *Store) rememberManifest(k key, data []byte) (*manifest, error) {
+func (mc *manifestCache) rememberManifest(k key, data []byte) (*manifest, error) {
 	m, err := decodeManifest(k.dataset, data)
 	if err == nil {
 		m.encoded = data
-		s.manifests.Store(k, m)
+		mc.manifests.Store(k, m)
 	}
 	return m, err
 }
 
 // remembered returns the bytes of a manifest that is in memory, and nil for any other file.
-func (s *Store) remembered(k key) []byte {
-	if known, found := s.manifests.Load(k); found {
+func (mc *manifestCache) remembered(k key) []byte {
+	if known, found := mc.manifests.Load(k); found {
 		return known.(*manifest).encoded
 	}
 	return nil
@@ -180,13 +189,13 @@ func checkpointsOf(dataset *catalog.Dataset) []*catalog.Checkpoint {
 }
 
 // liveFiles lists a bucket's live files. The list is complete only if its manifests are in memory.
-func (s *Store) liveFiles(dataset *catalog.Dataset, b bucketID) (files []liveFile, isComplete bool) {
+func (mc *manifestCache) liveFiles(dataset *catalog.Dataset, b bucketID) (files []liveFile, isComplete bool) {
 	files, isComplete = parcelsOf(dataset.ID, b, dataset.LoadsAfter(dataset.Storage.Oldest.Version)...), true
 	for _, checkpoint := range checkpointsOf(dataset) {
 		if checkpoint.Number > 0 {
 			files = append(files, manifestFileOf(dataset.ID, checkpoint, b))
 		}
-		if m := s.knownManifest(dataset.ID, checkpoint, b); m != nil {
+		if m := mc.knownManifest(dataset.ID, checkpoint, b); m != nil {
 			files = append(files, m.files...)
 		} else {
 			isComplete = false
@@ -201,9 +210,9 @@ func (s *Store) liveFiles(dataset *catalog.Dataset, b bucketID) (files []liveFil
 }
 
 // learnManifests brings a bucket's manifests into memory.
-func (s *Store) learnManifests(ctx context.Context, dataset *catalog.Dataset, b bucketID) (err error) {
+func (f *fetcher) learnManifests(ctx context.Context, dataset *catalog.Dataset, b bucketID) (err error) {
 	for _, checkpoint := range checkpointsOf(dataset) {
-		_, failure := s.manifestOf(ctx, dataset, checkpoint, b)
+		_, failure := f.manifestOf(ctx, dataset, checkpoint, b)
 		err = errors.Join(err, failure)
 	}
 	return err

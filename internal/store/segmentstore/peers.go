@@ -15,22 +15,22 @@ import (
 const peersAsked = 8
 
 // peersToAsk returns a bucket's other holders that aren't its keepers. A keeper asks none.
-func (s *Store) peersToAsk(p *placement, b bucketID) []transport.NodeID {
-	if p.isKeeper(s.self, b) {
+func (c *common) peersToAsk(p *placement, b bucketID) []transport.NodeID {
+	if p.isKeeper(c.self, b) {
 		return nil
 	}
-	return those(p.holders(b)[p.Durable:], func(node transport.NodeID) bool { return node != s.self })
+	return those(p.holders(b)[p.Durable:], func(node transport.NodeID) bool { return node != c.self })
 }
 
 // downloadFromPeers returns nil if none of a few random peers sends the file.
-func (s *Store) downloadFromPeers(ctx context.Context, peers []transport.NodeID, b bucketID, file liveFile) []byte {
+func (c *common) downloadFromPeers(ctx context.Context, peers []transport.NodeID, b bucketID, file liveFile) []byte {
 	if len(peers) == 0 {
 		return nil
 	}
 	asked := slices.Clone(peers)
 	rand.Shuffle(len(asked), func(i, j int) { asked[i], asked[j] = asked[j], asked[i] })
 	for _, node := range asked[:min(peersAsked, len(asked))] {
-		if data := s.downloadFrom(ctx, []transport.NodeID{node}, b, file); data != nil {
+		if data := c.downloadFrom(ctx, []transport.NodeID{node}, b, file); data != nil {
 			return data
 		}
 	}

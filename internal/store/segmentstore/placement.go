@@ -163,16 +163,16 @@ func Layouts(view *catalog.View) map[int]*layout.Layout {
 	return byGroups
 }
 
-func (s *Store) placementOf(view *catalog.View, dataset *catalog.Dataset) *placement {
-	return s.placementIn(view, groupsOf(view, dataset))
+func (c *common) placementOf(view *catalog.View, dataset *catalog.Dataset) *placement {
+	return c.placementIn(view, groupsOf(view, dataset))
 }
 
-func (s *Store) placementIn(view *catalog.View, groups int) *placement {
-	if known, found := s.placements.Load(groups); found && known.(*placement).Arranged == view.Arranged {
+func (c *common) placementIn(view *catalog.View, groups int) *placement {
+	if known, found := c.placements.Load(groups); found && known.(*placement).Arranged == view.Arranged {
 		return known.(*placement)
 	}
 	p := newPlacement(view, groups)
-	s.placements.Store(groups, p)
+	c.placements.Store(groups, p)
 	return p
 }
 

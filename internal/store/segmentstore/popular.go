@@ -19,15 +19,15 @@ type popular struct {
 }
 
 // popularOf gives each node as large a part of the newest days as limits.popularRows allows: all, a fifth, or none.
-func (s *Store) popularOf(view *catalog.View, dataset *catalog.Dataset) popular {
+func (c *common) popularOf(view *catalog.View, dataset *catalog.Dataset) popular {
 	class, loaded := newestOf(dataset).SizeClass, dataset.LoadedDays()
 	days := day.Range{First: loaded.Last - popularDays + 1, Last: loaded.Last}
-	rows := s.limits.classRows(dataset.Schema, class) * popularDays / float64(loaded.Len())
-	if class == 0 || rows <= s.limits.popularRows {
+	rows := c.limits.classRows(dataset.Schema, class) * popularDays / float64(loaded.Len())
+	if class == 0 || rows <= c.limits.popularRows {
 		return popular{days: days}
 	}
-	near := s.placementIn(view, catalog.FirstBuckets)
-	if rows <= s.limits.popularRows*catalog.FirstBuckets && near.Holders > s.placementOf(view, dataset).Holders {
+	near := c.placementIn(view, catalog.FirstBuckets)
+	if rows <= c.limits.popularRows*catalog.FirstBuckets && near.Holders > c.placementOf(view, dataset).Holders {
 		return popular{days, near}
 	}
 	return popular{days: noDays}

@@ -103,13 +103,13 @@ func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 
 // clearVaultDrafts deletes the files of rows that a crash left unnamed in the vault, unless done has the withdrawal. Nobody can
 // tell those from the ones that are being written, whose writers start again. So it is not done more often than it must be.
-func (s *Store) clearVaultDrafts(ctx context.Context, done *sync.Map, withdrawal uint64) error {
+func (v *vaultFiles) clearVaultDrafts(ctx context.Context, done *sync.Map, withdrawal uint64) error {
 	if _, isDone := done.Load(withdrawal); isDone {
 		return nil
 	}
-	names, err := s.listVault(ctx, vault.Drafts)
+	names, err := v.listVault(ctx, vault.Drafts)
 	if err == nil {
-		err = s.deleteFromVault(ctx, those(slices.Collect(maps.Keys(names)), hashText.MatchString))
+		err = v.deleteFromVault(ctx, those(slices.Collect(maps.Keys(names)), hashText.MatchString))
 	}
 	if err == nil {
 		done.Store(withdrawal, nil)

@@ -53,22 +53,22 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load catalog.
 	return parcel, writes.Wait()
 }
 
-func (s *Store) storeParcel(ctx context.Context, k key, data []byte) error {
-	release, err := hold(ctx, s.storing)
+func (d *localDisk) storeParcel(ctx context.Context, k key, data []byte) error {
+	release, err := hold(ctx, d.storing)
 	if err != nil {
 		return err
 	}
 	defer release()
-	switch err = s.checkRoom(len(data), wholeReserve); {
+	switch err = d.checkRoom(len(data), wholeReserve); {
 	case !k.matches(data):
 		err = errDamaged
 	case err == nil:
-		if err = s.shelf.write(k, data); err == nil {
-			err = s.shelf.secureAll(k)
+		if err = d.shelf.write(k, data); err == nil {
+			err = d.shelf.secureAll(k)
 		}
 	}
 	if err != nil {
-		s.config.Logger.Error("cannot store a load's rows", "error", err)
+		d.config.Logger.Error("cannot store a load's rows", "error", err)
 	}
 	return err
 }

@@ -41,6 +41,16 @@ type doubts struct {
 	buckets map[bucketKey]doubt
 }
 
+// availability knows which of a bucket's files may be out of reach or lost, and so which days can be scanned.
+type availability struct {
+	*common
+	localDisk     *localDisk
+	manifestCache *manifestCache
+
+	doubts    doubts
+	searching alarm // rings for a new doubt
+}
+
 func (x *doubts) of(k bucketKey) doubt {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -65,39 +75,39 @@ func (x *doubts) update(k bucketKey, change func(*doubt) (remains bool)) (isNew 
 }
 
 // suspect starts a search for a bucket's files, which still count as reachable meanwhile.
-func (s *Store) suspect(k bucketKey) {
-	if s.doubts.update(k, func(*doubt) bool { return true }) {
-		s.searching.ring()
+func (a *availability) suspect(k bucketKey) {
+	if a.doubts.update(k, func(*doubt) bool { return true }) {
+		a.searching.ring()
 	}
 }
 
 // suspectAll is for a node that starts, and has not heard of the others' searches.
-func (s *Store) suspectAll(view *catalog.View) {
+func (a *availability) suspectAll(view *catalog.View) {
 	for _, dataset := range datasetsOf(view) {
 		for _, b := range bucketsOf(dataset) {
-			s.distrust(bucketKey{dataset.ID, b})
+			a.distrust(bucketKey{dataset.ID, b})
 		}
 	}
 }
 
 // distrust starts a search for a bucket's files, which count as out of reach meanwhile.
-func (s *Store) distrust(k bucketKey) {
-	s.doubts.update(k, func(d *doubt) bool {
+func (a *availability) distrust(k bucketKey) {
+	a.doubts.update(k, func(d *doubt) bool {
 		d.alarms++
 		return true
 	})
-	s.searching.ring()
+	a.searching.ring()
 }
 
 // doubtSilentHolders runs whenever a node goes up or down, or the nodes change.
-func (s *Store) doubtSilentHolders() {
-	view := s.view()
+func (a *availability) doubtSilentHolders() {
+	view := a.view()
 	for _, dataset := range datasetsOf(view) {
-		p := s.placementOf(view, dataset)
+		p := a.placementOf(view, dataset)
 		for _, b := range bucketsOf(dataset) {
 			k := bucketKey{dataset.ID, b}
-			if !slices.ContainsFunc(p.holders(b), s.config.Network.Up) && !s.doubts.of(k).isSilent {
-				s.distrust(k)
+			if !slices.ContainsFunc(p.holders(b), a.config.Network.Up) && !a.doubts.of(k).isSilent {
+				a.distrust(k)
 			}
 		}
 	}
@@ -105,10 +115,10 @@ func (s *Store) doubtSilentHolders() {
 
 // needs returns the files that some days of a bucket depend on, and that this node lacks.
 // isGivenUp says that one of the days was lost, and has not been loaded again.
-func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.Range) (absent []liveFile, isGivenUp bool) {
-	m := s.knownManifest(dataset.ID, at.base, b)
+func (mc *manifestCache) needs(dataset *catalog.Dataset, b bucketID, at point, days day.Range) (absent []liveFile, isGivenUp bool) {
+	m := mc.knownManifest(dataset.ID, at.base, b)
 	if m == nil {
-		return those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, s.shelf.lacks), false
+		return those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, mc.localDisk.shelf.lacks), false
 	}
 	loads := at.loads(dataset)
 	isLoaded := func(days day.Range) bool {
@@ -125,7 +135,7 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 	files := those(m.files, func(file liveFile) bool {
 		return overlap(file.days, days) || isLoaded(file.days) || file.days.Len() == 0 || !file.isSegment && at.isDerived()
 	})
-	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), s.shelf.lacks), isGivenUp
+	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), mc.localDisk.shelf.lacks), isGivenUp
 }
 
 // A need is a file that some days depend on.
@@ -144,31 +154,31 @@ func (n need) isReadFor(tables []int) bool {
 
 // anyNeed reports whether a scan of some days needs a day that was given up, or a file that passes a test. It may read
 // any table of patients too. The Dataset value may be an earlier one. While all is well, anyNeed only reads one number.
-func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(doubt, need) bool) bool {
-	return s.anyNeedOf(pinned, days, days, passes) || s.anyNeedOf(pinned, days, day.UndatedRange, passes)
+func (a *availability) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(doubt, need) bool) bool {
+	return a.anyNeedOf(pinned, days, days, passes) || a.anyNeedOf(pinned, days, day.UndatedRange, passes)
 }
 
 // anyNeedOf is anyNeed for the files of some stored days, as of the last load of the scan's days.
-func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passes func(doubt, need) bool) bool {
-	if s.doubts.count.Load() == 0 {
+func (a *availability) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passes func(doubt, need) bool) bool {
+	if a.doubts.count.Load() == 0 {
 		return false
 	}
-	dataset := s.view().DatasetByID(pinned.ID)
+	dataset := a.view().DatasetByID(pinned.ID)
 	version, _ := pinned.Version(days)
 	at, err := pointFor(dataset, days, version)
 	if err != nil {
 		return false // no job needs these rows
 	}
-	return s.anyNeedAt(dataset, at, stored, passes)
+	return a.anyNeedAt(dataset, at, stored, passes)
 }
 
-func (s *Store) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, passes func(doubt, need) bool) bool {
+func (a *availability) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, passes func(doubt, need) bool) bool {
 	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
-		d := s.doubts.of(bucketKey{dataset.ID, b})
+		d := a.doubts.of(bucketKey{dataset.ID, b})
 		if d.since.IsZero() {
 			return false
 		}
-		absent, isGivenUp := s.needs(dataset, b, at, stored)
+		absent, isGivenUp := a.manifestCache.needs(dataset, b, at, stored)
 		return isGivenUp || slices.ContainsFunc(absent, func(file liveFile) bool {
 			// A scan at a checkpoint reads only segments. But without a bucket's other files, their days can't take another load.
 			isRead := file.isSegment || file.kind == manifestFile || at.isDerived()
@@ -179,19 +189,19 @@ func (s *Store) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, 
 
 // Reachable reports whether a scan of some days can be expected to work now. It is false from when a bucket's holders
 // are all down, or a scan has found no copy, until a search finds the files. It sends no message.
-func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
-	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, doubt.isOutOfReach)
+func (a *availability) Reachable(dataset *catalog.Dataset, days day.Range) bool {
+	return !a.mayAwaitRegaining(dataset.ID) && !a.anyNeed(dataset, days, doubt.isOutOfReach)
 }
 
 // mayAwaitRegaining reports whether a dataset lacks some file after a rollback. A job could then be charged for rows that a regaining is about to replace.
-func (s *Store) mayAwaitRegaining(id uint32) bool {
-	view := s.view()
+func (a *availability) mayAwaitRegaining(id uint32) bool {
+	view := a.view()
 	if view.Forks.Healed == 0 {
 		return false
 	}
 	dataset := view.DatasetByID(id)
 	return dataset.OnSegments() && view.Forks.Healed > dataset.Storage.Changed && slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
-		d := s.doubts.of(bucketKey{id, b})
+		d := a.doubts.of(bucketKey{id, b})
 		return d.alarms > 0 || len(d.unfound) > 0
 	})
 }
@@ -202,36 +212,36 @@ func (d doubt) isOutOfReach(file need) bool {
 }
 
 // ReachableByAny is also true if only this node's own links are at fault, so that another can scan the days.
-func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
-	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, s.isBeyondAll)
+func (a *availability) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
+	return !a.mayAwaitRegaining(dataset.ID) && !a.anyNeed(dataset, days, a.isBeyondAll)
 }
 
 // CanRead is ReachableByAny for a job that has paid, and so waits only for the files that a scan of its tables reads.
-func (s *Store) CanRead(dataset *catalog.Dataset, days day.Range, tables []int) bool {
-	return !s.anyNeed(dataset, days, func(d doubt, file need) bool { return s.isBeyondAll(d, file) && file.isReadFor(tables) })
+func (a *availability) CanRead(dataset *catalog.Dataset, days day.Range, tables []int) bool {
+	return !a.anyNeed(dataset, days, func(d doubt, file need) bool { return a.isBeyondAll(d, file) && file.isReadFor(tables) })
 }
 
-func (s *Store) isBeyondAll(d doubt, file need) bool {
-	return d.isOutOfReach(file) && (d.via == 0 || !s.config.Network.Up(d.via))
+func (a *availability) isBeyondAll(d doubt, file need) bool {
+	return d.isOutOfReach(file) && (d.via == 0 || !a.config.Network.Up(d.via))
 }
 
 // Lost reports whether every node has said that it has no sound copy of a file that some days need.
 // A node that is silent may have a copy until it is removed. Replaced rows are also lost once the ledger has let them go.
-func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
+func (a *availability) Lost(dataset *catalog.Dataset, days day.Range) bool {
 	version, _ := dataset.Version(days)
-	_, released := pointFor(s.view().DatasetByID(dataset.ID), days, version)
-	return released != nil || s.anyNeed(dataset, days, doubt.hasLost)
+	_, released := pointFor(a.view().DatasetByID(dataset.ID), days, version)
+	return released != nil || a.anyNeed(dataset, days, doubt.hasLost)
 }
 
 func (d doubt) hasLost(file need) bool { return d.lost[file.key] }
 
 // needsLostFile reports whether the rows that are stored under some days need a lost file.
-func (s *Store) needsLostFile(dataset *catalog.Dataset, stored day.Range) bool {
+func (a *availability) needsLostFile(dataset *catalog.Dataset, stored day.Range) bool {
 	if stored == day.UndatedRange {
-		now := s.view().DatasetByID(dataset.ID) // which may have no day yet
-		return s.doubts.count.Load() > 0 && s.anyNeedAt(now, headOf(now), stored, doubt.hasLost)
+		now := a.view().DatasetByID(dataset.ID) // which may have no day yet
+		return a.doubts.count.Load() > 0 && a.anyNeedAt(now, headOf(now), stored, doubt.hasLost)
 	}
-	return s.anyNeedOf(dataset, stored, stored, doubt.hasLost)
+	return a.anyNeedOf(dataset, stored, stored, doubt.hasLost)
 }
 
 // search looks for the files of every doubted bucket. The pause after it is a tenth of the youngest doubt's age, within bounds.
@@ -270,42 +280,42 @@ func (s *Store) search() (pause time.Duration) {
 }
 
 // searchBucket asks a bucket's keepers for the live files that this node lacks, and then all nodes for those that are left.
-func (s *Store) searchBucket(view *catalog.View, dataset *catalog.Dataset, b bucketID, before doubt) (after doubt, remains bool) {
-	p := s.placementOf(view, dataset)
-	after = doubt{since: before.since, isSilent: !slices.ContainsFunc(p.holders(b), s.config.Network.Up)}
-	_ = s.learnManifests(s.ctx, dataset, b) // one that is out of reach is then sought like any file
-	files, _ := s.liveFiles(dataset, b)
-	files = those(files, s.shelf.lacks)
-	unfound := s.seekOnKeepers(s.ctx, p, b, keysOf(files))
+func (f *fetcher) searchBucket(view *catalog.View, dataset *catalog.Dataset, b bucketID, before doubt) (after doubt, remains bool) {
+	p := f.placementOf(view, dataset)
+	after = doubt{since: before.since, isSilent: !slices.ContainsFunc(p.holders(b), f.config.Network.Up)}
+	_ = f.learnManifests(f.ctx, dataset, b) // one that is out of reach is then sought like any file
+	files, _ := f.manifestCache.liveFiles(dataset, b)
+	files = those(files, f.localDisk.shelf.lacks)
+	unfound := f.availability.seekOnKeepers(f.ctx, p, b, keysOf(files))
 	if len(unfound) > 0 {
 		everyone := slices.Collect(maps.Keys(view.Peers()))
-		replies := s.askEach(s.ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, unfound...))
+		replies := f.askEach(f.ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, unfound...))
 		nodes := namedBy(dataset.ID, replies)
 		unfound = those(unfound, func(k key) bool { return nodes[k] == nil })
 		after.unfound = setOf(unfound)
 		// A node that knows of a later arrangement counts as silent, since a copy may be on a node that was not asked.
 		maps.DeleteFunc(replies, func(_ transport.NodeID, reply *fileReply) bool { return reply.Arranged > view.Arranged })
 		if len(replies) == len(everyone) {
-			denied := s.notInVault(view, those(files, func(file liveFile) bool { return after.unfound[file.key] }))
+			denied := f.vaultFiles.notInVault(view, those(files, func(file liveFile) bool { return after.unfound[file.key] }))
 			after.denied, after.lost = setOf(denied), setOf(those(denied, func(k key) bool { return before.denied[k] }))
 		}
-		after.via = s.raiseAlarm(view, everyone, b, unfound, after.isSilent)
+		after.via = f.availability.raiseAlarm(view, everyone, b, unfound, after.isSilent)
 	}
-	return after, after.isSilent || len(unfound) > 0 || s.hasGivenUpDays(dataset, b)
+	return after, after.isSilent || len(unfound) > 0 || f.manifestCache.hasGivenUpDays(dataset, b)
 }
 
 // seekOnKeepers returns those of the keys that no keeper has.
-func (s *Store) seekOnKeepers(ctx context.Context, p *placement, b bucketID, keys []key) []key {
+func (a *availability) seekOnKeepers(ctx context.Context, p *placement, b bucketID, keys []key) []key {
 	if len(keys) == 0 {
 		return nil
 	}
-	nodes := namedBy(keys[0].dataset, s.askEach(ctx, p.keepers(b), about(segmentstorepb.FileRequest_SEEK, b, keys...)))
+	nodes := namedBy(keys[0].dataset, a.askEach(ctx, p.keepers(b), about(segmentstorepb.FileRequest_SEEK, b, keys...)))
 	return those(keys, func(k key) bool { return nodes[k] == nil })
 }
 
 // raiseAlarm has all nodes search for a bucket, before they charge a job on files that this one can't find.
 // If the holders are silent for this node, it returns one that finds the files on them, or else 0.
-func (s *Store) raiseAlarm(view *catalog.View, everyone []transport.NodeID, b bucketID, unfound []key, isSilent bool) (via transport.NodeID) {
+func (a *availability) raiseAlarm(view *catalog.View, everyone []transport.NodeID, b bucketID, unfound []key, isSilent bool) (via transport.NodeID) {
 	if len(unfound) == 0 {
 		return 0
 	}
@@ -314,7 +324,7 @@ func (s *Store) raiseAlarm(view *catalog.View, everyone []transport.NodeID, b bu
 		request = about(segmentstorepb.FileRequest_SEEK_ONWARD, b, unfound...)
 		request.CatalogVersion = view.Version
 	}
-	for node, reply := range s.askEach(s.ctx, everyone, request) {
+	for node, reply := range a.askEach(a.ctx, everyone, request) {
 		if len(reply.Keys) == len(unfound) {
 			return node
 		}
@@ -323,10 +333,10 @@ func (s *Store) raiseAlarm(view *catalog.View, everyone []transport.NodeID, b bu
 }
 
 // serveSeekOnward returns the files that some keeper names now. That this node has no doubt of them would prove nothing.
-func (s *Store) serveSeekOnward(ctx context.Context, request *fileRequest, keys []key) ([]key, error) {
-	dataset, b, err := s.subjectOf(ctx, request)
+func (a *availability) serveSeekOnward(ctx context.Context, request *fileRequest, keys []key) ([]key, error) {
+	dataset, b, err := a.subjectOf(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return without(keys, s.seekOnKeepers(ctx, s.placementOf(s.view(), dataset), b, keys)), nil
+	return without(keys, a.seekOnKeepers(ctx, a.placementOf(a.view(), dataset), b, keys)), nil
 }

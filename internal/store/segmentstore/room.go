@@ -25,10 +25,19 @@ var errNoRoom = fmt.Errorf("a node's disk is nearly full: %w", syscall.ENOSPC)
 // ErrNoRoomToRewrite says that a trial failed for lack of room, and not for lack of nodes.
 var ErrNoRoomToRewrite = errors.New("the nodes' disks have no room for a second copy of the rows that this would rewrite")
 
+// A localDisk has the node's own files, and keeps room free on the disk that holds them.
+type localDisk struct {
+	*common
+
+	shelf   *shelf
+	usage   scanning.Reader[string, vfs.DiskUsage] // so that a folder which hangs keeps one thread, however many ask
+	storing chan struct{}                          // has an item for each parcel that is being written
+}
+
 // checkRoom leaves the ledger and the catalog room on the disk. Without them no job would run,
 // and no load could be decided, so no file could ever be deleted.
-func (s *Store) checkRoom(sizeBytes int, reserveDivisor uint64) error {
-	disk, err := s.diskUsage()
+func (d *localDisk) checkRoom(sizeBytes int, reserveDivisor uint64) error {
+	disk, err := d.diskUsage()
 	if errors.Is(err, scanning.ErrDiskHangs) {
 		return err
 	}
@@ -38,9 +47,9 @@ func (s *Store) checkRoom(sizeBytes int, reserveDivisor uint64) error {
 	return nil
 }
 
-func (s *Store) diskUsage() (*vfs.DiskUsage, error) {
-	return s.usage.Read(s.config.Dir, scanning.LastResortChecks, func(func()) (*vfs.DiskUsage, error) {
-		disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
+func (d *localDisk) diskUsage() (*vfs.DiskUsage, error) {
+	return d.usage.Read(d.config.Dir, scanning.LastResortChecks, func(func()) (*vfs.DiskUsage, error) {
+		disk, err := d.config.Disk.GetDiskUsage(d.config.Dir)
 		return &disk, err
 	})
 }
@@ -50,16 +59,16 @@ func reserveOf(disk *vfs.DiskUsage) uint64 {
 }
 
 // writeIfRoom is for a merge or a copy. A load of two rows can have those write all of a table again.
-func (s *Store) writeIfRoom(k key, data []byte) error {
-	if err := s.checkRoom(len(data), halfReserve); err != nil && !s.shelf.has(k) {
+func (d *localDisk) writeIfRoom(k key, data []byte) error {
+	if err := d.checkRoom(len(data), halfReserve); err != nil && !d.shelf.has(k) {
 		return err
 	}
-	return s.shelf.writeUnlessHung(k, data)
+	return d.shelf.writeUnlessHung(k, data)
 }
 
 // checkRoomToMerge refuses a large load if this node could not write the segments of its days again, in all buckets that it keeps.
 // Jobs on those days would wait for that. An erasure needs no such check, since its trial does the writing.
-func (s *Store) checkRoomToMerge(dataset *catalog.Dataset, base *manifest, load catalog.Load) error {
+func (d *localDisk) checkRoomToMerge(dataset *catalog.Dataset, base *manifest, load catalog.Load) error {
 	if !IsLarge(load) || load.Kind.Withdraws() {
 		return nil
 	}
@@ -69,7 +78,7 @@ func (s *Store) checkRoomToMerge(dataset *catalog.Dataset, base *manifest, load 
 		file, _ := part.File()
 		sizeBytes += int(file.SizeBytes)
 	}
-	return s.checkRoom(sizeBytes*s.countKeptBuckets(dataset), halfReserve)
+	return d.checkRoom(sizeBytes*d.countKeptBuckets(dataset), halfReserve)
 }
 
 // onlyRetires reports whether a dataset's next checkpoint has nothing but retirements. Those make room, so they may use the reserve.

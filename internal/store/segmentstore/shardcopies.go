@@ -17,15 +17,15 @@ const (
 )
 
 // isOnShardOf reports whether this node should copy a dataset's segments on any of some days.
-func (s *Store) isOnShardOf(view *catalog.View, dataset *catalog.Dataset, days day.Range) bool {
-	if newestOf(dataset).SizeClass >= s.limits.classesOnShards {
+func (c *common) isOnShardOf(view *catalog.View, dataset *catalog.Dataset, days day.Range) bool {
+	if newestOf(dataset).SizeClass >= c.limits.classesOnShards {
 		return false
 	}
 	if days.Contains(day.Undated) { // a job on any day may read a table of patients
 		days = day.Range{Last: day.Day(view.Shards*day.RunDays - 1)}
 	}
 	for run := range days.Runs() {
-		if slices.Contains(view.Placement[catalog.ShardGroup(run.Shard(view.Shards))], s.self) {
+		if slices.Contains(view.Placement[catalog.ShardGroup(run.Shard(view.Shards))], c.self) {
 			return true
 		}
 	}
@@ -33,17 +33,17 @@ func (s *Store) isOnShardOf(view *catalog.View, dataset *catalog.Dataset, days d
 }
 
 // shardCopies returns, for one round of maintenance, a test of whether this node wants a segment for that reason.
-func (s *Store) shardCopies(view *catalog.View) func(*catalog.Dataset, liveFile) bool {
-	usage := sync.OnceValues(s.diskUsage)
+func (d *localDisk) shardCopies(view *catalog.View) func(*catalog.Dataset, liveFile) bool {
+	usage := sync.OnceValues(d.diskUsage)
 	var toFetch atomic.Uint64
 	return func(dataset *catalog.Dataset, file liveFile) bool {
-		if !s.isOnShardOf(view, dataset, file.days) {
+		if !d.isOnShardOf(view, dataset, file.days) {
 			return false
 		}
 		switch disk, err := usage(); {
 		case err != nil: // any write will meet that fault
 			return true
-		case s.shelf.has(file.key):
+		case d.shelf.has(file.key):
 			return disk.AvailBytes >= reservesToKeep*reserveOf(disk)
 		default:
 			return disk.AvailBytes >= reservesToFetch*reserveOf(disk)+toFetch.Add(uint64(file.sizeBytes))

@@ -239,9 +239,9 @@ func (s *Store) roomForRows(dataset *catalog.Dataset, load catalog.Load) int {
 	return min(mostUnmergedRows, int(s.config.Memory.Limit()/bytesPerUnmergedRow)/max(1, s.countKeptBuckets(dataset)))
 }
 
-func (s *Store) countKeptBuckets(dataset *catalog.Dataset) int {
-	p := s.placementOf(s.view(), dataset)
-	return len(those(bucketsOf(dataset), func(b bucketID) bool { return p.isKeeper(s.self, b) }))
+func (c *common) countKeptBuckets(dataset *catalog.Dataset) int {
+	p := c.placementOf(c.view(), dataset)
+	return len(those(bucketsOf(dataset), func(b bucketID) bool { return p.isKeeper(c.self, b) }))
 }
 
 // dropEarlier leaves mostEarlierStates of a bucket's states before one, in its line and the older lines together. It needs the mutex.
@@ -358,8 +358,8 @@ func (s *Store) applyLoads() (pause time.Duration) {
 }
 
 // isNewest reports whether this node knows of no later checkpoint.
-func (s *Store) isNewest(dataset uint32, base *catalog.Checkpoint) bool {
-	return newestOf(s.view().DatasetByID(dataset)).Number == base.Number
+func (c *common) isNewest(dataset uint32, base *catalog.Checkpoint) bool {
+	return newestOf(c.view().DatasetByID(dataset)).Number == base.Number
 }
 
 // pruneStates forgets what is no longer worth its memory, and returns the files that the remaining states read.

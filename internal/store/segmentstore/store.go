@@ -118,31 +118,24 @@ var standardLimits = limits{
 
 // Store is one node's part of the store. It is safe for concurrent use.
 type Store struct {
-	config Config
-	self   transport.NodeID
-	limits limits
-	opened time.Time // from which ticks are counted
+	common
+	localDisk
+	vaultFiles
+	manifestCache
+	availability
+	fetcher
 
-	shelf      *shelf
-	manifests  sync.Map // from a key to a *manifest
-	placements sync.Map // from a number of groups to a *placement
-	states     states
-	totals     totalsCache
-	slabs      *slabstore.Store
-	questions  recentQuestions
-	doubts     doubts
-	leftovers  leftovers
-	gathers    gathers
-	peers      scanning.Peers
-	progress   scanning.Progress
-	usage      scanning.Reader[string, vfs.DiskUsage] // so that a folder which hangs keeps one thread, however many ask
-	storing    chan struct{}                          // has an item for each parcel that is being written
+	states    states
+	totals    totalsCache
+	slabs     *slabstore.Store
+	questions recentQuestions
+	leftovers leftovers
+	gathers   gathers
+	peers     scanning.Peers
+	progress  scanning.Progress
 	// scansUnderWay counts each of this node's scans until its delay is over.
-	scansUnderWay atomic.Int64
-	convoys       *scanning.Convoys
-
-	vaultUse       vaultUse
-	damagedInVault sync.Map // has the key of each file that this node could not read there
+	scansUnderWay  atomic.Int64
+	convoys        *scanning.Convoys
 	refusedByVault sync.Map // from a dataset's ID to whether this node's last try at its checkpoint failed so
 
 	steering    atomic.Pointer[steering]
@@ -152,9 +145,8 @@ type Store struct {
 	lackedRoom  atomic.Bool    // for the last merge
 	cannotStore rate.Sometimes // limits the log lines about a full disk
 
-	maintenance, applying, searching, checkpointing, laying alarm
+	maintenance, applying, checkpointing, laying alarm
 
-	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
 	loops sync.WaitGroup
 }
@@ -165,13 +157,15 @@ func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 func open(config Config, limits limits) (*Store, error) {
 	cores := config.Admission.Cores.Count()
 	s := &Store{
-		config: config, self: config.Network.Self(), limits: limits, opened: time.Now(), cannotStore: rate.Sometimes{Interval: time.Minute},
-		states:      states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
-		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
-		doubts:      doubts{buckets: map[bucketKey]doubt{}},
-		storing:     make(chan struct{}, parallelStores),
-		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(), laying: newAlarm(),
+		common:       common{config: config, self: config.Network.Self(), limits: limits, opened: time.Now()},
+		localDisk:    localDisk{storing: make(chan struct{}, parallelStores)},
+		availability: availability{doubts: doubts{buckets: map[bucketKey]doubt{}}, searching: newAlarm()},
+		cannotStore:  rate.Sometimes{Interval: time.Minute},
+		states:       states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
+		totals:       totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
+		maintenance:  newAlarm(), applying: newAlarm(), checkpointing: newAlarm(), laying: newAlarm(),
 	}
+	s.linkParts()
 	var err error
 	if s.shelf, err = openShelf(config, limits.stalled, s.maintenance); err != nil {
 		return nil, fmt.Errorf("opening the store of segments: %w", err)
@@ -230,29 +224,9 @@ func (s *Store) Close() {
 	s.shelf.close()
 }
 
-func (s *Store) view() *catalog.View { return s.config.Catalog.View() }
-
 // datasetsOf returns the datasets that are on segments.
 func datasetsOf(view *catalog.View) []*catalog.Dataset {
 	return slices.DeleteFunc(slices.Clone(view.Datasets()), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() })
-}
-
-// catalogPatience bounds a call's wait for the catalog, which a node whose disk hangs may never store.
-const catalogPatience = 5 * time.Second
-
-// awaitDataset returns a dataset as of a version of the catalog, or a later one.
-func (s *Store) awaitDataset(ctx context.Context, id uint32, version uint64) (*catalog.Dataset, error) {
-	if s.view().Version < version {
-		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
-		defer cancel()
-		if err := s.config.Catalog.Await(ctx, version); err != nil {
-			return nil, err
-		}
-	}
-	if dataset := s.view().DatasetByID(id); dataset != nil && dataset.OnSegments() {
-		return dataset, nil
-	}
-	return nil, fmt.Errorf("there is no dataset %d on segments", id)
 }
 
 // An alarm wakes a loop early, now or when it next waits.
@@ -340,10 +314,19 @@ func (s *Store) Status() Status {
 }
 
 // DiskHangs reports whether a read has stalled, and none has ended since, or another node has overtaken an overdue one, or a write hangs.
-func (s *Store) DiskHangs() bool {
-	return s.shelf.reader.Hangs() || s.shelf.overdueReads.Load() > 0 || s.shelf.hungWrites.Load() > 0
+func (d *localDisk) DiskHangs() bool {
+	return d.shelf.reader.Hangs() || d.shelf.overdueReads.Load() > 0 || d.shelf.hungWrites.Load() > 0
 }
 
 // Advanced reports whether any scan has made progress since the last call. A scan that
 // waits for another node counts too, since that node is watched in turn.
 func (s *Store) Advanced() bool { return s.progress.Advanced() || s.peers.AnyFlying() }
+
+// linkParts gives each part the earlier ones that it uses. None has the Store itself, which must not be copied afterwards.
+func (s *Store) linkParts() {
+	s.localDisk.common = &s.common
+	s.vaultFiles.common = &s.common
+	s.manifestCache.common, s.manifestCache.localDisk = &s.common, &s.localDisk
+	s.availability.common, s.availability.localDisk, s.availability.manifestCache = &s.common, &s.localDisk, &s.manifestCache
+	s.fetcher.common, s.fetcher.localDisk, s.fetcher.vaultFiles, s.fetcher.manifestCache, s.fetcher.availability = &s.common, &s.localDisk, &s.vaultFiles, &s.manifestCache, &s.availability
+}

@@ -31,6 +31,15 @@ const (
 	workTimeout     = time.Hour        // for a call that applies loads
 )
 
+// A fetcher gets a file or a manifest from wherever there is a copy, finds out whether there is one, and fills the vault's gaps.
+type fetcher struct {
+	*common
+	localDisk     *localDisk
+	vaultFiles    *vaultFiles
+	manifestCache *manifestCache
+	availability  *availability
+}
+
 func timeoutOf(verb segmentstorepb.FileRequest_Verb) time.Duration {
 	switch verb {
 	case segmentstorepb.FileRequest_SEEK, segmentstorepb.FileRequest_SUSPECT, segmentstorepb.FileRequest_DISCARD, segmentstorepb.FileRequest_CONFIRM_PURGE:
@@ -44,9 +53,9 @@ func timeoutOf(verb segmentstorepb.FileRequest_Verb) time.Duration {
 }
 
 // ask makes one call, to another node or to this one. It gives up on a node that stays down, such as a paused one.
-func (s *Store) ask(ctx context.Context, node transport.NodeID, request *fileRequest) (*fileReply, error) {
+func (c *common) ask(ctx context.Context, node transport.NodeID, request *fileRequest) (*fileReply, error) {
 	const mostChecksDown = 3 // a busy node can seem down for a moment
-	if !s.config.Network.Up(node) {
+	if !c.config.Network.Up(node) {
 		return nil, transport.ErrUnreachable
 	}
 	payload, err := proto.Marshal(request)
@@ -55,13 +64,13 @@ func (s *Store) ask(ctx context.Context, node transport.NodeID, request *fileReq
 	}
 	checksDown := 0
 	watched, end := scanning.WhileAdvancing(ctx, time.Second, func(context.Context) bool {
-		if checksDown++; s.config.Network.Up(node) {
+		if checksDown++; c.config.Network.Up(node) {
 			checksDown = 0
 		}
 		return checksDown < mostChecksDown
 	})
 	defer end()
-	payload, err = s.config.Network.CallWithin(watched, timeoutOf(request.Verb), node, transport.BucketFile, payload)
+	payload, err = c.config.Network.CallWithin(watched, timeoutOf(request.Verb), node, transport.BucketFile, payload)
 	if err != nil && watched.Err() != nil && ctx.Err() == nil {
 		err = transport.ErrUnreachable
 	}
@@ -73,8 +82,8 @@ func (s *Store) ask(ctx context.Context, node transport.NodeID, request *fileReq
 }
 
 // askEach asks several nodes at once. It returns the replies of those that gave one.
-func (s *Store) askEach(ctx context.Context, nodes []transport.NodeID, request *fileRequest) map[transport.NodeID]*fileReply {
-	replies, _ := s.askUntil(ctx, nodes, request, func(map[transport.NodeID]*fileReply) bool { return false })
+func (c *common) askEach(ctx context.Context, nodes []transport.NodeID, request *fileRequest) map[transport.NodeID]*fileReply {
+	replies, _ := c.askUntil(ctx, nodes, request, func(map[transport.NodeID]*fileReply) bool { return false })
 	return replies
 }
 
@@ -82,7 +91,7 @@ func (s *Store) askEach(ctx context.Context, nodes []transport.NodeID, request *
 const stragglerTime = 2 * time.Second
 
 // askUntil is askEach, but ends soon after the replies are enough. It also returns the last failure.
-func (s *Store) askUntil(
+func (c *common) askUntil(
 	ctx context.Context, nodes []transport.NodeID, request *fileRequest, areEnough func(map[transport.NodeID]*fileReply) bool,
 ) (replies map[transport.NodeID]*fileReply, failure error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -92,7 +101,7 @@ func (s *Store) askUntil(
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			reply, err := s.ask(ctx, node, request)
+			reply, err := c.ask(ctx, node, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -107,10 +116,10 @@ func (s *Store) askUntil(
 }
 
 // askInTurn returns the first reply that any of the nodes gives.
-func (s *Store) askInTurn(ctx context.Context, nodes []transport.NodeID, request *fileRequest) (*fileReply, error) {
+func (c *common) askInTurn(ctx context.Context, nodes []transport.NodeID, request *fileRequest) (*fileReply, error) {
 	cause := transport.ErrUnreachable
 	for _, node := range nodes {
-		reply, err := s.ask(ctx, node, request)
+		reply, err := c.ask(ctx, node, request)
 		if err == nil || ctx.Err() != nil {
 			return reply, err
 		}
@@ -194,8 +203,8 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 var errCut = errors.New("the bucket has been cut in two")
 
 // subjectOf returns the dataset and the bucket of a request, once this node's catalog is as new as the caller's.
-func (s *Store) subjectOf(ctx context.Context, request *fileRequest) (*catalog.Dataset, bucketID, error) {
-	dataset, err := s.awaitDataset(ctx, request.Dataset, request.CatalogVersion)
+func (c *common) subjectOf(ctx context.Context, request *fileRequest) (*catalog.Dataset, bucketID, error) {
+	dataset, err := c.awaitDataset(ctx, request.Dataset, request.CatalogVersion)
 	switch b := bucketID(request.Bucket); {
 	case err != nil:
 		return nil, 0, err
@@ -209,18 +218,18 @@ func (s *Store) subjectOf(ctx context.Context, request *fileRequest) (*catalog.D
 }
 
 // obtain returns a live file of a bucket, and fetches it if this node has no sound copy.
-func (s *Store) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
-	data, err := s.readOrBorrowFile(ctx, dataset, b, file.key)
+func (f *fetcher) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
+	data, err := f.localDisk.readOrBorrowFile(ctx, dataset, b, file.key)
 	if err == nil || errors.Is(err, scanning.ErrDiskHangs) {
 		return data, err
 	}
-	if data, err = s.download(ctx, dataset, b, file); err != nil {
+	if data, err = f.download(ctx, dataset, b, file); err != nil {
 		return nil, err
 	}
-	if err := s.checkRoom(len(data), quarterReserve); err != nil && file.kind != manifestFile { // a node deletes nothing until it has the manifests
+	if err := f.localDisk.checkRoom(len(data), quarterReserve); err != nil && file.kind != manifestFile { // a node deletes nothing until it has the manifests
 		return nil, err
 	}
-	return data, s.shelf.writeUnlessHung(file.key, data)
+	return data, f.localDisk.shelf.writeUnlessHung(file.key, data)
 }
 
 var errNoCopy = fmt.Errorf("%w: none has a copy of some rows; retry, or use another node", ErrUnavailable)
@@ -232,34 +241,34 @@ func (unfoundError) Error() string { return errNoCopy.Error() }
 func (unfoundError) Unwrap() error { return errNoCopy }
 
 // download gets a file from the bucket's keepers, or else from any node that has it, or else from the vault.
-func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
-	view := s.view()
-	p := s.placementOf(view, dataset)
-	if data := s.downloadFrom(ctx, p.keepers(b), b, file); data != nil {
+func (f *fetcher) download(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
+	view := f.view()
+	p := f.placementOf(view, dataset)
+	if data := f.downloadFrom(ctx, p.keepers(b), b, file); data != nil {
 		return data, nil
 	}
-	others := s.askEach(ctx, p.ranking(b)[p.Durable:], about(segmentstorepb.FileRequest_SEEK, b, file.key))
-	if data := s.downloadFrom(ctx, namedBy(dataset.ID, others)[file.key], b, file); data != nil {
+	others := f.askEach(ctx, p.ranking(b)[p.Durable:], about(segmentstorepb.FileRequest_SEEK, b, file.key))
+	if data := f.downloadFrom(ctx, namedBy(dataset.ID, others)[file.key], b, file); data != nil {
 		return data, nil
 	}
-	if data := s.downloadFromVault(ctx, view, file); data != nil {
+	if data := f.vaultFiles.downloadFromVault(ctx, view, file); data != nil {
 		return data, nil
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s.suspect(bucketKey{dataset.ID, b})
+	f.availability.suspect(bucketKey{dataset.ID, b})
 	return nil, unfoundError{file.key}
 }
 
 // downloadFrom returns nil if none of the nodes sends the file. Each caller starts at another of them, to spread the work.
 // It asks the next node as soon as one fails or is slow, since that one's disk may hang.
-func (s *Store) downloadFrom(ctx context.Context, nodes []transport.NodeID, b bucketID, file liveFile) []byte {
+func (c *common) downloadFrom(ctx context.Context, nodes []transport.NodeID, b bucketID, file liveFile) []byte {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	first, patience := int(s.self)%max(1, len(nodes)), stragglerTime+time.Duration(file.sizeBytes/leastBytesPerSecond)*time.Second
+	first, patience := int(c.self)%max(1, len(nodes)), stragglerTime+time.Duration(file.sizeBytes/leastBytesPerSecond)*time.Second
 	data, _ := firstResult(ctx, slices.Concat(nodes[first:], nodes[:first]), patience, func(node transport.NodeID) ([]byte, error) {
-		return s.fetchFile(ctx, node, b, file.key)
+		return c.fetchFile(ctx, node, b, file.key)
 	})
 	return data
 }
@@ -294,8 +303,8 @@ func firstResult[Result any](
 }
 
 // fetchFile returns a file from one node, once it has matched its name.
-func (s *Store) fetchFile(ctx context.Context, node transport.NodeID, b bucketID, k key) ([]byte, error) {
-	data, err := s.fetchPieces(ctx, node, b, k)
+func (c *common) fetchFile(ctx context.Context, node transport.NodeID, b bucketID, k key) ([]byte, error) {
+	data, err := c.fetchPieces(ctx, node, b, k)
 	if err == nil && !k.matches(data) {
 		return nil, errDamaged
 	}
@@ -303,10 +312,10 @@ func (s *Store) fetchFile(ctx context.Context, node transport.NodeID, b bucketID
 }
 
 // fetchPieces gets a file from one node in as many calls as it takes, so neither its size nor a slow link is a limit.
-func (s *Store) fetchPieces(ctx context.Context, node transport.NodeID, b bucketID, k key) (data []byte, _ error) {
+func (c *common) fetchPieces(ctx context.Context, node transport.NodeID, b bucketID, k key) (data []byte, _ error) {
 	request := about(segmentstorepb.FileRequest_FETCH, b, k)
-	for request.MostBytes = s.limits.pieceBytes; ; request.Offset = int64(len(data)) {
-		reply, err := s.ask(ctx, node, request)
+	for request.MostBytes = c.limits.pieceBytes; ; request.Offset = int64(len(data)) {
+		reply, err := c.ask(ctx, node, request)
 		if err != nil {
 			return nil, err
 		}
@@ -322,11 +331,11 @@ func (s *Store) fetchPieces(ctx context.Context, node transport.NodeID, b bucket
 }
 
 // locate returns the nodes that have each of some files. It asks all nodes only for the files that no keeper has.
-func (s *Store) locate(ctx context.Context, p *placement, b bucketID, keys []key) map[key][]transport.NodeID {
+func (c *common) locate(ctx context.Context, p *placement, b bucketID, keys []key) map[key][]transport.NodeID {
 	nodes := map[key][]transport.NodeID{}
 	for _, asked := range [][]transport.NodeID{p.keepers(b), p.ranking(b)[p.Durable:]} {
 		if keys = those(keys, func(k key) bool { return nodes[k] == nil }); len(keys) > 0 {
-			for k, found := range namedBy(keys[0].dataset, s.askEach(ctx, asked, about(segmentstorepb.FileRequest_SEEK, b, keys...))) {
+			for k, found := range namedBy(keys[0].dataset, c.askEach(ctx, asked, about(segmentstorepb.FileRequest_SEEK, b, keys...))) {
 				nodes[k] = found
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,14 @@ const (
 	loadFolderPattern       = datasetFolderPattern + "load_%d_%d_%d/"
 	checkpointFolderPattern = datasetFolderPattern + "checkpoint_%d/"
 )
+
+// vaultFiles reads, writes and deletes single files in the vault, and remembers which were damaged there.
+type vaultFiles struct {
+	*common
+
+	vaultUse       vaultUse
+	damagedInVault sync.Map // has the key of each file that this node could not read there
+}
 
 func (f liveFile) vaultFolder() string {
 	if f.kind == parcelFile {
@@ -66,8 +75,8 @@ func forEachFile(ctx context.Context, files []liveFile, call func(context.Contex
 	return forEach(ctx, files, liveFile.timeToCopy, call)
 }
 
-func (s *Store) deleteFromVault(ctx context.Context, names []string) error {
-	return forEach(ctx, names, func(string) time.Duration { return transferTimeout }, s.config.Vault.Delete)
+func (v *vaultFiles) deleteFromVault(ctx context.Context, names []string) error {
+	return forEach(ctx, names, func(string) time.Duration { return transferTimeout }, v.config.Vault.Delete)
 }
 
 func forEach[File any](ctx context.Context, files []File, timeout func(File) time.Duration, call func(context.Context, File) error) error {
@@ -90,14 +99,14 @@ func forEach[File any](ctx context.Context, files []File, timeout func(File) tim
 }
 
 // listVault returns the names of the files of rows that start with a prefix. It leaves out strays, such as a file manager's.
-func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, error) {
-	if err := s.config.Vault.Outage(); err != nil {
+func (v *vaultFiles) listVault(ctx context.Context, prefix string) (map[string]bool, error) {
+	if err := v.config.Vault.Outage(); err != nil {
 		return nil, err
 	}
 	ctx, end := beginListing(ctx)
 	defer end()
 	names := map[string]bool{}
-	for name, err := range s.config.Vault.List(ctx, prefix) {
+	for name, err := range v.config.Vault.List(ctx, prefix) {
 		if err != nil {
 			return nil, namelessError{err}
 		}
@@ -109,70 +118,70 @@ func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, 
 }
 
 // loadNeedsVault explains a failure of the vault to a steward, who may not see its cause.
-func (s *Store) loadNeedsVault(ctx context.Context, err error) error {
+func (v *vaultFiles) loadNeedsVault(ctx context.Context, err error) error {
 	if err == nil || errors.Is(err, ErrUnavailable) {
 		return err
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	s.config.Logger.Warn("cannot copy a load to the vault", "error", err)
+	v.config.Logger.Warn("cannot copy a load to the vault", "error", err)
 	return errVaultOutage
 }
 
-func (s *Store) putParcelInVault(ctx context.Context, file liveFile, data []byte) error {
-	if s.view().Vault == nil {
+func (v *vaultFiles) putParcelInVault(ctx context.Context, file liveFile, data []byte) error {
+	if v.view().Vault == nil {
 		return nil
 	}
-	err := s.config.Vault.Outage()
+	err := v.config.Vault.Outage()
 	if err == nil {
-		watched, end := s.whileVaultTakesWrites(ctx)
+		watched, end := v.whileVaultTakesWrites(ctx)
 		defer end()
-		err = forEachFile(watched, []liveFile{file}, func(ctx context.Context, file liveFile) error { return s.config.Vault.Put(ctx, file.vaultName(), data) })
+		err = forEachFile(watched, []liveFile{file}, func(ctx context.Context, file liveFile) error { return v.config.Vault.Put(ctx, file.vaultName(), data) })
 	}
-	return s.loadNeedsVault(ctx, err)
+	return v.loadNeedsVault(ctx, err)
 }
 
 // whileVaultTakesWrites returns a context that ends if even an empty file is not written in time. A large one may rightly take minutes.
-func (s *Store) whileVaultTakesWrites(ctx context.Context) (_ context.Context, end func()) {
+func (v *vaultFiles) whileVaultTakesWrites(ctx context.Context) (_ context.Context, end func()) {
 	return scanning.WhileAdvancing(ctx, askTimeout/2, func(ctx context.Context) bool {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		probe := func(ctx context.Context) error { return s.config.Vault.Put(ctx, vault.WriteProbe, nil) }
-		return s.vaultUse.takesWrites.Keep(ctx, probe) == nil || ctx.Err() == nil
+		probe := func(ctx context.Context) error { return v.config.Vault.Put(ctx, vault.WriteProbe, nil) }
+		return v.vaultUse.takesWrites.Keep(ctx, probe) == nil || ctx.Err() == nil
 	})
 }
 
 // confirmInVault covers the parcels that were put before their node knew of the vault.
-func (s *Store) confirmInVault(ctx context.Context, dataset *catalog.Dataset, load *catalog.Load, parcels map[bucketID][]liveFile) error {
-	if s.view().Vault == nil {
+func (f *fetcher) confirmInVault(ctx context.Context, dataset *catalog.Dataset, load *catalog.Load, parcels map[bucketID][]liveFile) error {
+	if f.view().Vault == nil {
 		return nil
 	}
-	watched, end := s.whileVaultTakesWrites(ctx)
+	watched, end := f.vaultFiles.whileVaultTakesWrites(ctx)
 	defer end()
-	return s.loadNeedsVault(ctx, s.copyAbsent(watched, dataset, parcelFileOf(dataset.ID, load, catalog.Parcel{}).vaultFolder(), parcels))
+	return f.vaultFiles.loadNeedsVault(ctx, f.copyAbsent(watched, dataset, parcelFileOf(dataset.ID, load, catalog.Parcel{}).vaultFolder(), parcels))
 }
 
 // serveShip copies new manifests and their new files to the vault.
-func (s *Store) serveShip(ctx context.Context, manifests []key) error {
+func (f *fetcher) serveShip(ctx context.Context, manifests []key) error {
 	var files []liveFile
 	for _, k := range manifests {
-		m, err := s.ownManifest(k)
+		m, err := f.manifestCache.ownManifest(k)
 		if err != nil {
 			return err
 		}
 		files = append(append(files, m.bornAt(k.owner)...), manifestWith(k))
 	}
-	shipped := s.vaultUse.shippedFor(s.view(), manifests[0])
+	shipped := f.vaultFiles.vaultUse.shippedFor(f.view(), manifests[0])
 	return forEachFile(ctx, files, func(ctx context.Context, file liveFile) error {
 		if _, isShipped := shipped.Load(file.key); isShipped {
 			return nil
 		}
-		data, err := s.shelf.read(file.key)
+		data, err := f.localDisk.shelf.read(file.key)
 		if err != nil {
 			return err
 		}
-		if err := s.config.Vault.Put(ctx, file.vaultName(), data); err != nil {
+		if err := f.config.Vault.Put(ctx, file.vaultName(), data); err != nil {
 			return fmt.Errorf("%w: %w", errVaultRefuses, err)
 		}
 		shipped.Store(file.key, nil)
@@ -183,56 +192,56 @@ func (s *Store) serveShip(ctx context.Context, manifests []key) error {
 var errVaultRefuses = errors.New("the vault did not take a new file")
 
 // FillVault gives the vault every live file that it lacks or is known to have damaged, unless all copies are lost.
-func (s *Store) FillVault(ctx context.Context) (err error) {
-	for _, dataset := range datasetsOf(s.view()) {
-		live, unlearnt := s.filesForVault(ctx, dataset)
-		err = cmp.Or(err, unlearnt, s.copyAbsent(ctx, dataset, fmt.Sprintf(datasetFolderPattern, dataset.ID), live))
+func (f *fetcher) FillVault(ctx context.Context) (err error) {
+	for _, dataset := range datasetsOf(f.view()) {
+		live, unlearnt := f.filesForVault(ctx, dataset)
+		err = cmp.Or(err, unlearnt, f.copyAbsent(ctx, dataset, fmt.Sprintf(datasetFolderPattern, dataset.ID), live))
 	}
 	return err
 }
 
 // filesForVault returns a dataset's live files, but for those of which all copies are lost. After an error the list is incomplete.
-func (s *Store) filesForVault(ctx context.Context, dataset *catalog.Dataset) (live map[bucketID][]liveFile, err error) {
+func (f *fetcher) filesForVault(ctx context.Context, dataset *catalog.Dataset) (live map[bucketID][]liveFile, err error) {
 	live = map[bucketID][]liveFile{}
 	for _, b := range bucketsOf(dataset) {
-		lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
-		err = cmp.Or(err, s.learnUnlessLost(ctx, dataset, b))
-		files, _ := s.liveFiles(dataset, b)
+		lost := f.availability.doubts.of(bucketKey{dataset.ID, b}).lost
+		err = cmp.Or(err, f.learnUnlessLost(ctx, dataset, b))
+		files, _ := f.manifestCache.liveFiles(dataset, b)
 		live[b] = those(files, func(file liveFile) bool { return !lost[file.key] })
 	}
 	return live, err
 }
 
-func (s *Store) isDamagedInVault(file liveFile) bool {
-	_, isDamaged := s.damagedInVault.Load(file.key)
+func (v *vaultFiles) isDamagedInVault(file liveFile) bool {
+	_, isDamaged := v.damagedInVault.Load(file.key)
 	return isDamaged
 }
 
 // learnUnlessLost is learnManifests, but fails only if another try may do better.
-func (s *Store) learnUnlessLost(ctx context.Context, dataset *catalog.Dataset, b bucketID) error {
-	if err := s.learnManifests(ctx, dataset, b); len(s.doubts.of(bucketKey{dataset.ID, b}).lost) == 0 {
+func (f *fetcher) learnUnlessLost(ctx context.Context, dataset *catalog.Dataset, b bucketID) error {
+	if err := f.learnManifests(ctx, dataset, b); len(f.availability.doubts.of(bucketKey{dataset.ID, b}).lost) == 0 {
 		return err
 	}
 	return nil
 }
 
 // copyAbsent copies from the nodes those of some files, all under one prefix, that the vault lacks.
-func (s *Store) copyAbsent(ctx context.Context, dataset *catalog.Dataset, prefix string, files map[bucketID][]liveFile) error {
-	present, err := s.listVault(ctx, prefix)
+func (f *fetcher) copyAbsent(ctx context.Context, dataset *catalog.Dataset, prefix string, files map[bucketID][]liveFile) error {
+	present, err := f.vaultFiles.listVault(ctx, prefix)
 	var isUnfound atomic.Bool // which must not keep the other files out of the vault
 	for b, files := range files {
 		if err != nil {
 			return err
 		}
-		absent := those(files, func(file liveFile) bool { return !present[file.vaultName()] || s.isDamagedInVault(file) })
+		absent := those(files, func(file liveFile) bool { return !present[file.vaultName()] || f.vaultFiles.isDamagedInVault(file) })
 		err = forEachFile(ctx, absent, func(ctx context.Context, file liveFile) error {
-			data, err := s.download(ctx, dataset, b, file)
+			data, err := f.download(ctx, dataset, b, file)
 			if err != nil {
 				isUnfound.Store(true)
 				return nil
 			}
-			if err = s.config.Vault.Put(ctx, file.vaultName(), data); err == nil {
-				s.damagedInVault.Delete(file.key)
+			if err = f.config.Vault.Put(ctx, file.vaultName(), data); err == nil {
+				f.vaultFiles.damagedInVault.Delete(file.key)
 			}
 			return err
 		})
@@ -255,35 +264,35 @@ func readFromVault(ctx context.Context, store vault.Store, file liveFile) ([]byt
 }
 
 // downloadFromVault returns nil if the vault doesn't give the file.
-func (s *Store) downloadFromVault(ctx context.Context, view *catalog.View, file liveFile) []byte {
-	if view.Vault == nil || s.config.Vault.Outage() != nil {
+func (v *vaultFiles) downloadFromVault(ctx context.Context, view *catalog.View, file liveFile) []byte {
+	if view.Vault == nil || v.config.Vault.Outage() != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, file.timeToCopy())
 	defer cancel()
-	data, _ := s.readNotingDamage(ctx, file)
+	data, _ := v.readNotingDamage(ctx, file)
 	return data
 }
 
-func (s *Store) readNotingDamage(ctx context.Context, file liveFile) ([]byte, error) {
-	data, err := readFromVault(ctx, s.config.Vault, file)
+func (v *vaultFiles) readNotingDamage(ctx context.Context, file liveFile) ([]byte, error) {
+	data, err := readFromVault(ctx, v.config.Vault, file)
 	if errors.Is(err, vault.ErrDamaged) {
-		s.damagedInVault.Store(file.key, nil)
+		v.damagedInVault.Store(file.key, nil)
 	} else if err == nil {
-		s.damagedInVault.Delete(file.key)
+		v.damagedInVault.Delete(file.key)
 	}
 	return data, err
 }
 
 // notInVault returns the keys of those of one dataset's files that the vault is known to lack.
-func (s *Store) notInVault(view *catalog.View, files []liveFile) []key {
+func (v *vaultFiles) notInVault(view *catalog.View, files []liveFile) []key {
 	if view.Vault == nil || len(files) == 0 {
 		return keysOf(files)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(v.ctx, askTimeout)
 	defer cancel()
-	present, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, files[0].dataset))
+	present, err := v.listVault(ctx, fmt.Sprintf(datasetFolderPattern, files[0].dataset))
 	return keysOf(those(files, func(file liveFile) bool {
-		return s.isDamagedInVault(file) || err == nil && !present[file.vaultName()]
+		return v.isDamagedInVault(file) || err == nil && !present[file.vaultName()]
 	}))
 }

@@ -237,7 +237,7 @@ func TestALoadSoonLearnsThatWritesToTheVaultHang(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.attachVault()
 		c.must(c.node(1).Await(c.t.Context(), c.view().Version))
-		s, began := &Store{config: c.node(1).store.config}, time.Now()
+		s, began := &vaultFiles{common: &common{config: c.node(1).store.config}}, time.Now()
 		s.config.Vault = frozenVault{c.vault}
 		if err := s.putParcelInVault(c.t.Context(), liveFile{}, nil); !apitypes.HasCode(err, apitypes.CodeVaultUnavailable) || time.Since(began) > 20*time.Second {
 			c.t.Errorf("after %v it gets %v", time.Since(began), err)

@@ -118,15 +118,15 @@ func (c *VaultCleaner) refuse(ctx context.Context, dataset *catalog.Dataset, loa
 }
 
 // discardFromVault deletes all parcels of the same load as one, once the load's refusal is shipped.
-func (s *Store) discardFromVault(parcel liveFile) error {
-	if s.view().Vault == nil {
+func (v *vaultFiles) discardFromVault(parcel liveFile) error {
+	if v.view().Vault == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(v.ctx, transferTimeout)
 	defer cancel()
-	if _, err := s.config.Catalog.ConfirmShipped(ctx); err != nil {
+	if _, err := v.config.Catalog.ConfirmShipped(ctx); err != nil {
 		return err
 	}
-	names, err := s.listVault(ctx, parcel.vaultFolder())
-	return errors.Join(err, s.deleteFromVault(s.ctx, slices.Collect(maps.Keys(names))))
+	names, err := v.listVault(ctx, parcel.vaultFolder())
+	return errors.Join(err, v.deleteFromVault(v.ctx, slices.Collect(maps.Keys(names))))
 }

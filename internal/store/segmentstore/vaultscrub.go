@@ -48,7 +48,7 @@ func (v VaultScrub) Read(ctx context.Context, after string, mostBytes int64) (va
 }
 
 // vaultFilesOf leaves out the files of a manifest that is out of reach.
-func (s *Store) vaultFilesOf(ctx context.Context, dataset *catalog.Dataset) []liveFile {
-	live, _ := s.filesForVault(ctx, dataset)
+func (f *fetcher) vaultFilesOf(ctx context.Context, dataset *catalog.Dataset) []liveFile {
+	live, _ := f.filesForVault(ctx, dataset)
 	return slices.Concat(slices.Collect(maps.Values(live))...)
 }

@@ -65,8 +65,8 @@ func isUnderWay(dataset *catalog.Dataset, name string) bool {
 }
 
 // checkInVault fails only if the vault does not say what has become of a file.
-func (s *Store) checkInVault(ctx context.Context, file liveFile) error {
-	if _, err := s.readNotingDamage(ctx, file); !vault.IsLost(err) {
+func (v *vaultFiles) checkInVault(ctx context.Context, file liveFile) error {
+	if _, err := v.readNotingDamage(ctx, file); !vault.IsLost(err) {
 		return err
 	}
 	return nil

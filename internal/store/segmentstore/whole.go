@@ -46,15 +46,15 @@ func (w *wholeness) update(s *Store, view *catalog.View, surveys []*survey, want
 
 // ConfirmOnActiveNodes fails unless active nodes alone have enough copies of each live file that is not lost.
 // It returns the version of the catalog of which that holds, which was this node's newest a moment ago.
-func (s *Store) ConfirmOnActiveNodes(ctx context.Context) (version uint64, _ error) {
+func (f *fetcher) ConfirmOnActiveNodes(ctx context.Context) (version uint64, _ error) {
 	const passes = 3 // each asks only about the files that came during the one before
 	var confirmed sync.Map
-	for pass := 0; pass < passes && version != s.view().Version; pass++ {
-		view := s.view()
+	for pass := 0; pass < passes && version != f.view().Version; pass++ {
+		view := f.view()
 		counts, ctx := errgroup.WithContext(ctx)
 		for _, dataset := range datasetsOf(view) {
 			for _, b := range bucketsOf(dataset) {
-				counts.Go(func() error { return s.countOnActiveNodes(ctx, view, dataset, b, &confirmed) })
+				counts.Go(func() error { return f.countOnActiveNodes(ctx, view, dataset, b, &confirmed) })
 			}
 		}
 		if err := counts.Wait(); err != nil {
@@ -65,15 +65,15 @@ func (s *Store) ConfirmOnActiveNodes(ctx context.Context) (version uint64, _ err
 	return version, nil
 }
 
-func (s *Store) countOnActiveNodes(ctx context.Context, view *catalog.View, dataset *catalog.Dataset, b bucketID, confirmed *sync.Map) error {
-	defer s.shelf.beginTask()()
-	lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
+func (f *fetcher) countOnActiveNodes(ctx context.Context, view *catalog.View, dataset *catalog.Dataset, b bucketID, confirmed *sync.Map) error {
+	defer f.localDisk.shelf.beginTask()()
+	lost := f.availability.doubts.of(bucketKey{dataset.ID, b}).lost
 	for _, checkpoint := range checkpointsOf(dataset) {
-		if _, err := s.manifestOf(ctx, dataset, checkpoint, b); err != nil && !lost[manifestFileOf(dataset.ID, checkpoint, b).key] {
+		if _, err := f.manifestOf(ctx, dataset, checkpoint, b); err != nil && !lost[manifestFileOf(dataset.ID, checkpoint, b).key] {
 			return err
 		}
 	}
-	files, _ := s.liveFiles(dataset, b)
+	files, _ := f.manifestCache.liveFiles(dataset, b)
 	// The keepers have synced their older files in a round of maintenance. Asking that of those too could mean reading them all.
 	var older, recent []key
 	for _, file := range files {
@@ -85,21 +85,21 @@ func (s *Store) countOnActiveNodes(ctx context.Context, view *catalog.View, data
 			older = append(older, file.key)
 		}
 	}
-	p := s.placementOf(view, dataset)
-	if !s.activeNodesName(ctx, p, b, segmentstorepb.FileRequest_SEEK, older) || !s.activeNodesName(ctx, p, b, segmentstorepb.FileRequest_RENEW, recent) {
+	p := f.placementOf(view, dataset)
+	if !f.activeNodesName(ctx, p, b, segmentstorepb.FileRequest_SEEK, older) || !f.activeNodesName(ctx, p, b, segmentstorepb.FileRequest_RENEW, recent) {
 		return ErrUnavailable
 	}
 	return nil
 }
 
 // activeNodesName reports whether enough of them to confirm a write name each key in their replies.
-func (s *Store) activeNodesName(ctx context.Context, p *placement, b bucketID, verb segmentstorepb.FileRequest_Verb, keys []key) bool {
+func (c *common) activeNodesName(ctx context.Context, p *placement, b bucketID, verb segmentstorepb.FileRequest_Verb, keys []key) bool {
 	areEnough := func(replies map[transport.NodeID]*fileReply) bool {
 		nodes := namedBy(keys[0].dataset, replies)
 		return !slices.ContainsFunc(keys, func(k key) bool { return !p.Survives(nodes[k]) })
 	}
 	return len(keys) == 0 || slices.ContainsFunc([][]transport.NodeID{p.keepers(b), those(p.ranking(b), p.IsActive)}, func(nodes []transport.NodeID) bool {
-		replies, _ := s.askUntil(ctx, nodes, about(verb, b, keys...), areEnough)
+		replies, _ := c.askUntil(ctx, nodes, about(verb, b, keys...), areEnough)
 		return areEnough(replies)
 	})
 }
