@@ -52,7 +52,7 @@ func (r *route) add(next *stop) {
 }
 
 // readAhead prefetches the counterparts of a stop's section in the stops after it. It never waits for the disk.
-func (s *shelf) readAhead(from *stop, offset int) {
+func (s *localFiles) readAhead(from *stop, offset int) {
 	header := from.file.header.Load()
 	for at, left := from.next, s.ahead; at != nil && left > 0 && header != nil; at, left = at.next, left-1 {
 		wanted := span{file: at.file}
@@ -69,7 +69,7 @@ func (s *shelf) readAhead(from *stop, offset int) {
 }
 
 // prefetch is only advice. The read that follows reports any fault.
-func (s *shelf) prefetch(wanted span) error {
+func (s *localFiles) prefetch(wanted span) error {
 	file, err := s.disk.Open(s.path(wanted.file.key))
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func withAllParcels(applied bucket.Load, load catalog.Load) bucket.Load {
 func (f *bucketFiles) Write(data []byte) (bucket.Name, error) {
 	name, write := sha256.Sum256(data), f.store.writeIfRoom
 	if len(f.parcels) == 0 && !f.isCut && onlyRetires(f.dataset) { // with parcels, this is the trial of a further load
-		write = f.store.shelf.writeUnlessHung
+		write = f.store.localFiles.writeUnlessHung
 	}
 	return name, errors.Join(f.ctx.Err(), write(key{name: name, dataset: f.dataset.ID}, data))
 }

@@ -35,13 +35,13 @@ func pieceOf(length int) int { return wholeFile - 1 - length }
 // A section is a span's checked bytes. They are valid only while the section itself is reachable.
 type section struct {
 	data   []byte
-	used   atomic.Int64 // shelf.clock when a scan last asked for it
+	used   atomic.Int64 // localFiles.clock when a scan last asked for it
 	isWarm atomic.Bool  // whether a scan has waited for it: see cold.go
 }
 
 // A reading holds the sections that one piece of a scan is using. It is for one goroutine at a time, which reads one segment at a time.
 type reading struct {
-	shelf      *shelf
+	localFiles *localFiles
 	mostChecks int64 // see scanning.Reader.Read
 	isEarly    bool  // whether the scan is only preparing, and so reads nothing
 	hasWaited  bool  // for cold work, which it does only once
@@ -54,12 +54,12 @@ type reading struct {
 
 // openFile returns one of a bucket's segments, and first fetches it if the node lacks it. It becomes the route's last stop.
 func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (*segment.Segment, error) {
-	c := r.shelf.find(key{name: file.Name, dataset: files.dataset.ID})
+	c := r.localFiles.find(key{name: file.Name, dataset: files.dataset.ID})
 	if c == nil {
 		if _, err := files.Read(file.Name); err != nil {
 			return nil, err
 		}
-		if c = r.shelf.find(key{name: file.Name, dataset: files.dataset.ID}); c == nil {
+		if c = r.localFiles.find(key{name: file.Name, dataset: files.dataset.ID}); c == nil {
 			return nil, errAbsent
 		}
 	}
@@ -67,10 +67,10 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (
 	opened, err := r.open(here)
 	// A scan checks only the sections that it reads, against the header. So the header must be that of this very segment.
 	if err == nil && (c.sizeBytes != file.SizeBytes || opened.Table != file.Table || opened.Days != file.Days || bucket.Range(opened.Bucket) != files.bucket.hashes()) {
-		return nil, r.shelf.noteDamage(c, errDamaged)
+		return nil, r.localFiles.noteDamage(c, errDamaged)
 	}
 	if errors.Is(err, column.ErrDamaged) {
-		return nil, r.shelf.noteDamage(c, err)
+		return nil, r.localFiles.noteDamage(c, err)
 	}
 	if err == nil {
 		route.add(here)
@@ -99,7 +99,7 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 		if err != nil {
 			return nil, err
 		}
-		memory := r.shelf.memory
+		memory := r.localFiles.memory
 		header = opened.From(nil)
 		header.OnSpread(func(values []uint32) { scanning.Count(memory, &values[0], 4*len(values)) })
 		c.header.Store(header)
@@ -120,11 +120,11 @@ func (r *reading) section(wanted lateSection) (*section, error) {
 	if !r.isEarly { // the header, or a table of patients
 		return r.fetch(wanted)
 	}
-	switch read := r.shelf.keptSection(wanted.span); {
+	switch read := r.localFiles.keptSection(wanted.span); {
 	case read != nil && read.isWarm.Load():
 		wanted.stop.hold(wanted.span, read)
 		return read, nil
-	case !r.hasWaited && (read != nil || r.shelf.memory.HasRoom(wanted.length)):
+	case !r.hasWaited && (read != nil || r.localFiles.memory.HasRoom(wanted.length)):
 		r.needSection(wanted)
 	case !slices.ContainsFunc(r.late, wanted.isSame):
 		r.late = append(r.late, wanted)
@@ -134,10 +134,10 @@ func (r *reading) section(wanted lateSection) (*section, error) {
 
 // fetch returns a section from the cache, or else from the disk.
 func (r *reading) fetch(wanted lateSection) (*section, error) {
-	if kept := r.shelf.keptSection(wanted.span); kept != nil {
+	if kept := r.localFiles.keptSection(wanted.span); kept != nil {
 		return kept, nil
 	}
-	r.shelf.readAhead(wanted.stop, wanted.offset)
+	r.localFiles.readAhead(wanted.stop, wanted.offset)
 	return r.readOrBorrow(wanted)
 }
 
@@ -148,7 +148,7 @@ func (r *reading) release() {
 }
 
 // keptSection returns nil unless the section is in memory.
-func (s *shelf) keptSection(wanted span) *section {
+func (s *localFiles) keptSection(wanted span) *section {
 	read := wanted.file.sections.find(wanted)
 	if read == nil {
 		return nil
@@ -159,7 +159,7 @@ func (s *shelf) keptSection(wanted span) *section {
 	return read
 }
 
-func (s *shelf) readSection(wanted span, mostChecks int64, check func([]byte) error) (*section, error) {
+func (s *localFiles) readSection(wanted span, mostChecks int64, check func([]byte) error) (*section, error) {
 	return s.reader.Read(wanted, mostChecks, func(step func()) (*section, error) {
 		return s.newSection(wanted, func(data []byte) error {
 			_, err := s.readAt(wanted.file, data, wanted.offset, step)
@@ -175,7 +175,7 @@ func (s *shelf) readSection(wanted span, mostChecks int64, check func([]byte) er
 }
 
 // newSection returns a section that fill has written, and keeps it if there is room.
-func (s *shelf) newSection(wanted span, fill func(data []byte) error) (_ *section, err error) {
+func (s *localFiles) newSection(wanted span, fill func(data []byte) error) (_ *section, err error) {
 	read, keep := new(section), s.memory.HasRoom(wanted.length)
 	if !keep {
 		s.wantedBytes.Add(int64(wanted.length))
@@ -194,7 +194,7 @@ func (s *shelf) newSection(wanted span, fill func(data []byte) error) (_ *sectio
 }
 
 // evict begins a new round of the cache. If scans have lacked room, it first frees the sections that have been idle longest.
-func (s *shelf) evict() {
+func (s *localFiles) evict() {
 	now, wanted := s.clock.Add(1)-1, s.wantedBytes.Swap(0)+s.memory.Excess() // slabs take their room without asking
 	if wanted == 0 {
 		return

@@ -256,12 +256,12 @@ func (mc *manifestCache) writeManifest(dataset uint32, checkpoint uint64, base *
 		return key{}, err
 	}
 	k := key{sha256.Sum256(data), checkpoint, dataset, manifestFile}
-	if err := mc.localDisk.shelf.writeUnlessHung(k, data); err != nil {
+	if err := mc.localDisk.localFiles.writeUnlessHung(k, data); err != nil {
 		return k, err
 	}
 	m.encoded = data
 	mc.manifests.Store(k, m)
-	return k, mc.localDisk.shelf.secureAll(append(keysOf(m.bornAt(checkpoint)), k)...)
+	return k, mc.localDisk.localFiles.secureAll(append(keysOf(m.bornAt(checkpoint)), k)...)
 }
 
 // bornAt returns the files that a checkpoint was the first to name.

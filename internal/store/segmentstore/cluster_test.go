@@ -295,9 +295,9 @@ func (c *cluster) settle() {
 			status, wanted := s.Status(), s.steering.Load().wanted
 			isWrong := func(held *fileCopy) bool {
 				mayCommit := held.key.kind == parcelFile && !slices.ContainsFunc(dataset.Loads, func(load catalog.Load) bool { return load.ID == held.key.owner })
-				return !mayCommit && (!wanted[held.key] || !s.shelf.isSound(held))
+				return !mayCommit && (!wanted[held.key] || !s.localFiles.isSound(held))
 			}
-			copies := s.shelf.list()
+			copies := s.localFiles.list()
 			return status.Version < max(view.Arranged, dataset.Storage.Changed) || status.Missing+status.Surplus > 0 || s.doubts.count.Load() > 0 ||
 				len(those(copies, func(held *fileCopy) bool { return wanted[held.key] })) != len(wanted) ||
 				len(must(c.node(id).List("/blocks"))) != len(copies) || slices.ContainsFunc(copies, isWrong)
@@ -481,7 +481,7 @@ func (f simulatedFile) Prefetch(_, length int64) error {
 
 // damage inverts every 64th byte in the second half of a file.
 func (n *simulatedNode) damage(held *fileCopy) {
-	path := n.store.shelf.path(held.key)
+	path := n.store.localFiles.path(held.key)
 	if _, err := n.Stat(path); err != nil {
 		return // it has just been deleted
 	}

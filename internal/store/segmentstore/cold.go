@@ -82,7 +82,7 @@ func (s *Store) warm(ctx context.Context, pieces []piece) error {
 	if err != nil {
 		return err
 	}
-	defer s.shelf.coldPlaces.Release(places) // only after the wait, or else a scan that needs one would see when the work has ended
+	defer s.localFiles.coldPlaces.Release(places) // only after the wait, or else a scan that needs one would see when the work has ended
 	began, allowance := time.Now(), leastAllowance
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(int(places))
@@ -117,10 +117,10 @@ func waitOut(ctx context.Context, s *Store, began time.Time, allowance time.Dura
 
 // takeColdPlaces waits for one place, and takes one for each further core if those are free.
 func (s *Store) takeColdPlaces(ctx context.Context) (places int64, _ error) {
-	if err := s.shelf.coldPlaces.Acquire(ctx, 1); err != nil {
+	if err := s.localFiles.coldPlaces.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	if further := int64(s.config.Admission.Cores.Count() - 1); s.shelf.coldPlaces.TryAcquire(further) {
+	if further := int64(s.config.Admission.Cores.Count() - 1); s.localFiles.coldPlaces.TryAcquire(further) {
 		return 1 + further, nil
 	}
 	return 1, nil
@@ -133,7 +133,7 @@ func (s *Store) doColdWork(ctx context.Context, r *reading) error {
 	}
 	defer r.release()
 	for _, wanted := range r.cold.sections {
-		if !proceed() || s.shelf.keptSection(wanted.span) == nil && !s.shelf.memory.HasRoom(wanted.length) {
+		if !proceed() || s.localFiles.keptSection(wanted.span) == nil && !s.localFiles.memory.HasRoom(wanted.length) {
 			continue
 		}
 		read, err := r.fetch(wanted)

@@ -21,7 +21,7 @@ func (c *cluster) timeOfSum() time.Duration {
 
 // makeCold empties the first node's cache, and gives each of its reads a time.
 func (c *cluster) makeCold(eachRead time.Duration) {
-	for _, held := range c.node(1).store.shelf.list() {
+	for _, held := range c.node(1).store.localFiles.list() {
 		held.sections.list.Store(nil)
 	}
 	c.node(1).readNanoseconds.Store(int64(eachRead))
@@ -58,7 +58,7 @@ func TestArraysOfPatientsTakeAsLongWhateverTheirRows(t *testing.T) {
 				rows.Patients = append(rows.Patients, patient)
 			}
 			built := must(segment.Build(table, segment.Header{Days: day.UndatedRange, Patients: numbers}, map[day.Day]segment.Rows{day.Undated: rows}))
-			r, began := &reading{shelf: s.shelf}, time.Now()
+			r, began := &reading{localFiles: s.localFiles}, time.Now()
 			built.NeedArray = func(array segment.Array) {
 				r.needArray(segment.Array{IsWarm: array.IsWarm, Make: func(func() bool) error {
 					return array.Make(func() bool { time.Sleep(40 * time.Microsecond); return !array.IsWarm.Load() }) // for each tile of rows
@@ -80,7 +80,7 @@ func TestOneScansColdWorkHoldsUpNoOthers(t *testing.T) {
 		timeOf := func(work time.Duration, patients uint32) time.Duration {
 			began, pieces := time.Now(), make([]piece, s.config.Admission.Cores.Count())
 			for i := range pieces {
-				pieces[i].reading = &reading{shelf: s.shelf}
+				pieces[i].reading = &reading{localFiles: s.localFiles}
 				pieces[i].reading.needArray(segment.Array{IsWarm: new(atomic.Bool), Make: func(func() bool) error { return sleep(s.ctx, work) }}, patients)
 			}
 			must(0, s.warm(s.ctx, pieces))

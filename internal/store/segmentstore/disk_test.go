@@ -118,7 +118,7 @@ func mergeWithoutRoom(t *testing.T, fullNodes ...transport.NodeID) {
 		c.fill()
 		load, watched := must(c.put(1, allDays, bucket.Replace)), c.node(3).store
 		countSegments := func() int {
-			return len(those(watched.shelf.list(), func(file *fileCopy) bool { return file.key.kind != parcelFile && file.key.kind != manifestFile }))
+			return len(those(watched.localFiles.list(), func(file *fileCopy) bool { return file.key.kind != parcelFile && file.key.kind != manifestFile }))
 		}
 		before := countSegments()
 		c.must(c.finish(1, load)) // its merge waits for a quiet moment
@@ -187,16 +187,16 @@ func TestADiscardedErasureLeavesNoFiles(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		s := c.node(1).store
-		before := len(s.shelf.list())
+		before := len(s.localFiles.list())
 		for _, isTrialLate := range []bool{false, true} {
-			load, end := must(c.put(1, allDays, bucket.Erase)), s.shelf.beginTask() // the task keeps the parcels for a late trial
+			load, end := must(c.put(1, allDays, bucket.Erase)), s.localFiles.beginTask() // the task keeps the parcels for a late trial
 			must(s.Try(s.ctx, c.dataset(), load))
 			s.Discard(c.dataset(), load)
 			if isTrialLate {
 				must(s.Try(s.ctx, c.dataset(), load))
 			}
 			end()
-			c.eventually("the trial's files were deleted", func() bool { return len(s.shelf.list()) == before })
+			c.eventually("the trial's files were deleted", func() bool { return len(s.localFiles.list()) == before })
 		}
 	})
 }
@@ -228,7 +228,7 @@ func TestKnownALongScanWaitsIfEveryKeeperLacksDiskAndMemoryAfterACommit(t *testi
 func TestAFileThatFitsNoMessageIsCopied(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		c.fill()
-		if !slices.ContainsFunc(c.node(1).store.shelf.list(), func(held *fileCopy) bool { return held.sizeBytes > 2*c.limits.pieceBytes }) {
+		if !slices.ContainsFunc(c.node(1).store.localFiles.list(), func(held *fileCopy) bool { return held.sizeBytes > 2*c.limits.pieceBytes }) {
 			c.t.Fatal("every file fits a message")
 		}
 		c.stop(3)
@@ -247,8 +247,8 @@ func TestTheOnlyCopyOfAManifestIsWrittenAgainFromMemory(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		n := c.node(1)
-		held := n.store.shelf.find(manifestFileOf(1, c.dataset().Storage.Newest, firstBucket).key)
-		c.must(n.Remove(n.store.shelf.path(held.key)))
+		held := n.store.localFiles.find(manifestFileOf(1, c.dataset().Storage.Newest, firstBucket).key)
+		c.must(n.Remove(n.store.localFiles.path(held.key)))
 		c.must(durable.SyncFolder(n, "/blocks"))
 		time.Sleep(time.Minute)
 		c.start(1, c.stop(1), c.view())

@@ -14,8 +14,8 @@ import (
 )
 
 func TestWhatIsConfirmedOutlivesAnyFailedWriteAndAPowerCut(t *testing.T) {
-	open := func(disk vfs.FS) (*shelf, error) {
-		return openShelf(Config{Disk: disk, Dir: "/blocks", Logger: slog.New(slog.DiscardHandler), Admission: admissiontest.New(1)}, time.Minute, newAlarm())
+	open := func(disk vfs.FS) (*localFiles, error) {
+		return openLocalFiles(Config{Disk: disk, Dir: "/blocks", Logger: slog.New(slog.DiscardHandler), Admission: admissiontest.New(1)}, time.Minute, newAlarm())
 	}
 	rows := func(item int) []byte { return fmt.Append(nil, "rows ", item) }
 	keyOf := func(item int) key { return key{name: sha256.Sum256(rows(item))} }

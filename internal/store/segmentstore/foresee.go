@@ -42,7 +42,7 @@ func (k slabKeeper) foresee(files *bucketFiles, at point, before *bucket.State, 
 		Version: at.version, History: dataset.History(at.version), Trial: tried.loadID,
 	}
 	k.slabs.Foresee(ctx, slabstore.Order{State: state, Open: func(ctx context.Context) (*slabstore.Rows, func(), error) {
-		end, layout := k.shelf.beginTask(), slab.NewLayout(dataset.Schema.Tables, days)
+		end, layout := k.localFiles.beginTask(), slab.NewLayout(dataset.Schema.Tables, days)
 		rows := rowsOf(&scannable{state: after, isWritten: true}, k.filesOf(ctx, dataset, b, files.base), layout, tiers.With(pairs, ladder.Heights(shape.Top, days)), nil)
 		rows.Patients, rows.MorePatients = int(before.Numbers()), rows.Patients-int(before.Numbers())
 		return rows, end, nil

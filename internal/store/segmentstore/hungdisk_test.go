@@ -69,7 +69,7 @@ func TestKnownANodeWhoseFolderCannotBeListedDoesNotStart(t *testing.T) {
 		n, began := c.node(1), time.Now()
 		n.folderHangs.Store(true)
 		time.AfterFunc(10*time.Minute, func() { n.folderHangs.Store(false) })
-		if _, _ = openShelf(n.store.config, c.limits.stalled, newAlarm()); time.Since(began) < 10*time.Minute {
+		if _, _ = openLocalFiles(n.store.config, c.limits.stalled, newAlarm()); time.Since(began) < 10*time.Minute {
 			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		}
 	})

@@ -13,7 +13,7 @@ const leastBytesPerSecond = 1 << 20
 
 // writeUnlessHung is write for work that a scan may wait for, so that the scan can go to another node. A write that it gives up
 // goes on, and may yet name its file. Until that has ended, others fail at once, and the node confirms no erasure.
-func (s *shelf) writeUnlessHung(k key, data []byte) error {
+func (s *localFiles) writeUnlessHung(k key, data []byte) error {
 	if s.hungWrites.Load() > 0 {
 		return scanning.ErrDiskHangs
 	}

@@ -159,7 +159,7 @@ func (g *gather) orderFor(ctx context.Context, dataset *catalog.Dataset, b bucke
 	for table, days := range g.reads {
 		parts, err := base.state.Segments(table, days)
 		for i := 0; i < len(parts) && err == nil; i++ {
-			if file, _ := parts[i].File(); !s.shelf.has(key{name: file.Name, dataset: dataset.ID}) {
+			if file, _ := parts[i].File(); !s.localFiles.has(key{name: file.Name, dataset: dataset.ID}) {
 				_, err = s.filesOf(ctx, dataset, b, base).Read(file.Name)
 			}
 		}
@@ -195,7 +195,7 @@ func (k slabKeeper) step() (pause time.Duration) {
 				continue
 			}
 			m := k.knownManifest(dataset.ID, head.base, b)
-			if m == nil || !k.shelf.hasSegments(dataset.ID, m, reads) || !k.slabs.Prepare(k.order(dataset, b, head, dataset.UnretiredDays())) {
+			if m == nil || !k.localFiles.hasSegments(dataset.ID, m, reads) || !k.slabs.Prepare(k.order(dataset, b, head, dataset.UnretiredDays())) {
 				pause = k.limits.round / 20
 			}
 		}
@@ -229,7 +229,7 @@ func allReads(layout *slab.Layout) (reads []day.Range) {
 func (k slabKeeper) order(dataset *catalog.Dataset, b bucketID, at point, needed day.Range) slabstore.Order {
 	state := slabstore.State{Bucket: slabstore.Bucket{Dataset: dataset.ID, Bucket: uint32(b)}, Version: at.version, History: dataset.History(at.version)}
 	return slabstore.Order{State: state, Open: func(ctx context.Context) (*slabstore.Rows, func(), error) {
-		end := k.shelf.beginTask()
+		end := k.localFiles.beginTask()
 		rows, err := k.rowsAt(ctx, dataset, b, at, needed)
 		if err != nil {
 			end()
@@ -327,12 +327,12 @@ func partsOf(state *bucket.State, table int, days day.Range) (parts []*bucket.Pa
 
 // decoder reads just the sections that slabs need, and leaves the cache to scans. If the node's own copy is slow or damaged, it takes a whole file.
 func (f *bucketFiles) decoder(part *bucket.Part, withColumns bool) (*segment.Decoder, error) {
-	shelf := f.store.shelf
-	if file, isWritten := part.File(); isWritten && !shelf.lastReadWasSlow.Load() {
+	localFiles := f.store.localFiles
+	if file, isWritten := part.File(); isWritten && !localFiles.lastReadWasSlow.Load() {
 		stops := new(route)
-		opened, err := (&reading{shelf: shelf, mostChecks: scanning.StallChecks}).openFile(f, file, stops)
+		opened, err := (&reading{localFiles: localFiles, mostChecks: scanning.StallChecks}).openFile(f, file, stops)
 		if err == nil {
-			if decoder, err := opened.From(shelf.uncached(stops.last.file)).Decoder(withColumns); err == nil {
+			if decoder, err := opened.From(localFiles.uncached(stops.last.file)).Decoder(withColumns); err == nil {
 				return decoder, nil
 			}
 		}
@@ -344,7 +344,7 @@ func (f *bucketFiles) decoder(part *bucket.Part, withColumns bool) (*segment.Dec
 	return whole.Decoder(withColumns)
 }
 
-func (s *shelf) uncached(c *fileCopy) segment.ReadFunc {
+func (s *localFiles) uncached(c *fileCopy) segment.ReadFunc {
 	return func(offset, length int, check func([]byte) error) ([]byte, error) {
 		piece, _, err := s.readPiece(c.key, int64(offset), int64(length))
 		if err != nil {

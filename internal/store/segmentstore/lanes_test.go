@@ -166,7 +166,7 @@ func TestALostSegmentStopsOnlyTheJobsInLanesThatReadIt(t *testing.T) {
 		m := n.store.knownManifest(1, dataset.Storage.Newest, bucketsOf(dataset)[0])
 		file, _ := must(m.state.Segments(0, oldDays))[0].File()
 		k := key{name: file.Name, dataset: 1}
-		path, data := n.store.shelf.path(k), must(n.store.shelf.read(k))
+		path, data := n.store.localFiles.path(k), must(n.store.localFiles.read(k))
 		disk := c.stop(1)
 		c.must(disk.Remove(path))
 		c.start(1, disk, c.view())
@@ -181,7 +181,7 @@ func TestALostSegmentStopsOnlyTheJobsInLanesThatReadIt(t *testing.T) {
 		if builds := c.slabs().Builds - before; builds > 0 {
 			t.Errorf("jobs on lost days caused %d builds", builds)
 		}
-		c.must(c.node(1).store.shelf.write(k, data))
+		c.must(c.node(1).store.localFiles.write(k, data))
 		c.must(c.runInLanes(1, c.view(), allDays))
 	}, withLanes)
 }

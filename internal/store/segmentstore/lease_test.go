@@ -35,7 +35,7 @@ func TestNoLeaseEndsInAnOutageOfTheVault(t *testing.T) {
 		time.Sleep(3 * c.limits.lease)
 		c.vaultIsAway.Store(false)
 		time.Sleep(c.limits.lease / 2)
-		if !c.node(1).store.shelf.has(parcelFileOf(1, &load, load.Parcels[0]).key) {
+		if !c.node(1).store.localFiles.has(parcelFileOf(1, &load, load.Parcels[0]).key) {
 			c.t.Error("a node has deleted a parcel whose commit it could not have heard of")
 		}
 	}, func(c *cluster) { c.limits.lease = time.Minute })
@@ -61,7 +61,7 @@ func TestAHeldLoadKeepsItsParcelsUntilItIsDismissed(t *testing.T) {
 				c.must(cleaner.Clean(s.ctx))
 				c.expectPurged(true, "beside a load that began after the erasure")
 			}
-			if onNode, inVault := s.shelf.has(parcel.key), must(s.listVault(s.ctx, ""))[parcel.vaultName()]; onNode != want || inVault != want {
+			if onNode, inVault := s.localFiles.has(parcel.key), must(s.listVault(s.ctx, ""))[parcel.vaultName()]; onNode != want || inVault != want {
 				c.t.Errorf("a node has the parcel: %t, and the vault: %t; want %t", onNode, inVault, want)
 			}
 		}
@@ -71,7 +71,7 @@ func TestAHeldLoadKeepsItsParcelsUntilItIsDismissed(t *testing.T) {
 			c.node(id+1).store.endLease(1, load.ID)
 		}
 		c.eventually("no node has the parcel", func() bool {
-			return !slices.ContainsFunc(c.ids(), func(id transport.NodeID) bool { return c.node(id).store.shelf.has(parcel.key) })
+			return !slices.ContainsFunc(c.ids(), func(id transport.NodeID) bool { return c.node(id).store.localFiles.has(parcel.key) })
 		})
 		c.must(s.Confirm(s.ctx, c.dataset(), load))
 		expectKept(true)

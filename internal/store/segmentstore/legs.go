@@ -44,7 +44,7 @@ func (l *leg) section(r *reading, wanted lateSection) (*section, error) {
 	if read := l.sections[wanted.span]; read != nil {
 		return read, nil
 	}
-	s := r.shelf
+	s := r.localFiles
 	l.delay()
 	l.end(s)
 	reads := []lateSection{wanted}
@@ -71,7 +71,7 @@ func (l *leg) section(r *reading, wanted lateSection) (*section, error) {
 	return l.sections[wanted.span], nil
 }
 
-func (l *leg) borrow(s *shelf, bytes int64) bool {
+func (l *leg) borrow(s *localFiles, bytes int64) bool {
 	if l.lentBytes+bytes > s.mostLentBytes/max(legParts, s.legs.Load()) {
 		return false
 	}
@@ -84,7 +84,7 @@ func (l *leg) borrow(s *shelf, bytes int64) bool {
 }
 
 // end returns what the leg has borrowed. Other scans can notice that, so it comes after a delay.
-func (l *leg) end(s *shelf) {
+func (l *leg) end(s *localFiles) {
 	if l.sections != nil {
 		s.legs.Add(-1)
 	}
@@ -93,7 +93,7 @@ func (l *leg) end(s *shelf) {
 }
 
 // isShortOfRoom follows from what scans have found before their first rows.
-func (s *shelf) isShortOfRoom() bool {
+func (s *localFiles) isShortOfRoom() bool {
 	last := s.lastShortage.Load()
 	return last != nil && time.Since(*last) < shortageLife
 }
@@ -108,7 +108,7 @@ func (l *localScan) beginLegs(w *worker, delay func()) {
 // endLegs is called once all cores have ended.
 func (l *localScan) endLegs() {
 	for _, last := range l.legs {
-		last.end(l.store.shelf)
+		last.end(l.store.localFiles)
 	}
 }
 

@@ -40,8 +40,8 @@ func (c *cluster) bytesRead(q *question, meanwhile func()) (early int64, late []
 	w.finish()
 	l.endLegs()
 	c.must(w.err)
-	if note(); late[0] > 0 || n.store.shelf.lentBytes.Load() != 0 {
-		c.t.Errorf("%d bytes were read with no delay, and %d are still lent", late[0], n.store.shelf.lentBytes.Load())
+	if note(); late[0] > 0 || n.store.localFiles.lentBytes.Load() != 0 {
+		c.t.Errorf("%d bytes were read with no delay, and %d are still lent", late[0], n.store.localFiles.lentBytes.Load())
 	}
 	return prepared - opened, late[1:]
 }
@@ -56,7 +56,7 @@ func TestAScanWithRoomReadsTheDiskOnlyBeforeItsFirstRow(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		emptyCache := func() {
-			for _, held := range c.node(1).store.shelf.list() {
+			for _, held := range c.node(1).store.localFiles.list() {
 				held.sections.list.Store(nil)
 			}
 		}
@@ -77,7 +77,7 @@ func TestAScanWithNoRoomReadsTheDiskOnlyAfterADelay(t *testing.T) {
 					c.t.Errorf("%d bytes were read twice, and %d in what should be %d legs", early, late, legs)
 				}
 			}
-			c.node(1).store.shelf.mostLentBytes = 0 // so that each segment is a leg
+			c.node(1).store.localFiles.mostLentBytes = 0 // so that each segment is a leg
 		}
 	}, func(c *cluster) { c.memoryBytes = 0 })
 }
@@ -109,7 +109,7 @@ func TestLegsThatSpanBucketsCountEachPatientOnce(t *testing.T) {
 func TestManyLegsShareTheMemoryThatIsLent(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		s, q := c.node(1).store.shelf, c.bothQuestions()[0]
+		s, q := c.node(1).store.localFiles, c.bothQuestions()[0]
 		_, alone := c.bytesRead(q, func() {})
 		s.legs.Store(s.mostLentBytes)
 		if _, crowded := c.bytesRead(q, func() {}); len(crowded) <= len(alone) || s.legs.Load() != s.mostLentBytes || !s.isShortOfRoom() {

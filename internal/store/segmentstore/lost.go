@@ -50,7 +50,7 @@ func (f *fetcher) mayHaveAllFiles(ctx context.Context, dataset *catalog.Dataset)
 
 // anyNewestFiles reports whether the files of some bucket's newest rows pass a test. Their list is complete if the manifest could be read.
 func (f *fetcher) anyNewestFiles(ctx context.Context, dataset *catalog.Dataset, pass func(b bucketID, keys []key, isComplete bool) bool) bool {
-	defer f.localDisk.shelf.beginTask()()
+	defer f.localDisk.localFiles.beginTask()()
 	newest := *dataset
 	newest.Storage = &catalog.Storage{Oldest: dataset.Storage.Newest, Newest: dataset.Storage.Newest}
 	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {

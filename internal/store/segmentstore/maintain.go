@@ -49,7 +49,7 @@ type survey struct {
 // maintain is one round of bringing this node's files in line with the catalog.
 // Each node fetches and deletes only its own copies, so there is no coordinator.
 func (s *Store) maintain() (pause time.Duration) {
-	ended := s.shelf.endedTasks()
+	ended := s.localFiles.endedTasks()
 	view := s.view()
 	s.doubtSilentHolders()
 	began := time.Now()
@@ -78,20 +78,20 @@ func (s *Store) maintain() (pause time.Duration) {
 	}
 	useful := s.usefulFiles(view, surveys)
 	for _, v := range surveys {
-		surplus := those(keysOf(v.others), func(k key) bool { return !wanted[k] && s.shelf.hasAnyCopy(k) })
+		surplus := those(keysOf(v.others), func(k key) bool { return !wanted[k] && s.localFiles.hasAnyCopy(k) })
 		for _, k := range without(surplus, s.handOver(view, v, surplus)) {
 			useful[k], status.Surplus = true, status.Surplus+1
 		}
 	}
 	var useless []key
-	for _, c := range s.shelf.list() {
+	for _, c := range s.localFiles.list() {
 		if !wanted[c.key] && !useful[c.key] {
 			useless = append(useless, c.key)
 		}
 	}
-	condemned := s.shelf.sweep(useless, ended)
+	condemned := s.localFiles.sweep(useless, ended)
 	for k := range s.manifests.Range {
-		if !wanted[k.(key)] && !s.shelf.has(k.(key)) {
+		if !wanted[k.(key)] && !s.localFiles.has(k.(key)) {
 			s.manifests.Delete(k)
 		}
 	}
@@ -179,7 +179,7 @@ func (a *availability) mayLackMore(v *survey) bool {
 func (a *availability) absentFiles(v *survey) []liveFile {
 	lost := a.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost
 	return those(v.wanted, func(file liveFile) bool {
-		return a.localDisk.shelf.lacks(file) && (!lost[file.key] || a.manifestCache.remembered(file.key) != nil)
+		return a.localDisk.localFiles.lacks(file) && (!lost[file.key] || a.manifestCache.remembered(file.key) != nil)
 	})
 }
 
@@ -197,7 +197,7 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 	fetches.SetLimit(parallelFetches)
 	for _, file := range absent {
 		fetches.Go(func() error {
-			if !s.shelf.lacks(file) {
+			if !s.localFiles.lacks(file) {
 				return nil
 			}
 			data := s.remembered(file.key)
@@ -222,7 +222,7 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 	}
 	err := fetches.Wait()
 	if err == nil && v.placement.isKeeper(s.self, v.bucket) {
-		err = s.shelf.sync(s.shelf.findAll(v.wanted))
+		err = s.localFiles.sync(s.localFiles.findAll(v.wanted))
 	}
 	if err != nil {
 		s.cannotStore.Do(func() { s.config.Logger.Error("cannot store rows", "error", err) })
@@ -242,7 +242,7 @@ func (s *Store) usefulFiles(view *catalog.View, surveys []*survey) map[key]bool 
 	for _, v := range surveys {
 		isUnsure[v.dataset.ID] = isUnsure[v.dataset.ID] || !v.isComplete
 	}
-	copies := s.shelf.list()
+	copies := s.localFiles.list()
 	for _, c := range copies {
 		dataset := view.DatasetByID(c.key.dataset)
 		if dataset == nil || !dataset.OnSegments() { // the view is behind
@@ -316,13 +316,13 @@ func (s *Store) handOver(view *catalog.View, v *survey, keys []key) (safe []key)
 // vouch returns the keys whose files this node has intact and will keep.
 func (s *Store) vouch(keys []key, version uint64) ([]key, error) {
 	steering := s.steering.Load()
-	return s.shelf.secure(those(keys, func(k key) bool { return steering.version >= version && steering.wanted[k] }))
+	return s.localFiles.secure(those(keys, func(k key) bool { return steering.version >= version && steering.wanted[k] }))
 }
 
 // scrub reads the files that have changed, and some that were not read for long or since the node started.
 func (s *Store) scrub() (pause time.Duration) {
 	const filesPerRound = 2000 // a scrub looks at every file, so it is rarer where there are many
-	copies, budget := s.shelf.list(), int64(scrubBytes)
+	copies, budget := s.localFiles.list(), int64(scrubBytes)
 	for _, c := range copies {
 		if s.ctx.Err() != nil {
 			break
@@ -331,11 +331,11 @@ func (s *Store) scrub() (pause time.Duration) {
 		case budget > 0 && (last == nil || time.Since(last.at) > s.limits.scrubAge):
 			budget -= c.sizeBytes
 			if last != nil {
-				pagecache.Drop(s.config.Disk, s.shelf.path(c.key))
+				pagecache.Drop(s.config.Disk, s.localFiles.path(c.key))
 			}
-			_, _ = s.shelf.readCopy(c) // which notes any damage
+			_, _ = s.localFiles.readCopy(c) // which notes any damage
 		case last != nil:
-			s.shelf.isSound(c)
+			s.localFiles.isSound(c)
 		}
 	}
 	return s.limits.round * time.Duration(1+len(copies)/filesPerRound)

@@ -137,7 +137,7 @@ func (mc *manifestCache) ownManifest(k key) (*manifest, error) {
 	if known, found := mc.manifests.Load(k); found {
 		return known.(*manifest), nil
 	}
-	data, err := mc.localDisk.shelf.read(k)
+	data, err := mc.localDisk.localFiles.read(k)
 	if err != nil {
 		return nil, err
 	}

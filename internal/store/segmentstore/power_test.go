@@ -12,9 +12,9 @@ func TestAPowerCutDamagesNoCopy(t *testing.T) {
 		c.fill()
 		var synced []func()
 		for _, id := range c.ids() {
-			for _, held := range those(c.node(id).store.shelf.list(), func(held *fileCopy) bool { return held.synced.Load() }) {
+			for _, held := range those(c.node(id).store.localFiles.list(), func(held *fileCopy) bool { return held.synced.Load() }) {
 				synced = append(synced, func() {
-					if _, err := c.node(id).store.shelf.read(held.key); err != nil {
+					if _, err := c.node(id).store.localFiles.read(held.key); err != nil {
 						c.t.Errorf("node %d lost a synced copy: %v", id, err)
 					}
 				})
@@ -39,7 +39,7 @@ func TestACopyThatWasTornBeforeTheStartIsNoErrorThoughItIsThenSynced(t *testing.
 	for wasSound, level := range map[bool]string{false: "level=WARN", true: "level=ERROR"} {
 		var log bytes.Buffer
 		held := newCopy(key{}, 0)
-		s := &shelf{logger: slog.New(slog.NewTextHandler(&log, nil)), copies: map[key]*fileCopy{held.key: held}}
+		s := &localFiles{logger: slog.New(slog.NewTextHandler(&log, nil)), copies: map[key]*fileCopy{held.key: held}}
 		if held.synced.Store(true); wasSound {
 			held.checked.Store(&check{})
 		}

@@ -129,17 +129,17 @@ func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
 	}
 	s.slabs.Hurry()
 	// A task that began under an older catalog, such as a dry run's trial, may yet write the withdrawn rows.
-	last, _ := s.leftovers.lastTasks.LoadOrStore(withdrawal, s.shelf.begunTasks())
-	for deadline := time.Now().Add(taskPatience); s.shelf.endedTasks() < last.(uint64); {
+	last, _ := s.leftovers.lastTasks.LoadOrStore(withdrawal, s.localFiles.begunTasks())
+	for deadline := time.Now().Add(taskPatience); s.localFiles.endedTasks() < last.(uint64); {
 		if time.Now().After(deadline) || sleep(s.ctx, leastRoundPause) != nil {
 			return errNotPurged
 		}
 	}
 	tasksEnded, _ := s.leftovers.tasksEnded.LoadOrStore(withdrawal, time.Now())
-	if s.config.Vault.MayStillWrite(tasksEnded.(time.Time)) || s.shelf.hungWrites.Load() > 0 || !s.slabs.Purge(id, withdrawal) {
+	if s.config.Vault.MayStillWrite(tasksEnded.(time.Time)) || s.localFiles.hungWrites.Load() > 0 || !s.slabs.Purge(id, withdrawal) {
 		return errNotPurged
 	}
-	// The folder has more than the shelf knows of: day blocks, unfinished files, and files that could not be deleted.
+	// The folder has more than localFiles knows of: day blocks, unfinished files, and files that could not be deleted.
 	listed, err := s.config.Disk.List(s.config.Dir)
 	if err != nil {
 		return errNotPurged

@@ -25,7 +25,7 @@ func TestAnErasureWaitsForDayBlocksAndEarlierTasks(t *testing.T) {
 		n := c.node(2)
 		c.must(c.load(1, allDays, bucket.Erase))
 		c.settle()
-		end := n.store.shelf.beginTask()
+		end := n.store.localFiles.beginTask()
 		c.expectPurged(false, "while a task may write old rows")
 		block := n.PathJoin(n.store.config.Dir, "1_0_0000000000000001.block")
 		c.must(must(n.Create(block, vfs.WriteCategoryUnspecified)).Close())

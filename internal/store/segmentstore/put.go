@@ -63,8 +63,8 @@ func (d *localDisk) storeParcel(ctx context.Context, k key, data []byte) error {
 	case !k.matches(data):
 		err = errDamaged
 	case err == nil:
-		if err = d.shelf.write(k, data); err == nil {
-			err = d.shelf.secureAll(k)
+		if err = d.localFiles.write(k, data); err == nil {
+			err = d.localFiles.secureAll(k)
 		}
 	}
 	if err != nil {
@@ -122,7 +122,7 @@ func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, load cata
 func putAgain(ctx context.Context, s *Store, dataset *catalog.Dataset, load catalog.Load, b bucketID) error {
 	for _, parcel := range those(load.Parcels, func(parcel catalog.Parcel) bool { return bucketWith(dataset, parcel.FirstHash) == b }) {
 		file := parcelFileOf(dataset.ID, &load, parcel)
-		data, err := s.shelf.read(file.key)
+		data, err := s.localFiles.read(file.key)
 		if err != nil {
 			data, err = s.download(ctx, dataset, b, file)
 		}
@@ -165,7 +165,7 @@ func (s *Store) Discard(dataset *catalog.Dataset, load catalog.Load) {
 }
 
 func (s *Store) endLease(dataset uint32, load uint64) {
-	for _, c := range s.shelf.list() {
+	for _, c := range s.localFiles.list() {
 		if c.key.kind == parcelFile && c.key.dataset == dataset && c.key.owner == load {
 			c.renewed.Store(new(time.Time))
 		}

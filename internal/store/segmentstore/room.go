@@ -29,9 +29,9 @@ var ErrNoRoomToRewrite = errors.New("the nodes' disks have no room for a second 
 type localDisk struct {
 	*common
 
-	shelf   *shelf
-	usage   scanning.Reader[string, vfs.DiskUsage] // so that a folder which hangs keeps one thread, however many ask
-	storing chan struct{}                          // has an item for each parcel that is being written
+	localFiles *localFiles
+	usage      scanning.Reader[string, vfs.DiskUsage] // so that a folder which hangs keeps one thread, however many ask
+	storing    chan struct{}                          // has an item for each parcel that is being written
 }
 
 // checkRoom leaves the ledger and the catalog room on the disk. Without them no job would run,
@@ -60,10 +60,10 @@ func reserveOf(disk *vfs.DiskUsage) uint64 {
 
 // writeIfRoom is for a merge or a copy. A load of two rows can have those write all of a table again.
 func (d *localDisk) writeIfRoom(k key, data []byte) error {
-	if err := d.checkRoom(len(data), halfReserve); err != nil && !d.shelf.has(k) {
+	if err := d.checkRoom(len(data), halfReserve); err != nil && !d.localFiles.has(k) {
 		return err
 	}
-	return d.shelf.writeUnlessHung(k, data)
+	return d.localFiles.writeUnlessHung(k, data)
 }
 
 // checkRoomToMerge refuses a large load if this node could not write the segments of its days again, in all buckets that it keeps.

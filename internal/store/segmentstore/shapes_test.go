@@ -15,7 +15,7 @@ import (
 func (c *cluster) shapeOn(id transport.NodeID, version uint64) shape.Shape {
 	n, dataset := c.node(id), c.dataset()
 	c.must(n.Await(n.ctx, c.view().Version))
-	defer n.store.shelf.beginTask()()
+	defer n.store.localFiles.beginTask()()
 	return must(n.store.shapeAt(n.ctx, dataset, bucketsOf(dataset)[0], point{dataset.Storage.Newest, version}, shape.NewLadder(dataset.Schema), allDays))
 }
 

@@ -43,7 +43,7 @@ func (d *localDisk) shardCopies(view *catalog.View) func(*catalog.Dataset, liveF
 		switch disk, err := usage(); {
 		case err != nil: // any write will meet that fault
 			return true
-		case d.shelf.has(file.key):
+		case d.localFiles.has(file.key):
 			return disk.AvailBytes >= reservesToKeep*reserveOf(disk)
 		default:
 			return disk.AvailBytes >= reservesToFetch*reserveOf(disk)+toFetch.Add(uint64(file.sizeBytes))

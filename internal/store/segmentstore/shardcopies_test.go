@@ -34,9 +34,9 @@ func TestAShardsNodeDropsItsCopiesWhenItsDiskFills(t *testing.T) {
 	simulate(t, 9, 3, func(c *cluster) {
 		c.fill()
 		n := c.node(c.view().Placement[catalog.ShardGroup(0)][0])
-		before := len(n.store.shelf.list())
+		before := len(n.store.localFiles.list())
 		n.diskIsNearlyFull.Store(true)
-		c.eventually("the node made room", func() bool { return len(n.store.shelf.list()) < before })
+		c.eventually("the node made room", func() bool { return len(n.store.localFiles.list()) < before })
 		c.settle()
 	})
 }

@@ -162,7 +162,7 @@ func (c *cluster) fault(backups map[transport.NodeID]backup) {
 		})
 	case 4:
 		c.loseDisk(func() {
-			for _, held := range those(n.store.shelf.list(), func(*fileCopy) bool { return c.draw(2) == 0 }) {
+			for _, held := range those(n.store.localFiles.list(), func(*fileCopy) bool { return c.draw(2) == 0 }) {
 				n.damage(held)
 			}
 		})

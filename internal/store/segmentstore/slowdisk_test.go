@@ -19,7 +19,7 @@ func TestASlowDiskHoldsUpNoScanWhileAnotherNodeHasItsFiles(t *testing.T) {
 			}
 		}
 		for _, other := range c.ids()[1:] {
-			for _, held := range c.node(other).store.shelf.list() {
+			for _, held := range c.node(other).store.localFiles.list() {
 				c.node(other).damage(held)
 			}
 		}

@@ -339,7 +339,7 @@ func (s *Store) build(files *bucketFiles, base *catalog.Checkpoint, part *bucket
 // applyLoads brings the buckets that this node keeps up to the last load, so that no scan or trial has to.
 func (s *Store) applyLoads() (pause time.Duration) {
 	view := s.view()
-	defer s.shelf.beginTask()()
+	defer s.localFiles.beginTask()()
 	var buckets sync.WaitGroup
 	for _, dataset := range datasetsOf(view) {
 		p, head := s.placementOf(view, dataset), headOf(dataset)

@@ -14,7 +14,7 @@
 //   - gather.go sends a scan to one holder of each bucket, and local.go runs it there.
 //   - lanes.go has slabs built of the buckets that this node holds, and runs programs on those.
 //   - totals.go keeps sums of many days in memory, which spare scans those rows.
-//   - reach.go knows which files can't be found, so that no job on them is charged.
+//   - availability.go knows which files can't be found, so that no job on them is charged.
 //
 // Exact results travel only between nodes. A file's name and size come from rows, so they
 // are in no error, log line or metric. journal/segment-store.md argues why all this is safe.
@@ -167,10 +167,10 @@ func open(config Config, limits limits) (*Store, error) {
 	}
 	s.linkParts()
 	var err error
-	if s.shelf, err = openShelf(config, limits.stalled, s.maintenance); err != nil {
+	if s.localFiles, err = openLocalFiles(config, limits.stalled, s.maintenance); err != nil {
 		return nil, fmt.Errorf("opening the store of segments: %w", err)
 	}
-	s.shelf.mostLentBytes = max(leastLentBytes, config.Memory.Limit()/lentParts)
+	s.localFiles.mostLentBytes = max(leastLentBytes, config.Memory.Limit()/lentParts)
 	s.usage.Patience = limits.stalled
 	s.convoys = scanning.NewConvoys(config.Admission.Cores, &s.progress)
 	s.slabs = slabstore.New(slabstore.Config{
@@ -210,7 +210,7 @@ func open(config Config, limits limits) (*Store, error) {
 		return sweepInterval
 	})
 	s.repeat(nil, func() time.Duration {
-		s.shelf.evict()
+		s.localFiles.evict()
 		return limits.round
 	})
 	return s, nil
@@ -221,7 +221,7 @@ func (s *Store) Close() {
 	s.stop()
 	s.loops.Wait()
 	s.slabs.Close()
-	s.shelf.close()
+	s.localFiles.close()
 }
 
 // datasetsOf returns the datasets that are on segments.
@@ -315,7 +315,7 @@ func (s *Store) Status() Status {
 
 // DiskHangs reports whether a read has stalled, and none has ended since, or another node has overtaken an overdue one, or a write hangs.
 func (d *localDisk) DiskHangs() bool {
-	return d.shelf.reader.Hangs() || d.shelf.overdueReads.Load() > 0 || d.shelf.hungWrites.Load() > 0
+	return d.localFiles.reader.Hangs() || d.localFiles.overdueReads.Load() > 0 || d.localFiles.hungWrites.Load() > 0
 }
 
 // Advanced reports whether any scan has made progress since the last call. A scan that

@@ -51,7 +51,7 @@ func TestACheckpointSurvivesAPowerCutBeforeItsCommit(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		c.must(c.load(1, allDays, bucket.Replace))
 		isManifest := func(held *fileCopy) bool { return held.key.kind == manifestFile && held.synced.Load() }
-		c.eventually("the buckets were sealed", func() bool { return len(those(c.node(1).store.shelf.list(), isManifest)) == catalog.FirstBuckets })
+		c.eventually("the buckets were sealed", func() bool { return len(those(c.node(1).store.localFiles.list(), isManifest)) == catalog.FirstBuckets })
 		time.Sleep(commitTime / 10)
 		c.cutAllPower()
 		for _, id := range c.ids() {
@@ -199,7 +199,7 @@ func TestAScanReadsOnlyItsColumnsAndOnlyOnceIfTheyFit(t *testing.T) {
 			return n.readBytes.Load() - before
 		}
 		var stored int64
-		for _, held := range n.store.shelf.list() {
+		for _, held := range n.store.localFiles.list() {
 			stored += held.sizeBytes
 		}
 		if first, second := bytesRead(), bytesRead(); first == 0 || first > stored/2 || second > 0 {
@@ -232,7 +232,7 @@ func TestAPaidJobWaitsOnlyForTheSegmentsOfItsTables(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
-		c.must(c.node(1).Remove(c.node(1).store.shelf.path(those(files, func(file liveFile) bool { return file.isSegment })[0].key)))
+		c.must(c.node(1).Remove(c.node(1).store.localFiles.path(those(files, func(file liveFile) bool { return file.isSegment })[0].key)))
 		s := c.node(1).store
 		c.eventually("the loss is known", func() bool { return s.Lost(c.dataset(), allDays) })
 		if s.CanRead(c.dataset(), allDays, []int{0, 1}) {
@@ -251,7 +251,7 @@ func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 				files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
 				oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
 				for _, id := range c.placement().holders(firstBucket) {
-					c.must(c.node(id).Remove(c.node(id).store.shelf.path(oldest.key)))
+					c.must(c.node(id).Remove(c.node(id).store.localFiles.path(oldest.key)))
 				}
 				if lost == allDays {
 					c.emptyEveryDisk()
@@ -280,7 +280,7 @@ func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 // restartWithout deletes, on all nodes, the first file of a bucket that passes a test.
 func (c *cluster) restartWithout(passes func(liveFile) bool) {
 	files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
-	disks, path := map[transport.NodeID]*vfs.MemFS{}, c.node(1).store.shelf.path(those(files, passes)[0].key)
+	disks, path := map[transport.NodeID]*vfs.MemFS{}, c.node(1).store.localFiles.path(those(files, passes)[0].key)
 	for _, id := range c.ids() {
 		disks[id] = c.stop(id)
 		c.must(disks[id].RemoveAll(path))
@@ -366,7 +366,7 @@ func TestTheVaultKeepsJustTheLiveFiles(t *testing.T) {
 				c.t.Fatalf("the vault has %d files, of which %d are live, and lacks %v: %v", len(names), live, lost, err)
 			}
 		}
-		if s.shelf.has(parcelFileOf(1, &abandoned, abandoned.Parcels[0]).key) {
+		if s.localFiles.has(parcelFileOf(1, &abandoned, abandoned.Parcels[0]).key) {
 			c.t.Error("a node has kept a parcel past its lease")
 		}
 		if c.refused[abandoned.ID] == nil {

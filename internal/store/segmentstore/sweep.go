@@ -6,7 +6,7 @@ import (
 )
 
 // beginTask keeps every file from being deleted that is useful now, or that the caller writes or claims, until it calls end.
-func (s *shelf) beginTask() (end func()) {
+func (s *localFiles) beginTask() (end func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastTask++
@@ -19,14 +19,14 @@ func (s *shelf) beginTask() (end func()) {
 	}
 }
 
-func (s *shelf) begunTasks() uint64 {
+func (s *localFiles) begunTasks() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.lastTask
 }
 
 // endedTasks returns a number up to which all tasks have ended.
-func (s *shelf) endedTasks() uint64 {
+func (s *localFiles) endedTasks() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	ended := s.lastTask
@@ -39,7 +39,7 @@ func (s *shelf) endedTasks() uint64 {
 // sweep deletes useless files in two steps, because a task may still read such a file, or be about to list it in a manifest.
 // The first sweep condemns a file. A later one deletes it, if the tasks of that time had ended before the caller found
 // it useless again. ended is endedTasks from before the caller looked. sweep returns how many files are left waiting.
-func (s *shelf) sweep(useless []key, ended uint64) (waiting int) {
+func (s *localFiles) sweep(useless []key, ended uint64) (waiting int) {
 	var due []key
 	s.mutex.Lock()
 	earlier := s.condemned
@@ -60,7 +60,7 @@ func (s *shelf) sweep(useless []key, ended uint64) (waiting int) {
 	return len(useless) - len(due)
 }
 
-func (s *shelf) removeCondemned(k key) {
+func (s *localFiles) removeCondemned(k key) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	s.mutex.Lock()

@@ -66,11 +66,11 @@ func (f forgetfulFile) Sync() error {
 func TestAFileThatIsConfirmedAfterAFailedSyncOutlivesAPowerCut(t *testing.T) {
 	data := []byte("rows")
 	k := key{name: sha256.Sum256(data)}
-	start := func(disk vfs.FS) *shelf {
+	start := func(disk vfs.FS) *localFiles {
 		config := Config{Disk: disk, Dir: "/blocks", Logger: slog.New(slog.DiscardHandler), Admission: admissiontest.New(1)}
-		return must(openShelf(config, time.Minute, newAlarm()))
+		return must(openLocalFiles(config, time.Minute, newAlarm()))
 	}
-	store := func(s *shelf) error {
+	store := func(s *localFiles) error {
 		if err := s.write(k, data); err != nil {
 			return err
 		}

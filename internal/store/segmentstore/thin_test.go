@@ -19,7 +19,7 @@ func TestAThinViewGivesNoWrongCountAndDeletesNothingLive(t *testing.T) {
 			c.settle()
 		}
 		history, newest, view := c.entries, c.view(), new(catalog.View)
-		live := c.node(1).store.shelf.list()
+		live := c.node(1).store.localFiles.list()
 		c.lagging.Store(1)
 		for _, whole := range history[:len(history)-2] {
 			entry := proto.CloneOf(whole)
@@ -32,7 +32,7 @@ func TestAThinViewGivesNoWrongCountAndDeletesNothingLive(t *testing.T) {
 			if c.scan(1, view, allDays) == nil {
 				t.Errorf("version %d was scanned without its files", view.Version)
 			}
-			gone := those(live, func(file *fileCopy) bool { return !c.node(1).store.shelf.has(file.key) })
+			gone := those(live, func(file *fileCopy) bool { return !c.node(1).store.localFiles.has(file.key) })
 			if len(gone) > 0 || c.view() != newest {
 				t.Fatalf("at version %d the node deleted %d live files, and made %d changes", view.Version, len(gone), c.view().Version-newest.Version)
 			}

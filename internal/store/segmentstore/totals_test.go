@@ -20,7 +20,7 @@ func (c *cluster) sum(pinned *catalog.View, days day.Range) (readsRows bool) {
 	c.t.Helper()
 	n, spec, dataset := c.node(1), scanOf(days), pinned.DatasetByID(1)
 	spec.Measures = spec.Measures[:2]
-	for _, held := range n.store.shelf.list() {
+	for _, held := range n.store.localFiles.list() {
 		held.sections.list.Store(nil)
 	}
 	c.must(n.Await(n.ctx, pinned.Version))

@@ -152,7 +152,7 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 		return nil, err
 	}
 	if request.Verb != segmentstorepb.FileRequest_CONFIRM_PURGE { // which waits for tasks
-		defer s.shelf.beginTask()()
+		defer s.localFiles.beginTask()()
 	}
 	keys := decodeKeys(request.Dataset, request.Keys)
 	var named []key
@@ -160,15 +160,15 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	case verb == segmentstorepb.FileRequest_STORE && len(keys) == 1:
 		err = s.storeParcel(ctx, keys[0], request.Data)
 	case verb == segmentstorepb.FileRequest_FETCH && len(keys) == 1:
-		reply.Data, reply.SizeBytes, err = s.shelf.readPiece(keys[0], request.Offset, cmp.Or(max(request.MostBytes, 0), math.MaxInt64))
+		reply.Data, reply.SizeBytes, err = s.localFiles.readPiece(keys[0], request.Offset, cmp.Or(max(request.MostBytes, 0), math.MaxInt64))
 	case verb == segmentstorepb.FileRequest_SEEK:
-		named = those(keys, s.shelf.has)
+		named = those(keys, s.localFiles.has)
 	case verb == segmentstorepb.FileRequest_SUSPECT:
 		s.suspect(bucketKey{request.Dataset, bucketID(request.Bucket)})
 	case verb == segmentstorepb.FileRequest_SEEK_ONWARD:
 		named, err = s.serveSeekOnward(ctx, request, keys)
 	case verb == segmentstorepb.FileRequest_RENEW:
-		named, err = s.shelf.secure(keys)
+		named, err = s.localFiles.secure(keys)
 	case verb == segmentstorepb.FileRequest_VOUCH:
 		named, err = s.vouch(keys, request.CatalogVersion)
 	case verb == segmentstorepb.FileRequest_DISCARD:
@@ -229,7 +229,7 @@ func (f *fetcher) obtain(ctx context.Context, dataset *catalog.Dataset, b bucket
 	if err := f.localDisk.checkRoom(len(data), quarterReserve); err != nil && file.kind != manifestFile { // a node deletes nothing until it has the manifests
 		return nil, err
 	}
-	return data, f.localDisk.shelf.writeUnlessHung(file.key, data)
+	return data, f.localDisk.localFiles.writeUnlessHung(file.key, data)
 }
 
 var errNoCopy = fmt.Errorf("%w: none has a copy of some rows; retry, or use another node", ErrUnavailable)

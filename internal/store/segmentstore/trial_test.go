@@ -86,7 +86,7 @@ func TestANodeWithLittleMemoryWritesOutALargeLoadsRowsAtOnce(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.must(c.load(1, allDays, bucket.Replace))
 		s, dataset := c.node(1).store, c.dataset()
-		defer s.shelf.beginTask()()
+		defer s.localFiles.beginTask()()
 		for _, b := range bucketsOf(dataset) {
 			if rows := must(s.stateAt(s.ctx, dataset, b, headOf(dataset))).UnmergedRows(); rows > 0 {
 				c.t.Errorf("bucket %d has %d rows in memory", b, rows)

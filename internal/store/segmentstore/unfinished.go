@@ -107,7 +107,7 @@ func (s *Store) endIdleLoads() (pause time.Duration) {
 
 func (s *Store) watchAllLoads(ctx context.Context, dataset uint32, alsoInVault bool) error {
 	names := map[string]bool{}
-	for _, c := range s.shelf.list() {
+	for _, c := range s.localFiles.list() {
 		if c.key.dataset == dataset && c.key.kind == parcelFile {
 			names[c.key.fileName()] = true
 		}

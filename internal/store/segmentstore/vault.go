@@ -177,7 +177,7 @@ func (f *fetcher) serveShip(ctx context.Context, manifests []key) error {
 		if _, isShipped := shipped.Load(file.key); isShipped {
 			return nil
 		}
-		data, err := f.localDisk.shelf.read(file.key)
+		data, err := f.localDisk.localFiles.read(file.key)
 		if err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ func (f *fetcher) ConfirmOnActiveNodes(ctx context.Context) (version uint64, _ e
 }
 
 func (f *fetcher) countOnActiveNodes(ctx context.Context, view *catalog.View, dataset *catalog.Dataset, b bucketID, confirmed *sync.Map) error {
-	defer f.localDisk.shelf.beginTask()()
+	defer f.localDisk.localFiles.beginTask()()
 	lost := f.availability.doubts.of(bucketKey{dataset.ID, b}).lost
 	for _, checkpoint := range checkpointsOf(dataset) {
 		if _, err := f.manifestOf(ctx, dataset, checkpoint, b); err != nil && !lost[manifestFileOf(dataset.ID, checkpoint, b).key] {

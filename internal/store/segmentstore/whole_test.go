@@ -57,7 +57,7 @@ func TestADamagedCopyOfNewRowsDoesNotCountForARemoval(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		n := c.node(1)
-		n.damage(those(n.store.shelf.list(), func(held *fileCopy) bool { return held.key.kind != manifestFile })[0])
+		n.damage(those(n.store.localFiles.list(), func(held *fileCopy) bool { return held.key.kind != manifestFile })[0])
 		if _, err := n.store.ConfirmOnActiveNodes(n.ctx); err == nil {
 			t.Error("the copy counted")
 		}

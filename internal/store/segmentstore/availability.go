@@ -118,7 +118,7 @@ func (a *availability) doubtSilentHolders() {
 func (mc *manifestCache) needs(dataset *catalog.Dataset, b bucketID, at point, days day.Range) (absent []liveFile, isGivenUp bool) {
 	m := mc.knownManifest(dataset.ID, at.base, b)
 	if m == nil {
-		return those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, mc.localDisk.shelf.lacks), false
+		return those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, mc.localDisk.localFiles.lacks), false
 	}
 	loads := at.loads(dataset)
 	isLoaded := func(days day.Range) bool {
@@ -135,7 +135,7 @@ func (mc *manifestCache) needs(dataset *catalog.Dataset, b bucketID, at point, d
 	files := those(m.files, func(file liveFile) bool {
 		return overlap(file.days, days) || isLoaded(file.days) || file.days.Len() == 0 || !file.isSegment && at.isDerived()
 	})
-	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), mc.localDisk.shelf.lacks), isGivenUp
+	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), mc.localDisk.localFiles.lacks), isGivenUp
 }
 
 // A need is a file that some days depend on.
@@ -285,7 +285,7 @@ func (f *fetcher) searchBucket(view *catalog.View, dataset *catalog.Dataset, b b
 	after = doubt{since: before.since, isSilent: !slices.ContainsFunc(p.holders(b), f.config.Network.Up)}
 	_ = f.learnManifests(f.ctx, dataset, b) // one that is out of reach is then sought like any file
 	files, _ := f.manifestCache.liveFiles(dataset, b)
-	files = those(files, f.localDisk.shelf.lacks)
+	files = those(files, f.localDisk.localFiles.lacks)
 	unfound := f.availability.seekOnKeepers(f.ctx, p, b, keysOf(files))
 	if len(unfound) > 0 {
 		everyone := slices.Collect(maps.Keys(view.Peers()))

@@ -36,8 +36,8 @@ var (
 	errSyncFailed = errors.New("the disk has failed a sync")
 )
 
-// shelf is the folder with a node's own copies. It is safe for concurrent use.
-type shelf struct {
+// localFiles is the folder with a node's own copies. It is safe for concurrent use.
+type localFiles struct {
 	disk     vfs.FS
 	dir      string
 	logger   *slog.Logger
@@ -83,7 +83,7 @@ type fileCopy struct {
 	// since the fault may pass and the copy may be the last one.
 	damaged atomic.Bool
 	synced  atomic.Bool
-	// written is shelf.failedSyncs from before this process last wrote the file, or nil if an earlier process did.
+	// written is localFiles.failedSyncs from before this process last wrote the file, or nil if an earlier process did.
 	written atomic.Pointer[int64]
 	checked atomic.Pointer[check]     // nil until the whole file was read or written
 	renewed atomic.Pointer[time.Time] // when a parcel's load last showed signs of life
@@ -95,9 +95,9 @@ type fileCopy struct {
 // check records when a file was last found sound, and its date then.
 type check struct{ at, modified time.Time }
 
-// openShelf lists the files and reads none of them.
-func openShelf(config Config, patience time.Duration, onDamage alarm) (*shelf, error) {
-	s := &shelf{
+// openLocalFiles lists the files and reads none of them.
+func openLocalFiles(config Config, patience time.Duration, onDamage alarm) (*localFiles, error) {
+	s := &localFiles{
 		disk: config.Disk, dir: config.Dir, logger: config.Logger, memory: config.Memory, onDamage: onDamage,
 		copies: map[key]*fileCopy{}, tasks: map[uint64]bool{}, condemned: map[key]uint64{},
 	}
@@ -129,7 +129,7 @@ func newCopy(k key, sizeBytes int64) *fileCopy {
 // renew starts a parcel's lease afresh. So does a restart, and no jump of the clock can end one.
 func (c *fileCopy) renew() { c.renewed.Store(new(time.Now())) }
 
-func (s *shelf) path(k key) string { return s.disk.PathJoin(s.dir, k.fileName()) }
+func (s *localFiles) path(k key) string { return s.disk.PathJoin(s.dir, k.fileName()) }
 
 // withoutPath returns the cause of a disk's error, which lacks the file's secret name.
 func withoutPath(err error) error {
@@ -143,7 +143,7 @@ func withoutPath(err error) error {
 }
 
 // find returns a copy that is not known to be damaged, or nil.
-func (s *shelf) find(k key) *fileCopy {
+func (s *localFiles) find(k key) *fileCopy {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if c := s.copies[k]; c != nil && !c.damaged.Load() {
@@ -152,19 +152,19 @@ func (s *shelf) find(k key) *fileCopy {
 	return nil
 }
 
-func (s *shelf) has(k key) bool { return s.find(k) != nil }
+func (s *localFiles) has(k key) bool { return s.find(k) != nil }
 
-func (s *shelf) lacks(file liveFile) bool { return !s.has(file.key) }
+func (s *localFiles) lacks(file liveFile) bool { return !s.has(file.key) }
 
 // hasAnyCopy is true of a damaged copy too.
-func (s *shelf) hasAnyCopy(k key) bool {
+func (s *localFiles) hasAnyCopy(k key) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.copies[k] != nil
 }
 
-// findAll returns the copies that the shelf has of some files.
-func (s *shelf) findAll(files []liveFile) (copies []*fileCopy) {
+// findAll returns the copies that this node has of some files.
+func (s *localFiles) findAll(files []liveFile) (copies []*fileCopy) {
 	for _, file := range files {
 		if c := s.find(file.key); c != nil {
 			copies = append(copies, c)
@@ -174,14 +174,14 @@ func (s *shelf) findAll(files []liveFile) (copies []*fileCopy) {
 }
 
 // list returns every copy, damaged ones too.
-func (s *shelf) list() []*fileCopy {
+func (s *localFiles) list() []*fileCopy {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return slices.Collect(maps.Values(s.copies))
 }
 
 // claim is find for a task that has a new use for a file. The file then stays until that task has ended.
-func (s *shelf) claim(k key) *fileCopy {
+func (s *localFiles) claim(k key) *fileCopy {
 	s.mutex.Lock()
 	delete(s.condemned, k)
 	s.mutex.Unlock()
@@ -189,7 +189,7 @@ func (s *shelf) claim(k key) *fileCopy {
 }
 
 // write stores a file whose bytes match its key. Its name is durable only after sync.
-func (s *shelf) write(k key, data []byte) error {
+func (s *localFiles) write(k key, data []byte) error {
 	if c := s.claim(k); c != nil && s.isUnchanged(c) {
 		c.renew()
 		return nil
@@ -199,7 +199,7 @@ func (s *shelf) write(k key, data []byte) error {
 
 // writeCopy names a file only once its bytes are on the disk. So a failed write leaves nothing that a later sync,
 // by this process or the next, could pass: Linux reports such a failure once, and then counts the pages as clean.
-func (s *shelf) writeCopy(c *fileCopy, data []byte) error {
+func (s *localFiles) writeCopy(c *fileCopy, data []byte) error {
 	unfinished := s.disk.PathJoin(s.dir, rand.Text()+unfinishedSuffix)
 	err := s.create(unfinished, data)
 	if err == nil {
@@ -212,7 +212,7 @@ func (s *shelf) writeCopy(c *fileCopy, data []byte) error {
 	return nil
 }
 
-func (s *shelf) create(path string, data []byte) error {
+func (s *localFiles) create(path string, data []byte) error {
 	file, err := s.disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -226,7 +226,7 @@ func (s *shelf) create(path string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-func (s *shelf) install(unfinished string, c *fileCopy) error {
+func (s *localFiles) install(unfinished string, c *fileCopy) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	if s.closed {
@@ -250,14 +250,14 @@ func (s *shelf) install(unfinished string, c *fileCopy) error {
 }
 
 // close waits for the files that are getting their names, and refuses any more.
-func (s *shelf) close() {
+func (s *localFiles) close() {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	s.closed = true
 }
 
 // sync makes copies durable.
-func (s *shelf) sync(copies []*fileCopy) error {
+func (s *localFiles) sync(copies []*fileCopy) error {
 	copies = those(copies, func(c *fileCopy) bool { return !c.synced.Load() })
 	if len(copies) == 0 {
 		return nil
@@ -284,7 +284,7 @@ func (s *shelf) sync(copies []*fileCopy) error {
 }
 
 // syncBytes leaves only a copy's name to be synced. If any sync has failed since the file was written, it writes the file again.
-func (s *shelf) syncBytes(c *fileCopy, failures int64) error {
+func (s *localFiles) syncBytes(c *fileCopy, failures int64) error {
 	switch written := c.written.Load(); {
 	case written != nil && *written >= failures:
 		return nil
@@ -298,7 +298,7 @@ func (s *shelf) syncBytes(c *fileCopy, failures int64) error {
 	return s.writeCopy(c, data)
 }
 
-func (s *shelf) syncOpened(file vfs.File, err error) error {
+func (s *localFiles) syncOpened(file vfs.File, err error) error {
 	if err != nil {
 		return err
 	}
@@ -309,7 +309,7 @@ func (s *shelf) syncOpened(file vfs.File, err error) error {
 }
 
 // secure returns those of the keys whose files are intact, and makes these durable.
-func (s *shelf) secure(keys []key) (secured []key, err error) {
+func (s *localFiles) secure(keys []key) (secured []key, err error) {
 	var copies []*fileCopy
 	for _, k := range keys {
 		if c := s.claim(k); c != nil && s.isSound(c) {
@@ -324,7 +324,7 @@ func (s *shelf) secure(keys []key) (secured []key, err error) {
 }
 
 // secureAll is secure for files that must all be there.
-func (s *shelf) secureAll(keys ...key) error {
+func (s *localFiles) secureAll(keys ...key) error {
 	secured, err := s.secure(keys)
 	if err == nil && len(secured) < len(keys) {
 		return errAbsent
@@ -333,7 +333,7 @@ func (s *shelf) secureAll(keys ...key) error {
 }
 
 // isUnchanged reports whether a copy was found sound, and has had the same size and date since.
-func (s *shelf) isUnchanged(c *fileCopy) bool {
+func (s *localFiles) isUnchanged(c *fileCopy) bool {
 	last := c.checked.Load()
 	if last == nil {
 		return false
@@ -342,7 +342,7 @@ func (s *shelf) isUnchanged(c *fileCopy) bool {
 	return err == nil && info.Size() == c.sizeBytes && info.ModTime().Equal(last.modified)
 }
 
-func (s *shelf) isSound(c *fileCopy) bool {
+func (s *localFiles) isSound(c *fileCopy) bool {
 	if s.isUnchanged(c) {
 		return true
 	}
@@ -351,7 +351,7 @@ func (s *shelf) isSound(c *fileCopy) bool {
 }
 
 // read returns a whole file, which has matched its name.
-func (s *shelf) read(k key) ([]byte, error) {
+func (s *localFiles) read(k key) ([]byte, error) {
 	if c := s.find(k); c != nil {
 		return s.readCopy(c)
 	}
@@ -360,7 +360,7 @@ func (s *shelf) read(k key) ([]byte, error) {
 
 // readPiece returns up to mostBytes of a file from an offset, and the file's size. The first piece waits for a check of
 // the whole file, so that its node learns of any damage. Whoever joins the pieces must check them against the name.
-func (s *shelf) readPiece(k key, offset, mostBytes int64) (piece []byte, sizeBytes int64, err error) {
+func (s *localFiles) readPiece(k key, offset, mostBytes int64) (piece []byte, sizeBytes int64, err error) {
 	c := s.find(k)
 	if c == nil || offset < 0 || offset > c.sizeBytes {
 		return nil, 0, errAbsent
@@ -383,7 +383,7 @@ func (s *shelf) readPiece(k key, offset, mostBytes int64) (piece []byte, sizeByt
 	return read.data, c.sizeBytes, nil
 }
 
-func (s *shelf) readCopy(c *fileCopy) ([]byte, error) {
+func (s *localFiles) readCopy(c *fileCopy) ([]byte, error) {
 	whole, err := s.reader.Read(span{c, 0, wholeFile}, scanning.LastResortChecks, func(step func()) (*section, error) {
 		data := make([]byte, c.sizeBytes)
 		modified, err := s.readAt(c, data, 0, step)
@@ -404,7 +404,7 @@ func (s *shelf) readCopy(c *fileCopy) ([]byte, error) {
 }
 
 // readAt fills data from a file, and returns the file's date.
-func (s *shelf) readAt(c *fileCopy, data []byte, offset int, step func()) (modified time.Time, err error) {
+func (s *localFiles) readAt(c *fileCopy, data []byte, offset int, step func()) (modified time.Time, err error) {
 	var options []vfs.OpenOption
 	if int64(len(data)) < c.sizeBytes { // or else the system reads on, into columns that the scan doesn't want
 		options = append(options, vfs.RandomReadsOption)
@@ -426,7 +426,7 @@ func (s *shelf) readAt(c *fileCopy, data []byte, offset int, step func()) (modif
 }
 
 // noteDamage has a copy fetched again, and returns the cause without the file's name.
-func (s *shelf) noteDamage(c *fileCopy, cause error) error {
+func (s *localFiles) noteDamage(c *fileCopy, cause error) error {
 	cause = withoutPath(cause)
 	wasSound := c.checked.Swap(nil) != nil
 	if !c.damaged.Swap(true) && s.hasAnyCopy(c.key) {
