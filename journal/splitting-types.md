@@ -18,6 +18,7 @@ it gives to the part: `finisher.answerWatcher` and `recovery.isAwaited`.
 | Type | Methods before | After | Its parts |
 |---|---|---|---|
 | `leader` | 187 | 74 | `termState`, `proposals`, `mail`, `rounds`, `gate`, `finisher`, `indexer`, `recovery`, `reader`, `planner` |
+| `segmentstore.Store` | 183 | 84 | `common`, `localDisk`, `vaultFiles`, `manifestCache`, `availability`, `fetcher` |
 | `state.Shard` | 177 | 62 | `common`, `catalogCopy`, `vaultTerms`, `jobTable`, `reuseIndex`, `idIndex`, `unvaultedAnswers` |
 | The simulation's `world` | 148 | 79 | `simulator`, `cluster`, `catalogLog`, `nemesis`, `workload` |
 | `budget.Book` | 139 | 79 | `blockTable`, `accountTable`, `ceilingRules` |

@@ -1,4 +1,4 @@
-// Package repository tests the tree itself: its imports and its pages' links.
+// Package repository tests the tree itself: its imports, its types' sizes and its pages' links.
 package repository
 
 import (
