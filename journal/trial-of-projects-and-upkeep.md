@@ -48,3 +48,9 @@ All ran on local clusters, mostly of three nodes and two shards with a vault. Tr
 | An upgrade from 0.5.0, node by node | Retries and reuse held at each step. |
 
 Three stores were tried as folders only, and `disk vouch --all` and the console not at all.
+
+## A loss in the simulation of segments
+
+One storm ended with rows that no node had. When it adds a node, it also asks for 0 to 4 replicas in a raw entry, and the catalog used to ignore a lower number.
+Once replicas could be lowered, only the command refused fewer than three. So some storms ran on one copy, and then lost a disk. Three of 43 failed so, each after a time at one replica.
+The catalog itself now never lowers the number below three. The storm is unchanged, and so also lowers four replicas to three.

@@ -114,7 +114,7 @@ func (v *draft) arrange(change *catalogpb.Arrange) error {
 			v.Placement[group] = append(v.Placement[group], transport.NodeID(id))
 		}
 	}
-	v.Replicas = cmp.Or(int(change.Replicas), v.Replicas)
+	v.Replicas = max(cmp.Or(int(change.Replicas), v.Replicas), min(v.Replicas, fewestLowered)) // also if an entry asks for fewer
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
 )
@@ -66,4 +67,16 @@ func TestReplicasFallAndSparesJoinOnlyAfterTheUpgrade(t *testing.T) {
 		return nodes, nil
 	})
 	wantCode(t, err, catalog.CodeUpgrading)
+}
+
+func TestNoEntryLowersTheReplicasBelowThree(t *testing.T) {
+	for founded, want := range map[int]int{5: 3, 3: 3, 2: 2} {
+		view := catalogtest.New(t, 5, 1, founded).Catalog(1).View()
+		lowered, err := view.Apply(&catalogpb.Entry{Change: &catalogpb.Entry_Arrange{Arrange: &catalogpb.Arrange{
+			BaseVersion: view.Arranged, Nodes: []*catalogpb.Node{{Id: 6, State: uint32(catalog.Active)}}, Replicas: 1,
+		}}})
+		if must(t, err); lowered.Replicas != want {
+			t.Errorf("%d replicas fell to %d", founded, lowered.Replicas)
+		}
+	}
 }
