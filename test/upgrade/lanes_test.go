@@ -187,6 +187,7 @@ func TestADayThatPaidForLanesOnItsWideChargesAloneCanBeReclaimed(t *testing.T) {
 	t.Parallel()
 	c := startUpgradedClinic(t, archiveOf(clinicArchives, "0.5.0"))
 	c.Run("dataset", "update", c.file(strings.Replace(clinicSchema, "days_per_year: 24", "days_per_year: 24, patient_share: 0.5", 1)), "--yes")
+	c.Run("dataset", "shared-tables", "clinic", "--drop", "count by code") // which would read a new day within seconds
 	decade := client.Range{First: clinicDays.First - 3650, Last: clinicDays.First - 1}
 	load := func(days client.Range) (onDays []string) {
 		onDays = []string{"--from", days.First.String(), "--to", days.Last.String()}
