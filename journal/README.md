@@ -253,6 +253,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [What was kept of the work after 0.2.0](unreleased-work.md)
 - [A trial of sampler 3, reuse and guards on real processes](trial-of-queries.md)
 - [Trying the new rules for disks and slow nodes, and the upgrade from 0.3.0](trying-disks-and-upgrades.md)
+- [Checking the upgrade from 0.5.0](upgrade-from-0.5.0.md)
 - [A second reading of the proofs for cohorts and slices](trial-of-privacy.md)
 - [Trying to break five arguments](breaking-the-arguments.md)
 - [A trial of cohort SQL](trial-of-cohort-sql.md)

@@ -1,0 +1,18 @@
+# Checking the upgrade from 0.5.0
+
+During an upgrade, both releases apply the same logs and finish each other's jobs. Reading finds few differences, so each was looked for by giving both builds the same input.
+
+| Input | Result |
+|---|---|
+| About 4,000 logs of shards, from both releases' simulations and from a real upgrade. Each ends at a restore, or at the entry that raises the release. | Equal results and stores, but for the header's `shipped_edition`, which only a leader reads |
+| The catalogs' logs from both releases' tests, and from that upgrade | Equal outcomes, versions and loaded days |
+| 7,820 queries from the planner's tests, under the sampler of 0.5.0 | This release takes 16 that 0.5.0 refuses: see below. One other has a new fingerprint. |
+| Three upgrades under jobs, loads and erasures, with a vault. One had a real cap, and in one the first two nodes went back to 0.5.0 and forward again. | 3,154 jobs were answered, and every retry had the same bytes, also after a restore. |
+
+## What a node of 0.5.0 can't plan, it charges and abandons
+
+A waiting job is charged by its shard's leader. If that is of 0.5.0 and refuses the query, the job ends with 410 and its budget is spent. So **all new SQL must be refused under `SamplerBeside050`,** by `IsNew` or `Rules.Has`.
+The correlated total of a noisy result was not, and lost its answer on real nodes. A range with an open end was not either, and an old node refused its retry with 400. Both now wait for the last node.
+
+**The 16 are left.** In 14, all made at random, the finer analysis of open spans shows that the end doesn't matter, where 0.5.0 refuses. Two offer less than 0.5.0 asks for their time.
+To hold back every query that reads a span's end would stop common ones for the whole upgrade.
