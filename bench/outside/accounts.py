@@ -125,7 +125,7 @@ def spend_fell(record: Record) -> Cases:
             if not asked:
                 most[key] = max(most[key], block["spent"])
             elif block["spent"] < most[key]:
-                yield f"{key} had spent {most[key]}, and node {balance['node'] + 1} at {balance['time']}: {block}"
+                yield f"{key} had spent {most[key]}, and at {balance['time']}: {block}"
 
 
 def released_uncharged(record: Record) -> Cases:
@@ -203,8 +203,9 @@ def over_reserve(record: Record) -> Cases:
                 wide[name].update(dict.fromkeys(days(part), units(part["cost"])))
     for event in record.of("project"):
         name, shown = event["name"], json.loads(event["shown"], parse_float=str)
-        own, rho, wide_rho = days(shown), units(shown["rho"]), units(shown["wide"]["cost"])
-        left = {day: (rho if day in own else wide_rho) - spent[name][day] for day in days(shown["wide"])}
+        around = shown.get("wide") or shown | {"cost": 0}
+        own, rho, wide_rho = days(shown), units(shown["rho"]), units(around["cost"])
+        left = {day: (rho if day in own else wide_rho) - spent[name][day] for day in days(around)}
         if min(left.values()) < 0 or max(wide[name].values(), default=0) > wide_rho:
             yield f"{name} has passed its reserve"
         for run in shown.get("left", []) if shown["state"] == "open" else ():

@@ -46,7 +46,8 @@ class Analyst:
         if board.recent and not project and random.random() < 0.25:
             return random.choice(board.recent[-60:])
         question, site = world.QUESTIONS[name], random.choice(world.SITES)
-        last = random.choice([board.newest, random.randint(world.FIRST, board.newest)])
+        newest = world.PROJECTS_LAST if project else board.newest
+        last = random.choice([newest, random.randint(world.FIRST, newest)])
         first = max(world.FIRST, last - random.choice([0, 6, 6, 27, 90, 200, 300]))
         if board.dataset == "exact":
             cost = 5 if question.counts_rows else 3

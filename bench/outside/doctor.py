@@ -29,10 +29,10 @@ def missed(record: Record, broken: dict[str, list[str]]) -> list[str]:
 
 
 def paid(record: Record, question: str = "") -> Event:
-    """A late answer over HTTP, under the huge cap."""
+    """An answer over HTTP, under the huge cap."""
     return next(
         end
-        for job, end in reversed(record.paid.items())
+        for job, end in record.paid.items()
         if job in record.asked and job[0] == "exact0"
         if question in ("", record.asked[job]["question"])
     )
@@ -176,10 +176,10 @@ def a_job_pays_more_than_it_asked(record: Record, copy: Record) -> None:
 
 
 @fraud("wrong_value")
-def a_study_is_one_family_off(record: Record, copy: Record) -> None:
+def a_study_is_half_a_family_off(record: Record, copy: Record) -> None:
     end = paid(record, question="rate")
     (events, *rest), (ends, *others) = end["reply"]["rows"][0], end["reply"]["intervals"][0]
-    more = world.CLONES + 0.5
+    more = world.CLONES / 2
     reword(copy, end, rows=[[events + more, *rest]], intervals=[[[end + more for end in ends], *others]])
 
 

@@ -1,5 +1,6 @@
 """Episodes of faults. In each, something happens to the nodes while something else happens to the stores."""
 
+import json
 import random
 import shutil
 import signal
@@ -20,6 +21,8 @@ MAJOR_OF_NODES = ["split", "kill_all", "restore_all", "restore_some", "restore_b
 MAJOR_OF_STORES = ["two_stores_away"]
 # These lose files, so the next episode waits for health.
 LOSSES = ("empty", "roll_back", "restore", "replace")
+# The status may say these at any time, while erasures follow each other on a busy machine.
+BUSY = (" is slow: ", "waiting for a large load to be merged", "is handing over")
 
 
 class Failures:
@@ -58,9 +61,14 @@ class Failures:
         detail = getattr(self, name)()
         self.session.note("fault", name=name, began=began, detail=detail)
 
+    def watch(self) -> None:
+        status, text = self.site.request("GET", "/v1/status", self.site.admin)
+        if status == 200 and (problems := json.loads(text)["problems"]):
+            self.session.note("status", problems=problems)
+
     def await_health(self) -> None:
         time.sleep(3)  # the nodes may not have noticed yet
-        if problems := self.site.await_health(SETTLE_SECONDS, (" is slow: ",)):
+        if problems := self.site.await_health(SETTLE_SECONDS, BUSY):
             raise RuntimeError(f"the cluster did not recover: {problems}")
 
     def _operate(self, *words: Any) -> None:

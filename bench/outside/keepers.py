@@ -182,7 +182,7 @@ class Projects(Views):
         turn = random.random()
         if not self.name:
             self._create()
-        elif turn < 0.08:
+        elif turn < 0.05:
             self._order("end", self.name, members=set())
             self.name = ""
         elif turn < 0.5:
@@ -206,9 +206,10 @@ class Projects(Views):
             "--from",
             world.date(world.FIRST),
             "--to",
-            world.date(world.LAST),
+            world.date(world.PROJECTS_LAST),
         ]
         terms += ["--part", str(0.15 / self.created**0.5)[:5], "--members", ",".join(members)]
+        terms += ["--wide-rho", "0"] if self.created % 3 == 0 else []
 
         def attempt() -> bool:
             nonlocal refused

@@ -149,6 +149,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
         session.repeat(lambda: keepers.watch_holds(session), 1)
         failures = Failures(session, site, random.Random(seed), options.longest)
         failures.shortest = options.shortest
+        session.repeat(failures.watch, 3)
 
         def probe(side: list[int]) -> None:
             with ThreadPoolExecutor() as pool:

@@ -3,7 +3,7 @@
 import json
 from collections import defaultdict
 from decimal import Decimal
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,7 @@ def units(rho: Any) -> int:
     return int(Decimal(str(rho)) * 10**12)
 
 
+@cache
 def final_state(status: int, text: str) -> str | None:
     if status not in (200, 410, 422):
         return None
@@ -31,6 +32,7 @@ def lines(path: Path) -> list[Event]:
 class Record:
     def __init__(self, events: list[Event], files: dict[str, list[Event]]) -> None:
         self.events, self.files = events, files
+        self._kinds: dict[str, list[Event]] = {}
 
     @classmethod
     def read(cls, folder: Path) -> "Record":
@@ -38,7 +40,9 @@ class Record:
         return cls(lines(folder / "record.jsonl"), {name: lines(folder / name) for name in names})
 
     def of(self, kind: str) -> list[Event]:
-        return [event for event in self.events if event["event"] == kind]
+        if kind not in self._kinds:
+            self._kinds[kind] = [event for event in self.events if event["event"] == kind]
+        return self._kinds[kind]
 
     @cached_property
     def asked(self) -> dict[Job, Event]:

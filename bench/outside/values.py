@@ -82,11 +82,35 @@ class History:
         upkeep, *loads = (states[count] for states, count in zip(self.states, version, strict=True))
         return world.people(upkeep, loads, world.day(first), world.day(last))
 
-    def versions(self, since: float, until: float) -> list[tuple[int, ...]]:
+    def versions(self, seen: Sighting) -> list[tuple[int, ...]]:
         """Each has the number of changes of each stream that were in force together."""
-        moments = [since, *sorted(began + 1e-6 for began in self.beginnings if since < began < until)]
-        choices = ([self.record.possible(stream, t, t) for stream in self.streams] for t in moments)
-        return list(dict.fromkeys(version for choice in choices for version in itertools.product(*choice)))
+        later = sorted(began + 1e-6 for began in self.beginnings if seen.since < began < seen.until)
+        found: dict[tuple[int, ...], None] = {}
+        for moment in [seen.since, *later]:
+            choices = (
+                dict.fromkeys(
+                    self._read(seen, stream, n) for n in self.record.possible(stream, moment, moment)
+                )
+                for stream in self.streams
+            )
+            found |= dict.fromkeys(itertools.product(*choices))
+        return list(found)
+
+    def _read(self, seen: Sighting, stream: str, count: int) -> int:
+        """Leaves out a stream's last changes while they are to nothing that the question reads."""
+        request = seen.asked["request"]
+        if stream.endswith("registry") and "sex" not in request["sql"]:
+            return 0
+        first, last, changes = (
+            world.day(request["from"]),
+            world.day(request["to"]),
+            self.record.streams[stream],
+        )
+        while count and (
+            changes[count - 1].get("from", first) > last or changes[count - 1].get("to", last) < first
+        ):
+            count -= 1
+        return count
 
     def truth(self, seen: Sighting, version: tuple[int, ...]) -> Counter[tuple[Any, ...]]:
         request, edition = seen.asked["request"], seen.edition()
@@ -119,7 +143,7 @@ def _countable(record: Record) -> Iterator[tuple[Sighting, History]]:
 
 def wrong_value(record: Record) -> Iterator[str]:
     for seen, history in _countable(record):
-        versions = history.versions(seen.since, seen.until)
+        versions = history.versions(seen)
         if not any(history.allows(seen, version) for version in versions):
             truth = dict(history.truth(seen, versions[0]))
             yield f"{seen.reply['id']} (paid: {seen.paid}) has {seen.cells()}, not {truth} at {versions[:4]}"
@@ -130,7 +154,7 @@ def intervals_miss(record: Record) -> Iterator[str]:
     held = Counter[bool]()
     for seen, history in _countable(record):
         if seen.dataset == "real" and seen.paid and seen.asked["event"] == "job":
-            versions = history.versions(seen.since, seen.until)
+            versions = history.versions(seen)
             if len(versions) == 1:
                 truth = history.truth(seen, versions[0])
                 held.update(

@@ -9,6 +9,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import cache
 from typing import Any
 
 CAPS = {"exact": {"rho": 1000000}, "real": {"epsilon": 10, "delta": 1e-7}}
@@ -16,6 +17,7 @@ FAMILIES, CLONES, DAYS_PER_YEAR = 1000, 20, 48
 SITES = "ABCD"
 
 
+@cache
 def day(text: str) -> int:
     """Days are counted from 1970-01-01."""
     return (datetime.date.fromisoformat(text) - datetime.date(1970, 1, 1)).days
@@ -26,6 +28,7 @@ def date(number: int) -> str:
 
 
 FIRST, FIRST_NEWEST, LAST = day("2026-04-01"), day("2026-10-31"), day("2026-12-31")
+PROJECTS_LAST = day("2026-10-10")  # later days fill up, and then take no reserve
 # A family has rows only on its three days. Each day's visit comes from one source.
 _chance = random.Random(0)
 DAYS = [sorted(_chance.sample(range(FIRST, LAST + 1), 3)) for _ in range(FAMILIES)]
@@ -89,7 +92,9 @@ def kept_id(upkeep: dict[Any, Any], family: int) -> int:
 
 
 def people(upkeep: dict[Any, Any], loads: list[dict[Any, Any]], first: int, last: int) -> list[Person]:
-    kept = [kept_id(upkeep, family) for family in range(FAMILIES)]
+    kept = list(range(FAMILIES))
+    for _, family in upkeep:
+        kept[family] = kept_id(upkeep, family)
     erased = {kept[family] for kind, family in upkeep if kind == "erased"}
     found: dict[int, Person] = defaultdict(Person)
     for rows in loads:
