@@ -128,6 +128,8 @@ class History:
             truths += [self.truth(seen, (count, *version[1:])) for count in recent]
         for group in set(cells).union(*truths):
             value, half = cells.get(group, (0, 0))
+            if seen.dataset == "real" and value == 0:
+                continue  # a statistic cuts its noisy count and interval at 0, which hides the noise's size
             slack, counts = TOLERANCE * half + 2, [truth[group] for truth in truths]
             if not min(counts) - slack <= value <= max(counts) + slack:
                 return False

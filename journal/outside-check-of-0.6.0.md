@@ -1,0 +1,52 @@
+# Checking release 0.6.0 from outside
+
+A model that wrote none of the product, and read none of its Go, listed the promises from the brief and the manual. It then recorded what clients sent and got while nodes and
+stores failed, and checked that record. To repeat the check, run `bench/outside/run --rounds 2`. It takes its way of starting nodes and cutting links from `test/together`. The traffic, the faults and the rules are its own.
+
+## How it works
+
+- **The cluster** comes from `ration init`: six nodes in three zones, four shards, no allowance, and three stores. Even seeds have two MinIO processes and a folder. Odd seeds have three, behind a proxy for each node.
+- **Two datasets** get the same traffic. `real` has the cap (10, 10⁻⁷), a patient share of a half and paced unlocking, and its newest days run out. `exact` has a cap of ρ = 10⁶.
+- **Twenty analysts** ask scans, cohort queries in lanes and three statistics, over HTTP and PostgreSQL's protocol. They retry, hang up, cancel, and send one ID to three nodes at once.
+- **Stewards** meanwhile load folders, replace, append, correct and delete rows, merge and erase patients, replace views and tokens, and open, change and end projects.
+- **In each episode, nodes and stores fail at once.** Nodes and zones are killed, paused, restarted, cut off, emptied or rolled back, or some or all Raft groups are restored. Stores are killed, paused, cut off, emptied, rolled back or replaced, or two are away.
+- **Every round ends** by reading every job and balance, losing every disk, restoring while a store is down, and reading them all again.
+
+The rule for values trusts no receipt. It asks whether some state of the rows explains an answer, among those that the recorder's clock allows between the job's first request and its reply.
+Patients come in families of twenty equal ones, so the smallest change is larger than the noise.
+
+## The promises
+
+Each round also doctors its record in 34 ways, at least one for each row, and fails unless the row's rule notices.
+
+| Promise | From | Rule |
+|---|---|---|
+| Held and spent budget never pass what is unlocked, or the cap. Wide charges keep to the patient share. | Brief 1, steward.md | `over_cap` |
+| Spend never falls, through any node or restore. | promises.md | `spend_fell` |
+| Both verifiers accept the ledger, with every answer and earlier exports. A drill passes, and each erasure ends. | Brief 1, vault.md, erasure.md | `verdict` |
+| A job is charged on all of its shards or on none, once, and only if it has an answer. | Brief 2 and 3 | `charges_differ` |
+| A day has spent just what its charges come to, with slices, folds and wide parts. A restore costs nothing. | auditor.md, recovery.md | `spend_differs` |
+| An abandoned hold ends within 30 seconds. | Brief 2 | `hold_outlived` |
+| An answer's charge is in every later balance. | Brief 3 | `released_uncharged` |
+| A retry gets the same bytes, a final state is the last, and an ID takes no other request. | Brief 3, api.md | `retry_differs` |
+| No node denies a job that has ended. Every job ends, and every answer is listed once. | promises.md | `job_lost` |
+| A minority grants nothing. | Brief 4 | `minority_granted` |
+| Every wait and refusal has a reason. | Brief 4 and 5 | `no_reason` |
+| A job that fits runs within five minutes and is not refused, also on a project's reserve. | Brief 5, steward.md | `starved` |
+| A job is cancelled only for a stated cause, and doesn't expire early. | promises.md | `ended_wrongly` |
+| A job pays what it asked to, from the budget that it named. | promises.md | `wrong_charge` |
+| An answer is right for the rows at its charge. Loads, merges and erasures bind once confirmed, and outlast restores. No job sees half a folder. A free answer predates no load of what it reads, and says so if it predates an erasure. | promises.md, loading.md, erasure.md | `wrong_value` |
+| Intervals cover 95% of the time under the real cap. | analyst.md | `intervals_miss` |
+| A new job reads a view's newest definition, an analyst's or a project's. | views.md | `wrong_view` |
+| Both doors show the same rows, and a repeated PostgreSQL query pays once. | postgres.md | `doors_differ` |
+| A project pays only for its members, and only while it is open. | steward.md | `not_a_member` |
+| A project keeps to its reserve, shows just what is left, and loses none of it to others. | steward.md | `over_reserve` |
+| No analyst passes a limit. | steward.md | `over_limit` |
+| A revoked token is served no job, and a good one is never denied. | operator.md | `revoked_served` |
+| The security log has every read of a job since the last lost disk, and no token. | access.md | `security_log` |
+
+**Two rules ask less than the brief,** as the README's known issues do. A hold's 30 seconds, and a job's five minutes, leave out the time in which a shard has no majority or the vault is away.
+
+**These promises were not checked:** scale, the fairness of the order of waiting jobs, the privacy proof and what time shows, rules of access and sign-on, floods, sources' tokens and held loads, limits that drop rows,
+spans and vocabularies, updates of a schema, allowances, spares and changes of membership, power cuts, wrong clocks and upgrades. `test/together` and [the other tests](../docs/promises.md) have most of those.
+A regression's values were not compared with the rows.
