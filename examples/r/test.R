@@ -1,5 +1,5 @@
 # Checks ration.R against the cluster in RATION_URL, which must hold visits for
-# the first week of December 2026, and a project "flu" on those days. SILENT_URL must take connections and never reply.
+# the first week of December 2026, and a project "measles" on those days. SILENT_URL must take connections and never reply.
 # `go test ./test/clients` runs it.
 source("ration.R")
 
@@ -17,8 +17,8 @@ stopifnot(
   attr(ask(rho = 1.2345e-5), "charged") == 1.2345e-5
 )
 
-paid <- ask(rho = 1e-5, project = "flu")
-stopifnot(jsonlite::fromJSON(attr(paid, "raw"))$receipt$request$project == "flu")
+paid <- ask(rho = 1e-5, project = "measles")
+stopifnot(jsonlite::fromJSON(attr(paid, "raw"))$receipt$request$project == "measles")
 
 # A view is saved as a query is sent, and each statistic is a data frame.
 invisible(ration_query("CREATE OR REPLACE VIEW people AS SELECT DISTINCT ON (patient_id) patient_id, age, sex, readmitted, age >= 65 AS old,

@@ -124,7 +124,7 @@ func TestExamples(t *testing.T) {
 	t.Run("R", func(t *testing.T) {
 		skipWithout(t, "Rscript", "-e", "library(httr2); library(jsonlite)")
 		runExample(t, cluster, "../..", "Rscript", "-e", codeIn(t, "docs/analyst.md", "r"))
-		cluster.Run("project", "create", "flu", "--dataset", "visits", "--from", "2026-12-01", "--to", "2026-12-07", "--rho", "0.0001",
+		cluster.Run("project", "create", "measles", "--dataset", "visits", "--from", "2026-12-01", "--to", "2026-12-07", "--rho", "0.0001",
 			"--members", "admin", "--approval", "IRB 8", "--ends", "1d")
 		// test.R also shows failover, as the first node that it tries is down.
 		cluster.Kill(1)

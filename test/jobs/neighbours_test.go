@@ -103,8 +103,8 @@ func unpaidReplies(t *testing.T, further map[string]string) map[string]string {
 // aboutMachines matches the paths that need a job or a user, and those whose replies differ between any two clusters.
 var aboutMachines = regexp.MustCompile(`\{|/metrics|/status|/node-urls`)
 
-// byChance matches times, bookmarks, ports, keys and hashes, the records of merges, whose number follows their timing, and the versions that count those.
-var byChance = regexp.MustCompile(`.*"actor":"\(cluster\)".*\n|T\d\d:[\d:.]+|"[\w+/=-]{32,}"|"\w*version": *\d+|"(next|peer_address)":"[^"]*"`)
+// byChance matches times, bookmarks, ports, keys, hashes and loads' IDs, the records of merges, whose number follows their timing, and the versions that count those.
+var byChance = regexp.MustCompile(`.*"actor":"\(cluster\)".*\n|T\d\d:[\d:.]+|"[\w+/=-]{32,}"|/loads/[\w-]{32,}|"\w*version": *\d+|"(next|address|peer_address)":"[^"]*"`)
 
 func withoutChance(text string) string { return byChance.ReplaceAllString(text, "") }
 

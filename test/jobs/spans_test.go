@@ -60,6 +60,7 @@ func TestQuestionsAboutSpansInAnalystsSpellings(t *testing.T) {
 	for sql, want := range map[string]string{
 		count + "DATE '2026-03-01' BETWEEN first_day AND COALESCE(last_day, '9999-12-31')":     `3 2026-01-01 2026-03-01`,
 		count + "first_day <= '2025-07-01' AND (last_day IS NULL OR last_day >= '2026-06-30')": `2 2025-01-01 2025-07-01`,
+		count + "first_day <= '2026-01-01'":                                                    `3 2025-01-01 2026-01-01`,
 		count + "first_day BETWEEN '2026-02-01' AND '2026-12-01'":                              `2 2026-01-01 2026-12-01`,
 		"SELECT COUNT(*) FROM visits v WHERE day BETWEEN '2026-02-01' AND '2026-03-31' AND EXISTS (SELECT 1 FROM enrolment e " +
 			"WHERE e.patient_id = v.patient_id AND day >= first_day AND day <= COALESCE(last_day, '9999-12-31'))": `1 2026-01-01 2026-03-31`,
@@ -70,7 +71,6 @@ func TestQuestionsAboutSpansInAnalystsSpellings(t *testing.T) {
 			t.Errorf("%s got %s, want %s", sql, answer, want)
 		}
 	}
-	p.refuses("the spans of enrolment", "query", "--rho", "1", count+"first_day <= '2026-01-01'")
 }
 
 func TestARangeCannotStartInAYearThatLacksASourcesSpans(t *testing.T) {

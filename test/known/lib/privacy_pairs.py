@@ -41,11 +41,11 @@ def loads(
 
 
 def can_quote(cluster: Cluster, analyst: str, dataset: str, day: Any) -> bool:
-    """Whether the free quote of one day's count is given."""
+    """Whether the free quote of one day's count finds that day loaded."""
     body = {"sql": f"SELECT COUNT(*) FROM {dataset}", "from": str(day), "to": str(day), "rho": 0.00001}
     status, reply = cluster.http("POST", "/v1/quote", analyst, body)
     assert status in (200, 422), (status, reply)
-    return status == 200
+    return status == 200 and "day_not_loaded" not in str(reply)
 
 
 def changes_by(cluster: Cluster, auditor: str, dataset: str, user: str) -> list[str]:
