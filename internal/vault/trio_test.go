@@ -123,6 +123,7 @@ func TestAStoreThatReturnsCatchesUpAndHoldsUpAnErasure(t *testing.T) {
 	f.expectConditions(Down, Sound, Sound)
 	_, err := listAll(Everywhere(t.Context()), f, "files/")
 	expect(t, "listing everywhere", err, ErrStoreAway)
+	f.awaitWrites()
 	bringBack()
 	f.expectConditions(Behind, Sound, Sound)
 	expect(t, "publishing", f.Publish(t.Context()), nil)
@@ -244,7 +245,7 @@ func TestAVaultOfOneGrowsToThree(t *testing.T) {
 	_, err := listAll(Everywhere(t.Context()), f, "files/")
 	expect(t, "listing everywhere", err, ErrStoreBehind)
 	f.catchUp()
-	_, err = alone.Swap(t.Context(), testRecord, oldTag, []byte("unfenced"))
+	_, err = alone.stores[0].Swap(t.Context(), testRecord, oldTag, []byte("unfenced")) // which has passed its checks already
 	expect(t, "a swap by a process that knows of one store", err, ErrChanged)
 	_, err = alone.Check(t.Context())
 	expect(t, "its check", err, errOneOfThree)
@@ -364,6 +365,7 @@ func TestNoCallWaitsForASilentBucket(t *testing.T) {
 	ctx := t.Context()
 	tag := must(f.Swap(ctx, testRecord, Absent, nil))
 	for store, proxy := range proxies {
+		f.awaitWrites()
 		began := time.Now()
 		proxy.Set(vaulttest.Conditions{Silent: true})
 		for i := range 5 {
