@@ -264,10 +264,23 @@ class Faults:
         with self.cluster.paused("minio"):
             shutil.copytree(folder, backup)
         self._last()
+        for record in backup.glob("groups/*/record/xl.meta"):  # or the rollback would lose nothing
+            present, deadline = folder / record.relative_to(backup), time.time() + SETTLE_SECONDS
+            while record.read_bytes() == present.read_bytes() and time.time() < deadline:
+                time.sleep(0.2)
+        noticed, deadline = self._count_lost_stores(), time.time() + SETTLE_SECONDS
         self._take_files_of(store, backup)
-        time.sleep(3)  # an idle leader reads its record every two seconds
+        while self._count_lost_stores() == noticed:
+            if time.time() > deadline:
+                raise RuntimeError("no node has noticed that a store was rolled back")
+            time.sleep(0.5)
         self.await_health()
         return store
+
+    def _count_lost_stores(self) -> int:
+        return sum(
+            log.read_text().count('"condition":"lost"') for log in self.cluster.folder.glob("node*.log")
+        )
 
     def _take_files_of(self, store: int, others: Path | None = None) -> None:
         folder, lost = self.cluster.store_folder(store), self.cluster.folder / "store.lost"

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"ration/internal/catalog"
@@ -14,22 +15,33 @@ type storeTender struct {
 	link         *vaultLink
 	view         func() *catalog.View
 	leadsCatalog func() bool
+	logger       *slog.Logger
+	logged       []vault.StoreState // only publish uses it
 }
 
-// publish is each node's part.
-func (t storeTender) publish(ctx context.Context) {
-	if opened := t.link.current(); opened.err == nil {
-		ctx, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
-		defer cancel()
-		_ = opened.vault.Publish(ctx) // the status shows an outage
+// publish is each node's part. It also logs each change in a store's condition.
+func (t *storeTender) publish(ctx context.Context) {
+	opened := t.link.current()
+	if opened.err != nil {
+		return
 	}
+	states := opened.vault.Stores()
+	for store, state := range states {
+		if store < len(t.logged) && state.Condition != t.logged[store].Condition {
+			t.logger.Info("a store of the vault has changed", "store", store+1, "condition", state.Condition, "fault", state.Fault)
+		}
+	}
+	t.logged = states
+	ctx, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
+	defer cancel()
+	_ = opened.vault.Publish(ctx) // the status shows an outage
 }
 
 // longestCatchUpPause follows a catch-up that took long, since each lists the whole vault.
 const longestCatchUpPause = time.Minute
 
 // catchUp is the part of the catalog's leader.
-func (t storeTender) catchUp(ctx context.Context) {
+func (t *storeTender) catchUp(ctx context.Context) {
 	opened, attached := t.link.current(), t.link.attached()
 	if opened.err != nil || attached == nil || len(attached.URLs) == 1 || !t.leadsCatalog() {
 		t.link.catchUpFault.Store(nil)
@@ -62,7 +74,7 @@ func (t storeTender) catchUp(ctx context.Context) {
 }
 
 // isFenced keeps the machines from before a restore from bringing back a store that has since been replaced.
-func (t storeTender) isFenced(ctx context.Context, opened *vault.Vault) bool {
+func (t *storeTender) isFenced(ctx context.Context, opened *vault.Vault) bool {
 	if opened.IsSound() {
 		return false
 	}
