@@ -29,12 +29,13 @@ Letting jobs run while all replicas are up is unsound, since a restore then pass
   The writer's second reply is from one of those. If it came earlier, the revived cell has that promise or value. If it came later, it shows the new life, and the writer drops the lost store's reply.
 - **A copied proposal is a vote,** so the revived cell takes it only if both others hold it, or neither has promised a higher ballot. Otherwise the mender first settles the register by reading it.
 - **A store that is replaced** is lost in the same way, so the old one and the new one never both count, whatever URLs a process has.
-- **An emptied store** shows no label. A process that finds no cell reads the label again before it believes that.
+- **An emptied store** shows no label. A process that finds no cell reads the label again before it believes that, and so does one that makes or finds a cell's first write.
 - **A store that was rolled back** is caught by any process that had seen it later, and by any other store that was written to since. A process's first reading waits half a second for the third store, or until the process is 3 seconds old, and each taking of a ballot 250 ms.
   A restore waits until that has been silent for 5 seconds, and takes the newest of all three.
 
 **The limit is two faults at once.** Say that store A was down, B and C went on, C is then put back to a time when A was as new, and B is out of reach. A and C then agree on an old record, and nothing in them can tell.
 A surviving node still can, by [its note of the record's serial](shipping.md#why-no-restore-or-rollback-gives-budget-back). The model keeps this case, and expects it to fail.
+MinIO adds another, since it lets `If-Match` create a file. An old leader can go on if a restore's order has missed one store, and a second is emptied within seconds of it, before that leader next reads the labels.
 
 **Erasure.** A deletion may miss a store, and a backup may bring a file back. A catch-up deletes what both others lack, and a tidying follows it. An erasure's listing fails unless all three stores answer and none is behind, and each node first waits for its third writes that are still on their way.
 Whoever copies a file between stores looks afterwards whether the source still has it, and otherwise deletes the copy.
@@ -85,6 +86,9 @@ Growing a vault of one at 30 jobs a second, with 100 ms to each store, took a mi
 - A process's writes to one cell took turns, and a newer one displaced any that waited. Readers that helped a proposal along then displaced each other, and loads failed with all stores up. Only a write that no round needs is displaced now.
 - A write that its caller had cancelled counted as a miss, so stores were compared again and again on a busy machine.
 - A call passed over a store that was known to be down. When that one returned just as another fell silent, jobs stalled for 8 seconds. The call now turns to it after all.
+- The ring of keys seemed too quiet a register for duels. But all nodes learn of a new key at once, and each write of each node then tried to store it, with pauses far shorter than a round. A node's removal stalled jobs for 29 seconds.
+  Pauses now go by the round's time, readers look again before they take a ballot, and the other nodes leave the ring to the catalog's leader for two seconds.
+- Only a cell's absence was checked against the label. But a writer may read that there is no cell, and create one after another's has come and gone with an emptying. The register's own random test found two histories so, once a change had shifted its seeds.
 - Growth sealed the new cells under the usual lease, which reads the ring from a majority. There is none just then.
 - The drill first failed if any store lacked a file. A node that is killed between its second write and its third leaves just that, and two copies are all that is promised. It now fails if only one store has a file.
 - A catch-up first deleted nothing, and trusted the files that a lost store still had. A second reader pointed out that a backup brings erased rows back, and that damage seldom strikes only records.

@@ -92,14 +92,14 @@ func (*machine) Noted(uint64) {}
 const turnedAwayMessage = "the vault is out of reach, so the change is not confirmed, " +
 	`and may or may not be made once it is back: see "ration status". A revoked token is refused meanwhile`
 
-// vaultPatience is how long a change that cost much work is proposed again while the vault is slow or away.
+// vaultPatience is how long a change that cost much work is proposed again, since the vault may only be slow.
 const vaultPatience = 20 * time.Second
 
 // submitCostly is submit for a load or a checkpoint, whose trial or merge would be lost to one slow write of the vault.
 func (c *follower) submitCostly(ctx context.Context, entry *catalogpb.Entry) (uint64, error) {
 	for began := time.Now(); ; {
 		version, err := c.submit(ctx, entry, decideTimeout)
-		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Message != turnedAwayMessage || time.Since(began) > vaultPatience {
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != CodeUnavailable || c.View().Vault == nil || time.Since(began) > vaultPatience {
 			return version, err
 		}
 		select {

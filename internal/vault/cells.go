@@ -56,7 +56,8 @@ type operation struct {
 	trio *trio
 	name string
 	*sharedRegister
-	born int64
+	born      int64
+	lastRound time.Duration
 }
 
 func (t *trio) operate(ctx context.Context, name string) (*operation, error) {
@@ -64,7 +65,7 @@ func (t *trio) operate(ctx context.Context, name string) (*operation, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &operation{ctx, t, name, t.registers.of(name, now), now.born}, nil
+	return &operation{ctx, t, name, t.registers.of(name, now), now.born, 0}, nil
 }
 
 func (t *trio) readRegister(ctx context.Context, name string) ([]byte, Tag, error) {
@@ -106,9 +107,11 @@ func (t *trio) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag
 
 func (*operation) Random() uint64 { return rand.Uint64() }
 
+// Pause goes by the time of a round, since a rival needs two or three of those to finish.
 func (o *operation) Pause(losses int) error {
+	const leastRound, longestRound, mostDoublings = 2 * time.Millisecond, time.Second, 5
 	select {
-	case <-time.After(rand.N(5 * time.Millisecond << losses)):
+	case <-time.After(rand.N(min(max(o.lastRound, leastRound), longestRound) << min(losses, mostDoublings))):
 		return nil
 	case <-o.ctx.Done():
 		return o.ctx.Err()
@@ -131,6 +134,7 @@ func (o *operation) patienceFor(wait register.Wait) time.Duration {
 func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (register.Cell, error)) ([]register.Reply, error) {
 	how, over := fanOut{patience: o.patienceFor(manner.Wait)}, make(chan struct{})
 	defer close(over)
+	defer func(began time.Time) { o.lastRound = time.Since(began) }(time.Now())
 	if manner.Leads {
 		how.ended = func(errs [register.Stores]error) {
 			now := o.trio.now()
@@ -272,6 +276,14 @@ func (f cellFile) Swap(old string, next register.Cell) error {
 		f.remember(next, version, began)
 	}
 	return err
+}
+
+func (f cellFile) Vouch(life uint64) error {
+	seen := f.trio.look(f.ctx, f.store)
+	if seen.err == nil && (seen.label.Born != f.born || seen.label.Life != life) {
+		return errCatchingUp
+	}
+	return seen.err
 }
 
 // readCell returns a damaged cell's Tag too.

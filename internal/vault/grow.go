@@ -88,7 +88,7 @@ func firstCell(data []byte) (cell register.Cell) {
 		cell.Value = register.Value{Proposal: register.Proposal{Slot: 1, Tag: register.Tag(mathrand.Uint64() | 1)}, Data: data}
 	}
 	for store := range cell.Marks {
-		cell.Marks[store] = register.Mark{Life: foundingLife, Writes: 1}
+		cell.Marks[store] = register.Mark{Life: foundingLife, Writes: register.WritesOfCopy}
 	}
 	return cell
 }
@@ -172,7 +172,7 @@ func (t *trio) shareRecords(ctx context.Context) error {
 			return err
 		}
 		return t.eachStore(func(m *member) error {
-			if m.index == 0 || cell.Marks[0].Writes > 1 { // or another process has ended the growth
+			if m.index == 0 || cell.Marks[0].Writes > register.WritesOfCopy { // or another process has ended the growth
 				return nil
 			}
 			if _, err := t.swapCell(ctx, m, name, Absent, cell); !errors.Is(err, ErrChanged) {

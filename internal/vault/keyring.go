@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // ErrNoKey means that the vault's key has been replaced, and that this process has no way to the new one.
@@ -15,6 +17,8 @@ type Keyring struct {
 	first []byte
 	own   ed25519.PrivateKey
 
+	patience atomic.Int64 // see Defer
+
 	mutex sync.Mutex
 	ring  Ring     // the latest that it has met
 	later [][]byte // the first of that ring's keys, as far as it could open them
@@ -24,6 +28,10 @@ type Keyring struct {
 func NewKeyring(firstReceiptKey, own ed25519.PrivateKey) *Keyring {
 	return &Keyring{first: firstReceiptKey.Seed(), own: own}
 }
+
+// Defer has this process leave the writing of a new ring to another for some time, in a vault of three.
+// All nodes learn of a ring at once, and rival writers of a register hold each other up.
+func (k *Keyring) Defer(patience time.Duration) { k.patience.Store(int64(patience)) }
 
 // Public returns the key by which a Ring knows this holder.
 func (k *Keyring) Public() ed25519.PublicKey { return k.own.Public().(ed25519.PublicKey) }

@@ -1,9 +1,12 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 )
 
 // ringName is the file that has the Ring. Like the label, it is encrypted under the first key.
@@ -18,6 +21,14 @@ func (v *Vault) SyncKeys(ctx context.Context) (Ring, error) {
 	}
 	for {
 		ring, err := v.syncKeysOnce(ctx)
+		if err == errDeferred {
+			select {
+			case <-time.After(grace):
+				continue
+			case <-ctx.Done():
+				return Ring{}, ctx.Err()
+			}
+		}
 		if err == nil {
 			v.storedGeneration.Store(int64(ring.Generation()))
 		}
@@ -53,16 +64,40 @@ func (v *Vault) lookAtRing(ctx context.Context) error {
 	return err
 }
 
+// ringWriting lets a process have one writer of the ring at a time. The others read until that is done.
+type ringWriting struct {
+	mutex sync.Mutex
+	// dueSince is when the vault's ring was first found to lack something, or zero.
+	dueSince time.Time
+}
+
+var errDeferred = errors.New("another process may be storing the vault's keys")
+
 func (v *Vault) syncKeysOnce(ctx context.Context) (Ring, error) {
 	stored, tag, err := v.readRing(ctx)
 	if err != nil {
 		return Ring{}, err
 	}
 	ring, err := v.keyring.learn(stored)
-	if err != nil || ring.Generation() == stored.Generation() && len(ring.Copies) == len(stored.Copies) {
-		return ring, err
+	isStored := err != nil || ring.Generation() == stored.Generation() && len(ring.Copies) == len(stored.Copies)
+	if v.usesThree() {
+		w := &v.ringWriting
+		if !w.mutex.TryLock() {
+			if isStored {
+				return ring, err
+			}
+			return Ring{}, errDeferred
+		}
+		defer w.mutex.Unlock()
+		if w.dueSince = cmp.Or(w.dueSince, time.Now()); isStored {
+			w.dueSince = time.Time{}
+		} else if time.Since(w.dueSince) < time.Duration(v.keyring.patience.Load()) {
+			return Ring{}, errDeferred
+		}
 	}
-	_, err = v.common().Swap(ctx, ringName, tag, ring.Encode())
+	if !isStored {
+		_, err = v.common().Swap(ctx, ringName, tag, ring.Encode())
+	}
 	return ring, err
 }
 

@@ -360,6 +360,32 @@ func foundBuckets(t *testing.T) (_ *folders, proxies []*vaulttest.Proxy) {
 	return f, proxies
 }
 
+// Each has many writes that need the ring. All but one would rather leave its writing to another.
+func TestProcessesThatLearnOfANewKeyTogetherDoNotDuelOverTheRing(t *testing.T) {
+	for _, patience := range []time.Duration{0, time.Hour} {
+		t.Run(patience.String(), func(t *testing.T) {
+			f, proxies := foundBuckets(t)
+			var slots Slots
+			for store, proxy := range proxies {
+				slots[store] = Place{vaulttest.URL(proxy.Address, fmt.Sprint(store)), testKeys}
+				proxy.Set(vaulttest.Conditions{WriteDelay: 150 * time.Millisecond})
+			}
+			ring := must(f.keyring.Rotate(Ring{}, []Holder{{Key: f.keyring.Public()}}))
+			var writers sync.WaitGroup
+			for process := range 4 {
+				keys := keyOf(1)
+				keys.Follow(ring)
+				keys.Defer(patience * time.Duration(process))
+				vault := must(Open(Config{}.With(slots), keys))
+				for range 5 {
+					writers.Go(func() { expect(t, "writing", vault.Put(t.Context(), "files/one", nil), nil) })
+				}
+			}
+			writers.Wait()
+		})
+	}
+}
+
 func TestNoCallWaitsForASilentBucket(t *testing.T) {
 	f, proxies := foundBuckets(t)
 	ctx := t.Context()

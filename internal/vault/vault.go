@@ -53,6 +53,7 @@ type Vault struct {
 	// storedGeneration is that of the ring which the vault was last seen to have.
 	storedGeneration atomic.Int64
 	knowsRing        Lease
+	ringWriting      ringWriting
 }
 
 // Open returns the vault of the cluster whose keys are given. It reads and writes nothing.

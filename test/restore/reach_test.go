@@ -85,10 +85,11 @@ func TestALoadsCommitOutlastsASlowWriteOfTheCatalog(t *testing.T) {
 	t.Parallel()
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	cluster, _ := start(t, clustertest.Options{Nodes: 1, Vault: vaulttest.URL(proxy.Address, "")})
+	setUp := len(cluster.Log(1))
 	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.SilentAfter + shipping.OutageAfter, DelayedName: "groups/0/record"})
 	defer time.AfterFunc(shipping.SilentAfter+shipping.OutageAfter, func() { proxy.Set(vaulttest.Conditions{}) }).Stop()
 	cluster.LoadMore("visits", visitsOn(late))
-	if log := cluster.Log(1); strings.Contains(log, `/commit","status":503`) {
+	if log := cluster.Log(1)[setUp:]; strings.Contains(log, `/commit","status":503`) {
 		t.Errorf("a commit was turned away:\n%s", log)
 	}
 }

@@ -147,6 +147,9 @@ func (f cellFile) Swap(version string, next register.Cell) error {
 	return vaultLink{f.call.node}.write(apply)
 }
 
+// Vouch has nothing to do, since a lost store gets no call, and a revival writes every cell.
+func (cellFile) Vouch(uint64) error { return nil }
+
 // strikeLater harms one store, mends it, and begins again.
 func (t *threeStores) strikeLater() {
 	w, store := t.world, t.world.random.IntN(register.Stores)

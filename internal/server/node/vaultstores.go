@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/server/repair"
 	"ration/internal/vault"
 )
@@ -15,15 +16,24 @@ type storeTender struct {
 	link         *vaultLink
 	view         func() *catalog.View
 	leadsCatalog func() bool
+	self         transport.NodeID
 	logger       *slog.Logger
 	logged       []vault.StoreState // only publish uses it
 }
+
+// The catalog's leader stores a new ring of keys. If it has not after ringPatience, the others try one after another.
+const ringPatience, ringSpacing = 2 * time.Second, 250 * time.Millisecond
 
 // publish is each node's part. It also logs each change in a store's condition.
 func (t *storeTender) publish(ctx context.Context) {
 	opened := t.link.current()
 	if opened.err != nil {
 		return
+	}
+	if t.leadsCatalog() {
+		t.link.keyring.Defer(0)
+	} else {
+		t.link.keyring.Defer(ringPatience + time.Duration(t.self)*ringSpacing)
 	}
 	states := opened.vault.Stores()
 	for store, state := range states {

@@ -60,6 +60,13 @@ func (m Mark) isBelow(other Mark) bool {
 	return cmp.Or(cmp.Compare(m.Life, other.Life), cmp.Compare(m.Writes, other.Writes)) < 0
 }
 
+// WritesOfCopy begins the count of a cell that was copied to its store, so that it is not taken for a new one.
+const WritesOfCopy = 2
+
+// isNew reports whether a cell was written where there was none. Its writer may have seen none before the
+// store was emptied, and another's cell may have come and gone meanwhile. So only the store's label can vouch for it.
+func (m Mark) isNew() bool { return m.Writes == 1 }
+
 // Marks has a Mark for each store.
 type Marks [Stores]Mark
 

@@ -29,6 +29,8 @@ type File interface {
 	Recall() (_ Cell, version string, isKnown bool)
 	// Swap fails with ErrChanged unless the cell still has that version.
 	Swap(version string, next Cell) error
+	// Vouch fails unless the store has not been emptied since it began a life.
+	Vouch(life uint64) error
 }
 
 // Manner says how a round is run.
@@ -105,17 +107,13 @@ func (r *Register) Read(env Env) (Value, error) {
 		reading.Wait = LongWait
 	}
 	r.mutex.Unlock()
-	replies, err := r.ask(env, reading)
-	if err != nil {
-		return Value{}, err
-	}
-	value := replies.newest()
-	isChosen := replies.haveChosen(value.Proposal)
-	if !isChosen { // it may be, by a store that has not answered
-		isChosen, err = r.offer(env, value, false)
-	}
-	for losses := 0; err == nil && !isChosen; losses++ {
+	value, isChosen, err := r.look(env, reading)
+	for losses := 1; err == nil && !isChosen; losses++ {
+		// A writer is at work, or was cut short. Many readers that took ballots at once would let nobody finish.
 		if err = pause(env, losses); err == nil {
+			value, isChosen, err = r.look(env, request{step: unchanged, onlyReads: true})
+		}
+		if err == nil && !isChosen && losses >= patientLooks {
 			value, isChosen, err = r.takeLead(env)
 		}
 	}
@@ -126,6 +124,22 @@ func (r *Register) Read(env Env) (Value, error) {
 	defer r.mutex.Unlock()
 	r.lastRead, r.hasRead = value.Tag, true
 	return value, nil
+}
+
+// patientLooks is how often a reader looks again before it takes a ballot.
+const patientLooks = 2
+
+// look finds the newest proposal, and helps it along unless a promise forbids that.
+func (r *Register) look(env Env, reading request) (_ Value, isChosen bool, _ error) {
+	replies, err := r.ask(env, reading)
+	if err != nil {
+		return Value{}, false, err
+	}
+	value := replies.newest()
+	if isChosen = replies.haveChosen(value.Proposal); !isChosen { // it may be, by a store that has not answered
+		isChosen, err = r.offer(env, value, false)
+	}
+	return value, isChosen, err
 }
 
 // Spread is Read, and then gives the value to any store that lags.
@@ -256,7 +270,7 @@ func (r *Register) Revive(env Env, lost int, life uint64) (Cell, error) {
 		}
 		// A copy of a proposal counts as a vote for it, which the store must not give against a promise.
 		if replies.haveChosen(revived.Proposal) || revived.Promised == revived.Ballot {
-			revived.Marks[lost].Writes = 1
+			revived.Marks[lost].Writes = WritesOfCopy
 			return revived, nil
 		}
 		if _, err := r.Read(env); err != nil {

@@ -2,6 +2,7 @@ package register
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 )
+
+var seeds = flag.Uint64("seeds", 1500, "how many orders of events to try")
 
 // A world runs processes one call to a store at a time, in an order that its seed chooses.
 type world struct {
@@ -147,6 +150,15 @@ func (f file) Swap(version string, next Cell) error {
 	})
 }
 
+func (f file) Vouch(life uint64) error {
+	return f.call(func() error {
+		if store := f.stores[f.store]; store.isLost || store.life != life {
+			return errDown
+		}
+		return nil
+	})
+}
+
 // revive is what package vault does for a lost store.
 func (w *world) revive(store int) {
 	for mender := (&process{world: w}); w.stores[store].isLost; {
@@ -161,7 +173,7 @@ func (w *world) revive(store int) {
 // Each writer appends to what it has read, so every value that anybody is told of must begin the longest one.
 func TestRivalsSeeOneHistoryThoughAStoreIsEmptied(t *testing.T) {
 	var swaps int
-	for seed := range uint64(1500) {
+	for seed := range *seeds {
 		w, longest := newWorld(seed), ""
 		w.failureRate = []float64{0, 0.05, 0.2}[seed%3]
 		told := func(value, atLeast string) {

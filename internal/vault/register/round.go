@@ -30,11 +30,15 @@ func (r *Register) visit(store int, file File, q request) (_ Cell, err error) {
 	var isRecalled bool
 	if q.Leads { // which saves the reading
 		cell, version, isRecalled = file.Recall()
+		isRecalled = isRecalled && !cell.Marks[store].isNew()
 	}
 	for range mostSwaps {
 		least := r.floor()[store] // as of before the reading, so the store had got this far by then
 		if !isRecalled {
-			if cell, version, err = file.Read(); err != nil {
+			if cell, version, err = file.Read(); err == nil {
+				err = vouchIfNew(file, cell.Marks[store])
+			}
+			if err != nil {
 				return Cell{}, err
 			}
 			r.learn(cell)
@@ -51,6 +55,9 @@ func (r *Register) visit(store int, file File, q request) (_ Cell, err error) {
 			next.Marks = next.Marks.join(r.floor())
 			next.Marks[store] = Mark{own.Life, own.Writes + 1}
 			if err = file.Swap(version, next); err == nil {
+				err = vouchIfNew(file, next.Marks[store])
+			}
+			if err == nil {
 				r.learn(next)
 				return next, nil
 			}
@@ -61,6 +68,13 @@ func (r *Register) visit(store int, file File, q request) (_ Cell, err error) {
 		isRecalled = false
 	}
 	return Cell{}, errContended
+}
+
+func vouchIfNew(file File, own Mark) error {
+	if !own.isNew() {
+		return nil
+	}
+	return file.Vouch(own.Life)
 }
 
 // cells are the replies to one round, from a majority at least.
