@@ -42,5 +42,13 @@ The README's command ran every test, which took 50 minutes on two cores. `go tes
 trial: it would still compile, vet and link the tests of some 160 packages, and six packages already take several minutes from an empty build cache.
 So the command names a few packages, and `test/quick` uses each main feature once on real nodes.
 
+| Pinned to two cores, with a warm module cache | Wall time | CPU time | Load average of the 20 cores |
+|---|---|---|---|
+| After the README's `go build` | 1 min 55 s | 171 s | About 100 |
+| From an empty build cache | 8 min 17 s | 563 s | 65 to 770 |
+
+Each is one run, and other work shared the two cores. By its CPU time, the second needs about five minutes of two idle ones.
+Nearly two thirds of that is the build of the binary.
+
 To try other dates, `time.Now` was shifted through the compiler's `-overlay`, which the nodes' build inherits. The suite
 passed on 2026-06-24, 2027-12-31 and 2037-01-09.
