@@ -64,7 +64,7 @@ The effect first kept the model's weights in its last pass. Its rates were then 
 ## What 5,000 cohorts showed
 
 The benchmark kept each intermediate value of its whole population, which came to 14 GB for two million patients. That is the likely end of a run that gave no result. It now draws the population in parts,
-and takes patients in blocks, with six tests to a byte. All seven statistics of 200,000 patients take 1.1 s of a core. A test compares every pass with the engines' naive twin.
+and takes patients in blocks, with six tests to a byte. All seven statistics of 200,000 patients take 1.4 s of a core. A test compares every pass with the engines' naive twin.
 
 Intervals were 6% too narrow on one small cohort, and Poisson's far too wide on large ones. Both came from one stale curvature, read at a step when the intercept was off. These changes add up, for a Poisson model of 42 terms at ρ = 0.3, in 100 to 400 cohorts of 20,000:
 
@@ -96,4 +96,5 @@ A cohort that caps its times has most of them there, and a risk of 3.1% came out
 ## What is left
 
 - Each pass derives the cohort again. Keeping each patient's row between passes would make a fit several times faster.
-- A score can't be kept for a later job, and there is no hazard ratio.
+- There is no hazard ratio. An effect from an earlier score held the planted ratio in 95% of 600 cohorts, with that score fitted at ρ = 0.05, but it can't allow for a cheaper one.
+- A number with a small spread in the middle of its range, such as 137 ± 3 from 0 to 999, is lost up to about ρ = 1. Scaling it again after the first step would mend that.
