@@ -32,6 +32,7 @@ All ran on local clusters, mostly of three nodes and two shards with a vault. Tr
 | **A regression called a covariate harmless** if its declared range was far wider than its values. | With `cost` from 0 to 50,000, 0 of 12 intervals held R's value at ρ = 0.05. | Mended: 64 of 64 hold it, or are NULL. Just above the cost at which a narrow number stops being NULL, its coefficient can be 5% to 20% low. |
 | **A build's time showed its work** within its allowance, if other goroutines were runnable. | 10, 40 and 70 ms of work took 123, 129 and 136 ms. | Mended: 136, 144 and 136 ms on a busier machine, with equal minima |
 | **Any later load ended the guard on half a folder,** and the status was healthy meanwhile. | One row of a new day let a join of new and stale tables be answered. | Mended |
+| **Removing a node stopped a vault of three slow stores.** All nodes wrote the new key's ring at once, as rival proposers. | Jobs waited 29 s on an overloaded machine. | Mended: one node writes first, and pauses follow a round's time. |
 | Both verifiers rejected a file of replies that had one to `CREATE VIEW`. | | Mended |
 | One analyst could draw 72% of what projects had left, while shown a share of 25%. | | Mended |
 | A project's view showed a hidden column's value to a member. | | Mended |
@@ -45,6 +46,7 @@ All ran on local clusters, mostly of three nodes and two shards with a vault. Tr
 | Spares, fewer replicas and two dead nodes, under load with no vault | About 1,800 retries had the same bytes. |
 | 900 random conditions on dates and times, in three zones, beside PostgreSQL | 400 ran and agreed. The others were refused. |
 | 2,315 even scans beside DuckDB, in a build that forced them | All agreed. |
+| 960 cohort jobs with [marks](marks.md), across loads and erasures, beside DuckDB | All agreed. |
 | An upgrade from 0.5.0, node by node | Retries and reuse held at each step. |
 
 Three stores were tried as folders only, and `disk vouch --all` and the console not at all.
@@ -52,5 +54,5 @@ Three stores were tried as folders only, and `disk vouch --all` and the console 
 ## A loss in the simulation of segments
 
 One storm ended with rows that no node had. When it adds a node, it also asks for 0 to 4 replicas in a raw entry, and the catalog used to ignore a lower number.
-Once replicas could be lowered, only the command refused fewer than three. So some storms ran on one copy, and then lost a disk. Three of 43 failed so, each after a time at one replica.
-The catalog itself now never lowers the number below three. The storm is unchanged, and so also lowers four replicas to three.
+Once replicas could be lowered, only the command refused fewer than three. So some storms ran on one copy, and then lost a disk. Three of 43 failed, each after a time at one replica.
+The catalog itself now never lowers the number below three. The storm is unchanged, and so also lowers four replicas to three. None of 74 then failed.
