@@ -81,12 +81,14 @@ func unpaidReplies(t *testing.T, further map[string]string) map[string]string {
 	var document struct{ Paths map[string]map[string]any }
 	_, text := p.request(p.AdminToken, http.MethodGet, "/v1/openapi.json", "")
 	clustertest.Must(t, json.Unmarshal([]byte(text), &document))
-	for role, token := range tokens {
+	for _, role := range slices.Sorted(maps.Keys(tokens)) { // the security log has the requests in order
+		token := tokens[role]
 		note := func(name, method, path, body string) {
 			status, text := p.request(token, method, path, body)
 			replies[role+": "+name] = withoutChance(fmt.Sprint(status, text))
 		}
-		for path, methods := range document.Paths {
+		for _, path := range slices.Sorted(maps.Keys(document.Paths)) {
+			methods := document.Paths[path]
 			if path = strings.ReplaceAll(path, "{name}", "plan"); methods["get"] != nil && !aboutMachines.MatchString(path) {
 				note(path, http.MethodGet, path, "")
 			}
