@@ -1,5 +1,7 @@
 # Two hundred machines
 
+These runs are of 0.4.0 and its earlier builds. [Those of 0.6.0](the-target-under-a-real-cap.md) have a real cap and a vault.
+
 ## The questions
 
 One machine has told [what it can](scans-at-scale.md). Its 200 processes share 32 cores, one disk and no network, so these need separate machines.

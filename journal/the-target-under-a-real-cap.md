@@ -35,4 +35,20 @@ The vault's MinIO, with no parity, also lost some records whose writes had been 
 
 ## The second run
 
-It asks questions 2 to 4 again, after those mends.
+It asked questions 2 to 4 again, after those mends, on hosts that were much calmer. [The manual](../docs/performance.md#many-machines) has its figures. All 60 loads of f0a8346d went in at their first try, and no machine was lost.
+My first three replays were void: a second dataset had the name `visits`, so the mix's queries of that table went to it, or were refused.
+
+**Spared nodes starved some groups.** At 50 jobs a second the p99 was 34 s in one run and 6 s in the next, while most nodes were a quarter busy. Each job sends a round to 40 shards, so the hot leader counted as busy,
+and 43 leaders and relays took no scans. Those are not spread evenly over the groups. A spared holder is now offered a scan when every other holder has two for each core, and takes it if it has none.
+With that, and the other changes of the half hour between the two builds, the p99 was about 1 s in three runs.
+
+**At 100 jobs a second the cluster answered 32 to 48.** About 20 nodes had queues of 150 to 300 scans, and most had under ten. So the slowest groups set the pace. Those nodes' processes got 61% of their cores, and a seventh of that went to slabs that were not in memory.
+The window admits 64 jobs on each of 200 nodes, so all were charged at once, and nothing was shed. To try next:
+
+- Let a spared holder share a long queue, and not only take a scan when it is idle.
+- Hold jobs back before their charge while their last scans met long queues. A node's own queue won't do, since most nodes have none.
+- Give slabs the memory that plain scans leave unused.
+
+**Twice the peak of small jobs was not measured.** At 8,500 a second for 10 s, 31,861 requests failed in the sender with no reply, probably at its limit of 20,000 open files. Thirty got 429. The p99 was under a second again 13 s after the rush.
+
+**A zone's return costs as much as its loss,** and I did not trace why.
