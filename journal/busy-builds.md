@@ -37,17 +37,26 @@ A long step was taken for a stall, so its excess went straight into the build's 
 
 If every processor is wanted, the time of the goroutines that read segments adds to the build's. That follows the files' sizes, which are padded unless they are small.
 
-An overrun is still not paid for. It takes a processor or a disk that is 1.5 times slower than the busiest that was measured, or a stall of a goroutine that reads for the seats. That goroutine's time must count, since a segment's size follows its rows.
+An overrun is still not paid for. It takes a processor that is a quarter slower than the busiest that was measured, or a slow disk, or a stall of a goroutine that reads for the seats. That goroutine's time must count, since a segment's size follows its rows.
 
 I tried to pay, on paper. With a delay of 100 ms of jitter, the worst patient of the health dataset loses 7 × 10⁻⁶ of a day's cap for each day and build. Ten years have some 50,000 builds, so no reserve covers that.
 Making the limit noisy fails for the same reason: it bounds each overrun's loss, and not their number.
 
 ## Measured
 
-The machine had 50 to 110 runnable threads on 32 cores, which share their units in pairs. These are the parts of an allowance that the work used.
+A node with 6 million rows was restarted six times on four cores, beside eight programs that copy memory there, and whatever else the machine ran. Before, 7 of 9 builds overran. Now none of 7 did.
 
-| Build | Before | With 1 and 4 | With all |
-|---|---|---|---|
-| A bucket of 12 million visits | Overran | 1.4 to 1.7 | See below |
-| 60 million rows of `ration synth health`, whole | 14 of 17 smaller ones overran | | 0.57 to 0.78 |
-| The same, derived | | | 0.54 to 0.83, and 1.09 once |
+The machine otherwise had 50 to 110 runnable threads on 32 cores. These are the parts of an allowance that the work used.
+
+| Build | Part |
+|---|---|
+| A bucket of 12 million visits, with only 1 and 4 | 1.4 to 1.7 |
+| The same with 2 and 3 | 1.0 |
+| And with 100 ns more for each slot, if its patients' counts don't fit the cache | 0.62 |
+| 60 million rows of `ration synth health`, whole | 0.46 to 0.78 |
+| The same, derived | 0.54 to 0.80 |
+| Derived when a second table is first loaded | 0.83 to 1.09. Most patients then change their lanes, so that is now a whole build. |
+
+The standard mix just after a load is [level with 0.5.0's again](../docs/performance.md#peak-rates). Leisure was not timed apart from [even scans](even-scans.md). Those runs also overlap the keepers that are still applying the load.
+
+**A night's loads still hold jobs up for 4 to 5 s,** since a job waits for two derivations of 1.1 s, and for ticks before each. A derivation's profile is flat: a third of it is work for each lane, a third copying and random bits.

@@ -36,3 +36,35 @@ An *even* scan has no such address or branch. It is a node's own choice, as a [s
 - **The tile at which a window outgrows a cache** can cost more than the mean, if the same scan is repeated. That was not timed. For most jobs the floor of 12*T* is several times the jitter that the price needs.
 
 A second reader found the need for 5's floor, which was 4*T* at first, and for 7. I had taken the delay to be Gaussian, and had counted the unpaid days for one row.
+
+## Measured
+
+`bench/rowtime -only 'an even'` times a million more rows from memory, on one busy Zen 5. These are nanoseconds for a row. Rows that differ took at most 0.05 more than rows that are alike.
+
+| Scan | AVX-512 | Its *e* | AVX2 | Its *e* |
+|---|---|---|---|---|
+| A filtered count | 0.12 | 0.90 | 0.10 | 1.2 |
+| A count by region | 0.12 | 1.1 | 0.20 | 1.7 |
+| A mean in 36 groups | 1.3 | 5.2 | 4.8 | 14.5 |
+| A filtered count by 520 codes | 0.93 | 4.5 | 2.9 | 10.5 |
+| A median of 601 values | 0.98 | 4.1 | 3.2 | 11.4 |
+
+A week's jitter in the standard mix fell from 581 µs to 87 and 109 for the two counts, from 1,611 to 61 for the count by diagnosis, and from 2,701 to 521 for the mean. Nearly all of those are the floor of 12*T*.
+
+One node with six busy cores served that mix to 60 clients, with a vault. Each row is two replays in one sitting.
+
+| | Jobs a second | A core's time for a job, ms |
+|---|---|---|
+| Without even scans, and nothing else changed | 316; 334 | 10.3; 8.9 |
+| With them | 559; 827 | 6.9; 5.3 |
+| Release 0.5.0, in a quieter sitting | 692; 619 | 7.8; 8.7 |
+| With them, in that sitting | 1,158; 1,391 | 4.5; 3.7 |
+
+In the cohort mix, delays fell from a third of a node's time to a sixth. Most of the rest is its median of 4,365 bins and its top codes, which have too many cells for pairs. At the peak those now wait longer, up to 5 s, since more short work passes them.
+
+A wrong guess: I first counted all of an even scan's work against it. A count runs by pairs in either way, so the widest counts kept their long delays for nothing.
+
+| Option | Why not |
+|---|---|
+| Spin until a public deadline, and add a delay only after an overrun | Whether it overran is a test of the rows with no noise. Making that gradual takes a margin of as many jitters as the delay has. |
+| Scan whole padded segments | Their sizes are noisy, but nobody has paid for them. |

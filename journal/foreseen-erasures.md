@@ -28,5 +28,5 @@ The build after the commit takes that set as it is, if its layout and its segmen
 
 ## Measured
 
-`bench/night` on one node of four cores, under (10, 10⁻⁷) with a vault, on a machine with 60 to 110 runnable threads. The slowest job beside an erasure took 10.0 s before, and 0.8 s after. A quiet node's took 0.56.
-The erasure itself takes about 4 s longer.
+`bench/night` on one node of four cores, under (10, 10⁻⁷) with a vault, on a machine with 60 to 110 runnable threads. The slowest job beside an erasure took 10.0 s before, and 0.6 to 0.8 s in four runs after. A quiet node's took 0.56.
+Beside 50 merges it took 4.0 s while their set was only derived from, and 0.8 s once it was served as it is. The command waits for the build, which is about 4 s here.

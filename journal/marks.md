@@ -34,4 +34,5 @@ So circuits take about an eighth less, where I had calculated a sixth. Of 300 an
 | Fetching the whole next slab in order | In a loop in C on one core, it took a vector from 3.4 to 2.4 ns in slabs of 54 rows. From 144 rows on, which is most of the bytes, it gained nothing. |
 | Slabs of recent years | Lower slabs need counts of their own, and the reserve for shapes has no room for those. |
 | One pass for several waiting jobs | It gained 22% of the circuits' time [in a trial](circuits.md#wrong-guesses-and-what-is-left), and only with a queue. Each job's end would show the others' set bits, so all must end together, as in a convoy. The median would double. |
+| Compiling a fit's pass once for all classes | Compiling is 45% of a node's time in `adjusted_effect` on 3 million rows. Sharing it needs a circuit in two stages, whose second has the same slots in every class. A study already meets its aim. |
 | Deriving slabs from a file | By calculation it halves a build of 1.4 GB, to 11 s of one core. That is still far from 2 s. |

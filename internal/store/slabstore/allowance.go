@@ -7,7 +7,7 @@ import (
 	"ration/internal/lanes/slab"
 )
 
-// A build's allowance is made of these, in time of one core. It is about twice what the work took on a very busy machine.
+// A build's allowance is made of these, in time of one core. It is 1.25 to 2 times what the work took on a very busy machine.
 const (
 	leastAllowance = 10 * time.Millisecond
 	// For each word of each slot, as if it held a row.
