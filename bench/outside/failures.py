@@ -4,6 +4,7 @@ import json
 import random
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -26,9 +27,12 @@ BUSY = (" is slow: ", "waiting for a large load to be merged", "is handing over"
 
 
 class Failures:
-    def __init__(self, session: Session, site: Site, chance: random.Random, longest: float) -> None:
+    def __init__(
+        self, session: Session, site: Site, chance: random.Random, shortest: float, longest: float
+    ) -> None:
         self.session, self.site, self.chance, self.longest = session, site, chance, longest
-        self.shortest = longest / 5
+        self.shortest = shortest
+        self.abandoned = threading.Event()
         self.probe: Callable[[list[int]], None] = lambda side: None  # sends jobs to a side that is cut off
         self.afterwards: list[Callable[[], Any]] = []  # what an operator does once the nodes are back
 
@@ -42,7 +46,11 @@ class Failures:
     def episode(self, names: list[str]) -> None:
         began = time.time()
         with ThreadPoolExecutor() as pool:
-            list(pool.map(self._strike, names))
+            try:
+                list(pool.map(self._strike, names))
+            except BaseException:
+                self.abandoned.set()
+                raise
         while self.afterwards:
             self.afterwards.pop()()
         mended = time.time()
@@ -81,7 +89,7 @@ class Failures:
             time.sleep(2)
 
     def _last(self) -> None:
-        time.sleep(self.chance.uniform(self.shortest, self.longest))
+        self.abandoned.wait(self.chance.uniform(self.shortest, self.longest))
 
     def _zone(self) -> list[int]:
         return EVERY_NODE[self.chance.randrange(ZONES) :: ZONES]

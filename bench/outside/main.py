@@ -147,8 +147,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
         boards = [Board(name, max(1, options.seconds / 240)) for name in world.CAPS]
         analysts = [analyst for board in boards for analyst in start_traffic(session, board, options.seconds)]
         session.repeat(lambda: keepers.watch_holds(session), 1)
-        failures = Failures(session, site, random.Random(seed), options.longest)
-        failures.shortest = options.shortest
+        failures = Failures(session, site, random.Random(seed), options.shortest, options.longest)
         session.repeat(failures.watch, 3)
 
         def probe(side: list[int]) -> None:
