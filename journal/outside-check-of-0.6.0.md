@@ -50,3 +50,41 @@ Each round also doctors its record in 34 ways, at least one for each row, and fa
 **These promises were not checked:** scale, the fairness of the order of waiting jobs, the privacy proof and what time shows, rules of access and sign-on, floods, sources' tokens and held loads, limits that drop rows,
 spans and vocabularies, updates of a schema, allowances, spares and changes of membership, power cuts, wrong clocks and upgrades. `test/together` and [the other tests](../docs/promises.md) have most of those.
 A regression's values were not compared with the rows.
+
+## The runs
+
+Each ran once, on one machine that other tests kept very busy, so the load was only about 15 paid jobs a second. Faults lasted under 40 seconds unless the table says otherwise.
+
+| Seed | Commit | Episodes, besides the last restore | Jobs | Exact answers checked | Equal retries | Result |
+|---|---|---|---|---|---|---|
+| 2 | Before cacd0b39 | A store killed. Zones pausing in turn. Nodes and a store rolled back. | 2,285 | 1,225 | 6,790 | Finding 1 |
+| 3 | cacd0b39 | Zones pausing with a store paused, and with one rolled back. A split, with links to stores cut. | 2,927 | 1,152 | 1,497 | Stopped, see below |
+| 4 | cacd0b39 | Zones pausing, and then a whole restore, each with a store rolled back | 2,329 | 1,232 | 4,338 | Stopped with seed 3 |
+| 5 | 4189fb5d | All nodes killed with a store rolled back. Pauses with stores cut off or killed. Restarts with a store emptied. | 2,723 | 1,443 | 7,653 | No promise broken |
+| 8 | e898ec15 | Some groups restored with a store paused. A zone cut off with a store replaced. Disks emptied with two stores away. All machines rolled back and restored, with a store emptied. | 3,301 | 1,160 | 1,708 | **Not healthy in time,** see below |
+| 12 | 8e0750d8 | Seed 8's last episode again. A split with a store rolled back. Nodes rolled back, and emptied, each with a store replaced. | 4,664 | 2,645 | 12,441 | Finding 2 |
+
+No run had a wrong value, a day over its cap, a lost or doubled charge, or two answers to one job. Seeds 3, 4 and 8 did not reach the last restore, so only their replies and balances were checked.
+
+## The findings
+
+1. **A query under a project that its analyst is not in closed the PostgreSQL connection.** psycopg2 showed only a lost connection, which the manual says to answer by sending the query again. It is now an error, 42501.
+   It was found by reading the record's errors, and no rule looks for it.
+2. **A project with `--wide-rho 0` refused a member's long count of patients with a false reason:** that the project had ended, or that they were no longer in it. Nothing was charged. `not_a_member` finds it.
+
+**Seed 8 was not healthy within five minutes of its last episode,** while the machine's load average passed 900. The status kept saying that one store or another had yet to get some files. At a load near 250 that episode healed in 9 seconds, in seed 12.
+So overload is the likely cause, but that is not proven.
+
+## Where the checker was wrong
+
+These rules were changed after they had fired. Nobody else has read the changes.
+
+| It took for a fault | Why it is none |
+|---|---|
+| A cluster that was never healthy between episodes, in seed 3 | With an erasure every few seconds, some node always waits for a merge or hands over answers. The wait for health now passes over those two problems. |
+| A charge of 2.999999999999 for a job of 3 | A wide charge rounds down. |
+| A curve's `at_risk` of 0, with the interval 0 to 0, where the truth was 60 | A statistic cuts both at 0. Under the real cap such cells now count only towards coverage. The interval still looks surer than it is. |
+| A refusal of a job whose own days had room | Its wide charge met a full day that it did not read. Jobs that may be wide are no longer judged by `starved`, except under the huge cap outside projects. |
+| Nodes that refilled an "unmounted" store | The rig had only renamed the folder. After a real unmount, they wrote nothing to the mount point and called the store `down`. |
+
+Two more were slips of the recorder: a project and an analyst with one name, and the charges of jobs on one shard, which share the sequence 0.

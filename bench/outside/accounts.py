@@ -260,7 +260,8 @@ def _turned_away(record: Record, dataset: str, export: Export) -> Cases:
         still_waited = any(c["status"] == 202 and c["sent"] > settled for c in record.calls[job])
         if not still_waited and (end["state"] != "refused" or "not_in_project" in end["text"]):
             continue
-        if dataset == "real" and not (request.get("daily") or world.QUESTIONS[asked["question"]].counts_rows):
+        daily = request.get("daily") or world.QUESTIONS[asked["question"]].counts_rows
+        if not daily and (dataset == "real" or "project" in request):
             continue  # it may have a wide charge, which any day within a year can block
         if name := request.get("project"):
             room = min(reserves[name] - spent[name][day] for day in days(request))
