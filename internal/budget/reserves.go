@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -238,7 +239,12 @@ func (p Projects) judge(portion Claim, isAdvice bool) (verdict *Verdict) {
 	}
 	for _, r := range p.book.overlapping(portion.Days) {
 		own := r.reserveOf(portion.Project)
-		if own == nil {
+		if own == nil && portion.onNeighbours { // the project has reserved nothing for wide charges
+			first, _ := offsets(r.number, portion.Days)
+			verdict = cmp.Or(verdict, &Verdict{})
+			verdict.add(Obstacle_OBSTACLE_NEVER_FITS, r.day(first), 0, estimate{})
+			continue
+		} else if own == nil {
 			return &Verdict{Obstacle: Obstacle_OBSTACLE_NOT_IN_PROJECT}
 		}
 		for i, end := offsets(r.number, portion.Days); i < end; i++ {

@@ -221,3 +221,17 @@ func TestAProjectsMembersShareItsViews(t *testing.T) {
 		t.Errorf("the verifiers say %q", failures)
 	}
 }
+
+func TestAWideJobIsToldThatItsProjectHasNothingForIt(t *testing.T) {
+	t.Parallel()
+	c := startStudy(t, "0.5")
+	c.Run("project", "create", "daily", "--dataset", "clinic", "--from", "2023-01-01", "--to", "2025-12-31", "--part", "0.25", "--wide-rho", "0",
+		"--members", "admin", "--approval", "IRB 7", "--ends", "30d")
+	request := inProject("daily", c.request("SELECT COUNT(DISTINCT id) FROM clinic", studyYears, "0.0001"))
+	reply, err := c.Admin.SubmitRaw(t.Context(), "wide", request, time.Minute)
+	clustertest.Must(t, err)
+	wantReason(t, reply, "reserve_spent")
+	request.Daily = true
+	_, err = c.Admin.Query(t.Context(), request)
+	clustertest.Must(t, err)
+}
