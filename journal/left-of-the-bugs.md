@@ -46,3 +46,13 @@ These runs shared the machine with other work.
 On a quiet machine the whole suite then passed at cce0495f, in 18 minutes, with those three tests unchanged.
 
 Outside it, a round of `test/together` found a false alarm in the status, which is mended. `TestWithNoAllowanceARestoreUndoesNothingThatWasSaidInAnOutage` failed once, probably by its own race, and then passed 40 times.
+
+While lanes and studies were merged, these failed too:
+
+| What failed | Cause |
+|---|---|
+| The type checker | A fault in `bench/atlas` |
+| The test of a budget's range in `httpapi` | It demanded the range from before wide charges. |
+| Two tests of repeated scans, and one of uploads | Their stand-ins lacked a seed and a method that new code needs. |
+| Three tests in `test/access` | New routes had no verdict in the test's table. And the client retried an operator's own demotion, which it then called failed. That is mended. |
+| The simulation of segments had not ended after 14 minutes under the race detector, and was stopped. | Its disk in memory grew files of slabs one byte at a time. It now grows them in one step. |

@@ -1,69 +1,78 @@
 # Open work in 0.6.0
 
-The aim of this release is that a whole study is fast, affordable and right under a real cap. A study now runs, from an OMOP folder to an adjusted effect. Projects, upkeep, tools and healing are not begun.
+The aim of this release is that a whole study is fast, affordable and right under a real cap. Every planned feature is built. What is left is some figures, the faults below, the manual and the last check.
 [The README](../README.md#known-issues) lists the open bugs, [the changelog](../CHANGELOG.md) what users will notice, and [the aims of 0.5.0](aims-of-0.5.0.md) the older leads.
 
 ## Aims
 
 | Aim | State |
 |---|---|
-| Defaults lose nothing and answer nothing wrongly | Done, but for [what is left](left-of-the-bugs.md) |
-| The cohort mix at 3 times DuckDB, with a p99 of 300 ms | **Missed.** See [the figures](../docs/performance.md#the-cohort-mix). A third of a node's time is still the delay of plain scans. |
-| A Table 1 in 0.5 s, and a study in 10 s | [Met](../docs/performance.md#a-whole-study). The million patients were timed with no vault. |
-| The slowest job beside loads and an erasure in 2 s | **Missed:** [3.9 s and 7.5 s](derived-slabs.md#what-was-measured), in one run on a busy machine |
-| The standard mix at 5 times DuckDB | **Missed, and [a quarter slower than 0.5.0](../docs/performance.md#peak-rates)** under a real cap, where it was level before lanes. A job takes 17 to 20 ms of a core, for 11. **Mend this first.** The cause is not known. Those runs last 3 s, just after a load, so they may overlap a build of slabs. [Steady scatters](steady-scatters.md) are the other suspect. |
+| Defaults lose nothing and answer nothing wrongly | Done, but for [what is left](left-of-the-bugs.md) and [the faults below](#wrong-answers) |
+| The cohort mix at 3 times DuckDB, with a p99 of 300 ms | The p99 is met. The rate is **missed** at [2.5 to 2.9 times](../docs/performance.md#the-cohort-mix). |
+| The standard mix at 5 times DuckDB | **Missed** at about 4, against DuckDB's rate in another sitting. It is [a third faster than 0.5.0](../docs/performance.md#peak-rates), but its p99 is twice as long just after a load. |
+| The slowest job beside upkeep in 2 s | Met beside one load, an erasure and merges. **Missed** at 4.7 s beside a night's loads. One run. |
+| A Table 1 in 0.5 s, and a study in 10 s | [Met](../docs/performance.md#a-whole-study), before the last changes to fits |
 | 1.5 GB of disk for ATLAS's test data | 0.75 GB with yearly limits, and 2.4 GB without |
 | The old executor is deleted | **Not done.** It runs stored datasets until their steward pays for lanes, schemas that can't afford shapes, and jobs beside 0.5.0. |
-| The wide charge buys 3,000 counts | Met: 3,481, and both verifiers pass. With no wide demand, the yield of `reporting` stays at 60.8%. Beside it, studies get only 16.3%, which needs projects. |
-| Projects, and quotes on days that are not loaded | Not begun |
-| OMOP as it is | Built. Among 10 million concepts, a set of 80,000 resolves in 149 ms. |
-| 90% of ATLAS's definitions | 150 of 150 are exact before noise, and none is refused for its time |
-| Statistics agree with R, and their intervals hold in 93% to 97% | They agree. [Coverage](../docs/statistics.md) has 5,000 cohorts only for Table 1, rates and curves, and none of 200,000 patients. Poisson **misses** at 98%, in 40 cohorts from before its last fix. A run of 200 ended with no result. |
-| 25 studies from one cap | Met: 28 |
-| The console's curves, forest plots, search of concepts and import | Not begun. Nobody has tried the statistics from R's client. |
-| Upkeep, tools, three stores, healing and scale | Not begun |
-| The code's shape | The groundwork is done, but for [draining jobs before a new sampler](samplers.md). Eight types still had over 100 methods when last counted. No quick suite yet, and the manual has grown. |
-| The outside check of the release | Not begun |
+| 3,000 wide counts; a project's whole reserve beside 899 analysts | Met |
+| 90% of ATLAS's definitions | 150 of 150 were exact. Of 60 altered ones with untested features, 58 run, and two are refused for memory. |
+| Intervals hold in 93% to 97% of 5,000 cohorts | [Met](../docs/statistics.md) for each column. **Missed** for one row of Poisson (92.5%) and for the planted hazard ratio at 200,000 (92.9%). The run predates the last fixes to fits. |
+| 25 studies from one cap, about 15% wider than sampling alone | 25 are bought. Rates and the effect meet the width. **Table 1 is 1.6 times as wide, and curves 1.3.** There is a rate ratio, and no hazard ratio. |
+| 95% of free jobs stay free over 30 nights | All 60 that don't read the table of patients did. With the 20 that do, it is **75%.** |
+| Superset and JDBC | Met. Metabase and DBeaver were not tried. A range whose written end is not loaded is still refused, as is Superset's limit on series. |
+| One of three stores fails, and no job waits 2 s | Met in single runs. Growing to three paused jobs for 5.3 s, and a removal one job for 6 s. |
+| Spare nodes, and one command to replace machines | Built. With five replicas, only unit tests cover a spare. |
+| 200 machines: 50 cohort jobs/s at a p99 of 1 s, and a study in 30 s | [Met in two runs of three](../docs/performance.md#many-machines), and 10 s. On busier hosts, an earlier build had a median of 2.2 s. |
+| 100 jobs/s there for a minute | **Missed.** It answers 32 to 48, and [sheds nothing](the-target-under-a-real-cap.md#the-second-run). |
+| A zone's loss and return cost 2 s | **Missed** at 4.6 and 5.3 s. No job was refused. |
+| 90% of the peak at twice the peak | **Missed** for cohort jobs. For small ones the sender failed, so it is not measured. Retries have no budget, though copies do. |
+| No type has over 100 methods; a quick suite | Met |
+| A short README, and a manual no longer than that of 0.5.0 | **Not begun.** The manual is about a quarter longer. Nobody new has followed a job through the code. |
+| The outside check | [The record under faults](outside-check-of-0.6.0.md) was checked, before the last fixes. It does not judge promise 5 for wide jobs. Still to do: a study from the manual alone, a try at one patient, the installs, and timing against 49a8128. |
+
+## Wrong answers
+
+- A curve's `at_risk` can be 0 with the interval [0, 0], since both are clamped. The truth was 60 in one such answer.
+- In a regression, a number with a small spread in the middle of a wide range is NULL at a low cost, and 5% to 20% too low near that threshold.
+- A job can see half of a folder that a source's own token loads. Spans that overlap between two files are not reported.
 
 ## Privacy: what is unpaid or unchecked
 
-- **Builds of slabs overrun their fixed time on a busy machine,** and then show within a factor of two. 14 of 17 whole builds did. A request that probes the cores also sees a bucket's shape with no charge.
-- [Set bits](set-bits.md) are not paid for on days that a job doesn't read. The time of a fenced row was measured on one processor.
-- Slabs and delays rely on the yearly limit on rows. Nobody checked that it holds after a restore that lost days.
+- [Two faults at once](three-stores.md#why-one-stores-loss-gives-no-budget-back) can make three stores give budget back.
+- An overrun of a slab's build is now rare, and still unpaid. [Set bits](set-bits.md) are not paid for on days that a job doesn't read. A request that probes the cores sees a bucket's shape with no charge.
+- The bound on an even scan's time was measured on one processor, and never from a client. [Timing lanes from a client](lanes-testing.md) missed a planted leak with Go's kernels, so run both on a quiet machine.
 - The verifiers [can't tell](wide-charge.md#what-a-verifier-checks) whether a wide charge read spans, or what a patient loses beyond its noise's price.
-- [Timing from a client](lanes-testing.md) found no leak in lanes, but resolved only about 1 ms. It missed the planted leak with Go's kernels, and with every probe. Its statistic was changed after a miss, so run it again on a quiet machine.
-- A tester found two overspends of up to 2% in the payment for lanes, which are mended. By reading, a payment that a rollback loses with no vault takes no fee in between.
-- **With loads that replace, a replay twice found a day's spend above the sum of its answers.** Folded counters of slices would explain it, and that is unproven. `bench/night` appends, and agreed.
-- The arguments for vocabularies, shapes in a cluster and the join to deaths were written after their code.
+- The security log keeps typed SQL, which may name a patient, and erasures don't change it.
+- These had no second reader: the security log's code, the catalog's own joins, the vault's pacing, `File.Vouch` and its duel over keys, the lending of a place in the window, `log_odds`, the builds' allowances, and offers to spared holders.
 
-## Faults and gaps
+## Other faults and gaps
 
-- Views and statistics are in `test/together`, but not in the simulation. Steady scatters, the tests of sets and the regressions had no tester of their last changes.
-- On one cohort of 2,000, the intervals of logistic and Poisson regression were 6% too narrow.
-- A concept outside its column's `domain` is grouped as NULL, with no note. Loads don't report spans that overlap under `overlap: false`.
-- A folder's tables commit one by one, and `--append` of a folder stops at New Year. Old vocabularies stay until their dataset is deleted, and their deletion from a vault has no test.
-- A refusal in lanes can take two steps to name an offer that runs. Jobs that were charged before a disk filled wait for room for their slabs.
-- `\dv` lists no views, and `ROLLBACK` doesn't undo one. A `dataset delete` that is cut off leaves its dataset closed.
-- Seen once and not traced: a flood of wide jobs that stalled under load, and a wait of 21 s in a trial of code that was discarded. `TestOnlyTheFirstScanOfALoadWaits` failed once in 30 runs.
+- With one store and an allowance, the start of a silent outage stalls jobs for about 9 s.
+- A reserve can't be raised. A refused file of pairs also erases nobody that night. `COMMIT` saves several views one by one.
+- A folder's first load of a new year needs its whole table of spans. Old vocabularies stay until their dataset is deleted.
+- Views, statistics and PostgreSQL's catalog are not in the simulation. Folders and even scans have no case of their own in `test/together`, and its spares and resizing run only by name.
+- Seen once under heavy load, and not traced: a round of `test/together` that had not recovered after 300 s, and jobs that waited 33 s beside loads. Also a flood of wide jobs that stalled.
 
 ## The next gains in speed
 
-[A fit compiles each pass anew](studies-in-nodes.md#what-is-left), and derives its rows again. Concepts are not numbered in the hierarchy's order. Several jobs don't share a pass over a slab.
-[A derivation](derived-slabs.md#what-was-measured) touches fresh pages, and an erasure needs a whole build.
+[Several jobs don't share a pass](marks.md), short ranges read all years, and a fit compiles each pass anew. Slabs in a file can't be derived, so such a node builds whole after each load.
 
 ## Tests that were changed
 
-Of 141 outside scripts that were run, 138 say right, some in [adapted copies](left-of-the-bugs.md#scripts-and-tests-that-were-changed). The other three say what they said at 0.5.0. They ran before the last changes.
-These tests are **weaker:** `TestSegmentsFitTheirNoisyShape` has looser limits, and the lower bound in the statistics' test of exact loss skips fits. Those of an erasure's files, a budget's range, drafts and the manual's cohorts changed with the behaviour that they demand.
+These are **weaker:** `TestSegmentsFitTheirNoisyShape` has looser limits, and the lower bound in the statistics' test of exact loss skips fits. `test/together` checks a shared table's answer after an erasure only between two counts.
+A drill fails only if a file has one copy. The simulation excuses jobs that need budget which a project returned during a long outage. Under the race detector, the plain storm of segments builds no unread slabs, which a second reader accepted.
+Others changed with the behaviour that they demand, such as those of open ranges and of quotes on days that are not loaded.
 
 ## Failures of the whole suite
 
-| What failed | Cause |
-|---|---|
-| The type checker | A fault in `bench/atlas` |
-| The test of a budget's range in `httpapi` | It demanded the range from before wide charges. |
-| Two tests of repeated scans, and one of uploads | Their stand-ins lacked a seed and a method that new code needs. |
-| Three tests in `test/access` | New routes had no verdict in the test's table. And the client retried an operator's own demotion, which it then called failed. That is mended. |
-| The simulation of segments had not ended after 14 minutes under the race detector, and was stopped. | Its disk in memory grew files of slabs one byte at a time. It now grows them in one step. |
+Other work shared the machine in each of these runs.
+
+| Commit | What failed | Cause |
+|---|---|---|
+| 6d04a3d6 | `bench/peer-postgres` | A replay now asks for an export, which that ledger lacks. |
+| f0a8346d | Two storms of segments lost rows. | Their raw entries lowered the replicas to one, which only the command refused. The catalog now keeps three. The test is unchanged. |
+| f0a8346d | Four tests and two known bugs' scripts | They had not followed open ranges, quotes, a project's name and the security log, or raced with a shared table's purchase. |
+| Both that and d71e9a16 | The test of a vault that grows | It rested on timing. |
+| Both | Tests of real nodes: 5 at a load of 470 on 32 cores, and 8 at 900. Holds lasted up to 44 s, and nodes called themselves slow. | Starved nodes, as inferred from those messages. The suite now runs fewer packages at once. |
 
 [Earlier failures](left-of-the-bugs.md#failures-of-the-whole-suite) are kept too.
