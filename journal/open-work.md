@@ -33,7 +33,9 @@ The aim of this release is that a whole study is fast, affordable and right unde
 ## Wrong answers
 
 - A curve's `at_risk` can be 0 with the interval [0, 0], since both are clamped. The truth was 60 in one such answer.
-- In a regression, a number with a small spread in the middle of a wide range is NULL at a low cost, and 5% to 20% too low near that threshold.
+- In a regression, a number with a small spread in the middle of a wide range is NULL at a low cost, and 5% to 20% too low near that threshold. A tester still got a finite interval under complete separation.
+- By reading: before a shard hears of a rollback, reuse by table could give a job an answer from the lost history.
+- By inference: in a rolling upgrade, an old node could charge and abandon a waiting job that only this release can plan. 16 of 7,820 test queries are such, mostly on spans.
 - A job can see half of a folder that a source's own token loads. Spans that overlap between two files are not reported.
 
 ## Privacy: what is unpaid or unchecked
@@ -43,7 +45,7 @@ The aim of this release is that a whole study is fast, affordable and right unde
 - The bound on an even scan's time was measured on one processor, and never from a client. [Timing lanes from a client](lanes-testing.md) missed a planted leak with Go's kernels, so run both on a quiet machine.
 - The verifiers [can't tell](wide-charge.md#what-a-verifier-checks) whether a wide charge read spans, or what a patient loses beyond its noise's price.
 - The security log keeps typed SQL, which may name a patient, and erasures don't change it.
-- These had no second reader: the security log's code, the catalog's own joins, the vault's pacing, `File.Vouch` and its duel over keys, the lending of a place in the window, `log_odds`, the builds' allowances, and offers to spared holders.
+- These had no second reader: the security log's code, the catalog's own joins, the vault's pacing, `File.Vouch` and its duel over keys, the lending of a place in the window, `log_odds`, the builds' allowances, offers to spared holders, and the splits of types.
 
 ## Other faults and gaps
 
@@ -59,7 +61,9 @@ The aim of this release is that a whole study is fast, affordable and right unde
 
 ## Tests that were changed
 
-These are **weaker:** `TestSegmentsFitTheirNoisyShape` has looser limits, and the lower bound in the statistics' test of exact loss skips fits. `test/together` checks a shared table's answer after an erasure only between two counts.
+Of 355 outside scripts, 346 say right, some in adapted copies and three only on a second run. Eight others say what they said at 0.5.0, and the last is unfit there too. Most ran at 91250028.
+
+These are **weaker:** `ration bench` counts a job of unknown outcome at its whole cost. `TestSegmentsFitTheirNoisyShape` has looser limits, and the lower bound in the statistics' test of exact loss skips fits. `test/together` checks a shared table's answer after an erasure only between two counts.
 A drill fails only if a file has one copy. The simulation excuses jobs that need budget which a project returned during a long outage. Under the race detector, the plain storm of segments builds no unread slabs, which a second reader accepted.
 Others changed with the behaviour that they demand, such as those of open ranges and of quotes on days that are not loaded.
 
