@@ -53,7 +53,7 @@ A regression's values were not compared with the rows.
 
 ## The runs
 
-Each ran once, on one machine that other tests kept very busy, so the load was only about 15 paid jobs a second. Faults lasted under 40 seconds unless the table says otherwise.
+Each ran once, on one machine that other tests kept very busy, so the load was only about 15 paid jobs a second. Faults lasted under 40 seconds. A seventh run, with a zone and a store away for five minutes, was stopped before its record was checked.
 
 | Seed | Commit | Episodes, besides the last restore | Jobs | Exact answers checked | Equal retries | Result |
 |---|---|---|---|---|---|---|
@@ -70,19 +70,19 @@ No run had a wrong value, a day over its cap, a lost or doubled charge, or two a
 
 1. **A query under a project that its analyst is not in closed the PostgreSQL connection.** psycopg2 showed only a lost connection, which the manual says to answer by sending the query again. It is now an error, 42501.
    It was found by reading the record's errors, and no rule looks for it.
-2. **A project with `--wide-rho 0` refused a member's long count of patients with a false reason:** that the project had ended, or that they were no longer in it. Nothing was charged. `not_a_member` finds it.
+2. **A project with `--wide-rho 0` refused a member's long count of patients with a false reason:** that the project had ended, or that they were no longer in it. Nothing was charged. `not_a_member` finds it. 807bf16d changed that reason, and the check has not been run since.
 
 **Seed 8 was not healthy within five minutes of its last episode,** while the machine's load average passed 900. The status kept saying that one store or another had yet to get some files. At a load near 250 that episode healed in 9 seconds, in seed 12.
 So overload is the likely cause, but that is not proven.
 
 ## Where the checker was wrong
 
-These rules were changed after they had fired. Nobody else has read the changes.
+These rules were changed after they had fired. A second model read this table, and found that it hides no loss. It counts the interval of 0 to 0 as a small fault.
 
 | It took for a fault | Why it is none |
 |---|---|
 | A cluster that was never healthy between episodes, in seed 3 | With an erasure every few seconds, some node always waits for a merge or hands over answers. The wait for health now passes over those two problems. |
-| A charge of 2.999999999999 for a job of 3 | A wide charge rounds down. |
+| A charge of 2.999999999999 for a job of 3 | A wide charge is worked out from the noise's price, which can be one last digit under the offer. |
 | A curve's `at_risk` of 0, with the interval 0 to 0, where the truth was 60 | A statistic cuts both at 0. Under the real cap such cells now count only towards coverage. The interval still looks surer than it is. |
 | A refusal of a job whose own days had room | Its wide charge met a full day that it did not read. Jobs that may be wide are no longer judged by `starved`, except under the huge cap outside projects. |
 | Nodes that refilled an "unmounted" store | The rig had only renamed the folder. After a real unmount, they wrote nothing to the mount point and called the store `down`. |
