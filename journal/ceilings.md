@@ -84,3 +84,13 @@ The audit is weaker by the same amount: forgotten jobs may cost as much as the w
 13655f6d changed only `test/together`, so no restore gives more back than before. A day still restarts at no less than its ceiling or its use, with each open hold at its whole cost, and the model needs no change.
 A job can be answered while another shard still has it as a hold. A restore then moves that cost into the write-off, so a checker that adds the job to the write-off counts it twice. The earlier rule was wrong there.
 The checker still holds *all* answers against the cap, and against the day's spend with its write-off. So budget that came back would show, whenever the job ran.
+
+## The three rules, as of 0.6.0
+
+- **In an outage, the ceilings bind.** A seed, or a yes to a hold, leaves unshipped only while its days are within their
+  ceilings, counting each unshipped claim at its whole cost, and never for a wide charge or a project. It also takes a failed call, and a leader that has checked
+  its log against the record since it started.
+- **A ceiling rises in the vault first, and falls in the log first.** With a fraction as the allowance, it is that much
+  above what is spent. With `unlocked`, it is 2% of the cap above what is unlocked or spent.
+- **A restore raises each day's spend to its ceiling,** and drops its holds. The **write-off** and the day's largest
+  counters count against every analyst's limit. A hold becomes spend if its restored home has no outcome for it.

@@ -48,3 +48,11 @@ since everyone's would be 88 MB.
 We assumed that refreshing the catalog from peers and then asking the home was enough to refuse a day as not loaded. The fault runs
 showed 439 such refusals of confirmed days in 400,000 jobs, from nodes just back from a partition whose peers had not answered in
 time. The home's reply now carries its catalog version.
+
+## Three rules that keep holds from blocking other jobs
+
+- No hold is taken while one of the job's shards is known to be unreachable.
+- If an analyst's new job across shards is not charged at once, then for 10 seconds their new jobs take holds only after
+  every shard has said that they fit.
+- A waiting job whose attempt lost to another job takes its next holds one shard at a time, in order. So two jobs cannot
+  abort each other for ever.

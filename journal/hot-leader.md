@@ -122,3 +122,24 @@ Not built, in the order that I would try them:
 4. **Home a job that spans shards on one of its older ones.** The audit and both verifiers assume the last day's shard.
 
 Profile-guided builds were tried on the ordinary nodes' path, and gained nothing.
+
+## What protects the leader in 0.6.0
+
+- **Batches.** Commands gather while earlier entries commit, and one sync covers all of a node's Raft groups. So batches
+  grow with the load, and an idle shard adds no delay.
+- **The window.** A node has at most 48 jobs under way, plus 16 for each core, and a job keeps its place until its
+  answer is computed. So an overload queues at the nodes, where it is fair and has cost nothing. A shard that loses its
+  majority can fill the window for about five seconds, after which its jobs fail at once. A job lends its place while it waits for a distant vault.
+- **Relays.** A message costs about the same whatever it holds. So from 24 nodes up, a busy leader talks only to a few
+  nodes, its relays, which deal with the rest. It exchanges one bundle with each of them in *beats* of 4 to 30 ms. The
+  busier it is, the more relays it has, and the longer its beats are.
+- **A hub.** The other shards' leaders have too few jobs for each other to fill a message. So from 12 shards up, once
+  the beats reach 20 ms, they write to each other through one node, which changes every second.
+- **Reserves.** Copies of the log would be half of a busy leader's traffic. So it sends entries only to the followers
+  that a majority needs, and they copy them to the others, the reserves, within 100 ms. Above 1 MB/s it sends just one
+  copy, which the first follower passes on.
+- **Spared nodes.** Any node can scan, but only one can lead. So a busy leader and its relays take no scans that other
+  nodes have time for, pass their own clients' single jobs on, and hint that clients should use other nodes. So do its followers and
+  the other shards' leaders, if they are at most a quarter of the nodes.
+- **Paced compactions.** Every replica of a shard compacts at the same moment. So the ledger's store rests for 4 ms
+  after each 1 ms of compacting, unless it is falling behind.

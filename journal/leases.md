@@ -34,3 +34,17 @@ that one which reached only some shards gave 410 and then 404, and it is now fin
 
 The simulation used to mirror the pipeline's calls by hand, and the mirror lacked these paths. It now runs the ledger's real client, with twin loads under one
 number, unreadable answers and abandonment. A pin by number and an unread reuse are planted bugs, each of which is caught within 25 seeds. A forgotten cancellation took 2,713.
+
+## The lease in 0.6.0
+
+From its charge until its answer is stored, a job is **unfinished**, and is **leased** to one node. Only that node has the seed, because a
+second scan needs [a much longer delay](../docs/privacy.md#why-a-delay-is-worth-its-price). A retry through another node waits for the stored answer, and
+the home asks the leaseholder to store it at once. A client that outwaits the computation gets 503 with the code
+`finishing`.
+
+If the home hears nothing for 2 seconds, it asks the leaseholder, and then leases the job to other nodes in turn. So a
+charged job is finished even if its client and its node are gone. Every node computes the same bytes, because replaced
+rows are kept while a charge pins them, and answers use only arithmetic that is the same on every processor.
+
+A long queue is charged as soon as it fits, and is then computed at the nodes' pace. Each node is leased 24 such jobs at
+a time, plus as many as it has finished in the last half second or so.

@@ -85,3 +85,39 @@ would shorten the second, but also lower the longest queue that can be charged i
 With 10,000 analysts and 1,100 days, pages of 256 analysts once took a leader 8 ms each, and the analyst's p99 was 34 ms. Pages of 30 mended that, but a read then had 334 pages, of the 250
 a second that a leader answers. None of 150 reads at once ended in 8 s, which we wrongly put down to the share. A page now neither copies the days nor posts notes, so it has 240
 analysts again. One read takes 0.3 to 0.4 s, and beside 150 the analyst's p99 is 1.1 to 1.3 times the quiet one.
+
+## Admission in 0.6.0
+
+- **Some are held for a while:** open requests, places in the window, reads, exports, and the memory of results and
+  scans. Nobody may hold more than they leave free. So one user can have half, two can have a third each, and there is
+  always room for a newcomer. Whoever holds least goes first, and then whoever was served longest ago. A request
+  that holds memory and needs more never waits for others that do the same. A reply that proves larger than its user's
+  share holds up only that user.
+- **Cores are lent in turns,** for scans, planning and making answers. After each 0.25 ms, or 5 ms if only wide jobs
+  wait, a core goes to the user who has had least. Work that cannot pause for over 1 ms may use all cores but one. Under
+  a real cap, scans that wait for a core form *convoys*. Each has one turn and
+  [one delay](../docs/privacy.md#scans-that-share-a-delay), and its users divide its time.
+- **Some are used up:** requests a second, and stored bytes. Each user has a quota that refills with time. Requests
+  beyond it are delayed, and new jobs beyond it are refused.
+
+Raft, the garbage collector and the kernel take no turns, so a full node is slow for everybody. Each user therefore also
+has a **share of the node**, against which their cores, requests, reads and stored bytes all count. A user who is well
+within it is *light*. Each job of a light user holds the heavy users to their shares for another 0.25 s, up to 10 s
+ahead. So one user can have the whole node while others send only an occasional job, though the first job after a long
+pause may meet a full node.
+
+**Memory.** A job reserves its memory before it is charged, from its plan alone. Planning that takes over 0.25 ms waits
+for one of a few places. A stored answer's memory is reserved before it is fetched, and counts until the client has
+taken the reply. Admission never looks at the values in rows. A job in lanes reserves what its circuits need. Only other jobs' sets of
+distinct patients and kept rows are reserved by the number of rows, with
+[noise that the job pays for](../docs/privacy.md#why-a-delay-is-worth-its-price).
+
+**Connections.** When they run out, whoever has the most idle ones loses the oldest. TLS handshakes take turns, as many
+at once as there are cores for scans. A request with a body and no valid token is refused at once, and only the newest
+128 such connections stay open.
+
+**Deadlines.** A request's work ends at its deadline, or when its token is revoked. A job that is charged by then must
+still be finished, so its home leases it again. Such work has no deadline, and counts against the job's analyst. A
+job that no node can plan or evaluate ends as `abandoned`, with an error in the log. A new leader leaves a revoked
+user's unfinished jobs alone for an hour, unless somebody reads them or a load replaces their rows. So revoking a user
+stops any job of theirs that crashes nodes.

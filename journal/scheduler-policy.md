@@ -229,3 +229,14 @@ Newcomers who ask for half a share each need 8.3% of a block, and nothing shows 
 Modest jobs rank first. At seed 201 and full size, `replaced` went from 94.0% to 100%, and seven of the 21 other traces lost more than a point: `large` and `dashboards` 1.6, `peers` and `young` 1.5,
 `surge` 1.3, `sprint` 1.2 and `famine-30` 1.1. `young-120` gained 2.1. Taking the larger of the insurances for newcomers and for silent analysts gave 98.6% on `returns` at that seed, so they are added.
 Both traces then gave 100% on seeds 7, 8 and 201. The published policies' figures were not computed again, since neither their code nor the seed changed.
+
+## Who runs a pass, as of 0.6.0
+
+The leader of the shard with the dataset's newest day unlocks budget in steps, and runs a pass after each step. While
+that shard is down, the next older one does both. A shard takes one step for each period, and one that missed a step is
+sent its rates. A home with waiting jobs also asks for a pass at least every 2 seconds. If it gets no word within 4
+seconds, it runs a pass over its own jobs.
+
+With several shards, a pass grants together only jobs that fit in any order. A home starts them in turns, by analyst and
+by the shards that they need, so that a slow shard holds up no other. Each home also goes through its queue for jobs
+that another job's answer has made free, or whose data is out of reach.

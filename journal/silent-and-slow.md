@@ -136,3 +136,17 @@ On one machine all nodes share the cores and there is no tunnel, so these need 2
 3. Does an overload alone still move a leader? If so, its log says why: "handing a group over" means that the tunnel's share of the core was taken for a pause,
    and a follower's "won an election" without that means that the leader was silent for half a second.
 4. Is a node that is merely one of the slower machines taken for slow at the peak? The header `Ration-Busy` from a node that is neither a leader nor a relay would show it.
+
+## The thresholds in 0.6.0
+
+A peer is **silent** if it has not answered a ping or a message for 500 ms. The first node to notice warns all others,
+which then wait only 100 to 150 ms for a ping of their own. Scans and forwarded jobs move to other nodes, and the calls
+that it was relaying are sent again. It loses the lease of any job that somebody waits for, and that job's home pings it
+too, in case no warning comes. Its followers elect another leader once their own 500 ms are over.
+
+For example, when a zone loses power, its shards have new leaders after about 0.6 s. By then every node avoids the whole
+zone, and at 0.7 s clients send their unanswered jobs to other nodes. Leaders move back once the zone has been up for ten seconds.
+
+A peer is **slow** if it wakes from sleeps over twice as late as the median node, plus 8 ms. Each node adds its own
+figure to the messages that it sends. A slow node is [spared](../docs/architecture.md#load), relays nothing, and as a follower becomes a
+reserve. It keeps the work that it already has. A restarted node counts as slow until it has built its slabs.
