@@ -94,6 +94,15 @@ func TestAStewardGetsFromAnOMOPFolderToAStudy(t *testing.T) {
 	}
 }
 
+func TestTheReadmesStudyRuns(t *testing.T) {
+	dir := t.TempDir()
+	clustertest.Must(t, os.CopyFS(filepath.Join(dir, "examples"), os.DirFS("../../examples")))
+	output := runExample(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), dir, "bash", "-euo", "pipefail", "-c", codeIn(t, "README.md", "sh"))
+	if shown := `had_outcome +[23]\d\.\d .* [01]\.\d+ [\[±]`; !regexp.MustCompile(shown).MatchString(output) {
+		t.Errorf("the output has nothing like %s", shown)
+	}
+}
+
 func TestLoadingExamples(t *testing.T) {
 	cluster, dir := clustertest.Start(t, clustertest.Options{}), t.TempDir()
 	runShell(t, cluster, loadingPage)
