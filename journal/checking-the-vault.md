@@ -57,3 +57,11 @@ A file of rows that is cut short or overwritten [is found by the next listing](b
 
 Only attaching looked for versioning, so an erasure could be called complete with all its rows left as old versions. Refusing writes would turn a setting into an outage. Asking only whether versioning is on misses what was written before it was suspended. So an erasure lists the versions of the dataset's files, and is complete only if none is noncurrent.
 That takes a right which the manual never asked for. Without it, the erasure is complete unless some node has ever got a version's ID, which it notes in the file `versioned`. Ration deletes no version itself: somebody turned versioning on to keep them, and should decide.
+
+## The scrub's pace in 0.6.0
+
+Other damage shows only when a file is read, so no status can rule it out. The catalog's leader therefore reads all rows,
+answers and logs in each store, in rounds. A round starts at 64 KB/s for each of the three, and doubles that rate every six hours, so a
+terabyte takes about 54 hours. A large vault is read once in five days, and a small one far more often. The
+progress is kept in the vault, so a restart or a new leader carries on. If no round has ended for a week, the status says
+that the check is overdue, and the cluster is not healthy until one does.

@@ -85,3 +85,22 @@ The fixes above were read again and tried again, and none broke. This check then
 
 Three things remain. A vault whose writes all take over a second confirms no change to the catalog. A shard that was restored a moment before an outage
 serves only after it, because the catalog has yet to record its epoch. And on a day with nothing left, the verifiers cannot tell a job that a restore forgot from one that an export left out.
+
+## What clients see in an outage, as of 0.6.0
+
+- Stored answers are still retried. A job that needs budget waits uncharged, with the reason
+  `vault_unreachable`. One that was charged just as the outage began is `finishing` until it ends.
+- A job that is cancelled or expires stops waiting, but gets 503 until the vault has its end. With no allowance, so
+  does one that is refused, or answered for free. After a change of leader, earlier jobs of these kinds get 503 too.
+  A new free answer of over 256 kB gets 503 under any allowance.
+- With no allowance, a balance shows a charge that the vault lacks as held, and that dataset's audit export gets 503.
+  After a change of leader, so does a balance that may have such a charge.
+- An allowance is used only once a call has failed or timed out, and only by a node that has reached the vault since it
+  started. A node that has not hands its Raft groups to one that has.
+- Loads get 503 with the code `vault_unavailable`, though a commit first waits 20 seconds. Changes to users, policies and nodes get 503 too.
+- A revocation is not confirmed, but each node that reaches the catalog refuses the tokens within a second or so.
+  That user's waiting jobs may still be charged.
+
+The cluster catches up by itself afterwards, and is not healthy until it has. If only one node loses the vault, or the
+right to write to it, that node hands the Raft groups that it leads to others within about 10 seconds. If all nodes of a
+group lose it, the group then ships its log through a node that has not. If the vault's files are gone for good, [rebuild it](../docs/recovery.md#the-vault-is-lost).
