@@ -81,3 +81,12 @@ intact records of any file that does not match its index.
 | The list, which is new | | 843 of code in `tally`, `state/answers.go`, `client/answers.go`, `answerstore/check.go` and `node/answers.go`, and about 400 of tests |
 
 So the part about disks is about half of what it was, but with the list the whole is hardly smaller. Counting was shorter than checking, and wrong.
+
+## Disks that are mounted over a running node
+
+If a folder is emptied or unmounted while the node runs, the node restarts and waits. If another disk is mounted over
+all of `data_dir`, the node keeps using the hidden folder, and the status warns you. Its next restart is like losing a
+disk, so restart such nodes one at a time. If a shard is then called frozen, unmount that disk and restart the node.
+
+With temporary disks, a running node takes its answers along to a disk that is mounted over `answers`. If you mount
+that while the node is stopped, first copy the `.answers` files from the mount point to it, under unused numbers.

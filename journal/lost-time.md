@@ -91,3 +91,13 @@ in which every process was killed, as by a bad deployment, and one stays down. T
 None was built. A vault closes the case with no wait.
 
 The tests move the clock with a time namespace. No real hypervisor was tried.
+
+## When a node counts as booted, as of 0.6.0
+
+A snapshot can include the memory. So a node also counts as [booted](../docs/recovery.md#a-machine-boots) if another program has written
+that file, or if its machine's uptime has fallen behind a peer's by over a second. Pausing a whole virtual machine does
+that too.
+
+Some hypervisors set the uptime forward when they resume a snapshot. So a node also counts as booted if it was down for
+over ten minutes, or if its process has not run for over a minute, as in a frozen container. A quicker restart does not
+count, and nor does a pause by `SIGSTOP`, however long. Such a hypervisor can therefore hide a recent snapshot's restore.

@@ -98,3 +98,38 @@ The shipper stores the index with each checkpoint, so it now tells the machine w
 - A barrier first waited whenever the catalog had anything unshipped. Every change passes a barrier, so the first revocation of an outage would have blocked the second. Now the leader logs which version is
   shipped before it confirms anything, and a barrier needs no vault.
 - A leader that was still uploading its first snapshot kept it, even after reading a record with a later one. Its files could have been trimmed by then.
+
+## Corner cases of a restore, as of 0.6.0
+
+- **Budget.** With no allowance, each day has spent what its answers cost. With one, each day of a restored shard has
+  spent all that it could have spent without telling the vault. That counts against every analyst's limit, and so does
+  what the day had spent on [slices](../docs/slices.md), since forgotten jobs may have shared that budget.
+- **Jobs under way** are finished if the vault has their charge, and otherwise spend nothing. With an allowance, or from
+  a vault that release 0.5.0 or an earlier one last wrote, what they held may become spend.
+- **Slices.** With no allowance, each slice keeps its own spend. With one, or from a vault that release 0.4.0 last wrote,
+  a day's largest spend on any slice then counts against all of them. The restore's plan names those datasets.
+- **Jobs.** Every job ID gives its old answer or refusal. A job that got only 202 or 503 in an outage of the vault may
+  be unknown. With an allowance, so may one that was answered or refused in that outage, and it can then pay again.
+- **Waiting jobs.** A job that was waiting when that outage began waits again, and may run and pay. If its cancellation
+  got 503 in the outage, send that again. A cancellation that was confirmed holds.
+- **Loads, users and revocations** all hold if they were confirmed.
+- **Surviving nodes** delete their old replicas of the restored Raft group once the new one has a leader, and join that.
+- **Old machines** that run on by themselves stop deciding when they reach the vault. One whose node has since been
+  removed cannot read it, and acts as in an outage with no allowance. A node that is in touch with an old machine's
+  replacement turns the old one away. It exits with 3 if its own address leads to that replacement, or if it hears from
+  a cluster that was restored with no survivor.
+
+A node that restarts in the middle of a restore begins it again, up to three times. If it stays down, its machine boots,
+or the command stops, repeat the command. It gives up after 30 seconds if an old leader is so
+busy that the order cannot be written to the vault. In that case, stop that node or its jobs first.
+
+A restored Raft group is on one disk for its first moments, so losing that disk takes another restore. Each restore of a
+shard that has run since the last one writes off the allowance again.
+
+**Never restore from a copy of a vault,** which would give back whatever was spent since the copy was made. The command
+first asks the nodes, and changes nothing if one has seen a later record. If no node survives, nothing can tell. A node
+that was silent then has 10 more seconds to refuse. The order is then taken back, and the cluster carries on as it did
+before the command. If the true vault then counts as old too, empty it and [rebuild it](../docs/recovery.md#the-vault-is-lost).
+
+For a cluster on your own machine, `ration up --restore` does all the steps. If the nodes have data, it first waits up
+to 20 seconds, and restores nothing if the catalog and every shard serve.
