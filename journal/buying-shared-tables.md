@@ -58,3 +58,48 @@ A week's count at one facility, on three nodes of three cores each with four sha
 | Jobs a second, from 200 clients | 4,479 | 522 |
 
 The aims of 3 ms and 10,000 a second are not shown. No profile was taken.
+
+## The rules of the choice
+
+Once a day, starting a day after the first load, Ration reads each analyst's newest 16 jobs of the last week. So a flood
+of jobs counts for no more than steady use. Refused jobs count too, but those with `--reuse=false` don't. Nothing is
+bought for a job that the declared shared tables answer, that its analyst may no longer send, or whose answer has
+over 65,536 noisy numbers.
+
+- A shared table must answer jobs of five analysts. Its budget grows with the number of its jobs, to the power 3/4.
+- If the chosen shared tables would answer 40% of all jobs, they take half of the cap, and so on in proportion.
+- They never take more than those jobs would pay by themselves, if the jobs came again each week for four weeks.
+- One analyst's jobs justify at most 8 equal shares, or half of that analyst's limit. So five analysts among 900 can
+  have 4.4% of a cap spent. That holds over a day's whole life: what earlier choices have spent there counts too.
+- Each is bought as far back as 99% of its jobs reach, but only as far as the analysts who ask about those days justify
+  half of its cost.
+
+To save budget for later loads, Ration assumes that each table will be loaded as it was on its last 13 nights:
+
+- **If loads went back over earlier days,** those days divide their budget. They take one part for each load to come,
+  and three parts for the last purchase. So if each night covers two earlier days too, a day spends 20%, 20% and 60%.
+- **If loads kept coming after a day was complete,** a day waits until tonight's loading has lasted as long as usual,
+  and then for 15 minutes without a load. Jobs about that day pay meanwhile.
+- **After a load that nobody expected,** a day waits for 15 minutes without another. It may have only a sixteenth of its
+  budget for shared tables left, which makes their noise four times as large.
+
+New codes and columns end no shared table, unless they take it past 20,000 cells. Nor do erasures and merges,
+[up to 1% of the patients](../docs/erasure.md#paid-totals).
+
+With `--days N`: Before the first load, it means the newest N while the history comes in. That ends with the first later load that follows on from a day in the last three months, or that adds at most twice as many days as have passed since the last load of new days.
+
+## Why a free answer is right
+
+**No bias.** A shared table fits a job only if all rows of a cell count alike for it. Each of the job's statistics is
+then a weighted sum of cells, whose noises have mean 0. The weights follow from the sizes of the noises alone. A count
+also uses shared tables that have only some of its columns, by least squares. For example, `count by facility` improves
+a count of the women at one facility. Other statistics average the shared tables that fit.
+
+**Intervals.** The noises of different cells and purchases are independent, so the variance of that sum is known. Each
+group is given the variance of the noisiest. Where k statistics of a mean or a ratio read one cell, their variances are
+multiplied by k, which covers any correlation. The rows of one answer may have some noise in common.
+
+**Faults.** A purchase's ID names the shared table, the day and how many purchases came before. So any node may send it,
+and it is charged once. A free answer is stored in its job's record before it is sent, so a retry is identical. The
+ledger rejects the answer if the node had missed a load or a change of settings. If a purchase can't be read, the job
+does without it, or waits up to two minutes and is then refused. [Both verifiers](../docs/auditor.md#receipt-formats-3-to-5) check each answer's purchases.

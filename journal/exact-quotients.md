@@ -34,3 +34,29 @@ Sampler 5 replaces rule 2, and the first two of these, with [precise numbers](pr
 - The tolerance of a sum covers about 250 rows. Beyond that, only thresholds with up to six places are safe.
 - Keys and sorts go by the cut integer. Equal fractions have equal ones.
 - `GROUP BY`, `DISTINCT` and `LIMIT 1` in a correlated subquery drop the fraction.
+
+## The limits in full
+
+Within a patient, a test or a rounding goes by the true value. So `FLOOR(3 * share)` is 2 for a share of 2/3, and
+`MAX(LN(dose)) < 0.693147181` holds for a dose of 2.
+
+| The value | Counts as on a threshold |
+|---|---|
+| A quotient or a mean, and arithmetic on those or on floats | Only if it is |
+| A `SUM` or `AVG` of quotients | If it agrees in the 16 digits that PostgreSQL keeps of a quotient |
+| Arithmetic on a function such as `LN` or `POWER`, or a `MIN` or `MAX` of such values | If it agrees in about 12 digits. The function itself is computed in floats. |
+
+Those digits take work, so such a test can make a query take several times as long. One that would need too many is refused, as when a sum of
+quotients by another such sum is tested. Round its parts first, as in `ROUND(AVG(paid / billed), 6)`.
+
+As a key, in a sort or in a total across patients, a quotient or a function's result keeps nine decimal places, or at least five
+if it can be huge. So such a key can't be tested or rounded after `GROUP BY`. A percentile of a value that can be huge keeps fewer places, and its interval covers the rest. A sum or mean
+is refused if it is always under 0.00001. A function's result that can be under 0.0000001 can't be a divisor, a key or the
+argument of another function, or be multiplied by over a million.
+
+A term under a trillionth breaks the tie in a plain test such as `dose + EXP(-weeks) > 1`, as in PostgreSQL. Any other test,
+order or rounding that such a term could decide is refused, such as `SUM(EXP(-weeks)) > 1` where `weeks` can be both 0 and
+30. Write `>= 1` there, or put the term in `ROUND`.
+
+Rows that tie under `ORDER BY` have one order throughout a query, in all functions of a window and in each use of a
+`WITH` query.

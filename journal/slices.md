@@ -64,3 +64,20 @@ After that, 5 of 1,500 seeds failed, all of them runs with a vault. None overspe
 
 - In four, a job that fitted was kept waiting through a long outage of the vault. [Ceilings](ceilings.md) count sliced jobs at their whole cost, and that also holds back jobs with no slice.
 - In one, the model objected to a dropped block after a shard was restarted with no vault. The job that needed it was charged before the restart, which forgets such jobs, so the model is probably wrong.
+
+## The bounds on counters
+
+An analyst's own counters are folded after their jobs' slices have had 2,048 ranges.
+
+Each shard of the ledger also bounds the memory of its counters. In each run of 28 days, one analyst can name about
+4,000 new values or short ranges, and all analysts together about 130,000. With jobs on up to 16 values, or on one range
+of up to 512, one analyst can go on to about 26,000. An analyst's limits shrink as others fill the run.
+
+A value counts as new whenever its days change. So 200 facilities, asked each day about the last 30 days, count as 5,600
+in a run. Past the limit, the shard charges a job on the base if the full run is the last that it has of the job's days.
+Jobs that follow the newest day therefore get their slices back in the next run.
+
+The counters of all runs and datasets also keep to an eighth of the memory of the shard's leader, divided by the number
+of shards, up to four. A new value takes about 440 bytes. Once half of that memory is in use, only jobs on up to 16
+values, or on one range of up to 512, keep their slices, within the limit of 4,000. Once all is, every job is charged on
+the base. More memory brings slices back, and so does loading old days again, which folds their counters.
