@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"log/slog"
 	"math"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/leader"
 	"ration/internal/shipping"
+	"ration/internal/timeline"
 )
 
 // Machine returns the state machine of one of this node's ledger replicas.
@@ -144,6 +146,12 @@ func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 		return nil
 	}
 	return &pb.Pin{Version: version, History: dataset.History(version)}
+}
+
+func (e *environment) Note(step string, job pb.Key, shard int) {
+	if timeline.IsOn() {
+		timeline.Log(step, time.Now(), timeline.Job(job.ID), slog.Int("shard", shard))
+	}
 }
 
 func (e *environment) Alarm(job pb.Key) {

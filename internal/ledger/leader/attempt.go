@@ -187,6 +187,7 @@ func (l *leader) takeHolds(a *attempt) {
 	}
 	a.asked = slices.DeleteFunc(shards, func(shard int) bool { return shard == l.index })
 	a.awaited += len(a.asked)
+	l.env.Note("ask", a.key, l.index)
 	for _, shard := range a.asked {
 		l.askShard(a, shard)
 	}

@@ -154,6 +154,7 @@ func (m *member) Expect(node uint32) {
 		m.downNode = node
 	}
 }
+func (*member) Note(string, pb.Key, int)  {}
 func (m *member) Alarm(pb.Key)            { m.alarms++ }
 func (m *member) Report(ledger.Backlog)   {}
 func (m *member) MemoryBytes() int64      { return m.memoryBytes }

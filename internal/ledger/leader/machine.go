@@ -47,6 +47,8 @@ type Env interface {
 	Check(question *Question) ledger.Finding
 	// Alarm reports that two nodes have computed different answers for one charge.
 	Alarm(job pb.Key)
+	// Note tells the timeline that a job has begun to ask for holds, or has a shard's vote.
+	Note(step string, job pb.Key, shard int)
 	// Report tells operators of the leader's backlog.
 	Report(backlog ledger.Backlog)
 	// EntryGap is the least time between entries that are not full.

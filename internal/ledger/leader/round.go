@@ -90,6 +90,7 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 			a.refuse(refusal.Verdict)
 		}
 		a.votes--
+		l.env.Note("vote", a.key, shard)
 		l.heard(a)
 	}
 	if reply != nil && len(r.listed) > 0 {

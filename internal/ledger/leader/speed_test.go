@@ -49,6 +49,7 @@ func (*hotEnv) Self() uint32                        { return 1 }
 func (*hotEnv) Up(uint32) bool                      { return true }
 func (*hotEnv) Pin(*pb.Claim, uint64) *pb.Pin       { return nil }
 func (*hotEnv) Expect(uint32)                       {}
+func (*hotEnv) Note(string, pb.Key, int)            {}
 func (*hotEnv) Alarm(pb.Key)                        {}
 func (*hotEnv) Report(ledger.Backlog)               {}
 func (*hotEnv) Random(secret []byte)                { crand.Read(secret) }

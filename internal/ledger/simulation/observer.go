@@ -54,6 +54,7 @@ func (*observer) Self() uint32                   { return 0 }
 func (*observer) Up(uint32) bool                 { return false }
 func (*observer) Pin(*pb.Claim, uint64) *pb.Pin  { return nil }
 func (*observer) Expect(uint32)                  {}
+func (*observer) Note(string, pb.Key, int)       {}
 func (*observer) Alarm(pb.Key)                   {}
 func (*observer) Report(ledger.Backlog)          {}
 func (*observer) Random([]byte)                  {}

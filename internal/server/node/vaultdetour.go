@@ -17,6 +17,7 @@ import (
 	"ration/internal/server/repair"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
+	"ration/internal/timeline"
 )
 
 // A group whose members have all lost the vault can't hand its lead to a better one, and its unshipped aborts keep
@@ -175,6 +176,7 @@ func (f groupFiles) Put(name string, data []byte) error {
 }
 
 func (f groupFiles) Swap(name, old string, data []byte) (string, error) {
+	defer timeline.Log("vault", time.Now())
 	reply, err := f.make(fileCall{Method: "Swap", Name: name, Tag: old, Data: data})
 	return reply.Tag, err
 }

@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
+	"time"
 
 	"ration/internal/admission"
 	"ration/internal/bug"
@@ -15,6 +17,7 @@ import (
 	"ration/internal/query"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/scanning"
+	"ration/internal/timeline"
 )
 
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
@@ -138,6 +141,7 @@ func (ex *executor) compute(draw *client.Draw, plan *query.Plan, t *turn) (answe
 	}
 	version, _ := dataset.Version(draw.Request.Claim.Days) // the pin's, unless its loads were regained
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(version))
+	began := time.Now()
 	exact, err := ex.scanParts(draw, dataset, plan, scanned, t)
 	if err != nil {
 		return answer, err
@@ -147,6 +151,7 @@ func (ex *executor) compute(draw *client.Draw, plan *query.Plan, t *turn) (answe
 		answer.JSON = plan.ReleaseParts(exact, *draw.Seed, scanned, notes...)
 		answer.SHA256 = sha256.Sum256(answer.JSON)
 	})
+	timeline.Log("answer", began, timeline.Job(draw.Request.ID), slog.Uint64("user", uint64(draw.Request.Claim.Analyst)))
 	return answer, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/timeline"
 )
 
 // recordBytes is about what the ledger stores for a job, beside its ID, request and noise.
@@ -72,11 +74,12 @@ func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id nam
 // submit returns the job's first durable state, or on a retry its present one. Nothing is
 // planned before the job has a place in the window, so a refusal costs next to nothing.
 func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest) (started job, err error) {
+	arrived := time.Now()
 	slot, err := s.Admission.Window(ctx, len(request.SQL))
 	if err != nil {
 		return job{}, err
 	}
-	t := &turn{slot: slot}
+	t, admitted := &turn{slot: slot}, time.Now()
 	defer func() {
 		if started.computation == nil {
 			t.end()
@@ -117,9 +120,11 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if client.HasClosed(ctx) {
 		return job{}, ErrClosed
 	}
+	sent := timeline.Log("plan", admitted, timeline.Job(planned.ID), slog.Int64("queued_us", admitted.Sub(arrived).Microseconds()))
 	takeBack := s.Admission.Loans.Lend(t.slot)
 	stored, err := s.decideOrExcerpt(deciding, user, p, planned, free)
 	takeBack()
+	timeline.Log("ledger", sent, timeline.Job(planned.ID))
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}

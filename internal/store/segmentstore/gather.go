@@ -49,9 +49,10 @@ type gather struct {
 	first *question // as pass 0 asked it
 	pass  uint64
 
-	mutex  sync.Mutex
-	total  *scan.Partial // nil until some bucket is answered
-	worked time.Duration // by the node that worked longest
+	mutex      sync.Mutex
+	total      *scan.Partial // nil until some bucket is answered
+	worked     time.Duration // by the node that worked longest
+	workedHere time.Duration
 }
 
 // A batch is the buckets that one node is asked for.

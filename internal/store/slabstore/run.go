@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/store/scanning"
+	"ration/internal/timeline"
 )
 
 const (
@@ -62,6 +64,7 @@ func (s *Store) Run(ctx context.Context, job Job, sets []*Set, result *scan.Part
 
 // compile takes a core only if the job is not known yet. The sets have one layout.
 func (s *Store) compile(ctx context.Context, job Job, sets []*Set) (*lanes.Job, error) {
+	defer timeline.Log("compile", time.Now(), slog.Uint64("user", uint64(admission.UserOf(ctx))))
 	var classes [][]int
 	for _, set := range sets {
 		for _, tier := range set.shape {
