@@ -126,3 +126,52 @@ waits up to 45 seconds for repair, and not 5.
 
 At 10 answers a second on a node, 100 ms gathers next to nothing: a job still cost 9.5 frames. With 400 ms between batches it cost 2.4. But a retry or a reuse through another
 node waits for the write, so the gap is 200 ms, and an idle node adds none. Syncs still gather for 100 ms.
+
+## The store in 0.6.0
+
+Answers are divided into 256 **stripes**. Each stripe has as many keepers as the cluster has replicas, chosen among the
+active nodes and spread over the zones. The node that writes an answer picks its stripe, and the ledger records that
+number with the hash. A node gives 1,024 answers in a row the same stripe, so that they go in the same calls and syncs.
+Answers from release 0.2.0 are striped by their hash. So is a large free answer, whose key has the time of the newest
+charge that it rests on, so that a repeated question adds no copy.
+
+| Task | What a node does |
+|---|---|
+| Write | Sends the answer to its keepers, and to the next nodes for any that are down, fail, or take 250 ms. With one replica, a draining node takes it only until it has seen enough active nodes up. It is stored once a majority of the replica count has synced it, in two zones if there are three or more and no zone is needed for a majority. |
+| Read | Asks the keepers, itself first and another every 25 ms, and then all other nodes. |
+| Repair | Compares counts and sums of keys with the other keepers, by period of time, and fetches what it lacks. It takes about three keepers every 5 seconds, and at once any that has returned. |
+| Move | Offers an answer that it doesn't keep to its keepers, and drops it once all of them have read their copies back. |
+| Scrub | Reads every answer from the disk when it starts, daily and when it finds a file gone or replaced, and fetches again any that is damaged. |
+
+A node gathers writes for up to 200 ms before it sends them, and for up to 100 ms before it syncs them. Only a retry or
+a reuse through another node waits for that.
+
+| Under `answers/` | Holds | If lost or damaged |
+|---|---|---|
+| `format.1` | Nothing: its name gives the format | Made again |
+| `folder.N` | Nothing: its random number shows a running node that the folder is still the same | Made again |
+| `*.answers` | Records in order of arrival, about 32 MiB a file. A file that is a quarter dead is rewritten. | Fetched from the other keepers |
+| `index/` | A Pebble database: each key's place, in order of time, and the sums | Rebuilt from the records |
+
+| Part of a record, big-endian | Bytes |
+|---|---|
+| A marker, a CRC-32C of the rest, and the length | 12 |
+| The key | 40 |
+| The encoding: plain, or zstd for an answer of 1 KB or more | 1 |
+| The answer | The rest |
+
+### Finding lost answers
+
+The ledger has every stored answer's key, so the cluster checks its answers against that list, for each status and each
+removal, and once a minute.
+
+1. Each shard keeps a count and a sum of its answers' keys for each period, from half a second to 99 days. So does each
+   node, for its intact copies.
+2. One keeper speaks for each stripe. Where their sums add up to the ledger's, they have every answer of that period.
+3. Where they don't, the check goes on to shorter periods. At last it asks all nodes for single answers, and remembers
+   the result until either sum changes.
+
+So the work follows what has changed, and not the number of answers. `ration status` gives the number of answers that no
+node has, and the cluster is not healthy until they are back or
+[a steward acknowledges the loss](../docs/recovery.md#every-copy-of-some-rows-or-answers-is-lost). A removal runs the same check
+without its node. A read of such an answer gets 503, and counts in `ration_answer_reads_failed_total`.

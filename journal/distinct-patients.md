@@ -43,3 +43,10 @@ signal, so the size is drawn at random.
   their hashes would let a pass skip the others, but the orders are spent on the keys.
 - Over real sockets, with passes one after another, 60 million rows took 2.0 s. Two at a time, with buffers that grow
   in fewer steps, took 1.6 s. Both were at a load average of about 300.
+
+## The methods in 0.6.0
+
+| Groups | Method | Memory for a bucket |
+|---|---|---|
+| Up to 512 | Each row sets the bit of its patient and group. | A bit for each patient's number and each group, both rounded up to a power of two |
+| More | Each row gives an entry. The entries are sorted by patient, and each group remembers its last patient. | About 5 bytes a row |

@@ -147,3 +147,13 @@ Both follow from the schema, the filter and the range of days, so point 2 above 
 By itself this took the cohort mix under a real cap from 12 to 14 jobs a second to 19 to 21. [The other figures](convoys.md) are with the convoys'. With 100 days a year the index is now stored and never read, which wastes about a third of the disk.
 
 **Reading the old rule** showed one gap. The price counts bins of the scan's revision. A segment from before the code list passed a power of two has narrower ones, so a patient-day could reach two for the price of one. Such a segment is now scanned.
+
+## The index that older segments still have
+
+Only segments that were written before every node had release 0.6.0 have an *index*. It has the rows again, sorted by the widest category's top 12 bits, which are a row's *bin*. For each row it
+has the day, the patient, that category, and as many of the narrowest other columns as fit 64 bits. A cohort query or a
+count of patients reads it if its filter passes at most an eighth of the bins, it needs no other column, and it covers
+all of the segment's days. For example, `diagnosis LIKE 'E11%'` then reads only the rows of two or three bins. A row in
+the index lengthens a job's [delay](../docs/privacy.md#time), so the index must also
+[save more time than that adds](index-by-code.md#weighing-the-index-against-its-delay). Under (10, 10⁻⁷) it
+does for several years of a dataset with 24 days a year and one row a day. With 100 days a year it is not read.

@@ -48,3 +48,17 @@ Single runs on a busy machine, with the data in memory. The first two are `bench
 
 One mistake showed only on a real folder. The lower price of time made a repeated request buy slightly less noise, so the stored answer of 0.3.0 no longer counted as accurate enough, and was paid for again.
 The search for such answers now assumes the price of day blocks.
+
+## The layout of a day block
+
+A day block has a segment's planes and orders, but NULL is last in every column, the run column may have 2,048 values, and one
+checksum covers the file.
+
+| Part of format 4, little-endian | Bytes |
+|---|---|
+| Format number and row count, then zeros | 64 |
+| Each order's columns, in tiles of 8,192 rows, plane by plane | 1,024 a plane; the last tile's are rounded up to 64, or to 8 under 512 rows |
+| Keyed hashes of the patients | 8 a row |
+| Each order's run lengths, one for each combination of codes | a varint each |
+| Only in format 5: the hashes of patients who had rows here before a reload, for [`days_per_year`](../docs/loading.md#the-limits-on-a-patient) | 8 each |
+| Checksum | 4 |

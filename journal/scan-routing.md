@@ -69,3 +69,33 @@ The last two rows begin much as the machines did, which had 115; 1,389 and 834; 
 It says nothing of the standard mix, most of whose scans are short. Those gain only from the second choices.
 
 On 15 real processes, in five groups of three, the cohort mix then ran at 300 jobs/s for 10 s on 100,000 patients. One node ran a third of the time, and another was killed. All 2,997 jobs were answered, and none of 100 sampled answers was wrong.
+
+## The rules in 0.6.0
+
+Each node keeps to a few holders, and leaves one whose calls have waited for longer than a scan takes. A scan that is
+estimated at 10 ms or more is first offered to up to five holders in turn. The first with a free core takes it, or else
+the one with the fewest scans. Busy leaders and their relays take one only if they have a free core, and every other holder has a backlog. Days that were loaded
+since the last checkpoint are scanned by keepers.
+
+Every node also has the segments of the newest 35 days, so most jobs make no call. If those days are over about 32
+million rows, each node of a large cluster has a fifth of them, and such a job makes four calls. Above five times that
+there are no such copies.
+
+While a dataset has under about 128 million rows, each shard's nodes also copy all segments of its days,
+[if they have room](../docs/sizing.md#a-nodes-disk-and-memory). They scan those only when no holder answers.
+
+A scan reads only its own columns from the disk, and keeps them in memory while there is room. It reads those that fit
+before its first row, and the rest in [legs](scans-in-legs.md), each of which costs one more
+[delay](../docs/privacy.md#time). While it reads one segment's columns, the disk fetches those of
+the next few. Columns that no scan has used for five seconds make way for others.
+
+If the disk takes over 250 ms for a column, or for a file that a load needs, the node fetches it from another keeper. That
+is asked first until the read has ended. After a read of over 25 ms, the next is asked of both at once. Each MB adds 50 ms
+to these limits.
+
+A node whose links to all of a bucket's keepers are cut asks them through another node. A holder declines a scan whose
+result it has no memory for, and if all do, the asking node fetches the files.
+
+A slow call is never repeated, since that would add to an overload, and a repeat needs a much longer delay. Another
+holder is asked when a call fails, its node falls silent, or
+[that node's disk or scans stall](../docs/architecture.md#nodes-that-are-up-and-do-no-work).

@@ -88,3 +88,23 @@ A bucket of 500,000 patients and 126 million rows takes 1.16 GB. Over ten years,
 Building takes 72 ns a row. Replacing one day of 28, in 300,000 rows, takes 4.6 ms. Adding an encoded result of 74,000 groups takes 0.14 ms.
 
 Quarters sorted by patient were not tried. They read days that did not pay, so they need dummy rows first.
+
+## How steps of work are evened out, as of 0.6.0
+
+Some work comes in large steps, and one row must not be what visibly starts such a step:
+
+| Step of work | How it is evened out |
+|---|---|
+| Another tile, cache line, flush of a table, or batch of rows or patients | Their number is rounded at random, so that its mean rises evenly with the rows. |
+| The rows of other days in a segment | They are masked before any address is made from them, and their number doesn't change how many tiles are run. |
+| A segment's planes grow by a page | The planes have a secret amount of spare room, and each load draws half of it again. So nobody knows whether a row did that. |
+| A run that has rows | Every run is weighed, with rows or without. |
+| A page of memory, or a slot that few rows reach | Tables are written before they are used, and small ones are read every four tiles to keep them in the cache. |
+| Building a [total](../docs/storage.md#running-totals), which may be too large for the cache | It has a delay of its own, which is as many times wider as a row can take longer. |
+| A pause | The limit on time that decides it is drawn at random. A scan can pause every few microseconds, also within one patient's rows or while it empties a large table. |
+| Compiling, and adding up totals | These cannot pause, so they come before the first row. |
+| Reading columns that fit memory, and making arrays of a table of patients | The scan gives up its core, and [waits for a time that follows from no row](waiting-for-cold-work.md). |
+| Reading the other columns, or compiling a huge scan again | A delay comes first. Reads of packed files also wait for a time that follows from their noisy sizes. |
+| Fresh memory for a patient's rows | A cohort query has room for the worst patient before it reads a row. |
+| Another core, or a place in the queue for one | They follow from the query and its number of days, and not from how fast the scan is going. |
+| The bits for distinct patients | They follow from noisy counts. |

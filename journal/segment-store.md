@@ -72,3 +72,32 @@ So a dataset of one table may have six times as many patients in a bucket. Their
 
 - **Guessing the size of a first, huge load.** A node could guess the load's size from its first parcel. But that multiplies one patient's rows by the number of parcels, thousands of times, and the noise on the threshold would no longer hide them. So a steward [states the size](first-history.md) instead.
 - **A seed that replays a run.** The simulation runs the real store under `testing/synctest`, where Go's scheduler still orders the goroutines. Of seven planted bugs it found three, and the tests of single cases found two more. The last two, a hand-over without vouching and a cleaner that is behind, now have their own tests.
+
+## Rows out of reach, as of 0.6.0
+
+A node does not let a job be charged if it knows that some file which the job needs has no usable copy. That is so when
+a bucket's holders are all down, or when the last scan or search found no copy. The node then asks all others for that
+bucket's files until it finds them, and a node that hears of such a search makes its own. Holders that return may have
+empty disks, so the files stay out of reach until a copy is really seen.
+
+The fault may be only in one node's links. So a node that can reach none of a bucket's holders has the other nodes ask
+them. If one finds the files, the shards that the first node leads charge their waiting jobs, and other nodes do the
+scanning.
+
+A file is *lost* once the vault, and every node that has not been removed, has twice said that it has no sound copy.
+That loses all 28 days of a segment, or all days of a manifest. `ration status` names lost days until they are
+[loaded again](../docs/recovery.md#every-copy-of-some-rows-or-answers-is-lost).
+
+A charge pins the loads of its days, and any node may compute its answer later. So the catalog also keeps the oldest
+checkpoint that a charge without a stored answer may need, and the parcels since. While the ledger cannot say which that
+is, everything is kept. Each node fetches the files that the catalog names for it, and deletes the others. It drops a
+file that belongs elsewhere only once all of that file's keepers have it.
+
+The catalog keeps every change for good, but not the names of deleted files. Once the oldest checkpoint has passed a
+load or a checkpoint, and 1,024 more changes have come, one hash takes the place of its list of files. A node rewrites
+its copy of the catalog when that concerns a fifth of it. Audit exports are the same before and after.
+
+Every file is named by its SHA-256, but only once it is synced. It is copied in pieces of 32 MiB, and is read again
+every six hours. A name or a size comes from rows, so it is in no
+log line or metric. Each load's range of days and its time are public, and so is the time of a checkpoint.
+[The journal](segment-store.md) argues why no fault loses a load or gives a wrong count.

@@ -207,3 +207,18 @@ No private scheme that keeps all rows can do without that slab. So the largest g
 | The sparse vector technique, as for areas | A threshold needs about 32 Laplace scales to spare in each class, and later counts must still be added up. |
 | One count for the dataset, divided by the hash | It would divide the noise among the buckets. But no bucket could serve a load before all had applied it, and a source that can hash IDs could make one bucket overflow. |
 | Counting everybody anew at each load | The variance grows with the number of loads, as it does with no tree. |
+
+## What each event does to a counter, as of 0.6.0
+
+If a dataset has [shapes](../docs/privacy.md#shapes), each bucket's manifest has its noisy counter, and one more file has each patient's class and number of rows in each table.
+A load changes those numbers with its rows, so it reads no other segment for them. The file takes about a byte for each patient and table, and each checkpoint writes it again.
+
+| Event | What happens to the counter |
+|---|---|
+| A load of a table with days | It takes a step. |
+| An erasure | Nothing, but the file forgets the patient. |
+| A merge of IDs | It takes a step for each table with days, and the file forgets the old IDs. |
+| A retirement | Nothing. The retired rows count towards their patients' classes until the next cut. |
+| A cut | Each half counts its patients afresh, together with any loads that were committed while it was made. |
+| A lost segment | Nothing, but the other rows are counted again. |
+| A lost manifest, parcel, or file of classes, numbers or erased patients | It starts again, with more noise. If only the classes are lost, loading any one day again brings all days back. |

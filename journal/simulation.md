@@ -114,3 +114,188 @@ A run that aims at both catches them at seeds 182 and 2, within seconds. The uns
 Goroutines and locks, since one thing runs at a time; the race detector runs over the in-process cluster tests for those. Pebble, gRPC,
 the catalog's group, the HTTP layer, admission and the scans. And size: a run has about 50 jobs, so limits on queues and entries are
 never reached.
+
+## The runs, checks and planted bugs of 0.6.0
+
+### A plain run
+
+The seed chooses 3 to 8 first nodes and up to 2 to add, 1 to 4 shards of 3 or 5 replicas, and a policy. Four seeds in
+ten use relays, which a real cluster of that size would not. One in three starts under the rules of the release before
+this one, and most of those are upgraded during the storm.
+
+Four analysts submit, retry, watch, look up and cancel jobs over few days or many, often for more than the budget. They
+also use revoked tokens, send an ID again for other days, and leave without their answers, some of which cannot be read
+later. A steward revokes and reissues tokens, raises and lowers limits, loads new and old days, and abandons jobs whose
+rows are lost. The steward repeats each command until it is confirmed.
+
+A run has these phases:
+
+1. **A storm** of 6 to 18 seconds brings a random subset of the faults below. A quarter each are aimed at any node, at a
+   leader, at a job's home between its holds and its decision, and at a node between a charge and its answer.
+2. **Healing** ends the faults. Clocks stay wrong, and delayed messages still arrive.
+3. **Maintenance,** in three runs of ten: machines are added, drained, replaced, reinstalled, restored and restarted,
+   with a wait for health after each step.
+4. **An outage,** in half of the runs: one shard loses its majority, until the others have done all that they can
+   without it.
+5. **An audit** reads every job and balance from the leaders.
+6. **An unnoticed rollback,** in 15 runs of 100: a machine goes back to an old copy of its disk while all nodes that
+   know better are cut off, if possible just after a charge across shards. Shards lose charges and go on spending, and
+   then the other nodes return.
+
+| Where | Faults |
+|---|---|
+| Processes | Kills, pauses, shutdowns, power cuts on one node or all, a crash at any write, sync or send |
+| Network | Lost, repeated, reordered messages; delays up to 20 s; stalled links; one-way and overlapping partitions |
+| Clocks | Jumps of up to ten years either way |
+| Disks | Slow; writes and syncs that fail and may still apply; emptied; an old copy of the data or the state; a flipped bit; a deleted file; reinstalled machines; a whole machine rolled back; every disk lost |
+| Catalog | Nodes added, drained and replaced, and shards moved; changes that reach nodes late, or not at all for a while; an old copy after any harm to a disk |
+
+Nine runs in ten harm a disk only once the last harm is repaired. The tenth does not wait, so shards may freeze. Such a
+run checks only that nothing wrong happens, and not that jobs finish.
+
+Before the last phase, a whole machine is rolled back only while its peers are there to
+[notice](../docs/recovery.md#how-a-node-notices-an-old-disk). The [wait after a boot](../docs/recovery.md#a-machine-boots) ends after
+2 seconds here, as if an operator had vouched.
+
+### The other kinds of run
+
+### A run with a vault
+
+The production code [ships each shard's log](../docs/architecture.md#restores) to a simulated [vault](../docs/vault.md), which goes
+down, is slow, loses replies and lets writes land late. The steward changes the allowance. After the storm, one run in
+twenty loses the vault for six minutes. Holds must still end, and jobs that fit must still run (promises 2 and 5).
+
+After the audit come one or two *disasters* under load: a shard loses most of its disks, every machine is rolled back,
+or an old majority goes on and never hears of the restore. The shards are then restored, or in one run of ten restarted
+with no vault.
+
+An answer counts as released once its noise seed reaches any node. No day may pass its cap, no analyst may pass a limit,
+and the restored spend must cover every released answer. Outside an outage of the vault, no job may be charged twice.
+Half of the runs have no allowance. Each day's spend must then equal its released answers' cost, and be no less than any
+balance has shown. A job that was told of its end must end the same way when it is sent again.
+
+### A run that loses a site
+
+A *site* is one machine for each node. After a storm, every machine is lost under load, in half of the runs just after
+most of one shard's. Blank machines then restore the catalog and every shard from the vault. The old machines come back
+as a whole cluster, and analysts send both sites ever cheaper jobs. At last the two sites' messages are mixed up, and
+the old one must stop.
+
+The checks are those of a run with a vault. The restored catalog must also have every load, limit and revocation. Here
+the catalog is production code on a single replica, which always reaches the vault.
+
+### An aimed run
+
+This run has no storm. It sets up two moments that a storm rarely brings: a cancellation reaches only some shards, and a
+home is lost just after it has answered a job across shards. In half of the runs, jobs across all shards must also
+finish while each call to the vault takes 4 to 28 seconds.
+
+### A run with slices
+
+Most jobs have a [slice](../docs/slices.md) of one of two columns. Some loads append, and others replace a job's days while
+several shards hold budget for it. One run in four has a vault too.
+
+### A run with wide charges
+
+Half of the jobs also pay on up to 364 days on each side of their own. The model follows those days too, loaded or not,
+and holds each to the cap and the patient share. Two runs in three have a vault, and end in a disaster.
+
+### A run with projects
+
+This is a run with wide charges in which a steward creates, changes and ends projects, even during a disaster. No answer may pass a reserve, or follow a confirmed removal or end.
+Once the faults stop, an open project must have what its jobs left on every shard, and any other must have nothing.
+
+### A run with shared tables
+
+This is a run with slices in which pairs of nodes also race to buy [shared tables](../docs/shared-tables.md), and each try at a
+job may bring its own answer from them. A purchase must be charged once and within its limit. An answer must obey every
+confirmed load, revocation and setting, and must never change.
+
+### A run with checks
+
+This is a plain run in which waiting jobs must be planned again, checked after a withdrawal, or given an excerpt, by a
+node that is slow and often cannot tell. Many jobs come from database connections, which may close without cancelling
+them. A job that has waited may pay only after its check, and after an invitation that its open connection has accepted.
+No job may pay for a question that has been answered.
+
+### A run with a payment
+
+The steward closes the dataset during the storm, and has it [pay for lanes](../docs/steward.md#moving-a-stored-dataset-to-lanes). Each day must pay its whole fee once, within its cap, and no
+job may be charged on the data from before the payment.
+
+### A run with upkeep
+
+The steward erases patients, and half of the questions read a table that no load changes. No reused answer may outlive a load of its table, or more erased patients than the limit.
+
+### What is checked
+
+The checks do not trust the ledger's sums. A separate model works out each day's spend from the committed answers,
+counting each answer against the rows that it pins.
+
+| When | Check |
+|---|---|
+| Every entry, on every replica | All replicas apply the same entries, with none skipped or repeated. A majority has synced an entry before any applies it. A term has one leader. |
+| Every committed entry | On each block, spent ≤ the answers' cost ≤ spent + held ≤ cap. Spent and held are exactly what the answers and open holds come to, and spent never falls. A job ends once. A refused job could never fit. A reused answer was paid for. Unlocking is no faster than time allows. |
+| Every charge and reuse | It obeys every confirmed revocation, limit and load. No two charges share a noise seed. |
+| Every new job | Its ID names no other request, unless a home [could reach neither the index nor the other](../docs/architecture.md#a-jobs-path). It was never told that it does. |
+| Every expiry | The job's patience has passed in true time. Each clock jump may count for 250 ms, because a simulated clock has no monotonic reading. |
+| Every reply | A final state is the committed one, with the same noise seed and data version. No noise seed is shown before its charge, and nothing to a token whose revocation was confirmed. A committed job is never called unknown. |
+| Every answer | A noise seed meets one version of the data, the one that its charge pins. Every answer of a charge, released or stored, is the same. |
+| Every drop of replaced rows | No unfinished job needs them, and no later charge pins them. |
+| All the time | Messages do not multiply without end. |
+| Every start | No node gives up a disk that lost nothing, or meets a second founding. |
+| After healing, and in an outage | A hold ends within 30 seconds, unless its own shard has no majority or it is in doubt. A job that fits is decided within 5 minutes. Every submission gets a reply. Every charged job is stored, unless its token is revoked and its data is current. With all nodes up, every command is confirmed, all replaced rows are dropped, and every shard regains its members. |
+| The audit | Nothing is held, and each block's spend is exactly its answers' cost. |
+| After the rollback | Spend covers the released answers of both histories, also past the cap, and none twice. A lost job has its first charge back, unless its ID was used again. Losses that [leave no proof](../docs/recovery.md#a-backup-was-put-back) are left out. |
+
+A hold is *in doubt* while its home has no majority, and every other shard of the job that has a majority holds it too.
+Nobody can then tell whether the job was charged, so the hold lasts as long as the outage does.
+
+| Bug | Caught as |
+|---|---|
+| An answer is released before its commit | A reply that is not the committed state |
+| A hold is freed by a timer | An answer that is not charged on a block |
+| An attempt's number is reused after an abort | The same |
+| A shard's no is not logged | The same |
+| A deposed leader answers look-ups | A committed job called unknown |
+| Only the home is asked about a hold | A hold older than 30 seconds |
+| A leader serves before it has applied its own term | The same |
+| A home depends on the scheduler | A job that fits for 5 minutes |
+| An empty disk votes | A committed entry lost, or a term led twice |
+| An old disk is trusted | The same |
+| The high-water mark is not synced | The same |
+| Empty disks found a shard again | The same |
+| Reinstalled machines found their shards again | The same |
+| A founding does not ask every first node | The same, or a second founding |
+| An entry is acknowledged before its sync | An entry applied without a synced majority |
+| The log is trimmed past the durable state | An honest disk given up |
+| A witness forgets what led to a mark | A shard that never regains its members |
+| A revoked token spends, on arrival or after waiting | A charge after a confirmed revocation |
+| Holds are committed under an old limit | An analyst past a confirmed limit |
+| A load is confirmed before a home has logged it | A charge on rows that a confirmed load replaced |
+| Reuse ignores the data version | The same |
+| A node scans its newest data, and not the pinned | One noise seed on two data versions |
+| Data is pinned by its version's number, and not its content | The same |
+| An answer that nobody has read is reused | A reuse that cannot be answered |
+| A cancellation that overtakes its job binds one shard only, or is forgotten | A charge after a confirmed cancellation |
+| A round's yes is sent before it is logged | An answer that is not charged on a block |
+| The oldest pin ignores unfinished jobs | Rows dropped while a job needs them |
+| A resting job keeps other days' rows | Replaced rows that are never dropped |
+| A new leader forgets the unfinished jobs | A charged job that is never stored |
+| Patience follows the time of day | An early expiry |
+| An index forgets that an ID is taken | One ID for two requests |
+| A home without the index asks no other shard | The same |
+| A recovered charge stays at its home | Spend that lacks a released answer |
+| A restore starts at the shipped spend, and not the ceiling | The same |
+| A noise seed or a yes skips the [ceiling](../docs/architecture.md#restores) | The same |
+| A ceiling is logged before the vault has it, or falls in the vault alone | The same |
+| A home that was restored with an allowance aborts an old attempt | The same |
+| With no allowance, a commit skips the gate, or a restore spends an abandoned hold or writes off its own | Spend that no answer has |
+| With no allowance, a refusal or a balance shows what the vault lacks | A job that ends twice, or spend that falls |
+| A job is leased before the vault has its charge | A job that is charged twice |
+| A write-off counts against no limit | An analyst past a confirmed limit |
+| A shard holds for rows that it has folded, or a home charges for rows that it folded after the holds | A balance that differs from the model's |
+| A fold keeps no counters for its open holds | The same |
+| A replacement does not fold, or an append does | The same |
+| The ceiling of `unlocked` ignores what is unlocked | An outage that locks budget again |
+| A restored cluster gives way to its old machines | A second founding |

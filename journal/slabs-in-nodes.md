@@ -90,3 +90,19 @@ Wrong guesses:
 
 At first each pinned load needed a whole build. With 12 loads half a second apart and 20 jobs a second on four cores, the slowest job took 15 s on that machine, where the aim is 2.
 Waiting jobs also filled the node's window, so 64% of all jobs got 429. [Derived slabs](derived-slabs.md) has what was done about both.
+
+## What a holder does, as of 0.6.0
+
+| When | What a holder does |
+|---|---|
+| All loads are merged, or it has restarted | Builds slabs of that state, on up to eight cores, which it shares with jobs as one more user would. If no job has wanted slabs for ten minutes, it leaves busy cores to others. The earlier slabs serve meanwhile, and go after ten idle seconds. |
+| A job comes | Takes any slabs whose last load of the job's days is the one that the job pinned. So a job on old days never waits for a night's loads. Idle cores share the slabs. |
+| It has no such slabs | Passes the job on. If no holder has them, one builds the pinned state, and the job waits. If the dataset has since outgrown lanes, it builds only the job's days. |
+| Slabs would take over a quarter of its memory | Writes them to an encrypted file that has no name. A job then reads only its own columns, which stay in memory as far as they fit. |
+| Its builds keep failing, as on a full disk | Says why in `ration status`, and tries again each minute. If no other holder can build either, a job that would pay gets 503 and is not charged. |
+| A segment is lost or unreadable | Builds without it. Only the jobs on its days wait. |
+| Patients are erased | Builds the new slabs [before the erasure commits](foreseen-erasures.md), if jobs have lately wanted any. It drops the earlier slabs with the earlier files, and overwrites the memory in which jobs ran. |
+
+A build's cores stay busy for [a time that follows from the shape](slabs-in-nodes.md). A whole one takes about 10 seconds of one core for 60 million rows.
+After a load of recent days, a build [copies the older rows](derived-slabs.md) from the last slabs, if those are in memory, and takes about a third of that.
+During a stream of loads, a job on their days waits for two builds at most, and for the first of them uncharged. Jobs that wait hold up no others.
