@@ -149,3 +149,20 @@ And an outage leaves the status once one write lands, so a job that was answered
 | That case excuses a loss that is regained (c783c138) | Weakened, since the report of a regaining was enough. The loss must now also have left the status. |
 | The restore tests wait for health before their first job (0c189e50) | Their checks are unchanged. They no longer meet an outage before a new day has a ceiling, in which a job [may wait](ceilings.md#what-is-given-up). Health shows only that no outage is under way, and not that a ceiling is logged, so the race is narrower and not closed. |
 | A job that waits again is dated from the outage's end (a55d16bf) | Wrong before, since a job that was sent before a change need not see it. The new rule is as strict elsewhere. |
+
+## The traffic and the faults in 0.6.0
+
+Two datasets get the same kinds of traffic. One has a cap that the analysts use up, and the other a cap so large that
+counts are nearly exact.
+
+| Who | Does |
+|---|---|
+| Analysts | Ask sliced counts, cohorts, questions about patients and enrolment, and excerpts of their answers, over HTTP and PostgreSQL's protocol. Some are answered from shared tables. |
+| Seven sources for each dataset | Load new nights, and replace, append, correct and delete rows. One has IDs of its own, and one a token whose loads are often held. One command in eight gets Ctrl-C, and is repeated or resumed. |
+| Stewards | Create, change and end projects, which analysts charge. Erase patients and merge IDs that the sources go on sending, retire days, add codes, withdraw access, and reclaim days while a job may be reading them. |
+| Faults | Kill, pause, drain and cut off nodes and zones, empty and roll back disks, cut off the vault, empty or roll back one of its stores, and restore some Raft groups or all. |
+
+The checker replays the confirmed changes in DuckDB, and compares every answer with the rows at its receipt's
+`data_version`. It also works out each day's spend from the receipts, by
+[the rule for slices](../docs/slices.md#how-a-days-spend-is-worked-out), and gives the analysts' answers to both verifiers. Each
+round ends with [a drill](../docs/vault.md#a-drill) of the vault.

@@ -111,3 +111,29 @@ A reader who had not changed them compared each with its earlier form. Three had
 | `awaitDeletion`, before an answer is stranded | It watched only the first file. One bucket's manifest says nothing of the others. | It waits for all. |
 
 `TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone` lost its two cases of blocks, since a new cluster has none. `blockstore` has its own test of that. The other changes are as strict as before.
+
+## The traffic and the faults in 0.6.0
+
+**Traffic** comes in bursts, from twelve analysts of very unequal activity, through random nodes, dead ones included.
+Clients retry, hang up, send twice at once, cancel, read, reuse answers and misuse IDs. Jobs span a day to three years.
+A steward loads and replaces days, and supplies budget only after 120 jobs have been turned away, so the newest blocks
+stay nearly spent.
+
+Four more analysts add a fifth to the jobs, and are given limits and have their tokens revoked and reissued. The moment
+that a revocation, limit or reload is confirmed, every node is sent a job that it should affect. Every node is then sent
+an older change, which would undo it. Three feeds append to one day at once.
+
+**Faults** come up to three at a time, and are mostly aimed at the newest shard's leader, which is also the scheduler.
+
+| Where | Faults |
+|---|---|
+| Processes | Kill, pause, graceful stop, and all killed at once |
+| Network, through a proxy for each pair of nodes | One or two nodes cut off; a node that cannot hear, cannot send, or reaches only one other; delays with broken connections |
+| Disks, one at a time | Emptied or an old copy; the machine reinstalled, or rolled back by seconds or by many faults; a file of the ledger, the catalog or the answers flipped, cut short or deleted; corrupt files of rows |
+| Membership, with other faults during the move | A node added, drained and resumed, drained and removed, or replaced dead or alive |
+| Between charges and their answers | The node is killed, or all are. The rows are replaced at once, and the clients never return. |
+| The home of three-year jobs | Its votes are delayed, and it is killed, paused, cut off or robbed of its majority between the holds and the decision |
+
+The test does not move clocks or lose single messages; the simulation does. A kill leaves unsynced writes in place, so
+power cuts are left to [the second fault test](../docs/promises.md#all-features-together). While a shard moves, `minority_granted` counts
+its old and new members together.
