@@ -31,11 +31,18 @@ Letting jobs run while all replicas are up is unsound, since a restore then pass
 - **A store that is replaced** is lost in the same way, so the old one and the new one never both count, whatever URLs a process has.
 - **An emptied store** shows no label. A process that finds no cell reads the label again before it believes that, and so does one that makes or finds a cell's first write.
 - **A store that was rolled back** is caught by any process that had seen it later, and by any other store that was written to since. A process's first reading waits half a second for the third store, or until the process is 3 seconds old, and each taking of a ballot 250 ms.
-  A restore waits until that has been silent for 5 seconds, and takes the newest of all three.
 
-**The limit is two faults at once.** Say that store A was down, B and C went on, C is then put back to a time when A was as new, and B is out of reach. A and C then agree on an old record, and nothing in them can tell.
-A surviving node still can, by [its note of the record's serial](shipping.md#why-no-restore-or-rollback-gives-budget-back). The model keeps this case, and expects it to fail.
-MinIO adds another, since it lets `If-Match` create a file. An old leader can go on if a restore's order has missed one store, and a second is emptied within seconds of it, before that leader next reads the labels.
+**A restore needs all three.** With any two, it could give budget back in two ways.
+
+- Store A was down, B and C went on, C is then put back to a time when A was as new, and B is out of reach. A and C agree on an old record.
+- A restore's order misses A, and C is emptied within seconds. MinIO lets `If-Match` create a file, so an old leader's swaps succeed at A and C until it next reads the labels.
+
+So each round of an order, and of its claim, is *unanimous*: it fails unless all three stores count, and a value is chosen only once all hold it. The first phase then sees every confirmed write, since one of its two holders has not forgotten.
+And a new group is founded only when all three have its claim, so any two that an old leader reaches include one that fences it. The record says which store, if any, the order does without, so the claiming node follows the same rule.
+
+**The limit is a store that is given up.** One may be gone for good, perhaps with the site, so `--without-store` restores from the other two, and needs just those. No program can make that safe. In the first case above, A and C have the very bytes that they would
+have if the site and B had been lost at the moment of C's backup, and then a restore must succeed. Only a person knows that a backup was put back, or [a surviving node](shipping.md#why-no-restore-or-rollback-gives-budget-back), which still refuses.
+The second case then needs the store that was given up to be still working for old machines that still run. The model keeps both, and expects them to fail.
 
 **Erasure.** A deletion may miss a store, and a backup may bring a file back. A catch-up deletes what both others lack, and a tidying follows it. An erasure's listing fails unless all three stores answer and none is behind, and each node first waits for its third writes that are still on their way.
 Whoever copies a file between stores looks afterwards whether the source still has it, and otherwise deletes the copy.
@@ -51,13 +58,15 @@ The other two get those cells before their labels let them count. A command that
 | How a rollback shows | Marks in the other stores' cells | A note on the nodes is lost with the site, which is when a restore needs it. |
 | Who raises a life in the cells | Whoever writes next, having read it in a label | The mender alone would lose every swap against a busy leader on a distant store. |
 | Where encryption sits | Above each store, so a damaged copy is passed over | Above all three, a reader could not tell a damaged copy from a sound one. |
+| How a restore keeps an old leader out of an emptied MinIO | Its claim is in all three stores | Reading the label after each swap doubles every job's wait, and a bucket is not emptied in one step. Waiting until the leader's memory of the cell lapses rests on clocks. |
+| Whether a restore may pass over a store that it finds empty or old | Only if an operator says so | One backup may cover two stores, and only the older of them shows. |
 | What a catch-up compares | Whole listings, once the labels ask for it | A queue of missed names dies with its process. |
 | An emptied folder | It is refilled if it is on the mount that the labels name | Refilling any would write rows into the mount point of storage that is away. |
 
 ## The model and the simulation
 
-`vaultmodel` searches a register with an old leader, a restore and a reader, while one store is emptied or rolled back. Its largest case has 8.7 million states. It catches nine planted mistakes,
-among them a ballot that outlives a failed swap, a revival from one store, and a revival that copies an outvoted proposal. The first design had that last one.
+`vaultmodel` searches a register with an old leader, a restore and a reader, while one store is emptied or rolled back. Its largest case has 8.7 million states. It catches eleven planted mistakes,
+among them a restore that reads all three stores and writes to two, a ballot that outlives a failed swap, a revival from one store, and a revival that copies an outvoted proposal. The first design had that last one.
 `TestThreeStoreSeeds` runs the real register under the real ledger. The labels and the copying of files are in neither, and are tested only on real stores.
 
 ## Measurements
@@ -83,6 +92,7 @@ Growing a vault of one at 30 jobs a second, with 100 ms to each store, took a mi
 
 ## Wrong guesses
 
+- A restore first waited 5 seconds for a silent store, and then went on with a warning. On real nodes, it restored from one store that was behind and one that was rolled back, and said that it wrote off nothing.
 - A process's writes to one cell took turns, and a newer one displaced any that waited. Readers that helped a proposal along then displaced each other, and loads failed with all stores up. Only a write that no round needs is displaced now.
 - A write that its caller had cancelled counted as a miss, so stores were compared again and again on a busy machine.
 - A call passed over a store that was known to be down. When that one returned just as another fell silent, jobs stalled for 8 seconds. The call now turns to it after all.

@@ -31,6 +31,10 @@ func addNodeConfigFlag(command *cobra.Command) *string {
 	return command.Flags().String("config", "", "any node's configuration `folder`, which names the vault and has its key")
 }
 
+func addWithoutStoreFlag(command *cobra.Command) *int {
+	return command.Flags().Int("without-store", 0, "restore without this one of the vault's three stores, by its `number`: only if no backup of another was put back")
+}
+
 // restoreResult is what a restore prints under --json.
 type restoreResult struct {
 	Restored bool           `json:"restored"`
@@ -55,12 +59,14 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 	shards := command.Flags().IntSlice("shard", nil, "restore these `shards`")
 	yes := command.Flags().Bool("yes", false, "carry the restore out")
 	wait := command.Flags().Duration("wait", defaultRestoreWait, "how long to wait for the nodes")
+	withoutStore := addWithoutStoreFlag(command)
 	command.MarkFlagsOneRequired("all", "catalog", "shard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		restorer, err := node.OpenRestorer(*dir)
 		if err != nil {
 			return err
 		}
+		restorer.WithoutStore = *withoutStore
 		groups := restorer.Groups()
 		for _, shard := range *shards {
 			if shard < 0 || shard >= len(groups)-1 {
@@ -109,6 +115,9 @@ func planRestore(command *cobra.Command, restorer restore.Restorer, groups []rep
 	for _, fault := range restorer.UnsoundStores(command.Context()) {
 		fmt.Fprintf(command.ErrOrStderr(), "The vault's %v\n", fault)
 	}
+	if err := restorer.CheckStores(command.Context(), groups); err != nil {
+		return nil, nil, err
+	}
 	printPlans(command.ErrOrStderr(), plans)
 	if view.Vault.Backfilling {
 		fmt.Fprintln(command.ErrOrStderr(), "ration:", restore.ErrBackfilling)
@@ -128,7 +137,7 @@ func carryOutRestore(ctx context.Context, restorer restore.Restorer, groups []re
 
 // restoreLocal is "ration up --restore", once the nodes have started.
 // A command line that is merely repeated must not write budget off again.
-func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) error {
+func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool, withoutStore int) error {
 	if !emptied {
 		switch serves, err := everyGroupServes(command.Context(), local); {
 		case err != nil:
@@ -138,7 +147,7 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) e
 			return nil
 		}
 	}
-	view, err := planLocalRestore(command, local)
+	view, err := planLocalRestore(command, local, withoutStore)
 	if err != nil {
 		return err
 	}
@@ -154,14 +163,16 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) e
 	if err != nil {
 		return err
 	}
+	restorer.WithoutStore = withoutStore
 	return carryOutRestore(command.Context(), restorer, restorer.Groups(), defaultRestoreWait)
 }
 
 // planLocalRestore passes over the folders of removed nodes, which do not open the vault.
-func planLocalRestore(command *cobra.Command, local *deploy.Cluster) (view *catalog.View, err error) {
+func planLocalRestore(command *cobra.Command, local *deploy.Cluster, withoutStore int) (view *catalog.View, err error) {
 	for _, process := range local.Nodes {
 		var restorer restore.Restorer
 		if restorer, err = node.OpenRestorer(process.ConfigDir()); err == nil {
+			restorer.WithoutStore = withoutStore
 			view, _, err = planRestore(command, restorer, restorer.Groups())
 		}
 		if !errors.Is(err, vault.ErrNoKey) {

@@ -18,6 +18,7 @@ func newUpCommand() *cobra.Command {
 	var options deploy.Options
 	var vault vaultFlags
 	var restoring bool
+	var withoutStore *int
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or restart a cluster on this machine",
@@ -36,7 +37,7 @@ With an existing DIR, the cluster comes back as it was.`,
 			options.Prepare = func(cluster *deploy.Cluster) error { return vault.apply(command, cluster, options) }
 			if restoring {
 				options.Restore = func(cluster *deploy.Cluster, emptied bool) error {
-					return restoreLocal(command, cluster, emptied)
+					return restoreLocal(command, cluster, emptied, *withoutStore)
 				}
 			}
 			cluster, err := startLocal(command, options)
@@ -65,6 +66,7 @@ With an existing DIR, the cluster comes back as it was.`,
 	addShapeFlags(command, &options.Shape)
 	vault.add(command)
 	command.Flags().BoolVar(&restoring, "restore", false, `restore the cluster from its vault, after nodes' data was lost: see "ration restore --help"`)
+	withoutStore = addWithoutStoreFlag(command)
 	command.MarkFlagRequired("dir")
 	return command
 }

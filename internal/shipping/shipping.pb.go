@@ -105,8 +105,10 @@ type Record struct {
 	// The last leader's clock. It is for people, and decides nothing.
 	UnixMillis int64 `protobuf:"varint,13,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
 	// The node that may claim an order. It is named by its machine, since old machines have the same node IDs.
-	Claimant      []byte `protobuf:"bytes,14,opt,name=claimant,proto3" json:"claimant,omitempty"`
-	Undo          *Undo  `protobuf:"bytes,15,opt,name=undo,proto3" json:"undo,omitempty"`
+	Claimant []byte `protobuf:"bytes,14,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	Undo     *Undo  `protobuf:"bytes,15,opt,name=undo,proto3" json:"undo,omitempty"`
+	// The store of three, from 1, that the order and its claim do without. With 0 they need all.
+	WithoutStore  uint32 `protobuf:"varint,16,opt,name=without_store,json=withoutStore,proto3" json:"without_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Record) GetUndo() *Undo {
 		return x.Undo
 	}
 	return nil
+}
+
+func (x *Record) GetWithoutStore() uint32 {
+	if x != nil {
+		return x.WithoutStore
+	}
+	return 0
 }
 
 // Undo has what a refusal needs to take an order back.
@@ -762,7 +771,7 @@ var File_internal_shipping_shipping_proto protoreflect.FileDescriptor
 
 const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\n" +
-	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\x96\x04\n" +
+	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\xbb\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x14\n" +
@@ -781,7 +790,8 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\vunix_millis\x18\r \x01(\x03R\n" +
 	"unixMillis\x12\x1a\n" +
 	"\bclaimant\x18\x0e \x01(\fR\bclaimant\x12)\n" +
-	"\x04undo\x18\x0f \x01(\v2\x15.ration.shipping.UndoR\x04undo\"\x8f\x01\n" +
+	"\x04undo\x18\x0f \x01(\v2\x15.ration.shipping.UndoR\x04undo\x12#\n" +
+	"\rwithout_store\x18\x10 \x01(\rR\fwithoutStore\"\x8f\x01\n" +
 	"\x04Undo\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12-\n" +

@@ -105,6 +105,8 @@ func (t *trio) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag
 	return Tag(strconv.FormatUint(uint64(tag), 16)), nil
 }
 
+func (o *operation) IsUnanimous() bool { return isUnanimous(o.ctx) }
+
 func (*operation) Random() uint64 { return rand.Uint64() }
 
 // Pause goes by the time of a round, since a rival needs two or three of those to finish.
@@ -163,6 +165,9 @@ func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (
 		}
 		return cell, o.trio.watchFor(err)
 	})
+	if err == nil {
+		err = checkNeeded(o.ctx, o.trio.now(), outcomes)
+	}
 	var replies []register.Reply
 	for _, each := range outcomes {
 		if each.err == nil {

@@ -204,13 +204,20 @@ func failuresIn[T any](come []outcome[T]) (failures noMajority) {
 	return failures
 }
 
-// isWorthWaiting reports whether a call that has lost patience with a store should wait on. It spends at most half of its time so.
+// isWorthWaiting reports whether a call that has lost patience with a store should wait on. It spends at most half of its time so,
+// unless it cannot do without that store.
 func (r *roster) isWorthWaiting(ctx context.Context, store int, began time.Time) bool {
 	r.refresh(labelInterval)
 	now := r.now()
 	err := now.unusable(store)
+	switch {
+	case err != nil && err != errUnread:
+		return false
+	case isUnanimous(ctx):
+		return isNeeded(ctx, store)
+	}
 	deadline, hasDeadline := ctx.Deadline()
-	return careOf(ctx) >= thorough && (err == nil || err == errUnread) && (!hasDeadline || time.Since(began) < time.Until(deadline))
+	return careOf(ctx) >= thorough && (!hasDeadline || time.Since(began) < time.Until(deadline))
 }
 
 // unheard returns the store that has no outcome, or -1.

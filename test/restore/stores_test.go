@@ -105,15 +105,41 @@ func TestAnyTwoOfThreeStoresSufficeAndAnOldOneIsNotBelieved(t *testing.T) {
 	refused(t, cluster, "rolled back", "restore", "--config", cluster.ConfigDir(1), "--all")
 	mount()
 	loseDisks(t, cluster, nodes...)
-	restore(cluster, "--all")
+	restore(cluster, "--all", "--without-store", "3")
 	cluster.AwaitHealthy()
 	w.checkExact(cluster)
 
 	each(nodes, cluster.Kill)
 	defer takeAway(t, s[1])() // the other two have been behind and old
 	loseDisks(t, cluster, nodes...)
-	restore(cluster, "--all")
+	restore(cluster, "--all", "--without-store", "2")
 	w.answerSome(cluster)
+	w.checkExact(cluster)
+}
+
+// The first and the third store agree on an old record, and no node is left that knows better.
+func TestARestoreWaitsForAStoreThatMayAloneHaveTheLatestCharges(t *testing.T) {
+	t.Parallel()
+	s := newStores(t)
+	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: strings.Join(s.urls(), " ")})
+	w.answerSome(cluster)
+	each(nodes, cluster.Kill)
+	mountFirst, rollBack := takeAway(t, s[0]), backUp(t, s[2])
+	each(nodes, cluster.Restart)
+	w.answerSome(cluster)
+	each(nodes, cluster.Kill)
+	mountFirst()
+	rollBack()
+	mountSecond := takeAway(t, s[1])
+	loseDisks(t, cluster, nodes...)
+	command := []string{"restore", "--config", cluster.ConfigDir(1), "--all", "--yes"}
+	refused(t, cluster, "--without-store 2", command...)
+	refused(t, cluster, "store 2", append(command, "--without-store", "3")...)
+
+	mountSecond()
+	refused(t, cluster, "--without-store 3", command...) // which the second store shows to be old
+	cluster.Run(append(command, "--without-store", "3")...)
+	cluster.AwaitHealthy()
 	w.checkExact(cluster)
 }
 
@@ -164,7 +190,7 @@ func TestAVaultGrowsAndReplacesAStoreAndAnErasureWaitsForAllThree(t *testing.T) 
 	each(nodes, cluster.Kill)
 	defer takeAway(t, s[2])()
 	loseDisks(t, cluster, nodes...)
-	restore(cluster, "--all")
+	restore(cluster, "--all", "--without-store", "3")
 	w.answerSome(cluster)
 	w.checkOldIDs(cluster.Admin)
 	w.checkCaps(cluster, 0)

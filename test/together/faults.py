@@ -297,7 +297,8 @@ class Faults:
         self._last()
         self._restart(EVERY_NODE, self.cluster.empty)
         config = self.cluster.config(self.chance.randrange(NODES))
-        self._insist("restore", "--config", config, "--all", "--yes", "--wait", "2m")
+        without = "--without-store", STORES.index(store) + 1
+        self._insist("restore", "--config", config, "--all", *without, "--yes", "--wait", "2m")
         self.cluster.links.cut(silent, False)
         self.await_health()
 

@@ -79,8 +79,9 @@ func (c registerCall) swap(old string, data []byte) (string, error) {
 	return strconv.FormatUint(uint64(tag), 10), err
 }
 
-func (c registerCall) Random() uint64  { return c.world.random.Uint64() }
-func (c registerCall) Pause(int) error { return nil }
+func (c registerCall) IsUnanimous() bool { return false } // as if each restore gave up the store at fault
+func (c registerCall) Random() uint64    { return c.world.random.Uint64() }
+func (c registerCall) Pause(int) error   { return nil }
 
 func (c registerCall) Ask(manner register.Manner, visit func(int, register.File) (register.Cell, error)) (replies []register.Reply, _ error) {
 	w := c.world

@@ -1,6 +1,9 @@
 package vaultmodel
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // register models one record over three stores, as journal/three-stores.md has it. A request that was once sent may reach
 // any store at any later time, again and again, or never. That covers a store that is down, and a reader who helps.
@@ -9,16 +12,18 @@ type register struct {
 	ballots [2][]uint8 // that each writer may use in turn; the first starts as the leader of an old epoch, with ballot 1
 	slots   uint8      // how many values the record may have in turn
 	reader  bool
-	fault   string // "emptied", "rolled back" (and found out), or "rolled back unseen"
-	// thorough has all but the old leader wait for every store, as a restore does while all are in reach.
-	thorough bool
-	bug      string
+	// fault is "emptied", "rolled back" (and found out), "rolled back unseen", or "emptied unseen". After the last, the old
+	// leader's swaps still succeed there, since MinIO lets them create a file.
+	fault string
+	// unanimous has each round of the restore need all three stores, unless an operator has given one up.
+	unanimous bool
+	bug       string
 }
 
 const (
 	mostSlots, mostBallots = 2, 3
 	faultyStore            = 2
-	theReader              = 2
+	theRestore, theReader  = 1, 2
 )
 
 // A proposal's value is the ballot that first proposed it.
@@ -54,6 +59,7 @@ type registerActor struct {
 	// ownLife is in the faulty store's reply, and demandedLife is the highest in the others'.
 	ownLife, demandedLife uint8
 	toldBefore            uint8 // the highest slot that anybody had been told of when the operation began
+	seen                  uint8 // the highest slot that this actor has been told of, which its marks keep it from going below
 }
 
 type registerState struct {
@@ -117,7 +123,7 @@ func (m register) act(s registerState, who int, step func(string, int, registerS
 		step("begins to read", who, t)
 	case who != theReader && int(a.used) < len(m.ballots[who]):
 		ballot := m.ballots[who][a.used]
-		t.actors[who] = registerActor{phase: surveying, used: a.used + 1, ballot: ballot, toldBefore: s.highestTold()}
+		t.actors[who] = registerActor{phase: surveying, used: a.used + 1, ballot: ballot, toldBefore: s.highestTold(), seen: a.seen}
 		t.prepared |= 1 << ballot
 		step("prepares", who, t)
 	}
@@ -130,7 +136,8 @@ func (m register) act(s registerState, who int, step func(string, int, registerS
 		step("swaps again", who, t)
 	}
 	for store, cell := range s.cells {
-		isAway := store == faultyStore && s.lost && m.bug != "believes a lost store"
+		swapsBlindly := m.fault == "emptied unseen" && a.phase == confirming && a.ballot == 1
+		isAway := store == faultyStore && s.lost && !swapsBlindly && m.bug != "believes a lost store"
 		if t = s; a.heard&(1<<store) == 0 && !isAway && m.hear(&t, who, store, cell) {
 			step("hears store "+"012"[store:store+1], who, t)
 		}
@@ -144,7 +151,7 @@ func (s *registerState) propose(who int, p proposal) {
 
 func (s *registerState) confirm(who int, p proposal) {
 	a := s.actors[who]
-	s.actors[who] = registerActor{phase: confirming, used: a.used, ballot: a.ballot, newest: p, toldBefore: a.toldBefore}
+	s.actors[who] = registerActor{phase: confirming, used: a.used, ballot: a.ballot, newest: p, toldBefore: a.toldBefore, seen: a.seen}
 }
 
 // hear reports whether a store's reply counts for an actor's present round.
@@ -167,11 +174,11 @@ func (m register) hear(s *registerState, who, store int, cell registerCell) bool
 	if a.heard&(1<<faultyStore) != 0 && a.ownLife < a.demandedLife && m.bug != "no lives" {
 		return false
 	}
-	if heard := int(a.heard.size()); heard < 2 || m.thorough && a.ballot != 1 && a.phase == surveying && heard < len(s.cells) {
-		return true
-	}
-	switch {
-	case a.phase == confirming || a.holders > 1 || m.bug == "no write-back":
+	switch quorum := m.quorum(who, a.phase); {
+	case a.heard.size() < quorum:
+	case a.newest.slot < a.seen:
+		return false
+	case a.phase == confirming || a.holders >= quorum || m.bug == "no write-back":
 		s.tell(who)
 	case who == theReader:
 		s.confirm(who, a.newest)
@@ -179,6 +186,14 @@ func (m register) hear(s *registerState, who, store int, cell registerCell) bool
 		s.propose(who, proposal{a.newest.slot, a.ballot, a.newest.value})
 	}
 	return true
+}
+
+func (m register) quorum(who int, phase registerPhase) uint8 {
+	isLax := m.bug == "a restore surveys two stores" && phase == surveying || m.bug == "a restore writes to two stores" && phase == confirming
+	if m.unanimous && who == theRestore && !isLax {
+		return 3
+	}
+	return 2
 }
 
 func (s *registerState) tell(who int) {
@@ -191,7 +206,7 @@ func (s *registerState) tell(who int) {
 	}
 	s.told[a.newest.slot] = a.newest.value
 	if s.actors[who] = (registerActor{used: a.used}); who != theReader {
-		s.actors[who] = registerActor{phase: leading, used: a.used, ballot: a.ballot, newest: proposal{slot: a.newest.slot}}
+		s.actors[who] = registerActor{phase: leading, used: a.used, ballot: a.ballot, newest: proposal{slot: a.newest.slot}, seen: a.newest.slot}
 	}
 }
 
@@ -204,7 +219,7 @@ func (s *registerState) highestTold() (slot uint8) {
 func (m register) strike(s registerState, step func(string, int, registerState)) {
 	switch t := s; {
 	case m.fault == "" || s.struck:
-	case m.fault != "emptied" && !s.hasBackup:
+	case strings.HasPrefix(m.fault, "rolled back") && !s.hasBackup:
 		t.backup, t.hasBackup = s.cells[faultyStore], true
 		step("is copied", faultyStore, t)
 	default:
@@ -257,8 +272,14 @@ func TestRegister(t *testing.T) {
 		{"emptied, with a reader", "safe", register{ballots: restore, slots: 1, reader: true, fault: "emptied"}},
 		{"emptied in a duel", "safe", register{ballots: duel, slots: 2, fault: "emptied"}},
 		{"rolled back", "safe", register{ballots: restore, slots: 2, fault: "rolled back"}},
-		{"rolled back unseen, with all in reach", "safe", register{ballots: restore, slots: 2, fault: "rolled back unseen", thorough: true}},
-		{"the limit: rolled back unseen, with another away", "stale", register{ballots: restore, slots: 1, fault: "rolled back unseen"}},
+		{"rolled back unseen", "safe", register{ballots: restore, slots: 2, fault: "rolled back unseen", unanimous: true}},
+		{"rolled back unseen in a duel", "safe", register{ballots: duel, slots: 2, fault: "rolled back unseen", unanimous: true}},
+		{"emptied unseen", "safe", register{ballots: restore, slots: 2, fault: "emptied unseen", unanimous: true}},
+		{"emptied unseen in a duel", "safe", register{ballots: duel, slots: 2, fault: "emptied unseen", unanimous: true}},
+		{"the limit: rolled back unseen, with another given up", "stale", register{ballots: restore, slots: 1, fault: "rolled back unseen"}},
+		{"the limit: emptied unseen, with another given up that still works", "two histories", register{ballots: restore, slots: 1, fault: "emptied unseen"}},
+		{"a restore surveys two stores", "stale", register{ballots: restore, slots: 1, fault: "rolled back unseen", unanimous: true, bug: "a restore surveys two stores"}},
+		{"a restore writes to two stores", "stale", register{ballots: duel, slots: 1, fault: "rolled back unseen", unanimous: true, bug: "a restore writes to two stores"}},
 	} {
 		check(t, c.name, c.want, c.register)
 	}

@@ -133,11 +133,13 @@ func (r *restorer) look(ctx context.Context) (err error) {
 	switch epoch := shipping.Epoch(record.GetEpoch()); {
 	case record.GetStage() == shipping.Stage_STAGE_ORDERED:
 		return r.considerOrder(ctx, record)
-	case record.GetStage() == shipping.Stage_STAGE_CLAIMED && record.Nonce == r.nonce: // the claim's reply was lost
-		r.claimed, r.nonce = &record, 0
+	case record.GetStage() == shipping.Stage_STAGE_CLAIMED && record.Nonce == r.nonce: // the claim's reply was lost, and a store may lack it
+		if record, err = r.restores.Read(restore.ForOrder(ctx, record), r.group); record.GetNonce() == r.nonce && err == nil {
+			r.claimed, r.nonce = &record, 0
+		}
 	case !r.lostAt.IsZero() && time.Since(r.lostAt) > lostClaimWait && record.Tries() < mostTries:
 		r.logger.Warn("a restore was interrupted, so it begins again", "group", r.group)
-		_, err = shipping.Order(restore.Files(ctx, r.vault), record, rand.Uint64)
+		_, err = shipping.Order(restore.Files(restore.ForOrder(ctx, record), r.vault), record, rand.Uint64)
 	case record.GetStage() == shipping.Stage_STAGE_RUNNING && r.group != catalog.Group && epoch > r.catalog.View().EpochOf(r.group):
 		// The new group runs, so the nodes can turn to it and delete what is left of the old one.
 		_, err = r.catalog.RecordRestore(ctx, catalog.ClusterActor, catalog.ShardOf(r.group), epoch, false)
@@ -192,7 +194,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 		}
 	}
 	refusal, err := r.findRefusal(ctx, view, reports)
-	switch files := restore.Files(ctx, r.vault); {
+	switch files := restore.Files(restore.ForOrder(ctx, record), r.vault); {
 	case err != nil:
 	case refusal != "":
 		r.logger.Warn("refusing a restore", "group", r.group, "why", refusal)

@@ -35,6 +35,8 @@ type Restorer struct {
 	Founding *catalogpb.Entry
 	// Claimant names one node on one machine. Only that node may carry out the orders that this Restorer gives.
 	Claimant []byte
+	// WithoutStore is the number, from 1, of the one of three stores that the operator has given up, or 0.
+	WithoutStore int
 	// Stores, if set, is the vault's Survey.
 	Stores func(context.Context) []vault.StoreState
 }
@@ -69,9 +71,9 @@ type Order struct {
 // Order starts a new epoch of each group. From then on the old ones can ship nothing.
 func (r Restorer) Order(ctx context.Context, groups []replica.GroupID) (orders []Order, _ error) {
 	for _, group := range groups {
-		epoch, err := r.order(ctx, group)
+		epoch, err := r.order(vault.Unanimous(ctx, r.WithoutStore), group)
 		if err != nil {
-			return nil, fmt.Errorf("ordering the restore of %s: %w", catalog.GroupName(group), err)
+			return nil, fmt.Errorf("ordering the restore of %s: %w", catalog.GroupName(group), withStoreAdvice(err))
 		}
 		orders = append(orders, Order{group, epoch})
 	}
@@ -88,8 +90,8 @@ func (r Restorer) order(ctx context.Context, group replica.GroupID) (ordered shi
 		if ordered != 0 && shipping.Epoch(record.Epoch) == ordered {
 			return ordered, nil // the last try's reply was lost, and a node may have claimed the order since
 		}
-		record.Claimant = r.Claimant                           // the order copies the record
-		ordered, _ = shipping.Epoch(record.Epoch).Next(random) // Order fails too
+		record.Claimant, record.WithoutStore = r.Claimant, uint32(r.WithoutStore) // the order copies the record
+		ordered, _ = shipping.Epoch(record.Epoch).Next(random)                    // Order fails too
 		if _, err = shipping.Order(Files(ctx, r.Store), record, func() uint64 { return random }); errors.Is(err, vault.ErrChanged) {
 			continue
 		}
@@ -137,7 +139,7 @@ func (r Restorer) Await(ctx context.Context, orders []Order) error {
 		case <-time.After(awaitInterval):
 		case <-ctx.Done():
 			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, give any new disks to them, and read their logs. "+
-				"If a node stopped in the middle of it, repeat this command for the groups that have no leader", name), err)
+				"If a node stopped in the middle of it, or one of three stores did, repeat this command for the groups that have no leader", name), err)
 		}
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"ration/internal/cluster/replica"
+	"ration/internal/shipping"
 	"ration/internal/vault"
 )
 
@@ -22,6 +24,33 @@ func (r Restorer) UnsoundStores(ctx context.Context) (faults []error) {
 		}
 	}
 	return faults
+}
+
+// CheckStores fails if an order for some groups would, for want of one of three stores.
+func (r Restorer) CheckStores(ctx context.Context, groups []replica.GroupID) error {
+	if r.WithoutStore < 0 || r.WithoutStore > 0 && r.WithoutStore > len(r.Stores(ctx)) {
+		return fmt.Errorf("--without-store names one of a vault's three stores, and this vault has no such store as %d", r.WithoutStore)
+	}
+	for _, group := range groups {
+		if _, err := r.Read(vault.Unanimous(ctx, r.WithoutStore), group); err != nil {
+			return fmt.Errorf("nothing was changed: %w", withStoreAdvice(err))
+		}
+	}
+	return nil
+}
+
+func withStoreAdvice(err error) error {
+	needed, isNeeded := errors.AsType[vault.NeededStoreError](err)
+	if !isNeeded {
+		return err
+	}
+	return fmt.Errorf("%w. It may alone have the latest charges, so bring it back if you can. If its files are gone for good or out of date, "+
+		"and no backup of either other store was put back, switch any old machines off and give --without-store %d", err, needed.Number)
+}
+
+// ForOrder returns the context in which an order that a record has is claimed or given again.
+func ForOrder(ctx context.Context, record shipping.Reading) context.Context {
+	return vault.Unanimous(ctx, int(record.GetWithoutStore()))
 }
 
 // DrillEachStore is Drill, and also fails unless the cluster could be restored from each two of three stores.

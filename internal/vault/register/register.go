@@ -61,6 +61,9 @@ type Env interface {
 	// Ask calls visit for each store that is believed, in any order or at once. It fails unless a majority succeeds.
 	// It may return as soon as one has, and let the last visit run on.
 	Ask(manner Manner, visit func(store int, file File) (Cell, error)) ([]Reply, error)
+	// IsUnanimous reports whether Ask also fails without the third store, unless an operator has given that up.
+	// A value then counts as chosen only once every store that replies holds it.
+	IsUnanimous() bool
 	// Pause follows so many lost contests with another writer.
 	Pause(losses int) error
 	Random() uint64
@@ -76,7 +79,12 @@ type Register struct {
 	hasRead  bool
 	// lead is a chosen value's slot and tag, with a ballot that a majority has promised and that has proposed nothing
 	// for the next slot. Whoever proposes takes it away first, since a second proposal would break Paxos.
-	lead *Proposal
+	lead *lead
+}
+
+type lead struct {
+	Proposal
+	isUnanimous bool // it was taken in an Env that is
 }
 
 func (r *Register) floor() Marks {
@@ -136,7 +144,7 @@ func (r *Register) look(env Env, reading request) (_ Value, isChosen bool, _ err
 		return Value{}, false, err
 	}
 	value := replies.newest()
-	if isChosen = replies.haveChosen(value.Proposal); !isChosen { // it may be, by a store that has not answered
+	if isChosen = replies.haveChosen(env, value.Proposal); !isChosen { // it may be, by a store that has not answered
 		isChosen, err = r.offer(env, value, false)
 	}
 	return value, isChosen, err
@@ -155,13 +163,13 @@ func (r *Register) Spread(env Env) error {
 func (r *Register) Swap(env Env, old Tag, data []byte) (Tag, error) {
 	tag := Tag(env.Random() | 1)
 	for losses := 0; ; {
-		lead, wasRead := r.claim(old)
+		lead, wasRead := r.claim(env, old)
 		if lead != nil {
 			next := Value{Proposal{lead.Slot + 1, lead.Ballot, tag}, data}
 			if isChosen, err := r.offer(env, next, true); err != nil {
 				return 0, err
 			} else if isChosen {
-				r.keep(next.Proposal)
+				r.keep(env, next.Proposal)
 				return tag, nil
 			}
 			losses++
@@ -196,20 +204,20 @@ func pause(env Env, losses int) error {
 	return env.Pause(losses)
 }
 
-// claim takes the lead away if it is at a value.
-func (r *Register) claim(tag Tag) (lead *Proposal, wasRead bool) {
+// claim takes the lead away if it is at a value, and enough stores have promised it.
+func (r *Register) claim(env Env, tag Tag) (claimed *lead, wasRead bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.lead != nil && r.lead.Tag == tag {
-		lead, r.lead = r.lead, nil
+	if r.lead != nil && r.lead.Tag == tag && (r.lead.isUnanimous || !env.IsUnanimous()) {
+		claimed, r.lead = r.lead, nil
 	}
-	return lead, r.hasRead && r.lastRead == tag
+	return claimed, r.hasRead && r.lastRead == tag
 }
 
-func (r *Register) keep(lead Proposal) {
+func (r *Register) keep(env Env, chosen Proposal) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.lead = &lead
+	r.lead = &lead{chosen, env.IsUnanimous()}
 }
 
 // takeLead is the first phase of Paxos. It returns the present value, unless a higher ballot has come between.
@@ -226,12 +234,12 @@ func (r *Register) takeLead(env Env) (_ Value, leads bool, _ error) {
 		return Value{}, false, err
 	}
 	value := replies.newest()
-	if leads = replies.haveChosen(value.Proposal); !leads {
+	if leads = replies.haveChosen(env, value.Proposal); !leads {
 		value.Ballot = ballot
 		leads, err = r.offer(env, value, true)
 	}
 	if leads {
-		r.keep(Proposal{value.Slot, ballot, value.Tag})
+		r.keep(env, Proposal{value.Slot, ballot, value.Tag})
 	}
 	return value, leads, err
 }
@@ -243,7 +251,7 @@ func (r *Register) offer(env Env, value Value, isOwn bool) (isChosen bool, _ err
 		cell.Promised, cell.Value = value.Ballot, value
 		return cell, accepts
 	}})
-	return replies.haveChosen(value.Proposal), err
+	return replies.haveChosen(env, value.Proposal), err
 }
 
 // ErrSuperseded means that a store has been given a later life than the one in hand.
@@ -269,7 +277,7 @@ func (r *Register) Revive(env Env, lost int, life uint64) (Cell, error) {
 			return Cell{}, ErrSuperseded
 		}
 		// A copy of a proposal counts as a vote for it, which the store must not give against a promise.
-		if replies.haveChosen(revived.Proposal) || revived.Promised == revived.Ballot {
+		if replies.haveChosen(env, revived.Proposal) || revived.Promised == revived.Ballot {
 			revived.Marks[lost].Writes = WritesOfCopy
 			return revived, nil
 		}

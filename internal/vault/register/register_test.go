@@ -66,13 +66,15 @@ func (w *world) run(tasks ...func()) {
 type process struct {
 	*world
 	Register
-	recalled [Stores][]byte
+	recalled    [Stores][]byte
+	isUnanimous bool
 }
 
 var errDown = errors.New("the store is down")
 
-func (p *process) Random() uint64  { return p.random.Uint64() }
-func (p *process) Pause(int) error { p.linger(40); return nil }
+func (p *process) IsUnanimous() bool { return p.isUnanimous }
+func (p *process) Random() uint64    { return p.random.Uint64() }
+func (p *process) Pause(int) error   { p.linger(40); return nil }
 
 func (p *process) Ask(_ Manner, visit func(int, File) (Cell, error)) ([]Reply, error) {
 	var replies []Reply
@@ -90,10 +92,14 @@ func (p *process) Ask(_ Manner, visit func(int, File) (Cell, error)) ([]Reply, e
 			}
 		})
 	}
-	for len(replies) < Majority && len(failures) < Majority {
+	needed := Majority
+	if p.isUnanimous {
+		needed = Stores
+	}
+	for len(replies) < needed && len(failures) <= Stores-needed {
 		p.pause()
 	}
-	if len(replies) < Majority {
+	if len(replies) < needed {
 		return nil, errors.Join(failures...)
 	}
 	return slices.Clone(replies), nil
@@ -265,6 +271,26 @@ func TestAStoreThatWasRolledBackIsNotBelievedBesideOneThatLags(t *testing.T) {
 				t.Errorf("seed %d: with all in reach, read %q, %v", seed, value.Data, err)
 			}
 		})
+	}
+}
+
+// A rival has been promised a higher ballot at one store, which the other two could outvote.
+func TestAUnanimousCallLeavesItsValueInEveryStore(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(seed)
+		restorer := &process{world: w}
+		restorer.write(t, "old")
+		for _, want := range []string{"order", "claim"} {
+			cell, _ := Decode(w.stores[0].file)
+			cell.Promised.Round += 5
+			w.stores[0].file, restorer.isUnanimous = cell.Encode(), true
+			restorer.write(t, want)
+			for store := range w.stores {
+				if cell, _ := Decode(w.stores[store].file); string(cell.Data) != want {
+					t.Errorf("seed %d: store %d has %q, and not %q", seed, store, cell.Data, want)
+				}
+			}
+		}
 	}
 }
 

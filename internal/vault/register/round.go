@@ -115,7 +115,8 @@ func (c cells) count(test func(Cell) bool) (count int) {
 	return count
 }
 
-// haveChosen reports whether a majority has accepted a proposal. Its slot can then have no other value.
-func (c cells) haveChosen(p Proposal) bool {
-	return c.count(func(cell Cell) bool { return cell.holds(p) }) >= Majority
+// haveChosen reports whether enough stores have accepted a proposal. Its slot can then have no other value.
+func (c cells) haveChosen(env Env, p Proposal) bool {
+	holders := c.count(func(cell Cell) bool { return cell.holds(p) })
+	return holders >= Majority && (holders == len(c) || !env.IsUnanimous())
 }
