@@ -61,3 +61,18 @@ The other trials had three nodes, 60 patients and up to four tables, with source
 The 40 patients whose days all fit got back exactly their rows. Nobody was read on more days than the limit, before and after the loss together. Both verifiers took the exports.
 
 Restored rows belong to no source, so a source can't correct those days afterwards. That is so for one table too.
+
+## What a restore brings back
+
+With `all`, a file that gives each day as many rows as it had brings back the very days that were kept. For that, those days
+must have one table, and the dataset must have had no erasure, retirement, reclaim or restore, and under 1,280 loads
+in all. Finish any upgrade from 0.4.0 first.
+
+Otherwise, if the lost days that count against a patient don't all fit the limit, nobody knows which were kept. So none of
+them is kept, then or later. With `some`, a run of lost days that is longer than the burst therefore stays empty, and no
+row just before or after it is kept until its patient has earned a day. The report counts those rows as dropped, so try
+`--dry-run` first.
+
+[Retired days](../docs/erasure.md#retiring-old-days) can't be restored. If their record is lost, they count against every
+patient, as with `some`. So the first weeks after them can stay empty. If nothing else is lost, the status says
+so, and a load of any day with `--restore all` ends the loss.

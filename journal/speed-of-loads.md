@@ -127,3 +127,20 @@ A late row of a patient who has one on that day already still has the whole day 
 | Give the coder Parquet's numbers as numbers | About a quarter of the command's time. Every rule for bad values reads text, so it needs a second path through all of them. |
 | Send uploads in bits too | A body could then decode to 26 times its size, and a node reserves six. |
 | Count a patient's days in a fixed window, run by run, in place of `gather` | It would overlap the cache misses too, but it is a second statement of the limit on days. Touching the masks first changes no verdict. |
+
+## The figures of 0.4.0
+
+The file has 60 million of `ration synth`'s visits, and `days_per_year` is 24. Three nodes with three copies, and the
+command, share 16 cores of [the benchmarks' machine](../docs/performance.md#how-the-figures-are-taken). DuckDB runs
+`CREATE TABLE AS` into one file. Each release ran three times, in turn.
+
+| | Release 0.4.0 | Release 0.3.0 | DuckDB |
+|---|---|---|---|
+| The load | 13.8 to 16.5 s | 7.8 to 8.4 s | 7.7 to 10.5 s |
+| Until a count of all days is answered | 15.2 to 17.6 s | 7.9 to 8.5 s | |
+| Processor time of the command | 44 to 46 s | 67 to 74 s | |
+| Processor time of all nodes | 145 to 188 s | 28 to 31 s | |
+| Peak memory of the command; of a node | 0.9 GB; 3.1 GB | 0.7 GB; 1.5 GB | |
+| Appending three days afterwards | 0.3 to 0.4 s | 0.5 s | |
+
+In `NIGHTS=2 bench/feeds`, none of the 1,200 loads failed, and each node wrote 150 MB for a night.
