@@ -65,3 +65,15 @@ These are medians of 60 pages of 12 panels, each a count or a mean by one key ov
 | Of that, building the frames | 2.9 to 3.2 ms | 1.3 to 1.9 ms |
 
 A kept connection is tied to the process that opened it. After a fork, two processes on one socket could read each other's answers.
+
+## The Go client's rules
+
+| Event | What the client does |
+|---|---|
+| A node refuses the connection or drops it | Tries the next at once, and passes that node over for 2 seconds. While other nodes serve, that node gets another job only after it has answered `/readyz`. |
+| A reply has the header `Ration-Busy` | Prefers other nodes for 3 seconds. In a large cluster, a node that leads or serves a busy shard sends it, and still takes every request. |
+| 429, 503, or a gateway's own reply to a job | Tries the next node, after a pause that grows from 10 ms to a second, for up to 30 seconds. |
+| A job or a read has had no reply for 700 ms, and its node has served nobody for 500 ms | Also tries the other nodes, starting with the least loaded one that has lately served somebody, and takes the first definite reply. It doesn't while a reply is arriving, or while that node's `/readyz` says `in_touch`. Such copies are limited to a quarter of the recent requests, plus ten. With one URL, it sends a job there again after 5 more seconds. |
+| The job waits for budget | `Query` and `Run` keep asking until it ends or the context does. |
+| A node refuses a request while another copy of the job may be charged | Reports an unknown outcome: an `Error` with that code and the status 503. |
+| It gives up | Returns a `JobError` with the job's ID. |
