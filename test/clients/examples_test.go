@@ -58,6 +58,9 @@ const firstDatasetPage = "docs/first-dataset.md"
 
 const omopPage = "docs/omop.md"
 
+// The page on ATLAS goes on from the README's dataset.
+const atlasPage = "docs/atlas.md"
+
 var shellPages = []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md", "docs/operator.md", "docs/scheduler.md", "docs/schemas.md", "docs/steward.md"}
 
 func TestEveryPageWithExamplesIsRun(t *testing.T) {
@@ -65,7 +68,7 @@ func TestEveryPageWithExamplesIsRun(t *testing.T) {
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		clustertest.Must(t, err)
-		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && page != firstDatasetPage && page != omopPage && !slices.Contains(shellPages, page) {
+		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && page != firstDatasetPage && page != omopPage && page != atlasPage && !slices.Contains(shellPages, page) {
 			t.Errorf("add %s to shellPages, or mark its blocks bash if a test cannot run them", page)
 		}
 	}
@@ -94,12 +97,14 @@ func TestAStewardGetsFromAnOMOPFolderToAStudy(t *testing.T) {
 	}
 }
 
-func TestTheReadmesStudyRuns(t *testing.T) {
+func TestTheReadmesStudyAndADefinitionFromAtlasRun(t *testing.T) {
 	dir := t.TempDir()
 	clustertest.Must(t, os.CopyFS(filepath.Join(dir, "examples"), os.DirFS("../../examples")))
-	output := runExample(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), dir, "bash", "-euo", "pipefail", "-c", codeIn(t, "README.md", "sh"))
-	if shown := `had_outcome +[23]\d\.\d .* [01]\.\d+ [\[±]`; !regexp.MustCompile(shown).MatchString(output) {
-		t.Errorf("the output has nothing like %s", shown)
+	output := runExample(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), dir, "bash", "-euo", "pipefail", "-c", codeIn(t, "README.md", "sh")+codeIn(t, atlasPage, "sh"))
+	for _, shown := range []string{`had_outcome +[23]\d\.\d .* [01]\.\d+ [\[±]`, `persons\n[56]\d{3} ± `, `Has had disease 4 +7\d{3} ± `} {
+		if !regexp.MustCompile(shown).MatchString(output) {
+			t.Errorf("the output has nothing like %s", shown)
+		}
 	}
 }
 
