@@ -28,6 +28,15 @@ A shard filed each draw under its question and the newest load of its days. It n
 | Pass over each draw whose version a rollback has made ambiguous | Written first, and wrong: a replica that remembers an equal offer skips it, while another replaces the draw that it passes over. [The question's name](../internal/ledger/state/vintage.go) now keeps histories apart. |
 | Put the horizon into that version | Once it moves every night, it would end all reuse every night. So each draw notes its own version, and a search passes over those behind the horizon. |
 
+### Before a shard hears of a rollback
+
+A catalog that is rolled back can give a lost load's version to another. The shard compared histories only for a draw of the job's very version. A test showed two ways past that: a draw from before
+a load of another table, and a job whose catalog is shorter than the shard's. Both got an answer about the lost rows.
+
+The shard can't tell, since it keeps no history for a version that no day has any longer. The job's node can, and it already reads each stored answer before a reuse. It now stays silent if its catalog lacks the draw's history,
+so the job waits, uncharged, as for any free answer that is out of reach. Excerpts and shared tables went by histories already.
+An answer that is still being computed is not checked. Only a node that still serves the lost history can finish one.
+
 ## What was measured
 
 [`bench/upkeep`](../docs/performance.md#a-month-of-upkeep) names 0.7% of the patients in 30 nights, and no job that leaves the table of patients alone had to pay. At that rate the first totals end on the 43rd night.

@@ -27,12 +27,7 @@ func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (
 	if dataset == nil {
 		return nil, ErrOtherData
 	}
-	if pin.Version <= view.Forks.Healed { // a load that was regained has its history again, under a new version
-		regained := dataset.LoadsAfter(pin.Version)
-		if i := slices.IndexFunc(regained, func(load catalog.Load) bool { return load.History == pin.History }); i >= 0 {
-			pin.Version = regained[i].Version
-		}
-	}
+	pin = pin.regainedIn(view, dataset)
 	version, missing := dataset.Version(days)
 	if version > pin.Version { // these very days were loaded again
 		dataset = dataset.AsOf(pin.Version)
@@ -42,6 +37,28 @@ func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (
 		return nil, ErrOtherData
 	}
 	return dataset, nil
+}
+
+// regainedIn follows a pin to a load that was lost and regained, which has its history again under a new version.
+func (pin Pin) regainedIn(view *catalog.View, dataset *catalog.Dataset) Pin {
+	if pin.Version <= view.Forks.Healed {
+		regained := dataset.LoadsAfter(pin.Version)
+		if i := slices.IndexFunc(regained, func(load catalog.Load) bool { return load.History == pin.History }); i >= 0 {
+			pin.Version = regained[i].Version
+		}
+	}
+	return pin
+}
+
+// hasLoadsOf reports whether a view's history includes the loads that a pin names. A shard that has yet to hear of a rollback offers
+// answers about lost ones. A view can't judge a pin from before its oldest load, or one with no history.
+func hasLoadsOf(view *catalog.View, datasetID uint32, pin Pin) bool {
+	dataset := view.DatasetByID(datasetID)
+	if dataset == nil {
+		return false
+	}
+	isKnown := func(pin Pin) bool { return dataset.History(pin.Version) == pin.History }
+	return pin.History == 0 || pin.Version < dataset.ForgottenUpTo() || isKnown(pin) || isKnown(pin.regainedIn(view, dataset))
 }
 
 // settingsOf returns a dataset's settings as the shards are given them: with the analysts who share its budget, and its patient share.

@@ -271,11 +271,11 @@ func (f *Finisher) HasGivenUp(draw *Draw) bool {
 // check tells a home whether this node can read a stored answer.
 func (f *Finisher) check(home int, request *pb.Request) {
 	f.host.Go(func() {
-		worker := f.worker()
-		if worker == nil {
-			return
+		worker, draw := f.worker(), request.GetCheck()
+		if worker == nil || request.Dataset != 0 && !hasLoadsOf(f.host.View(), request.Dataset, Pin{draw.DataVersion, draw.DataHistory}) {
+			return // this node or the shard will catch up. After a no, the home would ask a node that may be in the lost history
 		}
-		readable, err := worker.CanRead(*storedIn(request.GetCheck()))
+		readable, err := worker.CanRead(*storedIn(draw))
 		if err != nil {
 			return // the home asks again
 		}

@@ -23,7 +23,7 @@ func searchStateOf(d *state.Dataset) searchState {
 }
 
 // checkOriginal finds out whether a job can reuse another's draw, and then goes on with its attempt.
-// A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
+// A stored answer may be lost, cut off, or of loads that the catalog has lost, so a node must read it first: the job's own, if it has one.
 func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	paid := l.Record(original)
 	// A job that may only reuse cannot wait, so a node's no refuses it.
@@ -52,7 +52,7 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	if len(l.checking[check]) > 1 {
 		return
 	}
-	l.readOriginal(check.node, paid.Draw, func(readable, heard bool) {
+	l.readOriginal(check.node, paid, func(readable, heard bool) {
 		waiting := l.checking[check]
 		delete(l.checking, check)
 		for _, conclude := range waiting {
@@ -77,9 +77,9 @@ func (t *termState) newerOriginal(a *attempt) *pb.Original {
 
 // readOriginal has a node read a stored answer. If it cannot, that may be its own links' fault, so a second
 // one tries: this leader's, which reaches a majority. A client that its node then fails goes on to another.
-func (l *leader) readOriginal(node uint32, paid *pb.Draw, done func(readable, heard bool)) {
+func (l *leader) readOriginal(node uint32, paid *pb.Record, done func(readable, heard bool)) {
 	ask := func(node uint32, then func(readable, heard bool)) {
-		l.callNode(node, &pb.Request{Kind: &pb.Request_Check{Check: paid}}, func(reply *pb.Reply) {
+		l.callNode(node, &pb.Request{Dataset: paid.Job.Claim.Dataset, Kind: &pb.Request_Check{Check: paid.Draw}}, func(reply *pb.Reply) {
 			then(reply != nil && reply.Status == pb.Status_STATUS_OK, reply != nil)
 		})
 	}

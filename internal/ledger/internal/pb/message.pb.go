@@ -361,6 +361,8 @@ type Request struct {
 	Accepts *uint64 `protobuf:"varint,161,opt,name=accepts,proto3,oneof" json:"accepts,omitempty"`
 	// Of a cancellation: as in Obstacle.
 	Deserted bool `protobuf:"varint,162,opt,name=deserted,proto3" json:"deserted,omitempty"`
+	// Of a check: the draw's dataset. A leader of release 0.5.0 names none.
+	Dataset uint32 `protobuf:"varint,163,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
@@ -474,6 +476,13 @@ func (x *Request) GetDeserted() bool {
 		return x.Deserted
 	}
 	return false
+}
+
+func (x *Request) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -805,7 +814,7 @@ type Request_Vaulted struct {
 }
 
 type Request_Check struct {
-	// From a home to a node: can it read this stored answer?
+	// From a home to a node: can it read this stored answer? A node whose catalog lacks the answer's loads does not reply.
 	Check *Draw `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
 }
 
@@ -3016,7 +3025,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xa8\f\n" +
+	"\x06_shard\"\xc3\f\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
@@ -3025,7 +3034,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05cells\x18\x83\x01 \x01(\rR\x05cells\x12.\n" +
 	"\x06wholes\x18\xa0\x01 \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12\x1e\n" +
 	"\aaccepts\x18\xa1\x01 \x01(\x04H\x01R\aaccepts\x88\x01\x01\x12\x1b\n" +
-	"\bdeserted\x18\xa2\x01 \x01(\bR\bdeserted\x12\x18\n" +
+	"\bdeserted\x18\xa2\x01 \x01(\bR\bdeserted\x12\x19\n" +
+	"\adataset\x18\xa3\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
 	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12,\n" +
 	"\x11submit_reuse_only\x18\x1e \x01(\fH\x00R\x0fsubmitReuseOnly\x12/\n" +

@@ -203,6 +203,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Dataset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dataset))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Deserted {
 		i--
 		if m.Deserted {
@@ -3124,6 +3131,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Deserted {
 		n += 3
 	}
+	if m.Dataset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Dataset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5939,6 +5949,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deserted = bool(v != 0)
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dataset", wireType)
+			}
+			m.Dataset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Dataset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
