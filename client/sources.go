@@ -17,6 +17,8 @@ type (
 	DeclaredIDs = apitypes.DeclaredIDs
 	// HeldLoad is a load by a source's own token that a guard has stopped.
 	HeldLoad = apitypes.HeldLoad
+	// HeldLoadList has the held loads and the unfinished folders.
+	HeldLoadList = apitypes.HeldLoadList
 	// Acceptance has what a steward adds to a held load's commit.
 	Acceptance = apitypes.Acceptance
 	// ExpectedSources replaces what is expected of some sources.
@@ -43,8 +45,13 @@ func (c *Client) DeclareIDs(ctx context.Context, dataset string, declared Declar
 
 // HeldLoads lists the loads that wait for a steward, the oldest first.
 func (c *Client) HeldLoads(ctx context.Context, dataset string) ([]HeldLoad, error) {
-	list, err := call[apitypes.HeldLoadList](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/held-loads"})
+	list, err := c.UnsettledLoads(ctx, dataset)
 	return list.Loads, err
+}
+
+// UnsettledLoads is HeldLoads, with the folders that jobs wait for.
+func (c *Client) UnsettledLoads(ctx context.Context, dataset string) (HeldLoadList, error) {
+	return call[HeldLoadList](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/held-loads"})
 }
 
 // AcceptLoad publishes a held load, unless a guard still stops it. It is safe to repeat.
@@ -52,7 +59,7 @@ func (c *Client) AcceptLoad(ctx context.Context, dataset string, number uint64, 
 	return call[LoadCommit](ctx, c, queued(http.MethodPost, dataset, fmt.Sprint("/held-loads/", number), flags))
 }
 
-// DismissLoad gives up a held load for good. It is safe to repeat.
+// DismissLoad gives up a held load for good, or the rest of an unfinished folder. It is safe to repeat.
 func (c *Client) DismissLoad(ctx context.Context, dataset string, number uint64) error {
 	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/v1/datasets/%s/held-loads/%d", dataset, number)})
 	return err

@@ -23,7 +23,29 @@ A charge pins the newest load of its days that its shard knows.
 2. Otherwise, and for every waiting job, the shard's leader makes the pin. It makes none while the catalog has such days unfinished, or while it lacks a later load of them. It knows no tables, so it also holds back a job that reads only one.
 
 At first the source's next load replaced the list. A tester showed that the next night's extract then let the mixture through for good. Now only a load of those days takes them off it, and only a replacement if one was due.
-The status and an alert name what is left after a minute. A source's own token can't start such a wait, since one hospital could then stop everybody's jobs. Its folder can be seen half done, as a late source's days can.
+The status and an alert name what is left after a minute.
+
+## A source's folder
+
+At first a source's own token could start no such wait, since one hospital could then stop everybody's joins. A test showed what that cost: a join counted three patients of neither export, both when the
+sender stopped and when a guard held one table and let the others through. A steward's folder with `--source` had the same fault on days that were new to that source, which another source had made readable.
+
+| Option | Why not |
+|---|---|
+| The catalog holds every table until the last has come | A hold is kept for good and raises an alert, and 200 sources would make 700,000 a year. |
+| One request commits all tables | The node can crash too, and a token can make its own later table fail. |
+| The token names later tables, and nothing more | An ordinary stop of its third table would hold up all joins until a steward wakes. |
+| **It names them, and the nodes hold its tables together** | Kept |
+
+- The first commit brings the later tables' tickets and requests. The node tries each as if it came first, as a steward's command does. If a guard would stop one, the first is held.
+- Each later commit names the load before it, and is held if that one is. A steward accepts them in order, and joins wait from the first acceptance to the last.
+- A token that stops half way does hold up joins. That costs time and no answer. `ration source held` lists the folder, and `ration source dismiss` ends the wait, so no source can keep it up.
+
+**The token learns nothing.** [Its rule](what-a-token-is-told.md#the-argument) is that a reply is the same whether a load is committed or held. Both new rules only turn a commit into a hold, after the load's own trial.
+All later tables are tried whatever the earlier ones showed, and the token hears only a refusal that their own commits would give it. No check that it hears of reads the list of unfinished tables.
+The test of two clusters with different rows now sends such commits at random.
+
+**Costs.** One held table now holds its whole folder, and with it each later folder that appends to the same table of patients. During an upgrade from 0.5.0 no commit can name later tables, so the command refuses a folder that would need to.
 
 ## New Year
 
@@ -33,4 +55,5 @@ Carrying stored spans over in the buckets would also serve an extract that has o
 ## Settings that the rows can break
 
 `overlap: false` and `domain` bind no price: [bounds read only the program](one-row-for-each-patient.md), and groups come from the vocabulary. Rows that break them do change an answer, which counts a row once, or a concept as NULL.
-Each such answer has a note, and the load's report now lists the lines. A stop would [show analysts one patient's rows](stops-that-leak.md). Overlaps between two files are not found.
+Each such answer has a note, and the load's report now lists the lines. A stop would [show analysts one patient's rows](stops-that-leak.md). A table's files are read as one, but no load compares its spans with stored ones.
+That changes only the report: a test gets the same answers whether overlapping spans came in one load or two. A join to the span that holds a date counts a row once, and a sum over spans counts each, as in PostgreSQL.

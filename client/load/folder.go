@@ -307,12 +307,11 @@ func (f *folderLoad) commit(ctx context.Context) error {
 		if f.options.DryRun || ctx.Err() != nil {
 			break
 		}
-		for _, later := range f.tables[i+1:] {
-			if later.ticket.LoadedDays > 0 { // jobs can't read its new days anyway
-				t.laterTables = append(t.laterTables, apitypes.LaterTable{
-					Table: later.outcome.Table, From: later.days.First, To: later.days.Last, Replaces: !later.options.Append && !later.options.Correct && !later.options.Delete,
-				})
-			}
+		if t.laterTables = f.tablesAfter(i); t.laterTables != nil && !f.tables[0].ticket.TakesLaterTables {
+			return t.note(errAmidUpgrade)
+		}
+		if i > 0 && !t.ticket.SeesCounts {
+			t.follows = f.tables[i-1].committedAs
 		}
 		var report *Report
 		var err error
@@ -330,6 +329,24 @@ func (f *folderLoad) commit(ctx context.Context) error {
 		f.show(Committing, i+1)
 	}
 	return nil
+}
+
+var errAmidUpgrade = errors.New("until every node is upgraded, a job could join this table's new rows to the others' old ones; wait for that, or load each table with --table")
+
+// tablesAfter returns what a table's commit says of the later ones. A token can't have those tried itself, so its first commit brings them along.
+func (f *folderLoad) tablesAfter(position int) (tables []apitypes.LaterTable) {
+	for _, t := range f.tables[position+1:] {
+		if t.ticket.LoadedDays == 0 && t.ticket.Source == "" { // no job can read those days yet, whereas a source's new days may be another's old ones
+			continue
+		}
+		o := t.options
+		later := apitypes.LaterTable{Table: t.outcome.Table, From: t.days.First, To: t.days.Last, Replaces: !o.Append && !o.Correct && !o.Delete}
+		if position == 0 && !t.ticket.SeesCounts && f.triesFirst(t) && t.commitment.Parts != nil {
+			later.Load, later.Commit = t.ticket.ID, &t.commitment
+		}
+		tables = append(tables, later)
+	}
+	return tables
 }
 
 func (f *folderLoad) count(state TableState) (tables int) {

@@ -316,6 +316,8 @@ type loader struct {
 
 	isInFolder  bool // the file is one of the tables of a Folder
 	laterTables []apitypes.LaterTable
+	follows     string // see apitypes.CommitRequest
+	committedAs string // the ID under which it last sent a commit
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

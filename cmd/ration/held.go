@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,12 +18,22 @@ import (
 func newSourceHeld() *cobra.Command {
 	command := &cobra.Command{Use: "held DATASET", Short: "List the loads of sources' tokens that were stopped, and say why", Args: cobra.ExactArgs(1)}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		loads, err := cluster.HeldLoads(command.Context(), args[0])
+		list, err := cluster.UnsettledLoads(command.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"loads": loads}, func(w io.Writer) { printHeldLoads(w, args[0], loads) })
+		return printResult(command, list, func(w io.Writer) {
+			printUnfinishedFolders(w, args[0], list)
+			printHeldLoads(w, args[0], list.Loads)
+		})
 	})
+}
+
+func printUnfinishedFolders(w io.Writer, dataset string, list client.HeldLoadList) {
+	for _, folder := range list.Folders {
+		fmt.Fprintf(w, "%d: %s, a folder that has not reached %s\n  Joins on those days wait until the rest is loaded or accepted. "+
+			"\"ration source dismiss %s %[1]d\" lets them see the tables as they are.\n\n", folder.Number, cmp.Or(folder.Source, "no source"), strings.Join(folder.Left, ", "), dataset)
+	}
 }
 
 func printHeldLoads(w io.Writer, dataset string, loads []client.HeldLoad) {
@@ -99,7 +111,7 @@ func printAcceptance(w io.Writer, commit client.LoadCommit, isDryRun bool) {
 }
 
 func newSourceDismiss() *cobra.Command {
-	command := &cobra.Command{Use: "dismiss DATASET NUMBER...", Short: "Give up held loads for good, and delete their rows", Args: cobra.MinimumNArgs(2)}
+	command := &cobra.Command{Use: "dismiss DATASET NUMBER...", Short: "Give up held loads for good, and delete their rows, or give up the rest of a folder", Args: cobra.MinimumNArgs(2)}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var numbers []uint64
 		for _, text := range args[1:] {

@@ -88,7 +88,7 @@ type LoadTicket struct {
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
 
-	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false for a source's own token, and during an upgrade from 0.5.0."`
+	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false during an upgrade from 0.5.0."`
 
 	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A load reports the concepts' IDs that this lacks."`
 
@@ -129,14 +129,17 @@ type CommitRequest struct {
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
 	MaxLoss        trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 	LaterTables    []LaterTable    `json:"later_tables,omitempty" doc:"Loaded days that the next loads of the same folder will change. Until loads of those days have come, no job joins them to other tables."`
+	Follows        string          `json:"follows,omitempty" doc:"For a source's own token: the ID of the load before this one in its folder. If that is held, so is this."`
 }
 
 // A LaterTable is a load that is to follow another.
 type LaterTable struct {
-	Table    string  `json:"table"`
-	From     day.Day `json:"from"`
-	To       day.Day `json:"to"`
-	Replaces bool    `json:"replaces,omitempty" doc:"It neither appends nor corrects."`
+	Table    string         `json:"table"`
+	From     day.Day        `json:"from"`
+	To       day.Day        `json:"to"`
+	Replaces bool           `json:"replaces,omitempty" doc:"It neither appends nor corrects."`
+	Load     string         `json:"load,omitempty" doc:"The ID that goes with commit."`
+	Commit   *CommitRequest `json:"commit,omitempty" doc:"For a source's own token: this is tried first, and if it would be held, so is the load that it is to follow."`
 }
 
 // LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.

@@ -66,7 +66,15 @@ type HeldLoad struct {
 
 // HeldLoadList holds the loads that wait for a steward, the oldest first.
 type HeldLoadList struct {
-	Loads []HeldLoad `json:"loads"`
+	Loads   []HeldLoad         `json:"loads"`
+	Folders []UnfinishedFolder `json:"folders,omitempty"`
+}
+
+// An UnfinishedFolder has had some of its tables committed. Its load may still be running.
+type UnfinishedFolder struct {
+	Number uint64   `json:"number" doc:"Dismissing it lets jobs join its tables as they are."`
+	Source string   `json:"source,omitempty"`
+	Left   []string `json:"left" doc:"The tables and days that it has not reached."`
 }
 
 // Acceptance has what a steward adds to a held load's commit.

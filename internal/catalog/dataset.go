@@ -45,7 +45,7 @@ type Dataset struct {
 	Closed uint64
 	// IsPaying says that the last closing was not for a deletion, but to pay for shapes.
 	IsPaying bool
-	// Unfinished is what is left of the folders that stewards have begun to load.
+	// Unfinished is what is left of the folders whose first tables are committed.
 	Unfinished LaterTables
 	// Forfeits are those of every restart of a shard.
 	Forfeits []Forfeit

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 )
 
@@ -23,6 +25,7 @@ type laterTable struct {
 
 	// These are of the load that named it.
 	source     uint32
+	version    uint64
 	unixMillis int64
 }
 
@@ -77,9 +80,9 @@ func (l LaterTables) after(load Load) (left LaterTables) {
 		}
 	}
 	for _, t := range load.Later {
-		t.source, t.unixMillis = load.Source, load.unixMillis
+		t.source, t.version, t.unixMillis = load.Source, load.Version, load.unixMillis
 		left = append(slices.DeleteFunc(left, func(old laterTable) bool {
-			old.unixMillis = t.unixMillis
+			old.version, old.unixMillis = t.version, t.unixMillis
 			return old == t
 		}), t)
 	}
@@ -106,16 +109,51 @@ func (d *Dataset) noteFolder(load Load) {
 	d.Unfinished = left
 }
 
+// NamedLaterTablesAt reports whether the load of some version was a folder's, and not its last.
+func (d *Dataset) NamedLaterTablesAt(version uint64) bool {
+	return slices.ContainsFunc(d.Unfinished, func(t laterTable) bool { return t.version == version }) ||
+		slices.ContainsFunc(d.Loads, func(load Load) bool { return load.Version == version && load.Later != nil })
+}
+
+// DismissFolder ends the wait for the tables that were to follow the load of some version. Without it, a source could hold up jobs for good.
+func (c *Catalog) DismissFolder(ctx context.Context, actor, dataset string, version uint64) error {
+	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_DismissLoad{DismissLoad: &catalogpb.DismissLoad{Dataset: dataset, Folder: version}}})
+	return err
+}
+
+func (d *Dataset) dismissFolder(version uint64) {
+	d.Unfinished = slices.DeleteFunc(slices.Clone(d.Unfinished), func(t laterTable) bool { return t.version == version })
+}
+
+// UnfinishedFolders describes what is left of each folder, the oldest first.
+func (d *Dataset) UnfinishedFolders() (folders []apitypes.UnfinishedFolder) {
+	for _, t := range d.Unfinished {
+		if len(folders) == 0 || folders[len(folders)-1].Number != t.version {
+			folders = append(folders, apitypes.UnfinishedFolder{Number: t.version})
+		}
+		last := &folders[len(folders)-1]
+		if t.source != 0 {
+			last.Source = d.Sources[t.source-1]
+		}
+		last.Left = append(last.Left, d.describeLater(t))
+	}
+	return folders
+}
+
 // StoppedFolders describes the tables and days that no load has reached a minute after the last of their folder.
 func (d *Dataset) StoppedFolders(now time.Time) (left []string) {
 	for _, t := range d.Unfinished {
-		if name := d.Schema.Tables[t.table].Name; now.Sub(time.UnixMilli(t.unixMillis)) <= time.Minute {
-			continue
-		} else if t.days == day.UndatedRange {
-			left = append(left, name)
-		} else {
-			left = append(left, fmt.Sprintf("%s for %s", name, t.days))
+		if now.Sub(time.UnixMilli(t.unixMillis)) > time.Minute {
+			left = append(left, d.describeLater(t))
 		}
 	}
 	return left
+}
+
+func (d *Dataset) describeLater(t laterTable) string {
+	name := d.Schema.Tables[t.table].Name
+	if t.days == day.UndatedRange {
+		return name
+	}
+	return fmt.Sprintf("%s for %s", name, t.days)
 }

@@ -174,6 +174,10 @@ func (d *Dataset) settleAccepted(load Load, change *catalogpb.CommitLoad) (wasHe
 }
 
 func (d *Dataset) dismissLoad(version uint64, change *catalogpb.DismissLoad) error {
+	if change.Folder != 0 {
+		d.dismissFolder(change.Folder)
+		return nil
+	}
 	held := d.Held.WithID(change.LoadId)
 	if held == nil || held.Settled != 0 {
 		return refuse(CodeConflict, "that load is not held any more")

@@ -38,6 +38,16 @@ func export() map[string]string {
 	return files
 }
 
+// nextExport gives three patients another year of birth and another quantity.
+func nextExport() map[string]string {
+	files := export()
+	files["PERSON.csv"], files["drug_exposure.tsv"] = strings.Replace(files["PERSON.csv"], ",1970", ",1971", 3), strings.Replace(files["drug_exposure.tsv"], "\t6.", "\t8.", 3)
+	return files
+}
+
+// mixture has no rows in either export, and three if one's patients are joined to the other's fills.
+const mixture = "drug_exposure JOIN person USING (person_id) WHERE (year_of_birth = 1971) = (quantity < 7)"
+
 func writeFolder(t *testing.T, files map[string]string) string {
 	folder := t.TempDir()
 	for name, text := range files {
@@ -195,10 +205,7 @@ func TestNoJobJoinsTheTablesOfAFolderThatIsHalfLoadedAgain(t *testing.T) {
 	t.Parallel()
 	c, folder := startFolderCluster(t)
 	c.mustLoad(wholeExport, c.AdminToken, folder, wholeRange...)
-	// The next export gives three patients another year of birth and another quantity, so that only a mixture of the two has anybody who passes this test.
-	const mixture = "drug_exposure JOIN person USING (person_id) WHERE (year_of_birth = 1971) = (quantity < 7)"
-	files := export()
-	files["PERSON.csv"], files["drug_exposure.tsv"] = strings.Replace(files["PERSON.csv"], ",1970", ",1971", 3), strings.Replace(files["drug_exposure.tsv"], "\t6.", "\t8.", 3)
+	files := nextExport()
 	next := writeFolder(t, files)
 	job := client.JobRequest{SQL: "SELECT COUNT(DISTINCT person_id) FROM " + mixture, From: client.Date(2023, 3, 1), To: client.Date(2026, 11, 30), Rho: "400"}
 	c.Run("dataset", "policy", "omop", "--unlock", "paced")
@@ -210,27 +217,14 @@ func TestNoJobJoinsTheTablesOfAFolderThatIsHalfLoadedAgain(t *testing.T) {
 		t.Fatalf("the job is %+v, with %v", waiting, err)
 	}
 
-	ctx, interrupt := context.WithCancel(t.Context())
-	defer interrupt()
-	if _, err := load.Folder(ctx, c.Admin, "omop", next, load.Options{From: job.From, To: job.To, Progress: func(stage load.Stage, _, _ int64) {
-		if stage == load.Committing {
-			interrupt()
-		}
-	}}); err == nil || !strings.Contains(err.Error(), "1 of the folder's 4 tables") {
-		t.Fatal(err)
-	}
+	c.stopAfterFirstTable(c.Admin, next, load.Options{From: job.From, To: job.To})
 	// Neither the next night's rows nor a replacement of some of the days makes up for the rest.
 	c.Run("load", "omop", writeFolder(t, map[string]string{"drug_exposure.csv": drugHeader + "901\t7000000000000000001\t2026-12-02\t\t\t\t\n"}), "--from", "2026-11-30", "--to", "2026-12-02", "--append")
 	c.Run("load", "omop", writeFolder(t, map[string]string{"drug_exposure.tsv": files["drug_exposure.tsv"]}), "--from", "2023-03-10", "--to", "2023-03-12")
 	c.Kill(1)
 	c.Restart(1)
 	c.AwaitServing(1)
-	hasty, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: c.AdminToken, RetryFor: -1})
-	clustertest.Must(t, err)
-	defer hasty.Close()
-	if _, err := hasty.Query(t.Context(), job); !strings.Contains(fmt.Sprint(err), "has not reached drug_exposure") {
-		t.Errorf("a new job got %v", err)
-	}
+	c.mustHoldUp(mixture, job.To)
 	c.mustCount(300, "drug_exposure WHERE quantity < 7", "2026-11-30")
 	c.Run("dataset", "unlock", "omop", "--fraction", "1", "--from", "2026-12-01", "--to", "2026-12-02")
 	clustertest.Await(t, func() error {
@@ -266,20 +260,151 @@ func TestANightlyFolderOpensANewYearAndReportsSpansThatOverlap(t *testing.T) {
 	c.mustCount(301, "observation_period JOIN person USING (person_id)", "2027-01-01")
 }
 
+// A load compares no span with the stored ones, and no answer depends on which load brought a span.
+func TestSpansThatOverlapBetweenLoadsCountAsThoseOfOneLoad(t *testing.T) {
+	t.Parallel()
+	const further = "900,7000000000000000001,2023-01-01,2023-12-31\n"
+	years := []string{"--from", "2023-01-01", "--to", "2026-11-30"}
+	for _, isLater := range []bool{false, true} {
+		c, folder := startFolderCluster(t)
+		if isLater {
+			c.mustLoad(wholeExport, c.AdminToken, folder, years...)
+			c.Run(append([]string{"load", "omop", writeFolder(t, map[string]string{"observation_period.csv": periodHeader + further}), "--append"}, years...)...)
+		} else {
+			files := export()
+			files["observation_period/a.csv"], files["observation_period/b.csv"] = files["observation_period.csv"], periodHeader+further
+			delete(files, "observation_period.csv")
+			if report := c.Run(append([]string{"load", "omop", writeFolder(t, files)}, years...)...); !strings.Contains(report, "overlaps an earlier span") {
+				t.Errorf("the report on a table's two files is %s", report)
+			}
+		}
+		for sql, want := range map[string]string{
+			"SELECT COUNT(*) FROM observation_period": `"rows":[[301]]`,
+			"SELECT COUNT(*) FROM drug_exposure JOIN observation_period USING (person_id) " +
+				"WHERE drug_exposure_start_date BETWEEN observation_period_start_date AND observation_period_end_date": `"rows":[[300]].*takes only the earliest`,
+		} {
+			answer := c.Run("query", sql, "--from", "2023-01-01", "--to", "2023-12-31", "--rho", "4000", "--json")
+			if !regexp.MustCompile(strings.ReplaceAll(want, "[", `\[`)).MatchString(answer) {
+				t.Errorf("%s: got %s", sql, answer)
+			}
+		}
+	}
+}
+
+// received is all that a token hears of an export, whatever becomes of it.
+const received = "person loaded 0; observation_period loaded 0; death loaded 0; drug_exposure loaded 0; "
+
+// addSender returns the token of a source, and a client that has it.
+func (c folderCluster) addSender(source string) (token string, _ *client.Client) {
+	user, err := c.Admin.AddUser(c.t.Context(), client.NewUser{Name: source, Roles: []string{"source"}, Dataset: "omop", Source: source})
+	clustertest.Must(c.t, err)
+	return user.Token, c.Admin.WithToken(user.Token)
+}
+
+// stopAfterFirstTable leaves a folder as a crash of its sender would.
+func (c folderCluster) stopAfterFirstTable(sender *client.Client, folder string, options load.Options) {
+	c.t.Helper()
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	options.Progress = func(stage load.Stage, _, _ int64) {
+		if stage == load.Committing {
+			interrupt()
+		}
+	}
+	if _, err := load.Folder(ctx, sender, "omop", folder, options); !strings.Contains(fmt.Sprint(err), "1 of the folder's") {
+		c.t.Fatal(err)
+	}
+}
+
+// mustHoldUp demands that a join is refused until a folder has reached the fills.
+func (c folderCluster) mustHoldUp(from string, last client.Day) {
+	c.t.Helper()
+	hasty, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: c.AdminToken, RetryFor: -1})
+	clustertest.Must(c.t, err)
+	defer hasty.Close()
+	job := client.JobRequest{SQL: "SELECT COUNT(DISTINCT person_id) FROM " + from, From: client.Date(2023, 3, 1), To: last, Rho: "400"}
+	if answer, err := hasty.Query(c.t.Context(), job); err == nil {
+		c.t.Fatalf("a join counted %v", answer.Rows)
+	} else if !strings.Contains(err.Error(), "has not reached drug_exposure") {
+		c.t.Fatal(err)
+	}
+}
+
+func TestNoJobJoinsTheTablesOfATokensFolderThatHasStopped(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	token, sender := c.addSender("north")
+	c.mustLoad(received, token, folder, wholeRange...)
+	whole, next := load.Options{From: client.Date(2023, 3, 1), To: client.Date(2026, 11, 30)}, writeFolder(t, nextExport())
+	c.stopAfterFirstTable(sender, next, whole)
+	c.mustHoldUp(mixture, whole.To)
+	c.mustLoad(received, token, next, wholeRange...)
+	c.mustCount(0, mixture, "2026-11-30")
+
+	// A steward can end the wait for a sender that never returns.
+	c.stopAfterFirstTable(sender, folder, whole)
+	c.mustHoldUp(mixture, whole.To)
+	c.Run("source", "dismiss", "omop", regexp.MustCompile(`(\d+): north, a folder that has not reached`).FindStringSubmatch(c.Run("source", "held", "omop"))[1])
+	c.Kill(1)
+	c.Restart(1)
+	c.AwaitServing(1)
+	c.mustCount(3, mixture, "2026-11-30")
+}
+
+func TestATokensFolderIsHeldWhole(t *testing.T) {
+	t.Parallel()
+	for file, lastRow := range map[string]string{"PERSON.csv": "7000000000002367782,", "drug_exposure.tsv": "299\t7"} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			c, folder := startFolderCluster(t)
+			token, _ := c.addSender("north")
+			c.mustLoad(received, token, folder, wholeRange...)
+			files := nextExport()
+			files[file], _, _ = strings.Cut(files[file], lastRow)
+			c.mustLoad(received, token, writeFolder(t, files), wholeRange...)
+			c.mustCount(0, mixture, "2026-11-30")
+			c.mustCount(0, "drug_exposure WHERE quantity > 7", "2026-11-30")
+
+			held, err := c.Admin.HeldLoads(t.Context(), "omop")
+			if err != nil || len(held) != 4 {
+				t.Fatalf("%+v are held, with %v", held, err)
+			}
+			if _, err := c.Admin.AcceptLoad(t.Context(), "omop", held[3].Number, client.Acceptance{AllowFewer: true}); !strings.Contains(fmt.Sprint(err), "settle that one first") {
+				t.Errorf("the last table came first, with %v", err)
+			}
+			for i, table := range held {
+				if i > 0 {
+					c.mustHoldUp(mixture, client.Date(2026, 11, 30))
+				}
+				c.Run("source", "accept", "omop", fmt.Sprint(table.Number), "--allow-fewer")
+			}
+			c.mustCount(0, mixture, "2026-11-30")
+			c.mustCount(3, "drug_exposure WHERE quantity > 7", "2026-11-30")
+		})
+	}
+}
+
+// Jobs can read a day that is new to one source, if another has loaded it.
+func TestNoJobSeesHalfOfASourcesFirstFolder(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	c.Run("source", "declare", "omop", "--all", "--ids", "shared")
+	c.mustLoad(wholeExport, c.AdminToken, folder, append(wholeRange, "--source", "south")...)
+	north := writeFolder(t, map[string]string{"person.csv": personHeader + "17,1980\n", "drug_exposure.csv": drugHeader + "900\t17\t2026-11-30\t\t1\t\t\n"})
+	c.stopAfterFirstTable(c.Admin, north, load.Options{From: client.Date(2026, 11, 30), To: client.Date(2026, 11, 30), Source: "north"})
+	c.mustHoldUp("drug_exposure JOIN person USING (person_id)", client.Date(2026, 11, 30))
+}
+
 func TestASourcesTokenLoadsAFolderAndLearnsNothingOfAHeldOne(t *testing.T) {
 	t.Parallel()
 	c, folder := startFolderCluster(t)
-	var user struct{ Token string }
-	clustertest.Must(t, json.Unmarshal([]byte(c.Run("user", "add", "north", "--role", "source", "--dataset", "omop", "--source", "north", "--json")), &user))
-	c.mustLoad("person loaded 0; observation_period loaded 0; death loaded 0; drug_exposure loaded 0; ", user.Token, folder, wholeRange...)
+	token, sender := c.addSender("north")
+	c.mustLoad(received, token, folder, wholeRange...)
 	c.mustCount(300, "drug_exposure", "2026-11-30")
 
 	// This file would remove the source's fills, so it is held, and its new day doesn't exist.
-	c.mustLoad("person no_file 0; observation_period no_file 0; death no_file 0; drug_exposure loaded 0; ", user.Token,
+	c.mustLoad("person no_file 0; observation_period no_file 0; death no_file 0; drug_exposure loaded 0; ", token,
 		writeFolder(t, map[string]string{"drug_exposure.csv": drugHeader}), "--from", "2023-03-01", "--to", "2026-12-01")
-	sender, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: user.Token})
-	clustertest.Must(t, err)
-	defer sender.Close()
 	for asker, last := range map[*client.Client]client.Day{sender: client.Date(2026, 12, 1), c.Admin: client.Date(2026, 11, 30)} {
 		if dataset, err := asker.DatasetToLoad(t.Context(), "omop"); err != nil || dataset.LoadedTables["drug_exposure"][0].To != last {
 			t.Errorf("want days to %s, got %v, %v", last, dataset.LoadedTables, err)

@@ -2596,11 +2596,13 @@ func (x *HoldLoad) GetBegun() uint64 {
 	return 0
 }
 
-// DismissLoad gives up a held load.
+// DismissLoad gives up a held load, or the rest of a folder.
 type DismissLoad struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	LoadId        uint64                 `protobuf:"varint,2,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	LoadId  uint64                 `protobuf:"varint,2,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	// In place of load_id: the version of the load that the rest was to follow.
+	Folder        uint64 `protobuf:"varint,3,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2645,6 +2647,13 @@ func (x *DismissLoad) GetDataset() string {
 func (x *DismissLoad) GetLoadId() uint64 {
 	if x != nil {
 		return x.LoadId
+	}
+	return 0
+}
+
+func (x *DismissLoad) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
 	}
 	return 0
 }
@@ -5205,10 +5214,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x1a.ration.catalog.CommitLoadR\x04load\x12/\n" +
 	"\x06reason\x18\x02 \x01(\v2\x17.ration.catalog.OutcomeR\x06reason\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x14\n" +
-	"\x05begun\x18\x04 \x01(\x04R\x05begun\"@\n" +
+	"\x05begun\x18\x04 \x01(\x04R\x05begun\"X\n" +
 	"\vDismissLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
-	"\aload_id\x18\x02 \x01(\x04R\x06loadId\"e\n" +
+	"\aload_id\x18\x02 \x01(\x04R\x06loadId\x12\x16\n" +
+	"\x06folder\x18\x03 \x01(\x04R\x06folder\"e\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\x05token\x18\x02 \x01(\v2\x15.ration.catalog.TokenR\x05token\x12\x18\n" +

@@ -27,7 +27,7 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 		if left := dataset.StoppedFolders(time.Now()); left != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("a folder's load into %s has not reached %s, so joins and waiting jobs on those days are held up: "+
-				"if it has stopped, a steward must run it again, or load those days of each table", dataset.Schema.Name, strings.Join(left, ", ")))
+				`if it has stopped, it must be run again; see "ration source held %[1]s"`, dataset.Schema.Name, strings.Join(left, ", ")))
 		}
 		for _, expected := range dataset.Expectations() {
 			if late := dataset.Late(expected, time.Now()); late.Days > 0 {

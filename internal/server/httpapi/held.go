@@ -53,7 +53,7 @@ func (h *loadRoutes) addHeldLoadRoutes(s *Server, loads *upload.Service) {
 
 	handleJSON(s, route{
 		name: "dismissHeldLoad", method: http.MethodDelete, path: path + "/{number}", roles: catalog.Steward,
-		summary: "Give up a held load for good, and delete its rows. Safe to repeat.",
+		summary: "Give up a held load for good, and delete its rows, or give up the rest of a folder. Safe to repeat.",
 	}, func(c *call, _ none) (struct{}, error) {
 		dataset, number, err := named(c)
 		if err == nil {

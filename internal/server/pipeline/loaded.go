@@ -66,7 +66,7 @@ func checkFolders(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.E
 		return nil
 	}
 	return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, "A folder is being loaded into %s, and has not reached %s yet. "+
-		"Retry with the same ID. If that load has stopped, a steward must run it again.", dataset.Schema.Name, dataset.Schema.Tables[reads[stale].Table].Name)
+		"Retry with the same ID. If that load has stopped, tell a steward.", dataset.Schema.Name, dataset.Schema.Tables[reads[stale].Table].Name)
 }
 
 // checkSpans refuses a read whose first year lacks some source's spans. Later years don't matter, since a span counts in the first year that it shares with the range.

@@ -163,7 +163,7 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 			return &apitypes.Reason{Code: "being_deleted", Message: "A steward has begun to delete the dataset. The job is cancelled if that succeeds, and goes on if it fails."}
 		}
 		if dataset != nil && stored.Obstacle.NoData && dataset.IsAmidFolder(stored.Claim.Days, math.MaxUint64) {
-			return &apitypes.Reason{Code: "data_unavailable", Message: "A folder is half loaded on some of the job's days. It runs once a steward has finished that, if it fits."}
+			return &apitypes.Reason{Code: "data_unavailable", Message: "A folder is half loaded on some of the job's days. It runs once that is finished, if it fits."}
 		}
 	case client.Charged, client.Reused:
 		return nil

@@ -26,7 +26,9 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	defer s.store.BeginStep(t.Dataset, t.loadID())()
 	c := newCandidate(t, user, request)
 	if reply.Version = published(dataset, t); reply.Version == 0 {
-		reply, err = s.decide(ctx, c)
+		if err = s.joinFolder(ctx, dataset, c); err == nil {
+			reply, err = s.decide(ctx, c)
+		}
 	}
 	if refusal := asStop(s.explainCommit(t, err)); refusal != nil {
 		reply.Version, err = s.refuse(ctx, user, t, &catalog.Error{Code: refusal.Code, Message: refusal.Message})
@@ -145,14 +147,30 @@ func (s *Service) decideOn(ctx context.Context, view *catalog.View, place place,
 	if reply.Version = c.decidedAt(dataset); reply.Version != 0 {
 		return reply, nil
 	}
+	switch tried, hidden, err := s.judge(ctx, view, c, place.holdDuring); {
+	case hidden != nil:
+		reply.Version, err = s.hold(ctx, view, c, hidden)
+		return reply, err
+	case err != nil:
+		return reply, err
+	case givesUpFiles(tried.byBucket):
+		place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) })
+		return reply, cmp.Or[error](err, &catalog.Error{Code: catalog.CodeOvertaken})
+	default:
+		return s.publish(ctx, view, tried)
+	}
+}
+
+// judge tries a load on top of a view's loads, within during. A stop that a token must not hear of is hidden, and not an error.
+func (s *Service) judge(ctx context.Context, view *catalog.View, c *candidate, during func(trial func())) (tried *trial, hidden *apitypes.Error, err error) {
+	dataset := view.DatasetByID(c.Dataset)
 	c.follow(view)
 	if err := c.checkPlace(view, knownTo(c.user, dataset)); err != nil { // before any lost file is given up
-		return reply, err
+		return nil, nil, err
 	}
-	var tried *trial
-	place.holdDuring(func() { tried, err = s.try(ctx, dataset, c) })
+	during(func() { tried, err = s.try(ctx, dataset, c) })
 	if c.triedAt = time.Now(); err == nil && tried.hasKeyTwice {
-		return reply, errKeyTwice
+		return nil, nil, errKeyTwice
 	}
 	if err == nil && isToken(c.user) { // whose load may rest on one that was held
 		err = c.checkPlace(view, dataset)
@@ -160,17 +178,10 @@ func (s *Service) decideOn(ctx context.Context, view *catalog.View, place place,
 	if err == nil {
 		err = tried.check()
 	}
-	switch why := asStop(err); {
-	case why != nil && why.Code != apitypes.CodeLoadIncomplete && isToken(c.user):
-		reply.Version, err = s.hold(ctx, view, c, why)
-	case err != nil:
-	case givesUpFiles(tried.byBucket):
-		place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) })
-		err = cmp.Or[error](err, &catalog.Error{Code: catalog.CodeOvertaken})
-	default:
-		return s.publish(ctx, view, tried)
+	if why := asStop(err); why != nil && why.Code != apitypes.CodeLoadIncomplete && isToken(c.user) {
+		return nil, why, nil
 	}
-	return reply, err
+	return tried, nil, err
 }
 
 var errKeyTwice = stop(apitypes.CodeUnsureRepeats, "two rows of the file have the same key, and a key names one row; keep only the newer row, or export a key that differs between all rows")
@@ -242,9 +253,7 @@ func (s *Service) assemble(c *candidate) (err error) {
 		return err
 	}
 	dataset := knownTo(c.user, s.catalog.View().DatasetByID(c.Dataset))
-	if !isToken(c.user) { // or one source could hold up everybody's jobs
-		c.load.Later = dataset.LaterTablesOf(c.request.LaterTables)
-	}
+	c.load.Later = dataset.LaterTablesOf(c.request.LaterTables)
 	return cmp.Or(c.checkAhead(dataset), c.checkRequest(dataset))
 }
 

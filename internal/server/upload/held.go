@@ -20,6 +20,8 @@ type heldRequest struct {
 	Format int                    `json:"format"`
 	Ticket string                 `json:"ticket"`
 	Commit apitypes.CommitRequest `json:"commit"`
+	// Follows is the ID of the load before this one in its folder. Unlike the commit's, it needs no key to be read.
+	Follows uint64 `json:"follows,omitempty"`
 }
 
 const heldRequestFormat = 1
@@ -29,7 +31,7 @@ func (s *Service) hold(ctx context.Context, view *catalog.View, c *candidate, wh
 	if !view.Allows(catalog.Release060) {
 		return 0, s.stopInUpgrade(ctx, c.user, why)
 	}
-	request, err := json.Marshal(heldRequest{heldRequestFormat, c.String(), c.request})
+	request, err := json.Marshal(heldRequest{heldRequestFormat, c.String(), c.request, c.follows})
 	if err != nil {
 		return 0, err
 	}
@@ -53,9 +55,9 @@ func (t *trial) checkHeldBefore() error {
 	return nil
 }
 
-// HeldLoads describes the loads that wait for a steward, the oldest first.
+// HeldLoads describes the loads that wait for a steward, the oldest first, and the folders that jobs wait for.
 func HeldLoads(dataset *catalog.Dataset) apitypes.HeldLoadList {
-	list := apitypes.HeldLoadList{Loads: []apitypes.HeldLoad{}}
+	list := apitypes.HeldLoadList{Loads: []apitypes.HeldLoad{}, Folders: dataset.UnfinishedFolders()}
 	for _, held := range dataset.Held.Open() {
 		described := apitypes.HeldLoad{
 			Number: held.Version, Source: held.SourceName, User: held.Steward, Table: dataset.Schema.Tables[held.Table].Name, Kind: kindNames[held.Kind],
@@ -108,7 +110,7 @@ func (s *Service) tryAccepting(ctx context.Context, steward *catalog.User, datas
 	if err := json.Unmarshal(held.Request, &kept); err != nil || kept.Format != heldRequestFormat {
 		return reply, fmt.Errorf("the held load %d has a format that this node doesn't know", held.Version)
 	}
-	c := &candidate{user: steward, request: kept.Commit, accepts: held.Version, waivesUnnamed: flags.SkipRepeats}
+	c := &candidate{user: steward, request: kept.Commit, accepts: held.Version, follows: kept.Follows, waivesUnnamed: flags.SkipRepeats}
 	if c.ticket, err = parseTicket(kept.Ticket, dataset.ID); err != nil {
 		return reply, err
 	}
@@ -136,8 +138,11 @@ func describeCounts(counts apitypes.LoadCounts) string {
 		counts.Stored, counts.BeyondRows, counts.BeyondDays, counts.Changed, counts.Removed)
 }
 
-// Dismiss gives up a held load for good, and deletes its rows.
+// Dismiss gives up a held load for good, and deletes its rows. Given an unfinished folder's number, it gives up the rest of that.
 func (s *Service) Dismiss(ctx context.Context, steward *catalog.User, id uint32, number uint64) error {
+	if dataset := s.catalog.View().DatasetByID(id); dataset.NamedLaterTablesAt(number) {
+		return s.dismissFolder(ctx, steward, dataset, number)
+	}
 	dataset, held, err := s.findHeld(id, number)
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 		ID: s.showTicket(view, user, t), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
 		Loaded: dataset.Loaded(), Revision: showRevision(view, user, dataset, t.Revision), SeesCounts: !isToken(user), IsUpgraded: true,
 	}
-	reply.TakesLaterTables = !isToken(user) && view.Allows(catalog.Release060)
+	reply.TakesLaterTables = view.Allows(catalog.Release060)
 	reply.EarlierReadings, reply.Vocabulary = t.earlierReadings(dataset), dataset.SchemaAt(t.Revision).Vocabulary
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
 		reply.LoadedDays += run.Len()

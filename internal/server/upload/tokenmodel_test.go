@@ -146,8 +146,20 @@ func (w *world) step(kind string, random *rand.Rand) string {
 	case 1:
 		return fmt.Sprint(w.upload(l))
 	}
-	reply, err := l.token.CommitLoad(w.Context(), "members", l.id, l.commit)
+	reply, err := l.token.CommitLoad(w.Context(), "members", l.id, w.inFolder(l, random))
 	return fmt.Sprint(asJSON(reply), err)
+}
+
+// inFolder returns a load's commit, which may name any two of the loads as those before and after it in a folder.
+func (w *world) inFolder(l *begunLoad, random *rand.Rand) apitypes.CommitRequest {
+	commit, earlier, later := l.commit, w.begun[random.IntN(len(w.begun))], w.begun[random.IntN(len(w.begun))]
+	if random.IntN(2) == 0 && earlier.token == l.token {
+		commit.Follows = earlier.id
+	}
+	if random.IntN(2) == 0 && later.token == l.token {
+		commit.LaterTables = []apitypes.LaterTable{{Table: "members", From: later.days.First, To: later.days.Last, Load: later.id, Commit: &later.commit}}
+	}
+	return commit
 }
 
 func pickKind(draw int) (appends, corrects, deletes bool) { return draw == 0, draw == 1, draw == 2 }

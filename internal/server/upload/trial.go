@@ -24,6 +24,9 @@ type candidate struct {
 	counted uint64 // see catalog.Trial
 	// accepts is the number under which the load is held, if a steward is accepting it.
 	accepts uint64
+	// These are for a token's folder: the ID of the load before this one, or 0, and the stop of a later one, or nil.
+	follows   uint64
+	laterStop error
 	// waivesUnnamed is a steward's word that the rows with no source are to stay beside the load's. A token's --repeats skip is not.
 	waivesUnnamed bool
 	// undeclared is what checkDeclared says of its sender.
