@@ -278,14 +278,15 @@ func TestSpansThatOverlapBetweenLoadsCountAsThoseOfOneLoad(t *testing.T) {
 				t.Errorf("the report on a table's two files is %s", report)
 			}
 		}
-		for sql, want := range map[string]string{
-			"SELECT COUNT(*) FROM observation_period": `"rows":[[301]]`,
-			"SELECT COUNT(*) FROM drug_exposure JOIN observation_period USING (person_id) " +
-				"WHERE drug_exposure_start_date BETWEEN observation_period_start_date AND observation_period_end_date": `"rows":[[300]].*takes only the earliest`,
+		const matches = "(SELECT person_id, COUNT(*) n FROM drug_exposure JOIN observation_period USING (person_id) " +
+			"WHERE drug_exposure_start_date BETWEEN observation_period_start_date AND observation_period_end_date GROUP BY 1) t"
+		for from, want := range map[string]int{
+			"(SELECT person_id, COUNT(*) n FROM observation_period GROUP BY 1) t WHERE n = 2": 1,
+			matches + " WHERE n = 1": 300,
 		} {
-			answer := c.Run("query", sql, "--from", "2023-01-01", "--to", "2023-12-31", "--rho", "4000", "--json")
-			if !regexp.MustCompile(strings.ReplaceAll(want, "[", `\[`)).MatchString(answer) {
-				t.Errorf("%s: got %s", sql, answer)
+			answer := c.Run("query", "SELECT COUNT(*) FROM "+from, "--from", "2023-01-01", "--to", "2023-12-31", "--rho", "4000", "--json")
+			if clustertest.MustBeExact(t, []byte(answer)); !strings.Contains(answer, fmt.Sprintf(`"rows":[[%d]]`, want)) {
+				t.Errorf("%s: want %d, got %.300s", from, want, answer)
 			}
 		}
 	}

@@ -10,6 +10,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import folders
 import model
 import plant
 import projects
@@ -86,6 +87,7 @@ class Checker:
         self.outages = outages_of(self.events["fault"]) if self.events["founded"][0]["allowance"] else []
         self.check_replies()
         self.check_the_rest()
+        self.check_folders()
         for dataset, export in exports.items():
             if export and dataset == studies.NAME:
                 self.check_study(export)
@@ -371,6 +373,14 @@ class Checker:
                 self.broken("released_uncharged", f"{dataset}: answers cost {cost} on {block}")
             elif written_off and not allowance:
                 self.broken("wrong_charge", f"{dataset}: a restore with no allowance left {block}")
+
+    def check_folders(self) -> None:
+        self.tally.update(f"folders, {event['actor']}" for event in self.events["folder"])
+        held_up = [reply for reply in self.events["reply"] if "has not reached" in reply["text"]]
+        self.tally["requests that a folder held up"] = len(held_up)
+        answers = [reply["answer"] for reply in self.answers if reply["dataset"] == folders.NAME]
+        for rule, what in folders.faults_in(answers):
+            self.broken(rule, what)
 
     def check_study(self, export: Events) -> None:
         answers = [reply["answer"] for reply in self.answers if reply["dataset"] == studies.NAME]

@@ -50,6 +50,10 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
             "rows": [],
         }
     )
+    # A job joins one folder's patients to another's calls.
+    joined = first("reply", dataset="folders", status=200)
+    mixture = json.loads(joined["text"]) | {"rows": [[False, 200], [True, 200]]}
+    record.append(joined | {"job": "mixed", "text": json.dumps(mixture)})
     # A job is never resolved.
     record.append(reply | {"job": "lost", "status": 202, "text": json.dumps({"state": "waiting"})})
     return {
@@ -62,5 +66,5 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
             "released_uncharged",
         ),
         *("over_cap", "over_share", "withdrawn_served", "postgres_differs", "unresolved", "no_reason"),
-        "split_reservation",
+        *("split_reservation", "half_a_folder"),
     }

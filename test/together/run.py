@@ -26,6 +26,7 @@ import studies
 from analysts import Analyst
 from cluster import Cluster
 from faults import BY_NAME, MAJOR, MINOR, Faults
+from folders import Folders
 from projects import Projects
 from session import Session
 from stewards import (
@@ -76,6 +77,10 @@ def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset
     for clients, pause in paced:
         for client in clients:
             session.repeat(client.step, pause * chance.uniform(0.7, 1.3))
+    folders = Folders(session)
+    for sender in folders.senders:
+        session.repeat(sender.step, random.uniform(2, 4))
+    session.repeat(folders.ask, 0.2)
     study = studies.Study(session)
     projects = Projects(session, study)
     session.repeat(study.change, 2)

@@ -55,8 +55,12 @@ class Steward:
         self.token = session.user(self.name, "steward")
         self.rows = model.Rows()  # as if nobody else changed any
 
+    def patience(self) -> float:
+        """For how many seconds a command may run before it is interrupted."""
+        return random.uniform(0.01, 0.3) if random.random() < 0.12 else 600
+
     def attempt(self, *words: Any) -> tuple[int, str, str]:
-        patience = random.uniform(0.01, 0.3) if random.random() < 0.12 else 600
+        patience = self.patience()
         code, out, error = self.session.cluster.command(*words, token=self.token, interrupt_after=patience)
         if code:
             self.session.note(
