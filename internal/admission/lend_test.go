@@ -27,8 +27,30 @@ func TestJobsLendAsManyPlacesAsTheVaultsDistanceExplains(t *testing.T) {
 		for _, place := range jobs {
 			place.Release()
 		}
-		if usage := loans.window.Usage(); usage.Used != 0 || loans.lent.Load() != 0 {
-			t.Errorf("in the end, the window is %+v, and %d places are lent", usage, loans.lent.Load())
+		if usage := loans.window.Usage(); usage.Used != 0 || loans.lent != 0 {
+			t.Errorf("in the end, the window is %+v, and %d places are lent", usage, loans.lent)
 		}
+	}
+}
+
+// Each user floods the node in turn, and no job ends.
+func TestPlacesThatAUserTakesBackKeepNobodyElseOut(t *testing.T) {
+	const places = 100
+	loans := &Loans{window: NewPool(places), places: places}
+	loans.SetVaultWait(4 * lendingTime)
+	for user := range uint32(4) {
+		var takeBacks []func()
+		for place := loans.window.TryTake(as(t, user), 1); place != nil; place = loans.window.TryTake(as(t, user), 1) {
+			takeBacks = append(takeBacks, loans.Lend(place))
+		}
+		if len(takeBacks) == 0 {
+			t.Errorf("user %d gets no place in %+v", user, loans.window.Usage())
+		}
+		for _, takeBack := range takeBacks {
+			takeBack()
+		}
+	}
+	if usage := loans.window.Usage(); usage.Used > 5*places {
+		t.Errorf("more jobs run than the window and its loans have room for: %+v", usage)
 	}
 }
