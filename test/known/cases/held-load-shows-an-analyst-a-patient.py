@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A source's token sends one made-up row, and an analyst sees for free whether that patient has a visit on the day."""
+"""A token sends one made-up row, and an analyst sees for free whether that patient has a visit then."""
 
 from lab import Cluster, verdict
 from privacy_pairs import create, loads, source_token
