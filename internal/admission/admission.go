@@ -9,6 +9,8 @@
 //   - Cores are lent in short slices, to the user who has had the least.
 //   - What is used up, such as disk, is an allowance that refills with time.
 //
+// One Pool is for all nodes together: see ClusterWindow.
+//
 // A context names the user whom work counts against. Every amount follows from a
 // request, its plan or a released answer, and never from the values in rows.
 package admission
@@ -55,6 +57,9 @@ var (
 	ErrOverloaded = &Error{"overloaded",
 		"Your requests have queued on this node for as long as you offered to wait. " +
 			"Retry with the same ID and a longer wait, or send fewer at once."}
+	ErrClusterFull = &Error{"overloaded",
+		"The cluster has more cohort queries than it can scan, and this one has queued for as long as you offered to wait. " +
+			"Nothing was charged. Retry with the same ID and a longer wait, or send fewer at once."}
 	ErrTooManyOpen = &Error{"too_many_open",
 		"Your open requests take your whole share of this node. Retry when some have ended, or use another node."}
 	ErrStorageSpent = &Error{"storage_allowance_spent",
@@ -85,7 +90,7 @@ type Controller struct {
 	reads    *Pool // requests that are not about one job, while they are worked on
 	lookups  *Pool // requests that find or cancel a job, while the ledger is asked
 	window   *Pool
-	aside    *Pool  // jobs that have left the window to wait for a build; nobody waits for a place here
+	aside    *Pool  // jobs that have left the window to wait for a build, or for the cluster's window; nobody waits for a place here
 	Loans    *Loans // of places in the window
 	planners *Pool  // queries whose planning is long
 	// Memory is the bytes of results, uploads and replies.
@@ -151,6 +156,6 @@ func (c *Controller) Usage() map[string]Usage {
 		"background_jobs": c.background.Usage(), "exports": c.Exports.Usage(), "reads": c.reads.Usage(),
 		"job_slots": c.window.Usage(), "lookups": c.lookups.Usage(), "result_bytes": c.Memory.Usage(),
 		"serving_bytes": c.Serving.Usage(), "request_bytes": c.open.Usage(), "cores": c.Cores.Usage(),
-		"connections": c.connections.usage(), "jobs_awaiting_slabs": c.aside.Usage(),
+		"connections": c.connections.usage(), "held_jobs": c.aside.Usage(),
 	}
 }

@@ -157,6 +157,14 @@ func (h *Allotment) Shrink(amount int64) {
 	}
 }
 
+// resize takes nothing back from those who hold more than they now could take.
+func (p *Pool) resize(capacity int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.capacity = capacity
+	p.grantWaiting()
+}
+
 // LargestTake returns the most that one take counts as.
 func (p *Pool) LargestTake() int64 { return max(1, p.capacity/largestTakeParts) }
 

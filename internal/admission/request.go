@@ -21,6 +21,9 @@ const Absentees uint32 = 1<<32 - 1
 // Builders is the user that the building of slabs counts as.
 const Builders = Absentees - 1
 
+// latecomers is the user that all jobs count as which have waited long for the cluster's window.
+const latecomers = Builders - 1
+
 // bodyCopies is how many times its size a body takes while it is decoded.
 const bodyCopies = 4
 
@@ -52,6 +55,14 @@ func callerOf(ctx context.Context) caller {
 		return *found
 	}
 	return caller{user: Strangers}
+}
+
+// whileQueueing returns a context that ends with a refusal once its caller may queue no longer.
+func whileQueueing(ctx context.Context, refusal *Error) (context.Context, context.CancelFunc) {
+	if until := callerOf(ctx).queueUntil; !until.IsZero() {
+		return context.WithDeadlineCause(ctx, until, refusal)
+	}
+	return context.WithCancel(ctx)
 }
 
 // account is what a node remembers of one user.

@@ -113,11 +113,8 @@ func (s *share) rest(ctx context.Context, duration time.Duration) error {
 // requests never hold up their work that has begun. It fails as Pool.Take does.
 func (s *share) admit(ctx context.Context, cost time.Duration) error {
 	if len(s.line) > 0 || s.spend(time.Now(), 0) > 0 {
-		if until := callerOf(ctx).queueUntil; !until.IsZero() {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadlineCause(ctx, until, ErrOverloaded)
-			defer cancel()
-		}
+		ctx, cancel := whileQueueing(ctx, ErrOverloaded)
+		defer cancel()
 		select {
 		case s.line <- struct{}{}:
 			defer func() { <-s.line }()

@@ -42,7 +42,7 @@ func (c *Controller) Window(ctx context.Context, requestBytes int) (*Allotment, 
 	return c.window.Take(ctx, 1+int64(requestBytes/requestBytesPerPlace))
 }
 
-// Aside returns a place for a job that is about to wait for a build, so that it can leave its own to jobs that can run.
+// Aside returns a place for a job that is about to wait for a build or for the cluster's window, so that it can leave its own to jobs that can run.
 // The job keeps it until its answer is computed. It returns nil if the user has their share of those.
 func (c *Controller) Aside(ctx context.Context, requestBytes int) *Allotment {
 	return c.aside.TryTake(ctx, 1+int64(requestBytes/requestBytesPerPlace))

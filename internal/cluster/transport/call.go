@@ -189,7 +189,7 @@ func (p *peer) giveUpJobs() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for number, call := range p.awaited {
-		if call.kind == Scan || call.kind == BucketScan || call.kind == Job {
+		if call.kind == Scan || call.kind == BucketScan || call.kind == Job || call.kind == Place {
 			close(call.replies)
 			delete(p.awaited, number)
 		}

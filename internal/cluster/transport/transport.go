@@ -50,6 +50,7 @@ const (
 	Vocabulary
 	Vouch // an operator's word that a machine was not rolled back
 	SecurityLog
+	Place // in the cluster's window
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

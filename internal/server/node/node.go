@@ -250,8 +250,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.answerCheck = &health.AnswerCheck{Survey: n.survey, Ledger: n.ledger, Checker: n.answers.NewChecker()}
 	n.waiters = pgwire.NewWaiters(n.catalog, n.transport)
 	n.jobs = pipeline.New(pipeline.Config{
-		Admission: n.admission,
-		Catalog:   n.catalog, Rows: rows{n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
+		Admission: n.admission, Cluster: admission.NewClusterWindow(n.transport, n.catalog.View, n.admission.Cores),
+		Catalog: n.catalog, Rows: rows{n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
 		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.survey.MostCellsOfAny,
 	})
 	defer n.jobs.Close()

@@ -39,7 +39,7 @@ type executor struct {
 // The work is put off only if the token is revoked.
 func (ex *executor) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
 	draw := charged.Draw
-	t.madeCharge = charged.Created
+	t.madeCharge, t.ctx = charged.Created, t.place.Keep(t.ctx)
 	computation, started := ex.Ledger.Finisher.Finish(draw, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		growStack()
 		ex.finish(draw, plan, t, publish, end)

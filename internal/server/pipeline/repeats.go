@@ -39,7 +39,10 @@ func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan 
 		} else if planned != nil {
 			program := *planned
 			program.Scan = numbered(program.Scan, number)
-			ctx := admission.OnStepAside(t.ctx, func() { t.stepAside(ex.Admission, len(draw.Request.Text)) })
+			ctx := admission.OnStepAside(t.ctx, func() {
+				t.place.Leave()
+				t.stepAside(ex.Admission, len(draw.Request.Text))
+			})
 			exact[i], err = ex.Rows.Run(ctx, dataset, &program)
 		} else {
 			exact[i], err = ex.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, ex.firstScans.of(part, number))

@@ -34,6 +34,8 @@ type Rows interface {
 	MustAwaitSlabs(dataset uint32, days day.Range) bool
 	// AwaitSlabs holds such a job back for a while. It reports whether some node can be expected to have its slabs.
 	AwaitSlabs(ctx context.Context, dataset uint32, days day.Range) bool
+	// FewHolders returns how many nodes hold each of a dataset's rows, or 0 unless that is at most half of the cluster.
+	FewHolders(dataset uint32) int
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 	// ReachableByAny is also true if only other nodes can use the copies.
@@ -57,6 +59,7 @@ type Answers interface {
 // Config holds the parts of a node that jobs use.
 type Config struct {
 	Admission *admission.Controller
+	Cluster   *admission.ClusterWindow
 	Catalog   *catalog.Catalog
 	Rows      Rows
 	Answers   Answers

@@ -47,7 +47,8 @@ type fixture struct {
 	user    *catalog.User
 
 	scans, reachable, lost atomic.Int32
-	unaware                atomic.Bool // of that loss, though scans fail
+	holders                atomic.Int32 // see Rows.FewHolders
+	unaware                atomic.Bool  // of that loss, though scans fail
 	// othersReach says that the days are within reach of some node, whatever reachable says.
 	othersReach atomic.Bool
 	// faulty makes a scan return a result that its plan cannot read.
@@ -147,6 +148,8 @@ func (f *fixture) ScanBytes(scan.Cost) int64 {
 	}
 	return 1 << 10
 }
+
+func (f *fixture) FewHolders(uint32) int { return int(f.holders.Load()) }
 
 func (f *fixture) MustAwaitSlabs(uint32, day.Range) bool { return f.isBehind.Load() }
 

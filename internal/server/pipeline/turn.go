@@ -12,6 +12,7 @@ type turn struct {
 	slot   *admission.Allotment // in the window, among the background jobs, or aside
 	memory *admission.Allotment
 	giant  *admission.Allotment
+	place  *admission.Place // in the cluster's window, if the job needs one
 	// ctx is for the work that follows the charge. leave ends it.
 	ctx   context.Context
 	leave func()
@@ -31,7 +32,7 @@ func (ex *executor) reserveMemory(ctx context.Context, t *turn, plan *query.Plan
 	return err
 }
 
-// stepAside changes the turn's slot for one among the jobs that wait for a build, and reports whether there was room.
+// stepAside changes the turn's slot for one among the jobs that are held back, and reports whether there was room.
 func (t *turn) stepAside(node *admission.Controller, requestBytes int) bool {
 	if t.isAside {
 		return true
@@ -48,6 +49,7 @@ func (t *turn) stepAside(node *admission.Controller, requestBytes int) bool {
 // disk lets fewer jobs in only once their answers fill the memory.
 func (t *turn) computed(answerBytes int) {
 	t.slot.Release()
+	t.place.Leave()
 	t.giant.Release()
 	t.memory.Shrink(int64(answerBytes))
 	if t.leave != nil {

@@ -2,6 +2,7 @@ package scanning
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -12,10 +13,28 @@ import (
 
 var processStart = time.Now()
 
-// Progress records when any scan on this node last finished a quantum of work.
+// Progress records when any scan on this node last finished a quantum of work, and how fast scans run.
 type Progress struct {
 	at       atomic.Int64 // nanoseconds from processStart
 	reported atomic.Int64 // at, as Advanced last saw it
+
+	mutex             sync.Mutex
+	estimated, worked time.Duration // sums in which each scan counts for less than the next
+}
+
+// Slowness returns how many times their estimates the latest scans have taken, among those that measure speed. It is 1 at first.
+func (p *Progress) Slowness() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return float64(p.worked+time.Millisecond) / float64(p.estimated+time.Millisecond)
+}
+
+func (p *Progress) noteSpeed(estimated, worked time.Duration) {
+	const remembered = 32 // scans, roughly
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.estimated += estimated - p.estimated/remembered
+	p.worked += worked - p.worked/remembered
 }
 
 // Note records that a quantum of work has just ended.

@@ -32,6 +32,8 @@ type Spread[Total any] struct {
 	Typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
 	Jitter     time.Duration // see scan.Scan
 	MostTotals int
+	// MeasuresSpeed is for work whose time follows from no row, and is about the same multiple of Typical in every scan. See Progress.Slowness.
+	MeasuresSpeed bool
 	// KeepsCore has the work go first, and never give way, neither in its rows nor in its delay.
 	KeepsCore bool
 	NewTotal  func() Total // is called for each core
@@ -95,6 +97,9 @@ func (s *Spread[Total]) Run(ctx context.Context) (_ []Total, err error) {
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
+	}
+	if s.MeasuresSpeed {
+		s.Progress.noteSpeed(expected, s.Worked)
 	}
 	return totals, nil
 }

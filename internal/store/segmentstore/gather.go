@@ -53,6 +53,8 @@ type gather struct {
 	total      *scan.Partial // nil until some bucket is answered
 	worked     time.Duration // by the node that worked longest
 	workedHere time.Duration
+	// longestQueue is the most scans for each core that a batch has found on its node.
+	longestQueue int64
 }
 
 // A batch is the buckets that one node is asked for.
@@ -189,8 +191,8 @@ func (g *gather) assign(
 		}
 	}
 	for i, one := range batches {
-		if len(tried) == 0 && !g.isLastResort && one.node != s.self && g.isLong(at.base, one) {
-			batches[i].substitutes = s.substitutesFor(one, p, choice)
+		if !g.isLastResort && one.node != s.self && g.isLong(at.base, one) {
+			batches[i].substitutes = s.substitutesFor(one, p, choice, tried)
 		}
 	}
 	return batches, unassigned
@@ -235,6 +237,7 @@ func (g *gather) scanThrough(ctx context.Context, batches []batch) (skipped []ba
 		}
 		return batches, nil
 	}
+	g.noteQueue(reply.LongestQueue)
 	if len(reply.Skipped) > 0 { // perhaps for a change that this node has yet to hear of
 		_, _ = s.awaitDataset(ctx, g.dataset, reply.CatalogVersion)
 	}
@@ -259,6 +262,7 @@ func (g *gather) request(batches []batch) (request *segmentstorepb.ScanRequest, 
 		Dataset: g.dataset, CatalogVersion: max(g.pinVersion, g.revision, view.DatasetByID(g.dataset).Storage.Changed),
 		PinVersion: g.pinVersion, PinHistory: g.pinHistory, Revision: g.revision, Table: uint32(g.table),
 		Batches: encodeBatches(batches), LastResort: g.isLastResort,
+		NeedsSlabs: g.scan.InLanes(), FirstDay: int32(g.days.First), LastDay: int32(g.days.Last),
 	}
 	if g.program != nil {
 		request.Program, err = g.program.MarshalBinary()

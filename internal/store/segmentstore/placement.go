@@ -167,6 +167,19 @@ func (c *common) placementOf(view *catalog.View, dataset *catalog.Dataset) *plac
 	return c.placementIn(view, groupsOf(view, dataset))
 }
 
+// FewHolders returns how many nodes hold each of a dataset's groups, or 0 unless that is at most half of the cluster.
+func (c *common) FewHolders(id uint32) int {
+	view := c.view()
+	dataset := view.DatasetByID(id)
+	if dataset == nil {
+		return 0
+	}
+	if p := c.placementOf(view, dataset); p.groups > 1 && 2*p.Holders <= len(view.NodesIn(catalog.Active)) {
+		return p.Holders
+	}
+	return 0
+}
+
 func (c *common) placementIn(view *catalog.View, groups int) *placement {
 	if known, found := c.placements.Load(groups); found && known.(*placement).Arranged == view.Arranged {
 		return known.(*placement)

@@ -145,6 +145,7 @@ func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question
 	if err != nil {
 		return nil, err
 	}
+	admission.NoteQueue(ctx, g.longestQueue)
 	for _, b := range unanswered {
 		s.distrust(bucketKey{pinned.ID, b})
 	}
@@ -161,13 +162,17 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 		return nil, err
 	}
 	if request.OnlyProgress {
-		return proto.Marshal(&segmentstorepb.ScanReply{IdleMillis: s.progress.Idle().Milliseconds(), IsWaiting: s.peers.AnyFlying()})
+		reply := s.standingFor(request)
+		reply.IdleMillis, reply.IsWaiting = s.progress.Idle().Milliseconds(), s.peers.AnyFlying()
+		return proto.Marshal(reply)
 	}
 	if request.OnlySlabFault {
 		return proto.Marshal(&segmentstorepb.ScanReply{HasSlabFault: slabKeeper{s}.serveFault(request)})
 	}
-	if scans := s.scansPerCore(); request.IsOffer && scans > 0 {
-		return proto.Marshal(&segmentstorepb.ScanReply{ScansPerCore: scans})
+	if request.IsOffer {
+		if standing := s.standingFor(request); standing.ScansPerCore > 0 {
+			return proto.Marshal(standing)
+		}
 	}
 	ctx = admission.For(ctx, request.User)
 	g, err := s.gatherFor(ctx, request)
@@ -198,7 +203,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if err != nil {
 		return nil, err
 	}
-	reply := &segmentstorepb.ScanReply{Skipped: encodeBatches(skipped), WorkedMicros: g.worked.Microseconds(), CatalogVersion: s.view().Version}
+	reply := &segmentstorepb.ScanReply{Skipped: encodeBatches(skipped), WorkedMicros: g.worked.Microseconds(), LongestQueue: g.longestQueue, CatalogVersion: s.view().Version}
 	if g.total != nil {
 		if err := s.overCells(ctx, g.cost, func() (err error) {
 			reply.Partial, err = g.total.MarshalBinary()

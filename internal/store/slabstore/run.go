@@ -141,7 +141,7 @@ func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worke
 	defer release()
 	defer r.end()
 	work := scanning.Spread[*worker]{
-		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitter, MostTotals: cores,
+		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitter, MostTotals: cores, MeasuresSpeed: true,
 		Typical:  time.Duration(gates/gatesPerMicrosecond) * time.Microsecond / time.Duration(max(1, len(r.shifts))),
 		NewTotal: r.newWorker, Do: r.do, Rest: r.finish,
 	}

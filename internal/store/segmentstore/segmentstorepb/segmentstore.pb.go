@@ -143,7 +143,7 @@ type ScanRequest struct {
 	Batches []*Batch `protobuf:"bytes,10,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The nodes fetch the files that they lack, and wait longer for their disks.
 	LastResort bool `protobuf:"varint,11,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
-	// Asks only for ScanReply.idle_millis.
+	// Asks only for ScanReply.idle_millis, is_waiting, scans_per_core and slowness.
 	OnlyProgress bool `protobuf:"varint,12,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
 	// The node declines unless it has a core without a scan.
 	IsOffer bool `protobuf:"varint,13,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
@@ -151,6 +151,8 @@ type ScanRequest struct {
 	OnlySlabFault bool  `protobuf:"varint,14,opt,name=only_slab_fault,json=onlySlabFault,proto3" json:"only_slab_fault,omitempty"`
 	FirstDay      int32 `protobuf:"zigzag32,15,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
 	LastDay       int32 `protobuf:"zigzag32,16,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	// The scan runs on the slabs of the first batch's buckets, for those days.
+	NeedsSlabs    bool `protobuf:"varint,17,opt,name=needs_slabs,json=needsSlabs,proto3" json:"needs_slabs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *ScanRequest) GetLastDay() int32 {
 	return 0
 }
 
+func (x *ScanRequest) GetNeedsSlabs() bool {
+	if x != nil {
+		return x.NeedsSlabs
+	}
+	return false
+}
+
 type Batch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -379,10 +388,14 @@ type ScanReply struct {
 	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The node has calls to others under way.
 	IsWaiting bool `protobuf:"varint,6,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
-	// Is above 0 only if the node declines an offer. It has then done nothing.
+	// Is above 0 only if the node declines an offer, or was asked only for its progress. It has then done nothing.
 	ScansPerCore int64 `protobuf:"varint,7,opt,name=scans_per_core,json=scansPerCore,proto3" json:"scans_per_core,omitempty"`
 	// The node has no slabs for the job, and its builds keep failing.
-	HasSlabFault  bool `protobuf:"varint,8,opt,name=has_slab_fault,json=hasSlabFault,proto3" json:"has_slab_fault,omitempty"`
+	HasSlabFault bool `protobuf:"varint,8,opt,name=has_slab_fault,json=hasSlabFault,proto3" json:"has_slab_fault,omitempty"`
+	// Comes with scans_per_core: how many times its estimate a scan takes on this node. Release 0.5.0 never says.
+	Slowness float64 `protobuf:"fixed64,9,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// The most scans for each core that any batch found on its node.
+	LongestQueue  int64 `protobuf:"varint,10,opt,name=longest_queue,json=longestQueue,proto3" json:"longest_queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +484,20 @@ func (x *ScanReply) GetHasSlabFault() bool {
 		return x.HasSlabFault
 	}
 	return false
+}
+
+func (x *ScanReply) GetSlowness() float64 {
+	if x != nil {
+		return x.Slowness
+	}
+	return 0
+}
+
+func (x *ScanReply) GetLongestQueue() int64 {
+	if x != nil {
+		return x.LongestQueue
+	}
+	return 0
 }
 
 // FileRequest is any other call between two stores.
@@ -753,7 +780,7 @@ var File_internal_store_segmentstore_segmentstorepb_segmentstore_proto protorefl
 
 const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc = "" +
 	"\n" +
-	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\xfd\x03\n" +
+	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\x9e\x04\n" +
 	"\vScanRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x1f\n" +
@@ -774,12 +801,14 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\bis_offer\x18\r \x01(\bR\aisOffer\x12&\n" +
 	"\x0fonly_slab_fault\x18\x0e \x01(\bR\ronlySlabFault\x12\x1b\n" +
 	"\tfirst_day\x18\x0f \x01(\x11R\bfirstDay\x12\x19\n" +
-	"\blast_day\x18\x10 \x01(\x11R\alastDay\"z\n" +
+	"\blast_day\x18\x10 \x01(\x11R\alastDay\x12\x1f\n" +
+	"\vneeds_slabs\x18\x11 \x01(\bR\n" +
+	"needsSlabs\"z\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12 \n" +
 	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\x12!\n" +
-	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\"\xb5\x02\n" +
+	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\"\xf6\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\x124\n" +
 	"\askipped\x18\x02 \x03(\v2\x1a.ration.segmentstore.BatchR\askipped\x12#\n" +
@@ -790,7 +819,10 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\n" +
 	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
 	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\x12$\n" +
-	"\x0ehas_slab_fault\x18\b \x01(\bR\fhasSlabFault\"\xf2\x04\n" +
+	"\x0ehas_slab_fault\x18\b \x01(\bR\fhasSlabFault\x12\x1a\n" +
+	"\bslowness\x18\t \x01(\x01R\bslowness\x12#\n" +
+	"\rlongest_queue\x18\n" +
+	" \x01(\x03R\flongestQueue\"\xf2\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +

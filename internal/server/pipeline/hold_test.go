@@ -44,7 +44,7 @@ func TestJobsThatWaitForABuildHoldUpNoOthers(t *testing.T) {
 		for i := range count {
 			jobs.Go(func() { f.answered(0, fmt.Sprint(i), paying) })
 		}
-		f.await("a window's worth of jobs to step aside", func() bool { return node.Usage()["jobs_awaiting_slabs"].Used == count })
+		f.await("a window's worth of jobs to step aside", func() bool { return node.Usage()["held_jobs"].Used == count })
 		f.answered(0, "plain", fresh())
 		f.answered(0, "earlier", request)
 		if !f.answered(0, "free", request).Reused {
@@ -52,7 +52,7 @@ func TestJobsThatWaitForABuildHoldUpNoOthers(t *testing.T) {
 		}
 		f.building.Unlock()
 		jobs.Wait()
-		f.await("all places to be free", func() bool { return node.Usage()["jobs_awaiting_slabs"].Used == 0 })
+		f.await("all places to be free", func() bool { return node.Usage()["held_jobs"].Used == 0 })
 	}
 }
 

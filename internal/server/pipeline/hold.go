@@ -13,8 +13,34 @@ import (
 var errNoSlabs = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
 	`No node can build the slabs that this query runs on, and "ration status" tells an operator why. Nothing was charged. Retry with the same ID.`)
 
-// awaitSlabs holds back a job that is about to pay, outside the window and without its memory. It returns at once for any other.
+// awaitSlabs holds a job back until a build has ended.
 func (s *Service) awaitSlabs(ctx context.Context, user *catalog.User, p prepared, request *client.Request, t *turn) error {
+	return s.hold(ctx, user, p, request, t, func() error {
+		if !s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days) {
+			return errNoSlabs
+		}
+		return nil
+	})
+}
+
+// enterCluster gives a cohort job a place in the cluster's window, if its dataset has one. Only the wait for that ends with the request.
+func (s *Service) enterCluster(asking, deciding context.Context, user *catalog.User, p prepared, request *client.Request, t *turn) error {
+	holders := s.Rows.FewHolders(p.dataset.ID)
+	if holders == 0 {
+		return nil
+	}
+	var isFull bool
+	if t.place, isFull = s.Cluster.TryEnter(deciding, p.dataset.ID, holders); !isFull {
+		return nil
+	}
+	return s.hold(deciding, user, p, request, t, func() (err error) {
+		t.place, err = s.Cluster.Enter(asking, p.dataset.ID, holders)
+		return err
+	})
+}
+
+// hold has a job that is about to pay wait, outside the node's window and without its memory. It returns at once for any other.
+func (s *Service) hold(ctx context.Context, user *catalog.User, p prepared, request *client.Request, t *turn, wait func() error) error {
 	if pays, err := s.isAboutToPay(ctx, user, p, request); !pays {
 		return err
 	}
@@ -23,8 +49,8 @@ func (s *Service) awaitSlabs(ctx context.Context, user *catalog.User, p prepared
 	}
 	t.giant.Release()
 	t.memory.Release()
-	if !s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days) {
-		return errNoSlabs
+	if err := wait(); err != nil {
+		return err
 	}
 	return s.executor.reserveMemory(ctx, t, p.Plan)
 }
