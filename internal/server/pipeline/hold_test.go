@@ -1,14 +1,17 @@
 package pipeline
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
 	"sync"
 	"testing"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport/transporttest"
 	"ration/internal/schema"
 	"ration/internal/trim"
 )
@@ -69,4 +72,50 @@ func TestNoJobPaysWhileBuildsKeepFailing(t *testing.T) {
 	}
 	f.buildsFail.Store(false)
 	f.answered(0, "job", request)
+}
+
+func TestAFullClusterHoldsBackOnlyCohortJobsThatWouldPay(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	request, node := inLanes(f), f.nodes[0]
+	node.Cluster = admission.NewClusterWindow(transporttest.New(t, 1).Node(1), f.catalog.View, admission.NewCores(1))
+	f.holders.Store(1)
+	paying := request
+	paying.Reuse = new(false)
+	f.answered(0, "earlier", paying)
+	f.awaitStored("earlier")
+
+	var places []*admission.Place
+	for isFull := false; !isFull; {
+		var place *admission.Place
+		place, isFull = node.Cluster.TryEnter(admission.For(t.Context(), uint32(100+len(places))), f.catalog.View().Dataset("labs").ID, 1)
+		place.Keep(t.Context())
+		places = append(places, place)
+	}
+	var held sync.WaitGroup
+	held.Go(func() { f.answered(0, "held", paying) })
+	f.await("the job to step aside", func() bool { return node.Admission.Usage()["held_jobs"].Used == 1 })
+
+	ctx, entered, err := node.Admission.Enter(t.Context(), admission.Arrival{User: f.user.ID})
+	f.must(err)
+	defer entered.Leave()
+	if _, err := node.Submit(ctx, f.user, "impatient", paying, 0); !errors.Is(err, admission.ErrClusterFull) {
+		t.Errorf("a job that offers no wait gets %v", err)
+	}
+	for _, id := range []string{"held", "impatient"} {
+		if stored, err := node.Ledger.Find(t.Context(), f.user, id); err == nil {
+			t.Errorf("the ledger has %+v", stored)
+		}
+	}
+	f.answered(0, "plain", fresh())
+	f.answered(0, "earlier", paying)
+	if !f.answered(0, "free", request).Reused {
+		t.Error("a repeat has paid")
+	}
+	for _, place := range places {
+		place.Leave()
+	}
+	held.Wait()
+	for i := range len(places) { // which need the places of the jobs before them
+		f.answered(0, fmt.Sprint(i), paying)
+	}
 }

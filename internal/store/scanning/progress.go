@@ -29,7 +29,8 @@ func (p *Progress) Slowness() float64 {
 	return float64(p.worked+time.Millisecond) / float64(p.estimated+time.Millisecond)
 }
 
-func (p *Progress) noteSpeed(estimated, worked time.Duration) {
+// NoteSpeed counts one such scan.
+func (p *Progress) NoteSpeed(estimated, worked time.Duration) {
 	const remembered = 32 // scans, roughly
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

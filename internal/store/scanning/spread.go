@@ -99,7 +99,7 @@ func (s *Spread[Total]) Run(ctx context.Context) (_ []Total, err error) {
 		return nil, context.Cause(ctx)
 	}
 	if s.MeasuresSpeed {
-		s.Progress.noteSpeed(expected, s.Worked)
+		s.Progress.NoteSpeed(expected, s.Worked)
 	}
 	return totals, nil
 }

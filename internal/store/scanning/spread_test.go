@@ -3,7 +3,9 @@ package scanning
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ration/internal/admission"
@@ -114,4 +116,22 @@ func TestADelayAmongTheRowsIsAsLongAsTheLast(t *testing.T) {
 			t.Errorf("%d delays took %s, and the scan ended with %v", delays, took, err)
 		}
 	}
+}
+
+func TestOnlyWorkThatMeasuresSpeedMovesANodesSlowness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		progress := new(Progress)
+		for _, one := range []struct {
+			measuresSpeed bool
+			want          float64
+		}{{false, 1}, {true, 3}} {
+			work := Spread[int]{
+				Progress: progress, Cores: admission.NewCores(1), Pieces: 1, Typical: time.Second, MostTotals: 1, MeasuresSpeed: one.measuresSpeed,
+				NewTotal: func() int { return 0 }, Rest: func(int) {}, Do: func(int, int, func() bool) { time.Sleep(3 * time.Second) },
+			}
+			if _, err := work.Run(t.Context()); err != nil || math.Abs(progress.Slowness()-one.want) > 0.01 {
+				t.Errorf("the slowness is %v, with %v, and should be %v", progress.Slowness(), err, one.want)
+			}
+		}
+	})
 }

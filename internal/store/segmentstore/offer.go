@@ -23,7 +23,7 @@ const (
 	sparedScans = 1.5
 	// A holder that lacks a scan's slabs says that it has this many scans for each core.
 	scansWithoutSlabs = 1 << 20
-	// Holders have this long to say how busy they are, once the first has declined.
+	// Holders have this long to say how busy they are, beyond the time that the first took to decline.
 	standingTimeout = 50 * time.Millisecond
 )
 
@@ -60,24 +60,25 @@ func (s *Store) substitutesFor(one batch, p *placement, choice scanning.Choice, 
 // The batch must be the request's first. Its node becomes the one that was called last.
 func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
 	request.IsOffer = len(first.substitutes) > 0
+	began := time.Now()
 	reply, err := g.call(ctx, first.node, request)
 	if err != nil || reply.ScansPerCore == 0 {
 		return reply, err
 	}
-	first.node = g.soonest(ctx, *first, request, reply)
+	asking, cancel := context.WithTimeout(ctx, time.Since(began)+standingTimeout)
+	first.node = g.soonest(asking, *first, request, reply)
+	cancel()
 	request.Batches[0].Node, request.IsOffer = uint32(first.node), false
 	return g.call(ctx, first.node, request)
 }
 
-// soonest asks all substitutes of a batch whose node has declined. It takes the first that is idle and no slower than that node.
+// soonest asks all substitutes of a batch whose node has declined. It stops at one that is idle and no slower than that node, or when the context ends.
 // A holder that is silent only misses the scan, since the question that it gets starts none.
 func (g *gather) soonest(ctx context.Context, one batch, offered *segmentstorepb.ScanRequest, declined *segmentstorepb.ScanReply) transport.NodeID {
 	type standing struct {
 		node  transport.NodeID
 		reply *segmentstorepb.ScanReply // nil if it gave none
 	}
-	ctx, cancel := context.WithTimeout(ctx, standingTimeout)
-	defer cancel()
 	request := &segmentstorepb.ScanRequest{
 		OnlyProgress: true, Dataset: offered.Dataset, PinVersion: offered.PinVersion, Batches: encodeBatches([]batch{{buckets: one.buckets}}),
 		NeedsSlabs: offered.NeedsSlabs, FirstDay: offered.FirstDay, LastDay: offered.LastDay,

@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"testing"
+	"time"
 
 	"ration/internal/cluster/transport"
 )
@@ -37,7 +38,7 @@ func TestALongScanGoesToAnIdleHolderOrElseToTheLeastBusy(t *testing.T) {
 	}, func(c *cluster) { c.limits.firstClassRows, c.limits.longScan = 25, 0 })
 }
 
-func TestASparedHolderTakesALongScanOnlyFromABacklog(t *testing.T) {
+func TestASparedHolderSharesOnlyABacklogOfLongScans(t *testing.T) {
 	simulate(t, 15, 1, func(c *cluster) {
 		c.fill()
 		p := c.placement()
@@ -46,7 +47,7 @@ func TestASparedHolderTakesALongScanOnlyFromABacklog(t *testing.T) {
 		for _, one := range []struct {
 			own, others int64
 			scans       bool
-		}{{0, backlogForSpared - 1, false}, {0, backlogForSpared, true}, {1, 10, false}} {
+		}{{0, 1, false}, {0, 2, true}, {8, 10, true}, {9, 10, false}} {
 			cores := int64(spared.config.Admission.Cores.Count())
 			for _, id := range c.ids() {
 				c.node(id).store.scansUnderWay.Store(one.others * cores)
@@ -58,4 +59,42 @@ func TestASparedHolderTakesALongScanOnlyFromABacklog(t *testing.T) {
 			}
 		}
 	}, func(c *cluster) { c.limits.longScan = 0 })
+}
+
+func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
+	simulate(t, 15, 1, func(c *cluster) {
+		c.fill()
+		p := c.placement()
+		fast, asker := c.node(p.Rankings[0][1]).store, p.Rankings[1][0]
+		cores := int64(fast.config.Admission.Cores.Count())
+		for _, id := range c.ids() {
+			if s := c.node(id).store; s != fast {
+				s.progress.NoteSpeed(time.Second, 2*time.Second)
+				s.scansUnderWay.Store(4 * cores)
+			}
+		}
+		for own, scans := range map[int64]bool{8: true, 10: false} {
+			fast.scansUnderWay.Store(own * cores)
+			fast.Advanced()
+			if c.must(c.scan(asker, c.view(), oldDays)); fast.Advanced() != scans {
+				c.t.Errorf("with %d scans a core, and 4 on holders of half its speed, it is %t that a holder scanned", own, !scans)
+			}
+		}
+	}, func(c *cluster) { c.limits.longScan = 0 })
+}
+
+func TestAHolderWithoutSlabsDeclinesThoughItIsIdle(t *testing.T) {
+	simulate(t, 15, 1, func(c *cluster) {
+		c.fill()
+		c.settleSlabs()
+		p := c.placement()
+		for _, id := range p.Rankings[0][:p.Holders-1] {
+			c.node(id).store.slabs.Close()
+		}
+		for _, asker := range p.Rankings[1][:p.Holders] {
+			if c.must(c.runInLanes(asker, c.view(), allDays)); c.node(asker).store.Status().Failures > 0 {
+				c.t.Errorf("node %d needed a further round of calls", asker)
+			}
+		}
+	}, withLanes)
 }
