@@ -1,0 +1,41 @@
+# One window for the cohort jobs of all nodes
+
+## The problem
+
+On 200 one-core machines, 100 cohort jobs a second got [32 to 48 answers](the-target-under-a-real-cap.md#the-second-run). Each job scans on one holder of every group, so the slowest group sets the pace.
+But [a node's window](window.md) has 64 places, which made 12,800 in all. So every job was charged at once, and then shared a core with up to 300 others.
+
+## Options
+
+All but the last were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| A narrower window on each node | One place on each is already 200 jobs, or 40 scans for each core. |
+| A node holds jobs back while its own last scans met queues | It has a job every two seconds, and hears of a queue only when that job has got through it. |
+| Scans spread the news of the longest queue, and nodes hold jobs until it has drained | The news is fresh, but all nodes then let a job go at once, and 200 jobs are three seconds of work. |
+| Each shard's leader bounds its charged jobs | The homes of cohort jobs are uneven, and it would put scans' concerns into the ledger. |
+| **One node gives out places** (kept) | It is the rule of the node's window, with the same fair pool. It costs a job two small calls, of which it waits for one. |
+
+## The rule
+
+A cohort job takes a place from the *usher* before its charge, and keeps it until its answer is computed. The usher is the last active node that is not silent.
+A dataset has such a window only if each of its groups is on at most half of the nodes. Otherwise the nodes' own windows are narrow enough.
+
+- The window has at least eight places for each core of a group's holders. A job that met at most four scans for each core widens it by a quarter of a place, and any other narrows it. So a distant vault leaves no core idle.
+- Whoever holds least goes first. A job that has waited for 4 s joins one shared line, so that new jobs don't wait behind the backlog of an overload that is over.
+- A job waits outside its node's window, for as long as its caller offers, and then gets 429. A retry, a free answer and a job that would wait for budget pass a full window. So do plain scans, whose [convoys](convoys.md) gain from long queues.
+
+## Why this is safe
+
+**Budgets and answers.** A place enters no log, and decides only when a job is sent to its home. A lost, doubled or lapsed place changes how many jobs run at once, and nothing else. No scan is ended or repeated for it.
+
+**Promise 5.** A held job is not yet in the ledger, like one that queues for its node's window, and its refusal says why. No job needs the usher: it asks the next one if that fails or falls silent, and goes ahead after three.
+A place lapses after 3 s unless its job is charged and its node renews it. So neither a dead node nor jobs that wait for a shard without a leader keep others out for longer. A job that waits for a build gives its place up.
+
+**Nothing about rows.**
+
+1. Whether a job needs a place follows from its plan, the nodes and the number of groups, which is public.
+2. A place is taken before the charge. It is given back when the answer is computed, as the place in the node's window is, which others could already notice. That moment comes after all delays, and is paid for as if everybody saw it.
+3. The width follows from those moments, and from the counts of scans that each scan found under way. [Those counts](scan-routing.md#few-jobs-each-of-them-long) follow from when scans arrive and when their delays end.
+4. So whether and how long a job is held is computed from requests and paid times. A caller who is refused pays nothing, and learns no more than by timing any request on a busy node.
