@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -191,7 +192,8 @@ func (g *gather) assign(
 		}
 	}
 	for i, one := range batches {
-		if !g.isLastResort && one.node != s.self && g.isLong(at.base, one) {
+		// A node keeps its own batch only if that spares the job all calls.
+		if !g.isLastResort && (one.node != s.self || len(batches) > 1) && g.isLong(at.base, one) {
 			batches[i].substitutes = s.substitutesFor(one, p, choice, tried)
 		}
 	}
@@ -206,7 +208,7 @@ func (g *gather) run(ctx context.Context, batches []batch, perCall int) (skipped
 		skipped = append(skipped, those(left, func(one batch) bool { return len(one.buckets) > 0 })...)
 		return err
 	}
-	isOwn := func(one batch) bool { return one.node == g.store.self }
+	isOwn := func(one batch) bool { return one.node == g.store.self && len(one.substitutes) == 0 }
 	if len(batches) == 1 && isOwn(batches[0]) {
 		err = note(g.scanHere(ctx, batches[0]))
 		return skipped, cmp.Or(context.Cause(ctx), err)
@@ -232,8 +234,11 @@ func (g *gather) scanThrough(ctx context.Context, batches []batch) (skipped []ba
 	}
 	reply, err := g.offer(ctx, &batches[0], request)
 	if err != nil {
-		for i := 1; i < len(batches); i++ {
-			batches[i].node = 0 // which may never have been asked
+		isStarting := errors.Is(err, transport.NotServed(batches[0].node, transport.BucketScan))
+		for i := range batches {
+			if batches[i].isUntouched = isStarting; i > 0 {
+				batches[i].node = 0 // which may never have been asked
+			}
 		}
 		return batches, nil
 	}

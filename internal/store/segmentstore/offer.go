@@ -1,8 +1,8 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -23,8 +23,8 @@ const (
 	sparedScans = 1.5
 	// A holder that lacks a scan's slabs says that it has this many scans for each core.
 	scansWithoutSlabs = 1 << 20
-	// Holders have this long to say how busy they are, beyond the time that the first took to decline.
-	standingTimeout = 50 * time.Millisecond
+	// Once one holder has given its standing, the others have so long to give theirs.
+	patienceWhileBusy, patienceOnceIdle = 50 * time.Millisecond, 5 * time.Millisecond
 )
 
 // isLong goes by public and noisy numbers alone.
@@ -56,67 +56,75 @@ func (s *Store) substitutesFor(one batch, p *placement, choice scanning.Choice, 
 	return nodes
 }
 
-// offer has a request served by a batch's node if that has a free core, or else by the holder that should finish it soonest.
-// The batch must be the request's first. Its node becomes the one that was called last.
-func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
-	request.IsOffer = len(first.substitutes) > 0
-	began := time.Now()
-	reply, err := g.call(ctx, first.node, request)
-	if err != nil || reply.ScansPerCore == 0 {
-		return reply, err
-	}
-	asking, cancel := context.WithTimeout(ctx, time.Since(began)+standingTimeout)
-	first.node = g.soonest(asking, *first, request, reply)
-	cancel()
-	request.Batches[0].Node, request.IsOffer = uint32(first.node), false
-	return g.call(ctx, first.node, request)
+// A standing is what a holder has said of itself.
+type standing struct {
+	node  transport.NodeID
+	scans int64 // for each core
+	// finish is how many times its estimate a scan should take there, since the holder shares its cores among all that it has.
+	finish float64
 }
 
-// soonest asks all substitutes of a batch whose node has declined. It stops at one that is idle and no slower than that node, or when the context ends.
-// A holder that is silent only misses the scan, since the question that it gets starts none.
-func (g *gather) soonest(ctx context.Context, one batch, offered *segmentstorepb.ScanRequest, declined *segmentstorepb.ScanReply) transport.NodeID {
-	type standing struct {
-		node  transport.NodeID
-		reply *segmentstorepb.ScanReply // nil if it gave none
-	}
-	request := &segmentstorepb.ScanRequest{
-		OnlyProgress: true, Dataset: offered.Dataset, PinVersion: offered.PinVersion, Batches: encodeBatches([]batch{{buckets: one.buckets}}),
-		NeedsSlabs: offered.NeedsSlabs, FirstDay: offered.FirstDay, LastDay: offered.LastDay,
-	}
-	standings := make(chan standing, len(one.substitutes))
-	for _, node := range one.substitutes {
-		go func() {
-			reply, _ := g.store.callForScan(ctx, node, request)
-			standings <- standing{node, reply}
-		}()
-	}
-	best, least := one.node, g.finishTime(one.node, declined)
-	for range one.substitutes {
-		select {
-		case other := <-standings:
-			if finish := g.finishTime(other.node, other.reply); finish < least {
-				best, least = other.node, finish
-			}
-		case <-ctx.Done():
-			return best
-		}
-		if least <= declined.Slowness {
-			break
-		}
-	}
-	return best
-}
-
-// finishTime returns how many times its estimate a scan should take on a node, which shares its cores among all that it has.
-func (g *gather) finishTime(node transport.NodeID, standing *segmentstorepb.ScanReply) float64 {
-	if standing.GetSlowness() == 0 {
-		return math.Inf(1)
-	}
-	scans := float64(standing.ScansPerCore + 1)
+func (g *gather) standingOf(node transport.NodeID, reply *segmentstorepb.ScanReply) standing {
+	scans := float64(reply.GetScansPerCore() + 1)
 	if g.store.config.Spared(node) {
 		scans += sparedScans
 	}
-	return scans * standing.Slowness
+	return standing{node, reply.GetScansPerCore(), scans * reply.GetSlowness()}
+}
+
+// offer has a request served by the holder of its first batch that should finish it soonest. The batch's node becomes the one that was called last.
+// A holder that was idle declines if another scan has come first, and the choice is then made again.
+func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
+	holders := g.askHolders(ctx, *first, request)
+	if len(holders) == 0 {
+		return g.call(ctx, first.node, request)
+	}
+	for {
+		slices.SortStableFunc(holders, func(a, b standing) int { return cmp.Compare(a.finish, b.finish) })
+		first.node, request.Batches[0].Node, request.IsOffer = holders[0].node, uint32(holders[0].node), holders[0].scans == 0
+		reply, err := g.call(ctx, first.node, request)
+		if err != nil || reply.ScansPerCore == 0 {
+			return reply, err
+		}
+		holders[0] = g.standingOf(first.node, reply)
+	}
+}
+
+// askHolders returns the standings of those of a batch's holders that give one in time, in the batch's order. It asks none if there is no choice.
+// The question starts no scan. So a holder that has just been lost costs no timeout, and no further pass with a longer delay.
+func (g *gather) askHolders(ctx context.Context, one batch, scan *segmentstorepb.ScanRequest) (holders []standing) {
+	if len(one.substitutes) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	request := &segmentstorepb.ScanRequest{
+		OnlyProgress: true, Dataset: scan.Dataset, PinVersion: scan.PinVersion, Batches: encodeBatches([]batch{{buckets: one.buckets}}),
+		NeedsSlabs: scan.NeedsSlabs, FirstDay: scan.FirstDay, LastDay: scan.LastDay,
+	}
+	nodes := append([]transport.NodeID{one.node}, one.substitutes...)
+	standings := make(chan standing, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			reply, _ := g.store.callForScan(ctx, node, request)
+			standings <- g.standingOf(node, reply)
+		}()
+	}
+	for range nodes { // each call ends with the context
+		next := <-standings
+		if next.finish == 0 { // as from a failed call, or from release 0.5.0
+			continue
+		}
+		if holders = append(holders, next); next.scans < scansWithoutSlabs {
+			patience := patienceWhileBusy
+			if next.scans == 0 && !g.store.config.Spared(next.node) {
+				patience = patienceOnceIdle
+			}
+			defer time.AfterFunc(patience, cancel).Stop()
+		}
+	}
+	slices.SortFunc(holders, func(a, b standing) int { return slices.Index(nodes, a.node) - slices.Index(nodes, b.node) })
+	return holders
 }
 
 // standingFor says how well this node could take a request's first batch.

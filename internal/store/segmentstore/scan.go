@@ -199,7 +199,11 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 		return nil, err
 	}
 	defer giant.Release()
-	skipped, err := g.run(ctx, decodeBatches(request.Batches), 1)
+	batches := decodeBatches(request.Batches)
+	if len(batches) > 0 {
+		batches[0].substitutes = nil // since this node was chosen
+	}
+	skipped, err := g.run(ctx, batches, 1)
 	if err != nil {
 		return nil, err
 	}
