@@ -59,7 +59,7 @@ var (
 			"Retry with the same ID and a longer wait, or send fewer at once."}
 	ErrClusterFull = &Error{"overloaded",
 		"The cluster has more cohort queries than it can scan, and this one has queued for as long as you offered to wait. " +
-			"Nothing was charged. Retry with the same ID and a longer wait, or send fewer at once."}
+			"This request paid nothing. Retry with the same ID and a longer wait, or send fewer at once."}
 	ErrTooManyOpen = &Error{"too_many_open",
 		"Your open requests take your whole share of this node. Retry when some have ended, or use another node."}
 	ErrStorageSpent = &Error{"storage_allowance_spent",

@@ -78,11 +78,11 @@ func TestAFullClusterHoldsBackOnlyCohortJobsThatWouldPay(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	request, node := inLanes(f), f.nodes[0]
 	node.Cluster = admission.NewClusterWindow(transporttest.New(t, 1).Node(1), f.catalog.View, admission.NewCores(1))
-	f.holders.Store(1)
 	paying := request
 	paying.Reuse = new(false)
 	f.answered(0, "earlier", paying)
 	f.awaitStored("earlier")
+	f.holders.Store(1) // only now, since a job gives its place back some time after its answer
 
 	var places []*admission.Place
 	for isFull := false; !isFull; {
