@@ -209,6 +209,10 @@ func TestAProjectsMembersShareItsViews(t *testing.T) {
 	if view, err := ada.ForViewsOf("flu").View(t.Context(), "", "chosen"); err != nil || strings.Contains(view.SQL, "code") {
 		t.Errorf("with a column hidden, a member reads %v, %v", view, err)
 	}
+	expect(s.Admin, "secret", "flu", "CREATE VIEW secret AS SELECT patient_id FROM visits WHERE code = 'B'", http.StatusOK, "Saved")
+	if body := expect(ada, "over", "flu", "CREATE VIEW above AS SELECT * FROM secret", http.StatusBadRequest, "in the view secret"); bytes.Contains(body, []byte("'B'")) {
+		t.Errorf("a refusal quotes a hidden definition: %s", body)
+	}
 	s.Run("dataset", "access", "health", "--table", "visits", "--column", "code", "--everyone")
 
 	s.Run("project", "members", "flu", "--remove", "ada")

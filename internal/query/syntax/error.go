@@ -113,7 +113,10 @@ func (r refusal) locate(text string) *Error {
 	place := "at the end of the query"
 	if excerpt, _, _ := strings.Cut(sql[offset:], "\n"); excerpt != "" {
 		line, lineStart := strings.Count(before, "\n")+1, strings.LastIndexByte(before, '\n')+1
-		place = fmt.Sprintf("at line %d, column %d, near %.24q", line, utf8.RuneCountInString(before[lineStart:])+1, excerpt)
+		place = fmt.Sprintf("at line %d, column %d", line, utf8.RuneCountInString(before[lineStart:])+1)
+		if view == "" { // a project's view may have text that its reader must not see
+			place += fmt.Sprintf(", near %.24q", excerpt)
+		}
 	}
 	if view != "" {
 		return &Error{Code: r.code, Message: "in the view " + view + ", " + place + ": " + r.message}
