@@ -218,7 +218,7 @@ func (p *projects) returnedOn(d day.Day) (most int64) {
 			return then != nil && !then.HasEnded()
 		}
 		if !isLive(p.latest()) && (isLive(p.beforeOutage) || own.ID > p.beforeOutage.Version) {
-			most += int64(own.Reserve.CostOn(d))
+			most += int64(own.Reserve.CostOn(d)) - own.answered[d].spend()
 		}
 	}
 	return most
