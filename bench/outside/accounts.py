@@ -1,6 +1,5 @@
 """The promises about budget. Spend is worked out by the manual's rule, and compared with the balances."""
 
-import datetime
 import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -66,22 +65,36 @@ class Export:
     def charges(self) -> Iterator[tuple[int, Event]]:
         return ((shard, charge) for shard, log in self.logs.items() for charge in log)
 
+    def number_of(self, user: str) -> int:
+        return 1 + [c["user"] for c in self.changes if c["kind"] in ("found", "add_user")].index(user)
+
     def spend(self, charges: Iterable[tuple[int, Event]]) -> Counter[int]:
-        spend: dict[int, Spend] = defaultdict(Spend)
+        accounts = Accounts(self)
         for shard, charge in charges:
-            piece = None if charge.get("on_base") else charge.get("slice")
-            own = days(charge)
-            for day, cost in parts(charge):
-                if shard_of(day) != shard:
-                    continue
-                if piece and day in own:
-                    loads = (
-                        load for load in self.folds[day] if piece["column"] not in load.get("spares", ())
-                    )
-                    spend[day].add(cost, piece, sum(load["version"] <= charge["version"] for load in loads))
-                else:
-                    spend[day].add(cost)
-        return Counter({day: account.total() for day, account in spend.items()})
+            accounts.add(shard, charge)
+        return Counter({day: spend.total() for day, spend in accounts.days.items()})
+
+
+class Accounts:
+    """Each day's spend, from some of an export's charges."""
+
+    def __init__(self, export: Export) -> None:
+        self.folds = export.folds
+        self.days: dict[int, Spend] = defaultdict(Spend)
+
+    def add(self, shard: int, charge: Event) -> None:
+        piece, own = None if charge.get("on_base") else charge.get("slice"), days(charge)
+        for day, cost in parts(charge):
+            if shard_of(day) != shard:
+                continue
+            if piece and day in own:
+                loads = (load for load in self.folds[day] if piece["column"] not in load.get("spares", ()))
+                self.days[day].add(cost, piece, sum(load["version"] <= charge["version"] for load in loads))
+            else:
+                self.days[day].add(cost)
+
+    def total(self, day: int) -> int:
+        return self.days[day].total()
 
 
 def exports(
@@ -219,59 +232,7 @@ def over_reserve(record: Record) -> Cases:
 
 def over_limit(record: Record) -> Cases:
     for _, _, export in exports(record, ("restored",)):
-        users = [change["user"] for change in export.changes if change["kind"] in ("found", "add_user")]
-        own = (pair for pair in export.charges() if pair[1]["analyst"] == users.index(LIMITED) + 1)
+        limited = export.number_of(LIMITED)
+        own = (pair for pair in export.charges() if pair[1]["analyst"] == limited)
         if (most := max(export.spend(own).values(), default=0)) > units(LIMIT):
             yield f"{LIMITED} has spent {most} on a day"
-
-
-def starved(record: Record) -> Cases:
-    """No job waits five minutes under the huge cap. None that the budget surely fitted is refused or left."""
-    for dataset, _, export in exports(record, ("settled",)):
-        for end, _ in releases(record, dataset) if dataset == "exact" else ():
-            place = end["reply"]["receipt"]["charge"]
-            charged = export.logs[place["shard"]][place["charges"] - 1]["millis"] / 1000
-            queued = min(
-                (c["time"] for c in record.calls[end["user"], end["id"]] if c["status"] == 202),
-                default=charged,
-            )
-            if charged - queued - record.excused(queued, charged) > 300:
-                yield f"{end['id']} waited {charged - queued:.0f} s"
-        yield from _turned_away(record, dataset, export)
-
-
-def _turned_away(record: Record, dataset: str, export: Export) -> Cases:
-    created = [c for c in export.changes if c["kind"] == "create_project" and c["dataset"] == dataset]
-    reserves = {change["project"]["name"]: units(change["project"]["rho"]) for change in created}
-    numbers = {change["project"]["name"]: change["version"] for change in created}
-    spent = {
-        name: export.spend(p for p in export.charges() if p[1].get("project") == n)
-        for name, n in numbers.items()
-    }
-    cap = units(next(iter(export.blocks.values()))["cap"])
-    others = export.spend(pair for pair in export.charges() if "project" not in pair[1])
-    settled = record.of("stage")[0]["time"]  # all budget was unlocked 20 seconds before
-    ended = {c["project"]["name"]: c["time"] for c in export.changes if c["kind"] == "end_project"}
-    for job, end in record.ends.items():
-        asked = record.asked.get(job)
-        if not asked or asked["dataset"] != dataset or job[0] == LIMITED:
-            continue
-        request, sent = asked["request"], record.first_sent(job)
-        still_waited = any(c["status"] == 202 and c["sent"] > settled for c in record.calls[job])
-        if not still_waited and (end["state"] != "refused" or "not_in_project" in end["text"]):
-            continue
-        daily = request.get("daily") or world.QUESTIONS[asked["question"]].counts_rows
-        if not daily and (dataset == "real" or "project" in request):
-            continue  # it may have a wide charge, which any day within a year can block
-        if name := request.get("project"):
-            room = min(reserves[name] - spent[name][day] for day in days(request))
-        else:
-            back = {
-                n
-                for n, time in ended.items()
-                if datetime.datetime.fromisoformat(time).timestamp() < sent - 60
-            }
-            held = [spent[n] if n in back else dict.fromkeys(days(request), reserves[n]) for n in reserves]
-            room = min(cap - others[day] - sum(each[day] for each in held) for day in days(request))
-        if room > 1.1 * units(request["rho"]):
-            yield f"{job} had room for {room}, asked for {request}, and got {end['text']}"

@@ -142,28 +142,30 @@ class Analyst:
         settings = {name: "on" if value is True else value for name, value in body.items() if name != "sql"}
         options = " ".join(f"-c ration.{name}={value}" for name, value in settings.items())
         address = {"host": "127.0.0.1", "port": self.session.cluster.postgres_port(node), "dbname": "ration"}
+        login = {"user": self.name, "password": self.token, "connect_timeout": 2}
         reply: dict[str, Any]
         try:
-            with contextlib.closing(
-                psycopg2.connect(
-                    **address,
-                    user=self.name,
-                    password=self.token,
-                    connect_timeout=2,
-                    options=options + " -c statement_timeout=4000",
-                )
-            ) as connection:
-                connection.autocommit = True
-                cursor = connection.cursor()
-                cursor.execute(body["sql"])
-                rows = json.loads(json.dumps(cursor.fetchall(), default=float))
-                notices = "".join(connection.notices)
-            reply = {"rows": rows, "notices": notices, "id": re.findall(r"job (pg-[\w-]+)", notices)[0]}
-            self.jobs.setdefault(reply["id"], None)
+            connection = psycopg2.connect(**address, **login, options=options + " -c statement_timeout=4000")
         except psycopg2.Error as error:
-            reply = {"sqlstate": error.pgcode, "error": str(error)}
+            unreached = re.search("Connection refused|timeout expired", str(error))
+            reply = {"sqlstate": None, "error": str(error), "closed": not unreached}
+        else:
+            with contextlib.closing(connection):
+                reply = self._execute(connection, body["sql"])
         self.session.note("query", user=self.name, node=node, sent=sent, **asked, **reply)
         return "rows" in reply or reply["sqlstate"] not in (None, "53000", "58000", "57P01")
+
+    def _execute(self, connection: Any, sql: str) -> dict[str, Any]:
+        connection.autocommit = True
+        cursor = connection.cursor()
+        try:
+            cursor.execute(sql)
+        except psycopg2.Error as error:
+            return {"sqlstate": error.pgcode, "error": str(error), "closed": bool(connection.closed)}
+        rows, notices = json.loads(json.dumps(cursor.fetchall(), default=float)), "".join(connection.notices)
+        job = re.findall(r"job (pg-[\w-]+)", notices)[0]
+        self.jobs.setdefault(job, None)
+        return {"rows": rows, "notices": notices, "id": job}
 
     def list_jobs(self) -> None:
         listed, before, deadline = [], "", time.time() + 60
@@ -187,3 +189,10 @@ class Analyst:
             )
             if cancel and state in ("waiting", "declined"):
                 self.persist("DELETE", job, 60)
+            if cancel and body:
+                self._read_price(job)
+
+    def _read_price(self, job: str) -> None:
+        status, text = self.session.cluster.request("GET", f"/v1/prices/{job}", self.token)
+        if status == 200:
+            self.session.note("price", user=self.name, id=job, text=text)

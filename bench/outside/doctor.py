@@ -28,14 +28,22 @@ def missed(record: Record, broken: dict[str, list[str]]) -> list[str]:
     return names
 
 
-def paid(record: Record, question: str = "") -> Event:
-    """An answer over HTTP, under the huge cap."""
+def paid(record: Record, question: str = "", user: str = "exact0", wide: bool = False) -> Event:
+    """The first such answer over HTTP that was paid for."""
     return next(
         end
         for job, end in record.paid.items()
-        if job in record.asked and job[0] == "exact0"
+        if job in record.asked and job[0].startswith(user)
         if question in ("", record.asked[job]["question"])
+        if not wide or "wide" in end["reply"]["receipt"]["release"]
     )
+
+
+def refuse(copy: Record, end: Event, **other_price: Any) -> None:
+    """Has a job that ran, and so did fit, be refused in its place."""
+    price = end["reply"]["receipt"]["release"] | other_price
+    copy.events.insert(0, end | {"status": 422, "text": ending("refused")})
+    copy.events.append(end | {"event": "price", "text": json.dumps(price)})
 
 
 def call_again(copy: Record, end: Event, **changed: Any) -> None:
@@ -162,7 +170,33 @@ def a_job_waits_for_six_minutes(record: Record, copy: Record) -> None:
 
 @fraud("starved")
 def a_job_that_fits_is_refused(record: Record, copy: Record) -> None:
-    copy.events.insert(0, paid(record) | {"status": 422, "text": ending("refused")})
+    refuse(copy, paid(record))
+
+
+@fraud("starved")
+def a_wide_job_that_fits_the_real_cap_is_refused(record: Record, copy: Record) -> None:
+    refuse(copy, paid(record, user="real0", wide=True))
+
+
+@fraud("starved")
+def a_wide_job_that_fits_its_project_is_refused(record: Record, copy: Record) -> None:
+    refuse(copy, paid(record, user="exact-member", wide=True))
+
+
+@fraud("starved")
+def a_refusal_rests_on_a_false_price(record: Record, copy: Record) -> None:
+    refuse(copy, paid(record, user="real0", wide=True), cost=1)
+
+
+@fraud("starved")
+def a_wide_job_that_fits_the_real_cap_is_left_waiting(record: Record, copy: Record) -> None:
+    end = paid(record, user="real0", wide=True)
+    call_again(copy, end, status=202)
+    swap(
+        copy.files["real.settled"],
+        lambda line: line.get("millis", 0) > 1000 * end["time"],  # later jobs have taken nothing
+        lambda charge: charge | {"cost": 0, "slice": None, "wide": charge | {"cost": 0}},
+    )
 
 
 @fraud("ended_wrongly")
@@ -220,6 +254,37 @@ def intervals_are_too_narrow(record: Record, copy: Record) -> None:
         return call | {"text": json.dumps(reply)}
 
     swap(copy.events, lambda event: '"intervals"' in event.get("text", ""), narrow)
+
+
+def certain(record: Record, copy: Record) -> None:
+    """Has a curve under the real cap say that surely nobody was at risk, where the noise can't hide them."""
+    curves = (end for job, end in record.paid.items() if job in record.asked and job[0].startswith("real"))
+    end = max(
+        (end for end in curves if record.asked[end["user"], end["id"]]["question"] == "curve"),
+        key=lambda end: end["reply"]["intervals"][0][1][0],
+    )
+    (day, _, *rest), (key, _, *others) = end["reply"]["rows"][0], end["reply"]["intervals"][0]
+    rows, intervals = [[day, 0, *rest]], [[key, [0, 0], *others]]
+    reword(
+        copy, end, rows=rows + end["reply"]["rows"][1:], intervals=intervals + end["reply"]["intervals"][1:]
+    )
+
+
+@fraud("false_certainty")
+def a_noisy_cell_is_certain(record: Record, copy: Record) -> None:
+    certain(record, copy)
+
+
+@fraud("wrong_value")
+def a_count_that_is_cut_at_zero_is_far_off(record: Record, copy: Record) -> None:
+    certain(record, copy)
+
+
+@fraud("connection_closed")
+def a_running_node_closes_a_connection(record: Record, copy: Record) -> None:
+    query, later = record.of("query")[0], copy.events[-1]["time"] + 1
+    lost = {"sqlstate": None, "error": "server closed the connection unexpectedly", "closed": True}
+    copy.events.append(query | lost | {"sent": later, "time": later})
 
 
 @fraud("wrong_view")

@@ -98,7 +98,9 @@ class Failures:
         return self.chance.sample(self._zone(), self.chance.randint(1, 2))
 
     def _restart(self, nodes: list[int], change: Callable[[int], None] = lambda node: None) -> list[int]:
+        began = time.time()
         self.site.kill(nodes)
+        self.session.note("stop", nodes=nodes, began=began)
         self._last()
         for node in nodes:
             change(node)
@@ -136,8 +138,10 @@ class Failures:
     def restart_each(self) -> list[int]:
         nodes = self.chance.sample(EVERY_NODE, 3)
         for node in nodes:
+            began = time.time()
             self._signal([node], signal.SIGTERM)
             self.site.processes[node].wait()
+            self.session.note("stop", nodes=[node], began=began)
             self.site.start(node)
             time.sleep(3)
         return nodes

@@ -194,6 +194,7 @@ def main() -> int:
         "--seed", type=int, default=random.randrange(10**6), help="an odd one has three buckets"
     )
     parser.add_argument("--episodes", default="")
+    parser.add_argument("--keep", action="store_true", help="keeps the folder of a round that passes, too")
     parser.add_argument("--check", type=Path, metavar="FOLDER")
     options = parser.parse_args()
     if options.check:
@@ -205,11 +206,11 @@ def main() -> int:
         subprocess.run(["go", "build", "-o", options.binary, "./cmd/ration"], cwd=ROOT, check=True)
     for seed in range(options.seed, options.seed + options.rounds):
         play(options, work / f"seed{seed}", seed)
-        if check(work / f"seed{seed}"):
-            shutil.rmtree(work / f"seed{seed}")
-        else:
+        if not check(work / f"seed{seed}"):
             failed = True
-    if not failed:
+        elif not options.keep:
+            shutil.rmtree(work / f"seed{seed}")
+    if not (failed or options.keep):
         shutil.rmtree(work)
     return failed
 

@@ -75,6 +75,11 @@ class Record:
         return {job: end for job, end in self.answers.items() if end["reply"]["charged"]}
 
     @cached_property
+    def prices(self) -> dict[Job, Event]:
+        """What jobs that paid nothing would have paid."""
+        return {(e["user"], e["id"]): json.loads(e["text"], parse_float=str) for e in self.of("price")}
+
+    @cached_property
     def streams(self) -> dict[str, list[Event]]:
         streams = defaultdict(list)
         for change in self.of("change"):
@@ -95,3 +100,8 @@ class Record:
         """The seconds between two moments in which a majority or the vault may have been away."""
         major = [episode for episode in self.of("episode") if not episode["minor"]]
         return sum(max(0, min(until, e["mended"]) - max(since, e["began"])) for e in major)
+
+    def mended(self, moment: float) -> float:
+        """That moment, or the end of the last such episode that had begun by then."""
+        major = [e for e in self.of("episode") if not e["minor"] and e["began"] < moment]
+        return max([moment, *(episode["mended"] for episode in major)])

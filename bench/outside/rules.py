@@ -9,6 +9,7 @@ from itertools import pairwise
 
 import accounts
 import values
+import waits
 from record import Record, units
 
 Cases = Iterator[str]
@@ -67,6 +68,15 @@ def doors_differ(record: Record) -> Cases:
             receipt = end["reply"]["receipt"]
             payers[user, json.dumps(receipt["request"]), receipt["release"]["data_version"]].append(name)
     yield from (f"{names} each paid for {asked}" for asked, names in payers.items() if len(names) > 1)
+
+
+def connection_closed(record: Record) -> Cases:
+    """A node ends a PostgreSQL connection only by stopping. An error leaves the connection open."""
+    for query in record.of("query"):
+        stops = [stop for stop in record.of("stop") if query["node"] in stop["nodes"]]
+        stopped = any(stop["began"] < query["time"] and query["sent"] < stop["time"] for stop in stops)
+        if query.get("closed") and not stopped:
+            yield f"node {query['node'] + 1} at {query['time']}: {query['error']} for {query['request']}"
 
 
 def wrong_charge(record: Record) -> Cases:
@@ -162,10 +172,10 @@ def security_log(record: Record) -> Cases:
 
 RULES: list[Callable[[Record], Cases]] = [
     *(unfinished, verdict, retry_differs, job_lost, doors_differ, wrong_charge, minority_granted, no_reason),
-    *(hold_outlived, ended_wrongly, revoked_served, not_a_member, security_log),
-    *(values.wrong_value, values.wrong_view, values.intervals_miss),
+    *(hold_outlived, ended_wrongly, revoked_served, not_a_member, security_log, connection_closed),
+    *(values.wrong_value, values.wrong_view, values.intervals_miss, values.false_certainty),
     *(accounts.over_cap, accounts.spend_fell, accounts.released_uncharged, accounts.charges_differ),
-    *(accounts.spend_differs, accounts.over_reserve, accounts.over_limit, accounts.starved),
+    *(accounts.spend_differs, accounts.over_reserve, accounts.over_limit, waits.starved),
 ]
 
 
@@ -187,6 +197,7 @@ def summary(record: Record) -> Iterator[str]:
         "exact values": sum(seen.dataset == "exact" for seen in values.sightings(record)),
     }
     yield f"Jobs: {len(record.calls)} {dict(Counter(end['state'] for end in record.ends.values()))} {kinds}"
+    yield waits.summary(record)
     codes = Counter(
         json.loads(c["text"])["reason"]["code"] for c in record.of("call") if '"reason"' in c["text"]
     )

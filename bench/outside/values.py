@@ -128,8 +128,6 @@ class History:
             truths += [self.truth(seen, (count, *version[1:])) for count in recent]
         for group in set(cells).union(*truths):
             value, half = cells.get(group, (0, 0))
-            if seen.dataset == "real" and value == 0:
-                continue  # a statistic cuts its noisy count and interval at 0, which hides the noise's size
             slack, counts = TOLERANCE * half + 2, [truth[group] for truth in truths]
             if not min(counts) - slack <= value <= max(counts) + slack:
                 return False
@@ -164,6 +162,15 @@ def intervals_miss(record: Record) -> Iterator[str]:
                 )
     if held[False] > 0.05 * held.total() + held.total() ** 0.5 + 2:
         yield f"{held[False]} of {held.total()} intervals miss"
+
+
+def false_certainty(record: Record) -> Iterator[str]:
+    """Under the real cap, a count's noise is of several patients. So no noisy cell can be certain."""
+    for seen in sightings(record):
+        for intervals in seen.reply["intervals"] if seen.dataset == "real" else ():
+            for column, ends in zip(seen.reply["columns"], intervals, strict=True):
+                if ends and None not in ends and ends[0] >= ends[1]:
+                    yield f"{seen.reply['id']} gives {column} the interval {ends}"
 
 
 def wrong_view(record: Record) -> Iterator[str]:
