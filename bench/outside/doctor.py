@@ -46,6 +46,11 @@ def refuse(copy: Record, end: Event, **other_price: Any) -> None:
     copy.events.append(end | {"event": "price", "text": json.dumps(price)})
 
 
+def delay(copy: Record, end: Event) -> None:
+    earlier = end["time"] - 360 - copy.excused(0, end["time"])
+    copy.events.insert(0, end | {"status": 202, "sent": earlier, "time": earlier})
+
+
 def call_again(copy: Record, end: Event, **changed: Any) -> None:
     later = copy.events[-1]["time"] + 1
     copy.events.append(end | {"sent": later, "time": later} | changed)
@@ -163,9 +168,13 @@ def a_job_waits_unexplained(record: Record, copy: Record) -> None:
 
 @fraud("starved")
 def a_job_waits_for_six_minutes(record: Record, copy: Record) -> None:
-    end = paid(record)
-    earlier = end["time"] - 360 - record.excused(0, end["time"])
-    copy.events.insert(0, end | {"status": 202, "sent": earlier, "time": earlier})
+    delay(copy, paid(record))
+
+
+@fraud("starved")
+def a_wide_job_waits_for_six_minutes_though_all_is_unlocked(record: Record, copy: Record) -> None:
+    delay(copy, paid(record, user="real0", wide=True))
+    copy.events.insert(0, record.of("balance")[-1] | {"time": 0})
 
 
 @fraud("starved")

@@ -27,7 +27,7 @@ class Denial:
     what: str
     since: float  # what was reserved or locked only before this was not in its way
     until: float  # nor was a charge that was made after this
-    needs_unlocked: bool = False
+    needs_unlocked: bool = False  # or else the whole cap was open to it
 
 
 def _seconds(text: str) -> float:
@@ -64,8 +64,8 @@ class Budgets:
 
     def _reserve(self, name: str, day: int) -> tuple[int, int]:
         """What a project may spend on a day, and how much of that in wide charges."""
-        project = self.projects[name]["project"]
-        own, wide = days(project), units(project.get("wide_rho", 0))
+        own, project = days(self.projects[name]), self.projects[name]["project"]
+        wide = units(project.get("wide_rho", 0))
         if day in own:
             return units(project["rho"]), wide
         return (wide, wide) if own[0] - AROUND <= day <= own[-1] + AROUND else (0, 0)
@@ -130,7 +130,7 @@ def denials(record: Record, dataset: str, export: Export) -> Iterator[Denial]:
                 yield Denial(job, "still waited when all was unlocked", settled, math.inf)
             elif last - first > allowed:
                 until = record.mended(last) + HOLD_SECONDS
-                yield Denial(job, f"waited {last - first:.0f} s", last - allowed, until, needs_unlocked=True)
+                yield Denial(job, f"waited {last - first:.0f} s", last - allowed, until, dataset == "real")
 
 
 def price_of(record: Record, job: Job) -> Event | None:
