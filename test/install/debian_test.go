@@ -27,8 +27,11 @@ func testDebianPackage(t *testing.T, file string) {
 	dpkg("--install", file)
 
 	unit := read(t, root, "usr/lib/systemd/system/ration.service")
-	runDemo(t, filepath.Join(root, regexp.MustCompile(`ExecStart=(\S+)`).FindStringSubmatch(unit)[1]))
-	checkManual(t, filepath.Join(root, "usr/share/doc/ration"))
+	program := filepath.Join(root, regexp.MustCompile(`ExecStart=(\S+)`).FindStringSubmatch(unit)[1])
+	manual := filepath.Join(root, "usr/share/doc/ration")
+	runDemo(t, program)
+	t.Run("Study", func(t *testing.T) { startSite(t, program).runStudy(t, manual) })
+	checkManual(t, manual)
 
 	folders := []string{filepath.Join(root, "etc/ration"), filepath.Join(root, "var/lib/ration")}
 	for _, folder := range folders {

@@ -1,5 +1,5 @@
 // Package install tests each way to install Ration, outside the checkout: from a git URL,
-// from the Debian package, and from the container image with the Kubernetes manifests.
+// from the Debian package, from the container image with the Kubernetes manifests, and with pip.
 package install
 
 import (
@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"ration/internal/testing/clustertest"
@@ -24,7 +25,11 @@ func TestInstalling(t *testing.T) {
 		install := exec.Command("go", "install", "-C", clone, "./cmd/ration")
 		install.Env = append(os.Environ(), "CGO_ENABLED=0", "GOBIN="+folder)
 		run(t, install)
-		runDemo(t, filepath.Join(folder, "ration"))
+		program := filepath.Join(folder, "ration")
+		runDemo(t, program)
+		site := startSite(t, program)
+		site.runStudy(t, clone)
+		t.Run("Python", func(t *testing.T) { testPythonPackage(t, site, clone) })
 	})
 	t.Run("FromThePackage", func(t *testing.T) { testDebianPackage(t, debian) })
 	t.Run("FromTheImage", func(t *testing.T) { testImageInPods(t, image) })
@@ -34,7 +39,7 @@ func TestInstalling(t *testing.T) {
 func cloneTree(t *testing.T) string {
 	skipWithout(t, "git")
 	// "go test" caches a result until a file that the test looked at changes, and does not see what git reads.
-	for _, source := range []string{"../../cmd", "../../deploy"} {
+	for _, source := range []string{"../../cmd", "../../deploy", "../../docs", "../../python"} {
 		clustertest.Must(t, filepath.WalkDir(source, func(_ string, _ os.DirEntry, err error) error { return err }))
 	}
 	repository, clone := t.TempDir(), t.TempDir()
@@ -65,6 +70,18 @@ func run(t *testing.T, command *exec.Cmd) string {
 		t.Fatalf("%s: %v\n%s%s", command, err, output, &complaints)
 	}
 	return string(output)
+}
+
+// runBeside starts a node, which must stop cleanly when the test ends.
+func runBeside(t *testing.T, node *exec.Cmd) {
+	node.Stderr = t.Output()
+	clustertest.Must(t, node.Start())
+	t.Cleanup(func() {
+		_ = node.Process.Signal(syscall.SIGTERM) // if it has ended, Wait says why
+		if err := node.Wait(); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func read(t *testing.T, path ...string) string {

@@ -129,14 +129,4 @@ func (p pod) command(args ...string) *exec.Cmd {
 }
 
 // start runs the pod's container until the test ends.
-func (p pod) start(t *testing.T) {
-	container := p.command(p.Containers[0].Args...)
-	container.Stderr = t.Output()
-	clustertest.Must(t, container.Start())
-	t.Cleanup(func() {
-		_ = container.Process.Signal(syscall.SIGTERM) // if it has ended, Wait says why
-		if err := container.Wait(); err != nil {
-			t.Error(err)
-		}
-	})
-}
+func (p pod) start(t *testing.T) { runBeside(t, p.command(p.Containers[0].Args...)) }
