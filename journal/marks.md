@@ -8,13 +8,20 @@ Thirteen of them only say which slots have a row in the job's range of days, and
 ## The design
 
 A *mark* is one plane that is set in a table's rows of a range. If no Read of a table yields its days, the circuit reads the mark in their place. A job that finds none makes it, slab by slab, just before it runs there.
-The second job to ask for a mark leaves it in memory, up to a sixteenth of the memory for columns. Marks go with their set, so an erasure reaches them.
+The second job to ask for a mark leaves it in memory, up to an eighth of the memory for columns. Marks go with their set, so an erasure reaches them.
+
+A Read's filter is split at its ANDs, and each part that spares six planes has a mark too. A disease then takes 1 plane in place of 17, whatever the job's days. A study asks for the same concept sets in every step, and analysts ask most about common diseases.
+Such a mark is named by the hash of the filter and of its columns' sizes in the job's revision, since those decide the code of NULL. One circuit makes all marks that a job lacks, so many sets of one column still share a table.
+If marks don't all fit, one makes way only for another that is asked for twice as often. Fresh memory is dear: its first touch took about as long as one use saves.
 
 ## Its time
 
 1. **Making a mark is a circuit too,** and its gates are in the job's quote and so in its jitter.
 2. **Which marks are kept follows from requests and shapes.** One comes into use only after its job's delay.
 3. **A quick job shows that others have lately asked about the same table and days.** [Running totals](running-totals.md#time) and the columns in memory show as much already.
+4. **With a filter's mark it shows that others have used that filter.** A free answer shows the same of a whole question, so these marks follow the same setting. Unless the dataset's reuse is `anyone`,
+   the analyst is a part of the mark's name, and of its count of requests. Others then feel only that the room is in use, and how often some mark that they can't name is asked for.
+5. **A mark's bits follow the rows, but no call or address does.** Reading them is reading a plane. A job that finds a mark does less than its quote, and keeps the quote's jitter.
 
 ## Measured
 

@@ -33,13 +33,14 @@ const (
 	mostRecord = 1 << 20
 )
 
-func (p *plan) circuit(heights []int, mostBytes int64) (*circuit.Circuit, error) {
+// record returns the circuit that a function records with a new compiler.
+func (p *plan) record(heights []int, mostBytes int64, gates func(*compiler) error) (*circuit.Circuit, error) {
 	compiled, err := circuit.Record(mostRecord, func(b *circuit.Builder) error {
 		c := &compiler{
 			plan: p, Calculator: integer.New(b, &p.shared), b: b, heights: heights,
 			mostVectors: int(min(mostBytes/circuit.VectorBytes, mostSlots)), relations: make(map[*cohort.Node]relation, len(p.nodes)),
 		}
-		return c.record()
+		return gates(c)
 	})
 	if errors.Is(err, circuit.ErrTooLarge) {
 		return nil, fmt.Errorf("%w: it computes too many things for each row", cohort.ErrTooLarge)
@@ -47,7 +48,7 @@ func (p *plan) circuit(heights []int, mostBytes int64) (*circuit.Circuit, error)
 	return compiled, err
 }
 
-func (c *compiler) record() error {
+func (c *compiler) program() error {
 	for _, n := range c.nodes[:len(c.nodes)-len(c.streamed)] {
 		if c.pause != nil {
 			if err := c.pause(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"ration/internal/cohort"
 	"ration/internal/lanes/circuit"
@@ -35,7 +36,8 @@ type Job struct {
 	plan           *plan
 	classes        []compiledClass
 	finishingGates int64
-	markers        markers
+	markingGates   []int64    // for each row of each table
+	marking        sync.Mutex // is held while a Marker is compiled
 }
 
 type compiledClass struct {
@@ -67,12 +69,15 @@ var errTooManySlots = fmt.Errorf("%w: its joins could give one patient too many 
 
 func (p *plan) compile(classes [][]int, most Quote) (*Job, error) {
 	j := &Job{plan: p}
-	var circuits []*circuit.Circuit
+	circuits, err := j.weighMarks(classes)
+	if err != nil {
+		return nil, err
+	}
 	for _, heights := range classes {
 		if j.circuitFor(heights) != nil {
 			continue
 		}
-		compiled, err := p.circuit(heights, most.ScratchBytes)
+		compiled, err := p.record(heights, most.ScratchBytes, (*compiler).program)
 		if err == nil {
 			err = Quote{compiled.Gates, compiled.ScratchBytes}.within(most)
 		}
@@ -133,14 +138,16 @@ func (j *Job) circuitFor(heights []int) *circuit.Circuit {
 }
 
 // Run adds the patients of some slabs to some totals. Each must have the job's layout, and the heights of one of its classes.
+// If a slab lacks the planes of the job's marks, they are made for the run.
 // Cores may share a job's slabs, each with a Machine and Totals of its own.
 func (j *Job) Run(m *circuit.Machine, slabs []slab.Slab, totals *circuit.Totals) error {
+	markers := map[*circuit.Circuit]Marker{}
 	for i, s := range slabs {
 		compiled := j.circuitFor(s.Heights)
 		if compiled == nil {
 			return errors.New("run program: a slab is of no class that the job was compiled for")
 		}
-		planes, err := j.marked(m, s)
+		planes, err := j.marked(m, s, markers)
 		if err != nil {
 			return err
 		}

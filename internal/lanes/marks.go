@@ -1,8 +1,9 @@
 package lanes
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
-	"sync"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
@@ -11,75 +12,201 @@ import (
 	"ration/internal/scan"
 )
 
-// A Mark is a plane of one bit that is set in a table's rows of some days. A circuit that needs no more of their days reads
-// that in place of a dozen planes. It is the same for all jobs on those days, so its caller may keep it.
+const (
+	// A filter gets a mark only if that spares its Read so many planes.
+	leastSparedPlanes = 6
+	// mostFilterMarks bounds the memory that a job needs for marks that nobody keeps.
+	mostFilterMarks = 64
+)
+
+// A Mark is a plane of one bit. It is set in a table's rows of some days, or else in the slots whose columns pass a filter. A circuit
+// reads it in place of a dozen planes. Equal marks have equal bits in all jobs on the same slabs, so their caller may keep them.
 type Mark struct {
 	Table int
 	Days  day.Range
+	// Filter is zero in a mark of days. Otherwise it is the hash of all that the filter's result follows from, beside the slabs.
+	Filter [sha256.Size]byte
 }
 
-// findMarks lists those of the tables whose days no Read yields.
+// IsOfDays reports whether the mark tells nothing of a query but its table and range.
+func (m Mark) IsOfDays() bool { return m.Filter == [sha256.Size]byte{} }
+
+// A tableFilter is a filter of one table's stored columns.
+type tableFilter struct {
+	table  int
+	filter *scan.Filter
+}
+
+// findMarks lists the marks of some nodes' Reads.
 func (p *plan) findMarks(nodes []*cohort.Node) {
+	p.filterMarks, p.markedFilters = map[tableFilter]int{}, map[Mark]*scan.Filter{}
 	for _, n := range nodes {
+		if n.Op != cohort.Read || n.Table >= len(p.layout.Tables) || p.tables[n.Table].IsUndated() {
+			continue
+		}
 		yieldsDays := func(other *cohort.Node) bool {
 			return other.Op == cohort.Read && other.Table == n.Table && slices.Contains(other.Columns, scan.DayColumn)
 		}
-		if n.Op != cohort.Read || n.Table >= len(p.layout.Tables) || p.tables[n.Table].IsUndated() || slices.ContainsFunc(nodes, yieldsDays) {
-			continue
+		if m := p.markOf(n); m.Days.Len() > 0 && m.Days != p.layout.Days && !slices.ContainsFunc(nodes, yieldsDays) {
+			p.addMark(m)
 		}
-		if m := p.markOf(n); m.Days.Len() > 0 && m.Days != p.layout.Days && !slices.Contains(p.marks, m) {
-			p.marks = append(p.marks, m)
+		for _, f := range conjuncts(n.Stored) {
+			if m, isWorthwhile := p.markOfFilter(n, f); isWorthwhile && len(p.markedFilters) < mostFilterMarks {
+				p.filterMarks[tableFilter{n.Table, f}], p.markedFilters[m] = p.addMark(m), f
+			}
 		}
 	}
 }
 
+// addMark returns a mark's position among the plan's.
+func (p *plan) addMark(m Mark) int {
+	if !slices.Contains(p.marks, m) {
+		p.marks = append(p.marks, m)
+	}
+	return slices.Index(p.marks, m)
+}
+
 func (p *plan) markOf(read *cohort.Node) Mark {
-	return Mark{read.Table, read.Days.Intersect(p.layout.Days)}
+	return Mark{Table: read.Table, Days: read.Days.Intersect(p.layout.Days)}
+}
+
+// conjuncts returns the filters that a row must pass in order to pass one, which may be nil.
+func conjuncts(f *scan.Filter) (all []*scan.Filter) {
+	if f == nil {
+		return nil
+	} else if f.Op != scan.OpAnd {
+		return []*scan.Filter{f}
+	}
+	for _, child := range f.Children {
+		all = append(all, conjuncts(child)...)
+	}
+	return all
+}
+
+// markOfFilter returns the mark of one of a Read's conjuncts. A test of the day has none, since its codes count from the Read's first day.
+func (p *plan) markOfFilter(read *cohort.Node, f *scan.Filter) (_ Mark, isWorthwhile bool) {
+	table := p.tables[read.Table]
+	usage := scan.Domains{Table: table, Days: read.Days.Len()}.NewUsage()
+	if usage.AddFilter(f); usage.Day {
+		return Mark{}, false
+	}
+	// A column's size in the program's revision is the code of its NULL, and the first code that is unknown to the filter.
+	var sizes []byte
+	spared := 0
+	for position, isRead := range usage.Columns {
+		if !isRead {
+			continue
+		}
+		sizes = binary.BigEndian.AppendUint32(sizes, table.Columns[position].Size())
+		if position < len(p.layout.Tables[read.Table].Columns) && !slices.Contains(read.Columns, position) {
+			spared += p.layout.Column(read.Table, position).Bits
+		}
+	}
+	if spared < leastSparedPlanes && p.methods != specialMethods || p.methods == generalMethods {
+		return Mark{}, false
+	}
+	encoded, err := (&scan.Scan{Where: f}).MarshalBinary()
+	return Mark{Table: read.Table, Filter: sha256.Sum256(append(encoded, sizes...))}, err == nil
 }
 
 // Marks returns those that the job reads. Among a slab's planes, they follow the layout's own in this order.
 func (j *Job) Marks() []Mark { return j.plan.marks }
 
-// markingGates is about what making all marks of one slab takes.
-func (p *plan) markingGates(heights []int) (gates int64) {
-	for _, m := range p.marks {
-		gates += int64(heights[m.Table] * (p.layout.Day(m.Table).Bits + 2))
-	}
-	return gates
+func (p *plan) markPlace(index int) slab.Place {
+	return slab.Place{Position: p.layout.Planes() + index, Bits: 1}
 }
 
-// markers are the circuits that make a job's marks. Most jobs need none, so each is compiled when it is first used.
-type markers struct{ compiled sync.Map }
+// A Marker makes some of a job's marks, in slabs of one class. It is safe for concurrent use.
+type Marker struct{ circuit *circuit.Circuit }
 
-// Mark overwrites one of the job's marks among a slab's planes. It reads the table's real plane and its days.
-func (j *Job) Mark(m *circuit.Machine, index int, planes []circuit.Plane) error {
-	l, mark := j.plan.layout, j.plan.marks[index]
-	position := l.Planes() + index
-	key := [2]int{index, planes[position].Rows}
-	compiled, isKnown := j.markers.compiled.Load(key)
-	if !isKnown {
-		b := circuit.NewBuilder()
-		input := func(p slab.Place) circuit.Value { return b.Input(p.Position, planes[position].Rows, p.Bits) }
-		last := uint64(mark.Days.Last - l.Days.First)
-		if mark.Days.Last == l.Days.Last { // no slot has a later day
-			last = 1<<l.Day(mark.Table).Bits - 1
+// Marker compiles the making of the marks at some positions, for one of the job's classes. That is one step, which cannot pause.
+func (j *Job) Marker(heights, positions []int) (Marker, error) {
+	if len(positions) == 0 {
+		return Marker{}, nil
+	}
+	j.marking.Lock()
+	defer j.marking.Unlock()
+	compiled, err := j.plan.marker(heights, positions)
+	return Marker{compiled}, err
+}
+
+func (p *plan) marker(heights, positions []int) (*circuit.Circuit, error) {
+	return p.record(heights, 0, func(c *compiler) error {
+		for _, index := range positions {
+			if table := p.marks[index].Table; heights[table] > 0 {
+				c.b.Output(p.markPlace(index).Position, c.markBits(p.marks[index]).Broadcast(heights[table]))
+			}
 		}
-		b.Output(position, b.And(input(l.Real(mark.Table)), b.Within(input(l.Day(mark.Table)), uint64(mark.Days.First-l.Days.First), last)))
-		compiled = b.Build()
-		j.markers.compiled.Store(key, compiled)
-	}
-	return m.Run(compiled.(*circuit.Circuit), planes, nil)
+		return c.failure()
+	})
 }
 
-// marked returns a slab's planes with the job's marks, unless it has them.
-func (j *Job) marked(m *circuit.Machine, s slab.Slab) (planes []circuit.Plane, err error) {
-	if planes = slices.Clip(s.Planes); len(planes) > j.plan.layout.Planes() {
+func (c *compiler) markBits(m Mark) circuit.Value {
+	l := c.layout
+	input := func(p slab.Place) circuit.Value { return c.b.Input(p.Position, c.heights[m.Table], p.Bits) }
+	if !m.IsOfDays() {
+		return c.Filter(c.markedFilters[m], c.storedCodes(m.Table, input))
+	}
+	last := uint64(m.Days.Last - l.Days.First)
+	if m.Days.Last == l.Days.Last { // no slot has a later day
+		last = 1<<l.Day(m.Table).Bits - 1
+	}
+	return c.b.And(input(l.Real(m.Table)), c.b.Within(input(l.Day(m.Table)), uint64(m.Days.First-l.Days.First), last))
+}
+
+// Reads reports whether the marker needs one of the layout's planes.
+func (k Marker) Reads(plane int) bool { return k.circuit != nil && k.circuit.Reads(plane) }
+
+// Run overwrites the marker's marks among a slab's planes.
+func (k Marker) Run(m *circuit.Machine, planes []circuit.Plane) error {
+	if k.circuit == nil {
+		return nil
+	}
+	return m.Run(k.circuit, planes, nil)
+}
+
+// weighMarks compiles the making of each table's marks in its tallest class, so that no Marker fails later, and notes the gates of a row.
+func (j *Job) weighMarks(classes [][]int) (circuits []*circuit.Circuit, _ error) {
+	p := j.plan
+	if len(p.marks) == 0 || len(classes) == 0 {
+		return nil, nil
+	}
+	j.markingGates = make([]int64, len(p.layout.Tables))
+	for _, table := range p.storedTables {
+		tallest := slices.MaxFunc(classes, func(a, b []int) int { return a[table] - b[table] })
+		positions := slices.DeleteFunc(p.allMarks(), func(index int) bool { return p.marks[index].Table != table })
+		if len(positions) == 0 || tallest[table] == 0 {
+			continue
+		}
+		compiled, err := p.marker(tallest, positions)
+		if err != nil {
+			return nil, err
+		}
+		circuits, j.markingGates[table] = append(circuits, compiled), (compiled.Gates-1)/int64(tallest[table])+1
+	}
+	return circuits, nil
+}
+
+func (p *plan) allMarks() (positions []int) {
+	for index := range p.marks {
+		positions = append(positions, index)
+	}
+	return positions
+}
+
+// marked returns a slab's planes with the job's marks, unless it has them. It adds to the markers, which go by their class's circuit.
+func (j *Job) marked(m *circuit.Machine, s slab.Slab, markers map[*circuit.Circuit]Marker) (planes []circuit.Plane, err error) {
+	if planes = slices.Clip(s.Planes); len(planes) > j.plan.layout.Planes() || len(j.plan.marks) == 0 {
 		return planes, nil
 	}
-	for i, mark := range j.plan.marks {
-		if planes = append(planes, circuit.NewPlane(s.Heights[mark.Table], 1)); err == nil {
-			err = j.Mark(m, i, planes)
+	for _, mark := range j.plan.marks {
+		planes = append(planes, circuit.NewPlane(s.Heights[mark.Table], 1))
+	}
+	class := j.circuitFor(s.Heights)
+	if _, isKnown := markers[class]; !isKnown {
+		if markers[class], err = j.Marker(s.Heights, j.plan.allMarks()); err != nil {
+			return nil, err
 		}
 	}
-	return planes, err
+	return planes, markers[class].Run(m, planes)
 }

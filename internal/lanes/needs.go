@@ -8,9 +8,13 @@ func (j *Job) CodeBytes() (bytes int64) {
 	return bytes
 }
 
-// GatesOf returns the work on one slab of one of the job's classes.
+// GatesOf returns the work on one slab of one of the job's classes, with the making of all marks.
 func (j *Job) GatesOf(heights []int) int64 {
-	return j.circuitFor(heights).Gates + j.plan.markingGates(heights)
+	gates := j.circuitFor(heights).Gates
+	for table, each := range j.markingGates {
+		gates += each * int64(heights[table])
+	}
+	return gates
 }
 
 // Reads reports whether the job needs a plane of the slabs of one of its classes, once it has its marks.

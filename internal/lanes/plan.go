@@ -27,6 +27,9 @@ type plan struct {
 	// firstDays has the earliest day that is read of each of those.
 	firstDays map[int]day.Day
 	marks     []Mark
+	// filterMarks has the position of each conjunct's mark, if it has one. markedFilters has a filter for each of those marks.
+	filterMarks   map[tableFilter]int
+	markedFilters map[Mark]*scan.Filter
 
 	countsPatients, hasLimits bool
 	total                     *total.Plan

@@ -37,7 +37,7 @@ func (c *compiler) read(n *cohort.Node) relation {
 			c.ascents = append(c.ascents, ascent{bits: days.Bits, span: days.Most - days.Least, ties: perDay, values: mostDays(fromFirst)})
 		}
 		if at := slices.Index(c.marks, c.markOf(n)); at >= 0 {
-			r.mask = input(slab.Place{Position: c.layout.Planes() + at, Bits: 1})
+			r.mask = input(c.markPlace(at))
 		} else {
 			r.mask = c.b.And(r.mask, c.Within(days, int64(n.Days.First), int64(n.Days.Last)))
 		}
@@ -45,15 +45,20 @@ func (c *compiler) read(n *cohort.Node) relation {
 		r = r.bounded([]integer.Int{days}, perDay)
 	}
 	code := func(position int) integer.Code {
-		switch {
-		case position == scan.DayColumn:
+		if position == scan.DayColumn {
 			return integer.Coded(days.Plus(-int64(n.Days.First)), int64(n.Days.Len()))
-		case position >= len(stored.Columns):
-			return integer.Stored(circuit.Zero, int64(table.Columns[position].Size()), 0)
 		}
-		return integer.Stored(input(c.layout.Column(n.Table, position)), int64(table.Columns[position].Size()), int64(stored.Columns[position].Size()))
+		return c.storedCodes(n.Table, input)(position)
 	}
-	r.mask = c.b.And(r.mask, c.Filter(n.Stored, code))
+	unmarked := &scan.Filter{Op: scan.OpAnd}
+	for _, f := range conjuncts(n.Stored) {
+		if at, isMarked := c.filterMarks[tableFilter{n.Table, f}]; isMarked {
+			r.mask = c.b.And(r.mask, input(c.markPlace(at)))
+		} else {
+			unmarked.Children = append(unmarked.Children, f)
+		}
+	}
+	r.mask = c.b.And(r.mask, c.Filter(unmarked, code))
 	for _, position := range c.columnsWithLaterCodes(n) {
 		later := c.b.Within(input(c.layout.Column(n.Table, position)), uint64(table.Columns[position].Size())+1, math.MaxUint32)
 		r.mask = c.b.AndNot(r.mask, later)
@@ -65,6 +70,17 @@ func (c *compiler) read(n *cohort.Node) relation {
 		return c.Read(code(position))
 	})
 	return r
+}
+
+// storedCodes returns the codes of a table's columns, given their planes. A column that the layout lacks is NULL.
+func (p *plan) storedCodes(table int, input func(slab.Place) circuit.Value) func(position int) integer.Code {
+	planned, stored := p.tables[table].Columns, p.layout.Tables[table].Columns
+	return func(position int) integer.Code {
+		if position >= len(stored) {
+			return integer.Stored(circuit.Zero, int64(planned[position].Size()), 0)
+		}
+		return integer.Stored(input(p.layout.Column(table, position)), int64(planned[position].Size()), int64(stored[position].Size()))
+	}
 }
 
 // columnsWithLaterCodes lists the categories in which a code that was declared after the program's revision removes a row from

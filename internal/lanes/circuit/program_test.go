@@ -29,15 +29,20 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		for _, mark := range job.Marks() {
-			slabs[0].Planes = append(slabs[0].Planes, circuit.NewPlane(heights[mark.Table], 1))
+		var marks []int
+		for i, mark := range job.Marks() {
+			marks, slabs[0].Planes = append(marks, i), append(slabs[0].Planes, circuit.NewPlane(heights[mark.Table], 1))
+		}
+		marker, err := job.Marker(heights, marks)
+		if err != nil {
+			t.Fatal(err)
 		}
 		var trace, first []string
 		var totals circuit.Totals
 		var before uint64
 		machine, results := circuit.Traced(&trace), map[uint64]bool{}
-		if err := job.Run(machine, slabs, new(circuit.Totals)); err != nil { // so that the machine's memory has grown before any mark is made
-			t.Fatal(err)
+		if marker.Run(machine, slabs[0].Planes) != nil || job.Run(machine, slabs, new(circuit.Totals)) != nil { // so that the machine's memory has grown
+			t.Fatal("the first run failed")
 		}
 		for i, rows := range withoutEachPatient(everybody) {
 			others, err := slab.FromMemory(layout, rows, heights, [32]byte{byte(i)})
@@ -49,12 +54,7 @@ func TestAProgramsCallsAreTheSameWithAndWithoutAnyPatient(t *testing.T) {
 			}
 			sofar := job.Result().NewPartial()
 			trace = nil
-			for mark := range job.Marks() {
-				if err := job.Mark(machine, mark, slabs[0].Planes); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if job.Run(machine, slabs, &totals) != nil || job.Finish(machine, &totals, sofar) != nil {
+			if marker.Run(machine, slabs[0].Planes) != nil || job.Run(machine, slabs, &totals) != nil || job.Finish(machine, &totals, sofar) != nil {
 				t.Fatal("the run failed")
 			}
 			if i == 0 {

@@ -45,10 +45,15 @@ var recent struct {
 // A Compiler is lanes.CompilePausing.
 type Compiler func(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error)
 
-// For returns the compiler for a dataset. A remembered job is quicker, which shows that somebody asked.
-// So unless anybody may reuse the dataset's answers, only the plan that a job was compiled for finds it.
+// IsShared reports whether a dataset's jobs may gain from each other's work. A quick job shows that somebody else has asked,
+// so they may only if anybody may reuse the dataset's answers.
+func IsShared(settings *budget.Settings) bool {
+	return settings.GetReuse() == budget.Reuse_REUSE_ANYONE
+}
+
+// For returns the compiler for a dataset. Unless that IsShared, only the plan that a job was compiled for finds it.
 func For(settings *budget.Settings) Compiler {
-	isShared := settings.GetReuse() == budget.Reuse_REUSE_ANYONE
+	isShared := IsShared(settings)
 	return func(tables []*schema.Schema, p *cohort.Program, layout *slab.Layout, classes [][]int, most lanes.Quote, pause func() error) (*lanes.Job, error) {
 		e := &entry{key: key{days: layout.Days, tables: tables[0], rows: layout.Tables[0]}, tables: tables, stored: layout.Tables, classes: classes}
 		if !isShared {

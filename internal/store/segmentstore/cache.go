@@ -194,27 +194,26 @@ func (s *localFiles) newSection(wanted span, fill func(data []byte) error) (_ *s
 }
 
 // evict begins a new round of the cache. If scans have lacked room, it first frees the sections that have been idle longest.
+// Slabs take their room without asking, so even sections in use make way for what is over the limit.
 func (s *localFiles) evict() {
-	now, wanted := s.clock.Add(1)-1, s.wantedBytes.Swap(0)+s.memory.Excess() // slabs take their room without asking
-	if wanted == 0 {
+	now, wanted, excess := s.clock.Add(1)-1, s.wantedBytes.Swap(0), s.memory.Excess()
+	if wanted+excess == 0 {
 		return
 	}
-	type idleSpan struct {
+	type usedSpan struct {
 		span
 		used int64
 	}
-	var idle []idleSpan
+	var all []usedSpan
 	for _, c := range s.list() {
 		for _, kept := range c.sections.all() {
-			if used := kept.used.Load(); used < now {
-				idle = append(idle, idleSpan{span{c, kept.offset, kept.length}, used})
-			}
+			all = append(all, usedSpan{span{c, kept.offset, kept.length}, kept.used.Load()})
 		}
 	}
-	slices.SortFunc(idle, func(a, b idleSpan) int { return cmp.Compare(a.used, b.used) })
-	for ; len(idle) > 0 && wanted > 0; idle = idle[1:] {
-		idle[0].file.sections.set(idle[0].span, nil)
-		wanted -= int64(idle[0].length)
+	slices.SortFunc(all, func(a, b usedSpan) int { return cmp.Compare(a.used, b.used) })
+	for freed := int64(0); len(all) > 0 && (freed < excess || freed < wanted+excess && all[0].used < now); all = all[1:] {
+		all[0].file.sections.set(all[0].span, nil)
+		freed += int64(all[0].length)
 	}
 	runtime.GC() // which frees their memory, and that of deleted files
 }

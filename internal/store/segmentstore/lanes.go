@@ -133,7 +133,8 @@ func (g *gather) runInLanes(ctx context.Context, dataset *catalog.Dataset, at po
 	if len(left.buckets) == len(own.buckets) {
 		return []batch{left}, nil
 	}
-	job, partial := slabstore.Job{Tables: g.schema.Tables, Program: g.program, Compile: compiled.For(dataset.Settings)}, g.result.NewPartial()
+	job := slabstore.Job{Tables: g.schema.Tables, Program: g.program, Compile: compiled.For(dataset.Settings), IsPrivate: !compiled.IsShared(dataset.Settings)}
+	partial := g.result.NewPartial()
 	worked, err := s.slabs.Run(ctx, job, those(sets, func(set *slabstore.Set) bool { return set != nil }), partial)
 	if errors.Is(err, slabstore.ErrUnusable) {
 		return []batch{own}, nil

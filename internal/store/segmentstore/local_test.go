@@ -117,3 +117,24 @@ func TestManyLegsShareTheMemoryThatIsLent(t *testing.T) {
 		}
 	}, func(c *cluster) { c.memoryBytes = 0 })
 }
+
+func TestSectionsInUseMakeWayForSlabs(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		s, q := c.node(1).store.localFiles, c.bothQuestions()[0]
+		kept := func() (sections int) {
+			for _, file := range s.list() {
+				sections += len(file.sections.all())
+			}
+			return sections
+		}
+		c.bytesRead(q, func() {})
+		before := kept()
+		_, release, err := s.memory.Take(int(s.memory.Limit()))
+		c.must(err)
+		defer release()
+		if s.evict(); before == 0 || kept() > 0 {
+			c.t.Errorf("of %d sections that a scan has just used, %d stay in memory that slabs have filled", before, kept())
+		}
+	})
+}

@@ -96,7 +96,7 @@ func (s *Store) build(order Order) error {
 	b := &site{Rows: rows, store: s, set: newSet(order.State, rows.Layout, rows.Shape), unreadable: map[*Segment]bool{}}
 	defer b.findBase()()
 	least, most := slab.Words(rows.Layout, rows.Shape)
-	words := min(most, max(least, int(s.config.Memory.Limit()/workParts/wordBytes)*seats/cores.Count()))
+	words := min(most, max(least, int(eighths(s.config.Memory, workEighths)/wordBytes)*seats/cores.Count()))
 	allowances := 1
 	if err = s.makeRoom(b); err != nil {
 		err = fmt.Errorf("%w: %w", errNoRoom, err)

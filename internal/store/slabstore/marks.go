@@ -1,6 +1,8 @@
 package slabstore
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -10,26 +12,36 @@ import (
 )
 
 const (
-	// Marks may take one of so many parts of the memory for columns.
-	markParts = 16
-	// So many marks are remembered to have been asked for once.
-	mostAskedMarks = 512
+	// All counts of requests are halved after so many requests, so old interests fade and few marks are remembered.
+	requestsPerAge = 1 << 13
+	// No more marks are kept, however small they are.
+	mostKeptMarks = 1 << 12
 )
 
-// marks keeps each lanes.Mark of a set that a second job has asked for, so that later jobs read no days. What it has follows from
-// earlier requests and from shapes. It is safe for concurrent use. journal/marks.md has the argument.
+// marks keeps each lanes.Mark of a set that a second job has asked for, so that later jobs read one plane in place of many. If they
+// don't all fit, it keeps those that are asked for most. What it has follows from earlier requests and from shapes.
+// It is safe for concurrent use. journal/marks.md has the argument.
 type marks struct {
 	memory *scanning.Memory
 
-	mutex     sync.Mutex
-	asked     []markKey
-	kept      []*keptMark // the least recently used first
-	sizeBytes int64
+	mutex sync.Mutex
+	// requests counts those for each mark, and newRequests all since the counts were last halved.
+	requests    map[markKey]int
+	newRequests int
+	kept        map[markKey]*keptMark
+	sizeBytes   int64
+}
+
+func newMarks(memory *scanning.Memory) *marks {
+	return &marks{memory: memory, requests: map[markKey]int{}, kept: map[markKey]*keptMark{}}
 }
 
 type markKey struct {
 	set *Set
 	lanes.Mark
+	// A private mark is for one user alone.
+	isPrivate bool
+	user      uint32
 }
 
 // A keptMark has a plane for each slab, one after another, as the table's real column has.
@@ -41,25 +53,22 @@ type keptMark struct {
 	isMade  bool
 }
 
+func (k *keptMark) sizeBytes() int64 { return int64(len(k.vectors)) * circuit.VectorBytes }
+
 // take returns a mark that is made, or else one that the caller must make, or else nil. Unless it is nil, it must be given back.
-func (m *marks) take(set *Set, mark lanes.Mark) (_ *keptMark, isMade bool) {
-	key := markKey{set, mark}
+func (m *marks) take(key markKey) (_ *keptMark, isMade bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if at := slices.IndexFunc(m.kept, func(k *keptMark) bool { return k.markKey == key }); at >= 0 {
-		k := m.kept[at]
+	requests := m.count(key)
+	if k := m.kept[key]; k != nil {
 		if !k.isMade {
 			return nil, false
 		}
-		k.users, m.kept = k.users+1, append(slices.Delete(m.kept, at, at+1), k)
+		k.users++
 		return k, true
 	}
-	if !slices.Contains(m.asked, key) {
-		m.asked = append(slices.Delete(m.asked, 0, len(m.asked)/mostAskedMarks), key)
-		return nil, false
-	}
-	sizeBytes := set.realColumn(mark.Table).sizeBytes()
-	if !m.makeRoom(sizeBytes) {
+	sizeBytes := key.set.realColumn(key.Table).sizeBytes()
+	if requests < 2 || !m.makeRoom(sizeBytes, requests) {
 		return nil, false
 	}
 	bytes, release, err := m.memory.Take(int(sizeBytes))
@@ -67,15 +76,40 @@ func (m *marks) take(set *Set, mark lanes.Mark) (_ *keptMark, isMade bool) {
 		return nil, false
 	}
 	k := &keptMark{markKey: key, vectors: asVectors(bytes), release: release, users: 1}
-	m.kept, m.sizeBytes = append(m.kept, k), m.sizeBytes+sizeBytes
+	m.kept[key], m.sizeBytes = k, m.sizeBytes+sizeBytes
 	return k, false
 }
 
-// makeRoom needs the mutex.
-func (m *marks) makeRoom(sizeBytes int64) bool {
-	limit := m.memory.Limit()/markParts - sizeBytes
-	m.drop(func(k *keptMark) bool { return limit >= 0 && m.sizeBytes > limit && k.users == 0 })
-	return m.sizeBytes <= limit
+// count notes a request, and returns how many the mark has lately had. It needs the mutex.
+func (m *marks) count(key markKey) int {
+	if m.newRequests++; m.newRequests == requestsPerAge {
+		m.newRequests = 0
+		for other := range m.requests {
+			if m.requests[other] /= 2; m.requests[other] == 0 {
+				delete(m.requests, other)
+			}
+		}
+	}
+	m.requests[key]++
+	return m.requests[key]
+}
+
+// makeRoom drops idle marks for a new one, if that is enough. Each must have had at most half as many requests, since fresh memory
+// costs about as much as one use saves. It needs the mutex.
+func (m *marks) makeRoom(sizeBytes int64, requests int) bool {
+	lacking := m.sizeBytes + sizeBytes - eighths(m.memory, markEighths)
+	if lacking <= 0 && len(m.kept) < mostKeptMarks {
+		return true
+	}
+	idle := slices.DeleteFunc(slices.Collect(maps.Values(m.kept)), func(k *keptMark) bool { return k.users > 0 || 2*m.requests[k.markKey] > requests })
+	slices.SortFunc(idle, func(a, b *keptMark) int { return cmp.Compare(m.requests[a.markKey], m.requests[b.markKey]) })
+	for i, k := range idle {
+		if lacking -= k.sizeBytes(); lacking <= 0 {
+			m.drop(idle[:i+1]...)
+			return true
+		}
+	}
+	return false
 }
 
 // giveBack ends a job's use of a mark. It comes after the job's delay, and says whether the job has run on all slabs.
@@ -83,7 +117,7 @@ func (m *marks) giveBack(k *keptMark, hasRun bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if k.users, k.isMade = k.users-1, k.isMade || hasRun; !k.isMade {
-		m.drop(func(other *keptMark) bool { return other == k })
+		m.drop(k)
 	}
 }
 
@@ -91,18 +125,19 @@ func (m *marks) giveBack(k *keptMark, hasRun bool) {
 func (m *marks) forget(set *Set) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.asked = slices.DeleteFunc(m.asked, func(key markKey) bool { return key.set == set })
-	m.drop(func(k *keptMark) bool { return k.set == set })
+	maps.DeleteFunc(m.requests, func(key markKey, _ int) bool { return key.set == set })
+	for key, k := range m.kept {
+		if key.set == set {
+			m.drop(k)
+		}
+	}
 }
 
 // drop needs the mutex.
-func (m *marks) drop(goes func(*keptMark) bool) {
-	m.kept = slices.DeleteFunc(m.kept, func(k *keptMark) bool {
-		if !goes(k) {
-			return false
-		}
+func (m *marks) drop(idle ...*keptMark) {
+	for _, k := range idle {
 		k.release()
-		m.sizeBytes -= int64(len(k.vectors)) * circuit.VectorBytes
-		return true
-	})
+		m.sizeBytes -= k.sizeBytes()
+		delete(m.kept, k.markKey)
+	}
 }

@@ -35,6 +35,8 @@ type Job struct {
 	Tables  []*schema.Schema
 	Program *cohort.Program
 	Compile compiled.Compiler
+	// IsPrivate keeps the marks of its filters from other users' jobs, whose speed would show what it has asked about.
+	IsPrivate bool
 }
 
 // Run adds a program's exact result on some sets to a partial. It returns for how long the first core worked. The work counts
@@ -42,7 +44,7 @@ type Job struct {
 func (s *Store) Run(ctx context.Context, job Job, sets []*Set, result *scan.Partial) (worked time.Duration, _ error) {
 	for sets = slices.Clone(sets); len(sets) > 0; {
 		// Sets of different states may differ in their layout, and then need different circuits.
-		layout, r := sets[0].layout, &run{store: s, result: result}
+		layout, r := sets[0].layout, &run{store: s, result: result, isPrivate: job.IsPrivate}
 		var alike []*Set
 		sets = slices.DeleteFunc(sets, func(set *Set) bool {
 			if set.layout.Days == layout.Days && slices.Equal(set.layout.Tables, layout.Tables) {
@@ -73,22 +75,28 @@ func (s *Store) compile(ctx context.Context, job Job, sets []*Set) (*lanes.Job, 
 	}
 	turn := s.config.Admission.Cores.Turn(ctx)
 	defer turn.End()
+	return job.Compile(job.Tables, job.Program, sets[0].layout, classes, lanes.MostForChargedJob, s.pauseInCompiling(turn))
+}
+
+// pauseInCompiling returns what to call before each step.
+func (s *Store) pauseInCompiling(turn *admission.Turn) func() error {
 	var began, paused time.Time
-	return job.Compile(job.Tables, job.Program, sets[0].layout, classes, lanes.MostForChargedJob, func() (err error) {
+	return func() (err error) {
 		if time.Since(paused) >= admission.Quantum {
 			began = cmp.Or(began, time.Now())
 			err, paused = turn.Yield(max(compileTime, time.Since(began))), time.Now()
 			s.config.Progress.Note()
 		}
 		return err
-	})
+	}
 }
 
 // A run is one job on sets of one layout.
 type run struct {
-	store  *Store
-	job    *lanes.Job
-	shifts []shift
+	store     *Store
+	job       *lanes.Job
+	isPrivate bool
+	shifts    []shift
 	// bufferLength is the most vectors that one slab needs, for planes from a file and for marks that are not kept.
 	bufferLength int
 	hasRun       bool // on all slabs
@@ -104,15 +112,15 @@ type shift struct {
 	resident   [][]circuit.Vector // by position; nil for a column that must be read from the file
 	positions  []int              // of the planes that are read
 	marks      []jobMark
+	marker     lanes.Marker // of those that are not made
 	first, end int
 	gates      int64
 }
 
 // A jobMark is one of a job's marks in one set.
 type jobMark struct {
-	real   *column   // of its table
-	kept   *keptMark // may be nil
-	isMade bool
+	real *column   // of its table
+	kept *keptMark // may be nil
 }
 
 // A worker is what one core has added up.
@@ -127,7 +135,13 @@ type worker struct {
 func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worked time.Duration, _ error) {
 	shared, gates := r.store.config.Admission, int64(0)
 	for _, set := range sets {
-		defer r.addShifts(set)()
+		marks, unmade := r.takeMarks(ctx, set)
+		defer r.giveBack(marks)
+		markers, err := r.compileMarkers(ctx, set, unmade)
+		if err != nil {
+			return 0, err
+		}
+		defer r.addShifts(set, marks, markers)()
 		gates += r.job.GatesOn(set.shape)
 	}
 	slices.SortStableFunc(r.shifts, func(a, b shift) int { return cmp.Compare(b.gates/shiftGates, a.gates/shiftGates) }) // so that the cores end together
@@ -153,25 +167,54 @@ func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worke
 	return work.Worked, err
 }
 
-// addShifts keeps the set's columns and marks in memory until release is called.
-func (r *run) addShifts(set *Set) (release func()) {
-	var marks []jobMark
-	var all, forMarks []int
-	for _, mark := range r.job.Marks() {
-		kept, isMade := r.store.marks.take(set, mark)
-		if marks = append(marks, jobMark{set.realColumn(mark.Table), kept, isMade}); !isMade {
-			forMarks = append(forMarks, set.layout.Real(mark.Table).Position, set.layout.Day(mark.Table).Position)
+// takeMarks returns the job's marks in a set, and the positions of those that it must make.
+func (r *run) takeMarks(ctx context.Context, set *Set) (marks []jobMark, unmade []int) {
+	for position, mark := range r.job.Marks() {
+		key := markKey{set: set, Mark: mark}
+		if r.isPrivate && !mark.IsOfDays() {
+			key.isPrivate, key.user = true, admission.UserOf(ctx)
+		}
+		kept, isMade := r.store.marks.take(key)
+		if marks = append(marks, jobMark{set.realColumn(mark.Table), kept}); !isMade {
+			unmade = append(unmade, position)
 		}
 	}
+	return marks, unmade
+}
+
+func (r *run) giveBack(marks []jobMark) {
+	for _, mark := range marks {
+		if mark.kept != nil {
+			r.store.marks.giveBack(mark.kept, r.hasRun)
+		}
+	}
+}
+
+// compileMarkers returns one for each of a set's tiers.
+func (r *run) compileMarkers(ctx context.Context, set *Set, unmade []int) (markers []lanes.Marker, err error) {
+	turn := r.store.config.Admission.Cores.Turn(ctx)
+	defer turn.End()
+	markers, pause := make([]lanes.Marker, len(set.shape)), r.store.pauseInCompiling(turn)
+	for i := 0; i < len(markers) && len(unmade) > 0 && err == nil; i++ {
+		if err = pause(); err == nil {
+			markers[i], err = r.job.Marker(set.shape[i].Heights, unmade)
+		}
+	}
+	return markers, err
+}
+
+// addShifts keeps the set's columns in memory until release is called.
+func (r *run) addShifts(set *Set, marks []jobMark, markers []lanes.Marker) (release func()) {
+	var all []int
 	byTier := make([][]int, len(set.shape))
 	for position := range set.columns {
 		for i, tier := range set.shape {
-			if r.job.Reads(tier.Heights, position) || slices.Contains(forMarks, position) {
+			if r.job.Reads(tier.Heights, position) || markers[i].Reads(position) {
 				byTier[i], all = append(byTier[i], position), append(all, position)
 			}
 		}
 	}
-	resident, releaseColumns := r.store.hold(set, slices.Compact(all))
+	resident, release := r.store.hold(set, slices.Compact(all))
 	first := 0
 	for i, tier := range set.shape {
 		gates, length := max(1, r.job.GatesOf(tier.Heights)), 0
@@ -188,18 +231,11 @@ func (r *run) addShifts(set *Set) (release func()) {
 		r.bufferLength = max(r.bufferLength, length)
 		for end := first + tier.Slabs; first < end; {
 			count := min(end-first, int(shiftGates/gates)+1)
-			r.shifts = append(r.shifts, shift{set, resident, byTier[i], marks, first, first + count, int64(count) * gates})
+			r.shifts = append(r.shifts, shift{set, resident, byTier[i], marks, markers[i], first, first + count, int64(count) * gates})
 			first += count
 		}
 	}
-	return func() {
-		releaseColumns()
-		for _, mark := range marks {
-			if mark.kept != nil {
-				r.store.marks.giveBack(mark.kept, r.hasRun)
-			}
-		}
-	}
+	return release
 }
 
 func (r *run) newWorker() *worker {
@@ -230,11 +266,8 @@ func (r *run) do(w *worker, index int, proceed func() bool) {
 			next = w.planes[1]
 			one.planes(next, i+1, m.buffer)
 		}
-		for index, mark := range one.marks {
-			if !mark.isMade && w.err == nil {
-				m.Expect(next)
-				w.err = r.job.Mark(m.Machine, index, w.planes[0])
-			}
+		if m.Expect(next); w.err == nil {
+			w.err = one.marker.Run(m.Machine, w.planes[0])
 		}
 		if m.Expect(next); w.err == nil {
 			w.err = r.job.Run(m.Machine, []slab.Slab{{Heights: one.set.heights[i], Planes: w.planes[0]}}, &w.totals)

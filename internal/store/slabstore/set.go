@@ -100,10 +100,10 @@ func asBytes(vectors []circuit.Vector) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(vectors))), len(vectors)*circuit.VectorBytes)
 }
 
-// reserve counts some bytes as in memory, if they fit once idle columns have made way. It needs the mutex.
-func (s *Store) reserve(sizeBytes int64) bool {
+// reserve counts some bytes as in memory, if all fit some eighths once idle columns have made way. It needs the mutex.
+func (s *Store) reserve(sizeBytes, mostEighths int64) bool {
 	var idle []*column
-	room := s.config.Memory.Limit()/residentParts - s.status.MemoryBytes
+	room := eighths(s.config.Memory, mostEighths) - s.status.MemoryBytes
 	possible := room
 	for _, sets := range s.sets {
 		for _, set := range sets {
@@ -147,7 +147,7 @@ func (s *Store) allocate(set *Set) (fits bool, _ error) {
 			}
 		}
 	}
-	if !s.reserve(set.sizeBytes()) {
+	if !s.reserve(set.sizeBytes(), wholeEighths) {
 		return false, nil
 	}
 	for _, c := range set.columns {
@@ -184,7 +184,7 @@ func (s *Store) hold(set *Set, positions []int) (resident [][]circuit.Vector, re
 	}
 	for _, position := range positions {
 		c := set.columns[position]
-		if resident[position] = c.vectors; c.release == nil && !c.isComing && s.ctx.Err() == nil && s.reserve(c.sizeBytes()) {
+		if resident[position] = c.vectors; c.release == nil && !c.isComing && s.ctx.Err() == nil && s.reserve(c.sizeBytes(), columnEighths) {
 			c.isComing, set.users = true, set.users+1
 			s.background.Go(func() { s.bring(set, c) })
 		}

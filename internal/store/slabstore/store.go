@@ -7,7 +7,7 @@
 //   - build.go builds one, in the time that allowance.go gives its shape, and derive.go lets it copy the rows that an earlier set has.
 //   - foresee.go builds one for an erasure before that is committed.
 //   - set.go keeps its planes in memory, and file.go those that don't fit in an encrypted file.
-//   - run.go spreads a program over the cores, and marks.go keeps what jobs on the same days share.
+//   - run.go spreads a program over the cores, and marks.go keeps what jobs with the same days or filters share.
 //
 // No call, allocation or wait here follows from a row, except within a build. journal/slabs-in-nodes.md has the argument.
 package slabstore
@@ -42,9 +42,18 @@ const (
 	failurePause = time.Minute
 	// A build can fail because a checkpoint has overtaken it. After so many in a row, the cause is taken to last.
 	lastingFailures = 3
-	// Planes may take one of so many parts of the memory for columns. Builds may take one of workParts more while they last.
-	residentParts, workParts = 2, 4
 )
+
+// These are the eighths of the memory for columns that slabs may take. Plain scans have the rest, and all that slabs leave unused.
+// Slabs can't use what those leave, since that follows the segments' sizes.
+const (
+	// A new set stays in memory as a whole if all planes then fit wholeEighths. The columns that jobs use may take up to columnEighths.
+	wholeEighths, columnEighths = 4, 5
+	markEighths                 = 1
+	workEighths                 = 2 // for builds, while they last
+)
+
+func eighths(memory *scanning.Memory, count int64) int64 { return memory.Limit() / 8 * count }
 
 // ErrUnusable means that this node can't give a job its slabs for now, so that another should be asked.
 var ErrUnusable = errors.New("the node has no usable slabs")
@@ -100,7 +109,7 @@ type Store struct {
 	// seats has a place for each core. It bounds the memory of builds, and lets them begin in the order in which they were asked for.
 	seats    *semaphore.Weighted
 	machines machines
-	marks    marks
+	marks    *marks
 	leisure  scanning.Leisure
 	reader   scanning.Reader[*piece, struct{}]
 
@@ -154,7 +163,7 @@ func New(config Config) *Store {
 		config: config, seats: semaphore.NewWeighted(int64(config.Admission.Cores.Count())),
 		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: slack{}, foreseen: map[Bucket]*Set{}, leaving: map[*Set]bool{},
 	}
-	s.leisure.Cores, s.marks.memory = config.Admission.Cores, config.Memory
+	s.leisure.Cores, s.marks = config.Admission.Cores, newMarks(config.Memory)
 	s.reader.Patience, s.machines.mostIdleBytes = config.Patience, config.Memory.Limit()/idleMachineParts
 	s.ctx, s.stop = context.WithCancel(admission.For(context.Background(), admission.Builders))
 	return s

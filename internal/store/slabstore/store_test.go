@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/admission"
 	"ration/internal/admission/admissiontest"
 	"ration/internal/cohort"
 	"ration/internal/day"
@@ -96,7 +97,9 @@ var mix = sync.OnceValue(func() map[string]*cohort.Program {
 	return programs
 })
 
-func jobOf(program *cohort.Program) Job { return Job{health.Tables, program, lanes.CompilePausing} }
+func jobOf(program *cohort.Program) Job {
+	return Job{Tables: health.Tables, Program: program, Compile: lanes.CompilePausing}
+}
 
 func runOn(t *testing.T, s *Store, program *cohort.Program, sets ...*Set) (*scan.Partial, error) {
 	result := must(program.Result()).NewPartial()
@@ -139,7 +142,7 @@ func TestBothEnginesAgreeWhereverSlabsAreKept(t *testing.T) {
 			checkMix(t, s, set)
 			s.background.Wait()
 			checkMix(t, s, set)
-			if got := s.Status(); got.FileBytes > 0 != c.hasFile || got.MemoryBytes > 0 != c.hasMemory || got.MemoryBytes > c.memoryBytes/residentParts {
+			if got := s.Status(); got.FileBytes > 0 != c.hasFile || got.MemoryBytes > 0 != c.hasMemory || got.MemoryBytes > eighths(s.config.Memory, columnEighths) {
 				t.Errorf("the status is %+v", got)
 			}
 			s.Release(set)
@@ -275,7 +278,7 @@ func TestACancelledJobGivesEverythingBack(t *testing.T) {
 	}
 }
 
-func TestTheSecondJobOnSomeDaysKeepsTheirMarksUnlessItFailsAndTheyGoWithTheirSet(t *testing.T) {
+func TestTheSecondJobKeepsItsMarksUnlessItFailsAndTheyGoWithTheirSet(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, 1<<30)
 	set, program := must(acquire(t, s, healthOrder(State{}, twoYears))), mix()["criteria"]
@@ -293,33 +296,57 @@ func TestTheSecondJobOnSomeDaysKeepsTheirMarksUnlessItFailsAndTheyGoWithTheirSet
 		t.Errorf("a cancelled job gives %v, and leaves %d marks", err, len(s.marks.kept))
 	}
 	check("the second job", true)
-	for table := range set.layout.Tables {
-		clear(set.columns[set.layout.Day(table).Position].vectors)
+	for _, c := range set.columns {
+		clear(c.vectors)
 	}
-	check("a job that must read no days", true)
+	check("a job that must read only marks", true)
 	s.Release(set)
-	if s.Purge(0, 1); len(s.marks.kept)+len(s.marks.asked) > 0 || s.marks.sizeBytes != 0 {
+	if s.Purge(0, 1); len(s.marks.kept)+len(s.marks.requests) > 0 || s.marks.sizeBytes != 0 {
 		t.Error("a mark outlasts its set")
 	}
 }
 
-func TestMarksStayWithinTheirRoomAndOneInUseStays(t *testing.T) {
+func TestAPrivateJobsFiltersSpeedNoOtherUserUp(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	set, job := must(acquire(t, s, healthOrder(State{}, twoYears))), jobOf(mix()["criteria"])
+	job.IsPrivate = true
+	run := func(user uint32) []scan.Cell {
+		result := must(job.Program.Result()).NewPartial()
+		must(s.Run(admission.For(t.Context(), user), job, []*Set{set}, result))
+		return result.Cells(0)
+	}
+	want := run(1)
+	run(1)
+	for _, c := range set.columns {
+		clear(c.vectors)
+	}
+	if own, others := run(1), run(2); !slices.Equal(own, want) || slices.Equal(others, want) {
+		t.Errorf("from marks alone, their user gets %v and another %v, where the rows give %v", own, others, want)
+	}
+}
+
+func TestMarksStayWithinTheirRoomAndOnlyAnIdleOneMakesWayForAMorePopular(t *testing.T) {
 	set := newSet(State{}, slab.NewLayout(health.Tables, twoYears), shape.Shape{{Heights: slices.Repeat([]int{64}, len(health.Tables)), Slabs: 1}})
-	m := &marks{memory: scanning.NewMemory(2 * markParts * set.realColumn(0).sizeBytes())}
-	take := func(last day.Day) *keptMark {
-		k, _ := m.take(set, lanes.Mark{Days: day.Range{Last: last}})
+	m := newMarks(scanning.NewMemory(2 * 8 / markEighths * set.realColumn(0).sizeBytes()))
+	take := func(last day.Day, times int) (k *keptMark) {
+		for range times {
+			k, _ = m.take(markKey{set: set, Mark: lanes.Mark{Days: day.Range{Last: last}}})
+		}
 		return k
 	}
-	second := func(last day.Day) *keptMark {
-		take(last)
-		return take(last)
-	}
-	first, other := second(1), second(2)
-	if take(1) != nil || second(3) != nil {
+	first, other := take(1, 2), take(2, 2)
+	if take(1, 1) != nil || take(3, 9) != nil {
 		t.Error("a job got a mark that another is making, or one for which there is no room")
 	}
 	m.giveBack(other, true)
-	if take(3) == nil || len(m.kept) != 2 || m.kept[0] != first {
+	if take(4, 3) != nil {
+		t.Error("a mark has made way for one that is hardly more popular")
+	}
+	if take(3, 1) == nil || len(m.kept) != 2 || m.kept[first.markKey] != first {
 		t.Errorf("an idle mark has not made way, or one in use has: %d are kept", len(m.kept))
+	}
+	if take(1, 2*requestsPerAge); len(m.requests) > 2 {
+		t.Errorf("old requests for %d marks are remembered", len(m.requests))
 	}
 }
