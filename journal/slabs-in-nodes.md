@@ -46,7 +46,7 @@ Decoded rows pass through the heap, as those of a merge do. A set's file has no 
 ## Memory
 
 Planes may take half of the memory for columns, which is a quarter of a node's. That budget is their own, since the room that plain scans leave follows the segments' sizes. A set that fits has no file.
-Any other is written to one, slab by slab, and a job reads each slab's planes of its own columns into a buffer. Columns that jobs use come into memory as far as they fit five eighths, which is room for the cohort mix of 500,000 patients in 4 GiB. Plain scans make way for them, even with sections in use. A set never has to be built again because memory is short.
+Any other is written to one, slab by slab, and a job reads each slab's planes of its own columns into a buffer. Columns that jobs use come into memory as far as they fit five eighths, which is room for the cohort mix of 500,000 patients in 4 GiB. The build leaves the narrowest ones there, since on 200 machines the first jobs otherwise waited 13 s for the disk. Plain scans make way for them, even with sections in use. A set never has to be built again because memory is short.
 
 A build deals rows into a working area of at most half as much. If a table's slots don't fit there, it is read in several passes, each for some of the slabs. Each seat reads its own part of the segments,
 and has its own counts of each patient's rows. So the seats deal into one array with no lock, and a patient's rows are still in order of their days.

@@ -31,17 +31,32 @@ cluster is of a later release. After any other failure, start it again.`,
 			signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 			// Neither a closed terminal nor a log collector that restarts is a reason to stop.
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-			// With one thread, a long scan would keep Raft from hearing the network.
-			runtime.GOMAXPROCS(max(2, cmp.Or(int(cores), runtime.GOMAXPROCS(0))))
+			threads, scans := threadsFor(int(cores), int(scanCores), runtime.GOMAXPROCS(0), runtime.NumCPU())
+			runtime.GOMAXPROCS(threads)
 			node.ShortenQuantum()
 			ballast := make([]byte, node.Ballast(dir, cores != 0))
 			defer runtime.KeepAlive(ballast)
-			return node.Run(command.Context(), dir, min(int(scanCores), runtime.GOMAXPROCS(0)-1))
+			return node.Run(command.Context(), dir, scans)
 		},
 	}
 	command.Flags().StringVar(&dir, "config", "", "the node's configuration `folder`")
 	command.Flags().Uint16Var(&cores, "cores", 0, "how many cores to use (default all)")
-	command.Flags().Uint16Var(&scanCores, "scan-cores", 0, "how many of them may scan at once (default all but one)")
+	command.Flags().Uint16Var(&scanCores, "scan-cores", 0, "how many of them may scan at once (default all of a small machine, or else all but one)")
 	command.MarkFlagRequired("config")
 	return command
+}
+
+// smallMachineCores is the most at which a core that is kept from scans would be idle for too much of the machine's time.
+const smallMachineCores = 7
+
+// threadsFor returns how many threads may run Go code, and how many of those may scan. The flags may be 0. allowed is Go's
+// own choice, which is below the machine's cores under a container's quota.
+//
+// One thread never scans, or a long scan would keep Raft from hearing the network. On a small machine it has no core of its own.
+func threadsFor(coresFlag, scansFlag, allowed, machine int) (threads, scans int) {
+	cores := cmp.Or(coresFlag, allowed)
+	if threads = max(2, cores); cores == machine && cores <= smallMachineCores && (scansFlag == 0 || scansFlag >= cores) {
+		threads = cores + 1
+	}
+	return threads, min(cmp.Or(scansFlag, threads), threads-1)
 }

@@ -118,7 +118,7 @@ func (s *Store) build(order Order) error {
 	return err
 }
 
-// makeRoom gives a new set its memory, or else a file.
+// makeRoom gives a new set its memory, or else a file and memory for some columns.
 func (s *Store) makeRoom(b *site) error {
 	fits, err := s.allocate(b.set)
 	if fits || err != nil {
@@ -133,6 +133,7 @@ func (s *Store) makeRoom(b *site) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.status.FileBytes += b.set.sizeBytes()
+	s.allocateSome(b.set)
 	return nil
 }
 
@@ -242,6 +243,7 @@ func (b *site) place(table, index int, fill slab.Fill) error {
 	}
 	err := b.crew.Do(func(proceed func() bool) error {
 		for _, p := range stretches {
+			p.keep(proceed)
 			p.column.sums[index] = b.set.file.crypt(p, false, proceed)
 		}
 		if !proceed() {

@@ -67,6 +67,17 @@ func (p stretch) offset() int64 {
 	return p.column.offset + int64(p.column.starts[p.slab])*circuit.VectorBytes
 }
 
+// keep copies the stretch to its column's memory, if that has any. It may stop if proceed fails.
+func (p stretch) keep(proceed func() bool) {
+	if p.column.release == nil {
+		return
+	}
+	to := asBytes(p.column.vectors[p.column.starts[p.slab]:])
+	for at := 0; at < len(p.bytes) && proceed(); at += stepBytes {
+		copy(to[at:], p.bytes[at:min(at+stepBytes, len(p.bytes))])
+	}
+}
+
 // crypt encrypts or decrypts in place, and returns the checksum of the encrypted bytes. That is wrong if proceed has failed.
 func (f *file) crypt(p stretch, isEncrypted bool, proceed func() bool) (sum uint32) {
 	var counter [aes.BlockSize]byte

@@ -161,6 +161,21 @@ func (s *Store) allocate(set *Set) (fits bool, _ error) {
 	return true, nil
 }
 
+// allocateSome gives memory to as many columns of a new set with a file as a whole set could have had, so that its first jobs need not
+// wait for the disk. The widest come last, since they are mostly amounts, which few jobs read. It needs the mutex.
+func (s *Store) allocateSome(set *Set) {
+	for _, c := range slices.SortedStableFunc(slices.Values(set.columns), func(a, b *column) int { return a.bits - b.bits }) {
+		if !s.reserve(c.sizeBytes(), wholeEighths) {
+			continue
+		}
+		if bytes, release, err := s.config.Memory.Take(int(c.sizeBytes())); err == nil {
+			c.vectors, c.release = asVectors(bytes), release
+		} else {
+			s.status.MemoryBytes -= c.sizeBytes()
+		}
+	}
+}
+
 // free needs the mutex.
 func (s *Store) free(set *Set) {
 	s.marks.forget(set)

@@ -139,6 +139,9 @@ func TestBothEnginesAgreeWhereverSlabsAreKept(t *testing.T) {
 			t.Parallel()
 			s := newStore(t, c.memoryBytes)
 			set := must(acquire(t, s, healthOrder(State{}, twoYears)))
+			if got := s.Status(); got.MemoryBytes > 0 != c.hasMemory {
+				t.Errorf("before any job, the status is %+v", got)
+			}
 			checkMix(t, s, set)
 			s.background.Wait()
 			checkMix(t, s, set)
