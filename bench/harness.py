@@ -298,8 +298,9 @@ class Cluster:
         self.datasets.add("health")
 
     def load_health(self):
-        """Creates and loads the cohort mix's dataset, and returns the seconds."""
-        self.create_health()
+        """Loads the cohort mix's dataset, new or not, and returns the seconds."""
+        if "health" not in self.datasets:
+            self.create_health()
         days = HEALTH_LAST_DAY, HEALTH_FIRST_DAY
         return sum(
             self.load(health() / f"{table}.parquet", "health", *days, ["--table", table])[0]

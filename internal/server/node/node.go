@@ -168,6 +168,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.transport.Close()
+	n.transport.SetWarming(true)
 	defer func() {
 		if context.Cause(ctx) == errTwin {
 			err = errTwin

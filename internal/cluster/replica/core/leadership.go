@@ -163,7 +163,8 @@ func (r *replica) tickLeadership() {
 		if l.isHot || l.ticks < l.upsetAt+calmTicks {
 			return // a hand-over would make many jobs wait
 		}
-		seats = withVault(unstrained(seats))
+		isSlow := func(s seat) bool { return r.node.Network.Slow(nodeOf(s.id)) } // as one is that has restarted, and still builds its slabs
+		seats = withVault(unstrained(slices.DeleteFunc(seats, isSlow)))
 	}
 	r.handOver(successor(r.id, seats, wanted, false))
 }
