@@ -56,6 +56,21 @@ func TestKilledLeaderIsReplacedAndLaterPreferredAgain(t *testing.T) {
 	c.verify(4)
 }
 
+func TestTheLeadReturnsToARestartedNodeOnlyOnceThatIsWarm(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 3, Placement: replica.Placement{0: {1, 2, 3}}})
+	c.settle(0, 1, 2, 3)
+	c.Kill(1)
+	c.add(2, 0, 5, 0)
+	c.Start(1).Transport.SetWarming(true)
+	time.Sleep(15 * time.Second) // a leader stays for 10 s after a member has returned
+	if leader := c.Leader(0).Leader; leader == 1 {
+		t.Error("the node leads while it is warming")
+	}
+	c.Node(1).Transport.SetWarming(false)
+	c.settle(0, 1, 2, 3)
+}
+
 func TestThirdOfFiveRestartsAndTheGroupResumes(t *testing.T) {
 	t.Parallel()
 	c := startCounters(t, replicatest.Options{Nodes: 5, Placement: replicatest.Spread(1, 5, 5)})

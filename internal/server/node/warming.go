@@ -21,7 +21,9 @@ const (
 // warmUp ends the warming in which each node starts.
 func (n *node) warmUp(ctx context.Context) {
 	defer n.transport.SetWarming(false)
-	hasSlabs := func(dataset *catalog.Dataset) bool { return dataset.HasDays() && !dataset.IsDeleted() && dataset.Lanes() != nil }
+	hasSlabs := func(dataset *catalog.Dataset) bool {
+		return dataset.HasDays() && !dataset.IsDeleted() && dataset.Lanes() != nil
+	}
 	if !slices.ContainsFunc(n.catalog.View().Datasets(), hasSlabs) {
 		return
 	}

@@ -22,11 +22,11 @@ type Progress struct {
 	estimated, worked time.Duration // sums in which each scan counts for less than the next
 }
 
-// Slowness returns how many times their estimates the latest scans have taken, among those that measure speed. It is 1 at first.
+// Slowness returns how many times their estimates the latest scans have taken, among those that measure speed. It is 0 before the first.
 func (p *Progress) Slowness() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return float64(p.worked+time.Millisecond) / float64(p.estimated+time.Millisecond)
+	return float64(p.worked) / float64(max(1, p.estimated))
 }
 
 // NoteSpeed counts one such scan.

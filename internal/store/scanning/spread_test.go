@@ -124,7 +124,7 @@ func TestOnlyWorkThatMeasuresSpeedMovesANodesSlowness(t *testing.T) {
 		for _, one := range []struct {
 			measuresSpeed bool
 			want          float64
-		}{{false, 1}, {true, 3}} {
+		}{{false, 0}, {true, 3}} {
 			work := Spread[int]{
 				Progress: progress, Cores: admission.NewCores(1), Pieces: 1, Typical: time.Second, MostTotals: 1, MeasuresSpeed: one.measuresSpeed,
 				NewTotal: func() int { return 0 }, Rest: func(int) {}, Do: func(int, int, func() bool) { time.Sleep(3 * time.Second) },

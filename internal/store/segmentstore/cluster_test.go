@@ -49,6 +49,7 @@ type cluster struct {
 	lagging     atomic.Uint32 // a node that hears of no change to the catalog
 	regaining   atomic.Uint32 // a node that has a lost history with all of its files
 	scanCalls   atomic.Int64
+	slow        atomic.Uint32 // a node's ID
 	running     sync.WaitGroup
 	cutLinks    sync.Map // has pairs of nodes, the lower first
 
@@ -311,7 +312,7 @@ func (n *simulatedNode) isConnected() bool {
 
 func (n *simulatedNode) Self() transport.NodeID { return n.id }
 
-func (*simulatedNode) Slow(transport.NodeID) bool { return false }
+func (n *simulatedNode) Slow(id transport.NodeID) bool { return n.cluster.slow.Load() == uint32(id) }
 
 func (n *simulatedNode) Up(other transport.NodeID) bool {
 	return other == n.id || n.reaches(n.cluster.node(other))

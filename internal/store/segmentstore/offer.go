@@ -21,8 +21,8 @@ const (
 	// A holder that is spared, or slow, counts as having this many more scans for each core. So it shares only a backlog.
 	// Spared nodes are not spread evenly over the groups, so a group may have only one or two others.
 	sparedScans = 1.5
-	// A holder that lacks a scan's slabs says that it has this many scans for each core.
-	scansWithoutSlabs = 1 << 20
+	// A holder that lacks a scan's slabs, or has just restarted, counts as having this many.
+	scansWhileUnready = 1 << 20
 	// Once one holder has given its standing, the others have so long to give theirs.
 	patienceWhileBusy, patienceOnceIdle = 50 * time.Millisecond, 5 * time.Millisecond
 )
@@ -58,18 +58,32 @@ func (s *Store) substitutesFor(one batch, p *placement, choice scanning.Choice, 
 
 // A standing is what a holder has said of itself.
 type standing struct {
-	node  transport.NodeID
-	scans int64 // for each core
-	// finish is how many times its estimate a scan should take there, since the holder shares its cores among all that it has.
-	finish float64
+	node     transport.NodeID
+	scans    int64   // for each core
+	slowness float64 // is 0 until it has measured that
+	isSpared bool
 }
 
-func (g *gather) standingOf(node transport.NodeID, reply *segmentstorepb.ScanReply) standing {
-	scans := float64(reply.GetScansPerCore() + 1)
-	if g.store.config.Spared(node) {
-		scans += sparedScans
+// standingOf takes a slow node that has yet to measure its speed for one that has just restarted. Its columns are as cold as its slabs.
+func (s *Store) standingOf(node transport.NodeID, reply *segmentstorepb.ScanReply) standing {
+	if reply.Slowness == 0 && s.config.Network.Slow(node) {
+		return standing{node: node, scans: scansWhileUnready}
 	}
-	return standing{node, reply.GetScansPerCore(), scans * reply.GetSlowness()}
+	return standing{node, reply.ScansPerCore, reply.Slowness, s.config.Spared(node)}
+}
+
+// soonest returns the first of the holders that should finish a scan soonest. Each shares its cores among all
+// the scans that it has. One whose speed is unknown counts as the slowest, so that it draws no more than its share.
+func soonest(holders []standing) *standing {
+	slowest := slices.MaxFunc(holders, func(a, b standing) int { return cmp.Compare(a.slowness, b.slowness) }).slowness
+	finish := func(holder standing) float64 {
+		scans := float64(holder.scans + 1)
+		if holder.isSpared {
+			scans += sparedScans
+		}
+		return scans * cmp.Or(holder.slowness, slowest, 1)
+	}
+	return &holders[slices.Index(holders, slices.MinFunc(holders, func(a, b standing) int { return cmp.Compare(finish(a), finish(b)) }))]
 }
 
 // offer has a request served by the holder of its first batch that should finish it soonest. The batch's node becomes the one that was called last.
@@ -80,13 +94,13 @@ func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorep
 		return g.call(ctx, first.node, request)
 	}
 	for {
-		slices.SortStableFunc(holders, func(a, b standing) int { return cmp.Compare(a.finish, b.finish) })
-		first.node, request.Batches[0].Node, request.IsOffer = holders[0].node, uint32(holders[0].node), holders[0].scans == 0
+		best := soonest(holders)
+		first.node, request.Batches[0].Node, request.IsOffer = best.node, uint32(best.node), best.scans == 0
 		reply, err := g.call(ctx, first.node, request)
 		if err != nil || reply.ScansPerCore == 0 {
 			return reply, err
 		}
-		holders[0] = g.standingOf(first.node, reply)
+		*best = g.store.standingOf(first.node, reply)
 	}
 }
 
@@ -106,18 +120,21 @@ func (g *gather) askHolders(ctx context.Context, one batch, scan *segmentstorepb
 	standings := make(chan standing, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			reply, _ := g.store.callForScan(ctx, node, request)
-			standings <- g.standingOf(node, reply)
+			var said standing
+			if reply, err := g.store.callForScan(ctx, node, request); err == nil {
+				said = g.store.standingOf(node, reply)
+			}
+			standings <- said
 		}()
 	}
 	for range nodes { // each call ends with the context
 		next := <-standings
-		if next.finish == 0 { // as from a failed call, or from release 0.5.0
+		if next.node == 0 {
 			continue
 		}
-		if holders = append(holders, next); next.scans < scansWithoutSlabs {
+		if holders = append(holders, next); next.scans < scansWhileUnready {
 			patience := patienceWhileBusy
-			if next.scans == 0 && !g.store.config.Spared(next.node) {
+			if next.scans == 0 && !next.isSpared {
 				patience = patienceOnceIdle
 			}
 			defer time.AfterFunc(patience, cancel).Stop()
@@ -135,7 +152,7 @@ func (s *Store) standingFor(request *segmentstorepb.ScanRequest) *segmentstorepb
 		return !s.slabs.Has(slabKeeper{s}.need(request.Dataset, bucketID(b), days, request.PinVersion))
 	}
 	if request.NeedsSlabs && len(request.Batches) > 0 && slices.ContainsFunc(request.Batches[0].Buckets, lacksSlabs) {
-		standing.ScansPerCore = scansWithoutSlabs
+		standing.ScansPerCore = scansWhileUnready
 	}
 	return standing
 }

@@ -73,6 +73,7 @@ func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
 				s.scansUnderWay.Store(4 * cores)
 			}
 		}
+		fast.progress.NoteSpeed(time.Second, time.Second)
 		for own, scans := range map[int64]bool{8: true, 10: false} {
 			fast.scansUnderWay.Store(own * cores)
 			fast.Advanced()
@@ -97,4 +98,33 @@ func TestAHolderWithoutSlabsDeclinesThoughItIsIdle(t *testing.T) {
 			}
 		}
 	}, withLanes)
+}
+
+func TestAHolderThatHasRestartedDrawsNoLongScansToItself(t *testing.T) {
+	simulate(t, 15, 1, func(c *cluster) {
+		c.fill()
+		p := c.placement()
+		fresh := c.node(p.Rankings[0][1]).store
+		for _, one := range []struct {
+			isWarming bool
+			others    int64
+			scans     bool
+		}{{true, 10, false}, {false, 1, false}, {false, 3, true}} {
+			if c.slow.Store(0); one.isWarming {
+				c.slow.Store(uint32(fresh.self))
+			}
+			cores := int64(fresh.config.Admission.Cores.Count())
+			for _, id := range c.ids() {
+				if s := c.node(id).store; s != fresh {
+					s.progress.NoteSpeed(time.Second, 10*time.Second)
+					s.scansUnderWay.Store(one.others * cores)
+				}
+			}
+			fresh.scansUnderWay.Store(2 * cores)
+			fresh.Advanced()
+			if c.must(c.scan(p.Rankings[1][0], c.view(), oldDays)); fresh.Advanced() != one.scans {
+				c.t.Errorf("%+v is wrong for a holder with 2 scans a core", one)
+			}
+		}
+	}, func(c *cluster) { c.limits.longScan = 0 })
 }

@@ -80,11 +80,12 @@ func (s *Store) compile(ctx context.Context, job Job, sets []*Set) (*lanes.Job, 
 
 // pauseInCompiling returns what to call before each step.
 func (s *Store) pauseInCompiling(turn *admission.Turn) func() error {
-	var began, paused time.Time
+	var paused time.Time
+	var had time.Duration // leaves out the waits for the core, or else a job would fall further behind for each
 	return func() (err error) {
 		if time.Since(paused) >= admission.Quantum {
-			began = cmp.Or(began, time.Now())
-			err, paused = turn.Yield(max(compileTime, time.Since(began))), time.Now()
+			had += admission.Quantum
+			err, paused = turn.Yield(max(compileTime, had)), time.Now()
 			s.config.Progress.Note()
 		}
 		return err

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/scan"
+	"ration/internal/schema"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -352,4 +354,38 @@ func TestMarksStayWithinTheirRoomAndOnlyAnIdleOneMakesWayForAMorePopular(t *test
 	if take(1, 2*requestsPerAge); len(m.requests) > 2 {
 		t.Errorf("old requests for %d marks are remembered", len(m.requests))
 	}
+}
+
+func TestACompilationThatHasWaitedForTheCoreKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{Admission: admissiontest.New(1), Memory: scanning.NewMemory(0), Progress: new(scanning.Progress)})
+		defer s.Close()
+		work := func(length time.Duration) {
+			turn := s.config.Admission.Cores.Turn(t.Context())
+			defer turn.End()
+			_ = turn.Yield(length) // the context outlasts the test
+			time.Sleep(length)
+		}
+		var others sync.WaitGroup
+		defer others.Wait()
+		began := time.Now()
+		for range 10 {
+			others.Go(func() {
+				for time.Since(began) < time.Minute {
+					work(50 * time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		job := Job{Compile: func(_ []*schema.Schema, _ *cohort.Program, _ *slab.Layout, _ [][]int, _ lanes.Quote, pause func() error) (_ *lanes.Job, err error) {
+			for i := 0; i < 100 && err == nil; i++ {
+				err = pause()
+				time.Sleep(admission.Quantum)
+			}
+			return nil, err
+		}}
+		if _, err := s.compile(t.Context(), job, []*Set{{}}); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("25 ms of compiling ended after %v, with %v", time.Since(began)-time.Second, err)
+		}
+	})
 }

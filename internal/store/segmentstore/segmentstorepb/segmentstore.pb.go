@@ -392,7 +392,7 @@ type ScanReply struct {
 	ScansPerCore int64 `protobuf:"varint,7,opt,name=scans_per_core,json=scansPerCore,proto3" json:"scans_per_core,omitempty"`
 	// The node has no slabs for the job, and its builds keep failing.
 	HasSlabFault bool `protobuf:"varint,8,opt,name=has_slab_fault,json=hasSlabFault,proto3" json:"has_slab_fault,omitempty"`
-	// Comes with scans_per_core: how many times its estimate a scan takes on this node. Release 0.5.0 never says.
+	// Comes with scans_per_core: how many times its estimate a scan takes on this node, or 0 if that is unknown.
 	Slowness float64 `protobuf:"fixed64,9,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// The most scans for each core that any batch found on its node.
 	LongestQueue  int64 `protobuf:"varint,10,opt,name=longest_queue,json=longestQueue,proto3" json:"longest_queue,omitempty"`
