@@ -139,7 +139,10 @@ func (p *Place) tell(verb placeVerb) {
 
 type placeKey struct{}
 
-// Keep renews the place until Leave, and returns a context for the job's scans. It is called at the job's
+// HasLapsed is for a place that has not been kept yet. It is true of a nil one.
+func (p *Place) HasLapsed() bool { return p == nil || time.Since(p.taken) >= placeLease }
+
+// Keep renews the place until Leave, and returns a context for the job's scans. It is called after the job's
 // charge. So jobs that wait for a shard without a leader keep no others out for longer than a lease.
 func (p *Place) Keep(ctx context.Context) context.Context {
 	if p == nil {

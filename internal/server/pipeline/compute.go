@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"ration/internal/admission"
@@ -33,13 +34,15 @@ type executor struct {
 	firstScans firstScans
 	longShots  longShots
 	unstored   unstoredAnswers
+	// awaitingPlaces counts the charged jobs that wait for the cluster's window.
+	awaitingPlaces atomic.Int64
 }
 
 // computeCharged starts on a job that this request was charged for, and ends its turn.
 // The work is put off only if the token is revoked.
 func (ex *executor) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
 	draw := charged.Draw
-	t.madeCharge, t.ctx = charged.Created, t.place.Keep(t.ctx)
+	t.madeCharge = charged.Created
 	computation, started := ex.Ledger.Finisher.Finish(draw, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		growStack()
 		ex.finish(draw, plan, t, publish, end)

@@ -3,12 +3,17 @@ package pipeline
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/query"
 )
+
+// longestWaitAfterCharge leaves a job most of the five minutes in which it is promised to run.
+const longestWaitAfterCharge = 2 * time.Minute
 
 var errNoSlabs = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
 	`No node can build the slabs that this query runs on, and "ration status" tells an operator why. Nothing was charged. Retry with the same ID.`)
@@ -23,9 +28,17 @@ func (s *Service) awaitSlabs(ctx context.Context, user *catalog.User, p prepared
 	})
 }
 
-// enterCluster gives a cohort job a place in the cluster's window, if its dataset has one. Only the wait for that ends with the request.
+// windowHolders returns the number of holders that sizes the cluster's window for a job, or 0 if the job needs no place there.
+func (c *Config) windowHolders(dataset *catalog.Dataset, plan *query.Plan) int {
+	if plan.Program == nil && !plan.UsesLanes() {
+		return 0
+	}
+	return c.Rows.FewHolders(dataset.ID)
+}
+
+// enterCluster gives a job a place in the cluster's window, if it needs one. Only the wait for that ends with the request.
 func (s *Service) enterCluster(asking, deciding context.Context, user *catalog.User, p prepared, request *client.Request, t *turn) error {
-	holders := s.Rows.FewHolders(p.dataset.ID)
+	holders := s.windowHolders(p.dataset, p.Plan)
 	if holders == 0 {
 		return nil
 	}
@@ -37,6 +50,23 @@ func (s *Service) enterCluster(asking, deciding context.Context, user *catalog.U
 		t.place, err = s.Cluster.Enter(asking, p.dataset.ID, holders)
 		return err
 	})
+}
+
+// keepPlace has a charged job keep its place in the cluster's window, or first wait for one. Many jobs
+// can be charged at once without one, as when a shard comes back from a stall, or when budget is unlocked.
+func (ex *executor) keepPlace(t *turn, dataset *catalog.Dataset, plan *query.Plan, requestBytes int) {
+	holders := ex.windowHolders(dataset, plan)
+	if holders > 0 && t.place.HasLapsed() {
+		if t.place.Leave(); t.madeCharge {
+			t.stepAside(ex.Admission, requestBytes)
+		}
+		ex.awaitingPlaces.Add(1)
+		defer ex.awaitingPlaces.Add(-1)
+		ctx, cancel := context.WithTimeout(t.ctx, longestWaitAfterCharge)
+		defer cancel()
+		t.place, _ = ex.Cluster.Enter(ctx, dataset.ID, holders) // a charged job goes ahead even without one
+	}
+	t.ctx = t.place.Keep(t.ctx)
 }
 
 // hold has a job that is about to pay wait, outside the node's window and without its memory. It returns at once for any other.

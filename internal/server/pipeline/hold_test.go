@@ -12,6 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport/transporttest"
+	"ration/internal/ledger/client"
 	"ration/internal/schema"
 	"ration/internal/trim"
 )
@@ -74,23 +75,47 @@ func TestNoJobPaysWhileBuildsKeepFailing(t *testing.T) {
 	f.answered(0, "job", request)
 }
 
+// fillCluster gives the first node a window for the dataset with lanes, and returns all of its places.
+func fillCluster(f *fixture) (places []*admission.Place) {
+	window := admission.NewClusterWindow(transporttest.New(f.t, 1).Node(1), f.catalog.View, admission.NewCores(1))
+	for isFull := false; !isFull; {
+		var place *admission.Place
+		place, isFull = window.TryEnter(admission.For(f.t.Context(), uint32(100+len(places))), f.catalog.View().Dataset("labs").ID, 1)
+		place.Keep(f.t.Context())
+		places = append(places, place)
+	}
+	f.nodes[0].Cluster = window
+	f.holders.Store(1)
+	return places
+}
+
+func TestAJobThatWasChargedWithoutAPlaceWaitsForOne(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	request, node := inLanes(f), f.nodes[0]
+	places := fillCluster(f)
+	f.holders.Store(0)
+	f.beforeCharge.Store(new(func() { f.holders.Store(1) }))
+	var job sync.WaitGroup
+	job.Go(func() { f.answered(0, "job", request) })
+	f.await("the job to wait", func() bool { return node.executor.awaitingPlaces.Load() == 1 })
+	if stored, err := node.Ledger.Find(t.Context(), f.user, "job"); err != nil || stored.State != client.Charged || !(worker{node}).Advanced() {
+		t.Errorf("the job is %+v, with %v, or its node would give it up", stored, err)
+	}
+	for _, place := range places {
+		place.Leave()
+	}
+	job.Wait()
+}
+
 func TestAFullClusterHoldsBackOnlyCohortJobsThatWouldPay(t *testing.T) {
 	f := newFixture(t, 1, immediate())
 	request, node := inLanes(f), f.nodes[0]
-	node.Cluster = admission.NewClusterWindow(transporttest.New(t, 1).Node(1), f.catalog.View, admission.NewCores(1))
 	paying := request
 	paying.Reuse = new(false)
 	f.answered(0, "earlier", paying)
 	f.awaitStored("earlier")
-	f.holders.Store(1) // only now, since a job gives its place back some time after its answer
 
-	var places []*admission.Place
-	for isFull := false; !isFull; {
-		var place *admission.Place
-		place, isFull = node.Cluster.TryEnter(admission.For(t.Context(), uint32(100+len(places))), f.catalog.View().Dataset("labs").ID, 1)
-		place.Keep(t.Context())
-		places = append(places, place)
-	}
+	places := fillCluster(f)
 	var held sync.WaitGroup
 	held.Go(func() { f.answered(0, "held", paying) })
 	f.await("the job to step aside", func() bool { return node.Admission.Usage()["held_jobs"].Used == 1 })

@@ -55,6 +55,8 @@ type fixture struct {
 	faulty atomic.Bool
 	// afterPlanning runs once, between the planning and the submission of the next job.
 	afterPlanning atomic.Pointer[func()]
+	// beforeCharge runs once, when the next job has passed all that could hold it back.
+	beforeCharge atomic.Pointer[func()]
 	// beforeRelease, once it has run, makes Lost say that the ledger has let the rows go.
 	beforeRelease atomic.Pointer[func()]
 	// panicsIn names a method that panics.
@@ -159,7 +161,13 @@ func (f *fixture) AwaitSlabs(context.Context, uint32, day.Range) bool {
 	return !f.buildsFail.Load()
 }
 
-func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
+func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool {
+	if meanwhile := f.beforeCharge.Swap(nil); meanwhile != nil {
+		(*meanwhile)()
+	}
+	return f.reachable.Load() > 0
+}
+
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool {
 	if meanwhile := f.beforeRelease.Swap(nil); meanwhile != nil {
 		(*meanwhile)()

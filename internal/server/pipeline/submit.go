@@ -117,7 +117,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 			return found(s.Ledger.Earlier(deciding, user, planned, err))
 		}
 	}
-	if free == nil && (p.UsesLanes() || p.Program != nil) {
+	if free == nil {
 		if err := s.enterCluster(ctx, deciding, user, p, planned, t); err != nil {
 			return found(s.Ledger.Earlier(deciding, user, planned, err))
 		}

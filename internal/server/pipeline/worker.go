@@ -35,7 +35,8 @@ func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
 	return err == nil, ctx.Err()
 }
 
-func (w worker) Advanced() bool { return w.Rows.Advanced() }
+// Advanced counts a wait for the cluster's window as progress, since the job would only wait again on another node.
+func (w worker) Advanced() bool { return w.Rows.Advanced() || w.executor.awaitingPlaces.Load() > 0 }
 
 func (w worker) Hurry() { w.Answers.Hurry() }
 

@@ -18,13 +18,13 @@ import (
 
 const (
 	mostSubstitutes = 4
-	// A holder that is spared, or slow, counts as having this many more scans for each core. So it shares only a backlog.
+	// A holder that is spared, or slow, counts as having this many more scans for each core. So it gets none while another is idle.
 	// Spared nodes are not spread evenly over the groups, so a group may have only one or two others.
-	sparedScans = 1.5
+	sparedScans = 0.75
 	// A holder that lacks a scan's slabs, or has just restarted, counts as having this many.
 	scansWhileUnready = 1 << 20
-	// Once one holder has given its standing, the others have so long to give theirs.
-	patienceWhileBusy, patienceOnceIdle = 50 * time.Millisecond, 5 * time.Millisecond
+	// Once a busy holder has given its standing, the others have this long to give theirs.
+	standingPatience = 40 * time.Millisecond
 )
 
 // isLong goes by public and noisy numbers alone.
@@ -72,29 +72,31 @@ func (s *Store) standingOf(node transport.NodeID, reply *segmentstorepb.ScanRepl
 	return standing{node, reply.ScansPerCore, reply.Slowness, s.config.Spared(node)}
 }
 
-// soonest returns the first of the holders that should finish a scan soonest. Each shares its cores among all
-// the scans that it has. One whose speed is unknown counts as the slowest, so that it draws no more than its share.
-func soonest(holders []standing) *standing {
+// cheapest returns the first of the holders on which a scan adds least to all waits. It shares a core with the scans there, so it waits
+// for each of them, and each waits for it. A holder whose speed is unknown counts as the slowest, so that it draws no more than its share.
+func cheapest(holders []standing) *standing {
 	slowest := slices.MaxFunc(holders, func(a, b standing) int { return cmp.Compare(a.slowness, b.slowness) }).slowness
-	finish := func(holder standing) float64 {
-		scans := float64(holder.scans + 1)
+	cost := func(holder standing) float64 {
+		scans := float64(holder.scans)
 		if holder.isSpared {
 			scans += sparedScans
 		}
-		return scans * cmp.Or(holder.slowness, slowest, 1)
+		return (1 + 2*scans) * cmp.Or(holder.slowness, slowest, 1)
 	}
-	return &holders[slices.Index(holders, slices.MinFunc(holders, func(a, b standing) int { return cmp.Compare(finish(a), finish(b)) }))]
+	return &holders[slices.Index(holders, slices.MinFunc(holders, func(a, b standing) int { return cmp.Compare(cost(a), cost(b)) }))]
 }
 
-// offer has a request served by the holder of its first batch that should finish it soonest. The batch's node becomes the one that was called last.
+// offer has a request served by the cheapest holder of its first batch. The batch's node becomes the one that was called last.
 // A holder that was idle declines if another scan has come first, and the choice is then made again.
 func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
-	holders := g.askHolders(ctx, *first, request)
-	if len(holders) == 0 {
+	if len(first.substitutes) == 0 {
 		return g.call(ctx, first.node, request)
 	}
-	for {
-		best := soonest(holders)
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	holders := g.store.askHolders(asking, *first, request)
+	for holders.await() {
+		best := cheapest(holders.known)
 		first.node, request.Batches[0].Node, request.IsOffer = best.node, uint32(best.node), best.scans == 0
 		reply, err := g.call(ctx, first.node, request)
 		if err != nil || reply.ScansPerCore == 0 {
@@ -102,46 +104,58 @@ func (g *gather) offer(ctx context.Context, first *batch, request *segmentstorep
 		}
 		*best = g.store.standingOf(first.node, reply)
 	}
+	return g.call(ctx, first.node, request)
 }
 
-// askHolders returns the standings of those of a batch's holders that give one in time, in the batch's order. It asks none if there is no choice.
-// The question starts no scan. So a holder that has just been lost costs no timeout, and no further pass with a longer delay.
-func (g *gather) askHolders(ctx context.Context, one batch, scan *segmentstorepb.ScanRequest) (holders []standing) {
-	if len(one.substitutes) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
+// askedHolders are those of one batch, whose standings are on their way.
+type askedHolders struct {
+	known    []standing
+	arriving chan standing // with a zero one for each call that has failed
+	awaited  int
+	until    time.Time // is zero until a holder that is ready has answered
+}
+
+// askHolders starts no scan. So a holder that has just been lost costs no timeout, and no further pass with a longer delay.
+func (s *Store) askHolders(ctx context.Context, one batch, scan *segmentstorepb.ScanRequest) *askedHolders {
 	request := &segmentstorepb.ScanRequest{
 		OnlyProgress: true, Dataset: scan.Dataset, PinVersion: scan.PinVersion, Batches: encodeBatches([]batch{{buckets: one.buckets}}),
 		NeedsSlabs: scan.NeedsSlabs, FirstDay: scan.FirstDay, LastDay: scan.LastDay,
 	}
 	nodes := append([]transport.NodeID{one.node}, one.substitutes...)
-	standings := make(chan standing, len(nodes))
+	asked := &askedHolders{arriving: make(chan standing, len(nodes)), awaited: len(nodes)}
 	for _, node := range nodes {
 		go func() {
 			var said standing
-			if reply, err := g.store.callForScan(ctx, node, request); err == nil {
-				said = g.store.standingOf(node, reply)
+			if reply, err := s.callForScan(ctx, node, request); err == nil {
+				said = s.standingOf(node, reply)
 			}
-			standings <- said
+			asked.arriving <- said
 		}()
 	}
-	for range nodes { // each call ends with the context
-		next := <-standings
-		if next.node == 0 {
-			continue
+	return asked
+}
+
+// await returns once a holder that is not spared is known to be idle, or no more standings are worth a wait. It reports whether any is known.
+func (a *askedHolders) await() bool {
+	isFree := func(holder standing) bool { return holder.scans == 0 && !holder.isSpared }
+	for ; a.awaited > 0 && !slices.ContainsFunc(a.known, isFree); a.awaited-- {
+		var patience <-chan time.Time
+		if !a.until.IsZero() && len(a.arriving) == 0 {
+			patience = time.After(time.Until(a.until))
 		}
-		if holders = append(holders, next); next.scans < scansWhileUnready {
-			patience := patienceWhileBusy
-			if next.scans == 0 && !next.isSpared {
-				patience = patienceOnceIdle
+		select {
+		case <-patience:
+			return true
+		case next := <-a.arriving:
+			if next.node == 0 {
+				continue
 			}
-			defer time.AfterFunc(patience, cancel).Stop()
+			if a.known = append(a.known, next); a.until.IsZero() && next.scans < scansWhileUnready {
+				a.until = time.Now().Add(standingPatience)
+			}
 		}
 	}
-	slices.SortFunc(holders, func(a, b standing) int { return slices.Index(nodes, a.node) - slices.Index(nodes, b.node) })
-	return holders
+	return len(a.known) > 0
 }
 
 // standingFor says how well this node could take a request's first batch.

@@ -38,7 +38,7 @@ func TestALongScanGoesToAnIdleHolderOrElseToTheLeastBusy(t *testing.T) {
 	}, func(c *cluster) { c.limits.firstClassRows, c.limits.longScan = 25, 0 })
 }
 
-func TestASparedHolderSharesOnlyABacklogOfLongScans(t *testing.T) {
+func TestASparedHolderTakesALongScanOnlyIfItHasFewerThanTheRest(t *testing.T) {
 	simulate(t, 15, 1, func(c *cluster) {
 		c.fill()
 		p := c.placement()
@@ -47,7 +47,7 @@ func TestASparedHolderSharesOnlyABacklogOfLongScans(t *testing.T) {
 		for _, one := range []struct {
 			own, others int64
 			scans       bool
-		}{{0, 1, false}, {0, 2, true}, {8, 10, true}, {9, 10, false}} {
+		}{{0, 0, false}, {0, 1, true}, {9, 10, true}, {10, 10, false}} {
 			cores := int64(spared.config.Admission.Cores.Count())
 			for _, id := range c.ids() {
 				c.node(id).store.scansUnderWay.Store(one.others * cores)
