@@ -46,11 +46,10 @@ func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
 		return nil, errors.New("there are no keys for the vault's S3 bucket: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
 			"or access_key_id and secret_access_key in each node's vault.yaml")
 	}
-	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	transport, err := newS3Transport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = 2 * mostCallsOfNode // or a record's write could find no open connection during a load
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: regionOf(place), Transport: transport,

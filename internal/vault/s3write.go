@@ -1,0 +1,41 @@
+package vault
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// wholeWriteBytes is the most of a request that is given to the system in one piece.
+const wholeWriteBytes = 64 << 10
+
+// s3Transport sends a small file together with its headers. MinIO locks a file once it has the headers of a conditional write. If the
+// machine then died before it sent the body, its shard's next leader could not read the record until MinIO gave up on the connection.
+type s3Transport struct{ *http.Transport }
+
+func newS3Transport(isSecure bool) (s3Transport, error) {
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return s3Transport{}, err
+	}
+	transport.MaxIdleConnsPerHost = 2 * mostCallsOfNode // or a record's write could find no open connection during a load
+	transport.WriteBufferSize = wholeWriteBytes
+	return s3Transport{transport}, nil
+}
+
+// RoundTrip gives net/http a body that it knows to be in memory, since it sends the headers of any other ahead.
+func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.ContentLength <= 0 || request.ContentLength > wholeWriteBytes {
+		return t.Transport.RoundTrip(request)
+	}
+	defer request.Body.Close()
+	body := make([]byte, request.ContentLength)
+	if _, err := io.ReadFull(request.Body, body); err != nil {
+		return nil, err
+	}
+	whole := *request
+	whole.Body = io.NopCloser(bytes.NewReader(body))
+	return t.Transport.RoundTrip(&whole)
+}
