@@ -125,7 +125,13 @@ func printAnswerNotes(w io.Writer, job *client.Job, price *client.Price) {
 	for _, note := range job.Notes {
 		fmt.Fprintln(w, "Note:", printable(note))
 	}
-	fmt.Fprintf(w, "Intervals cover 95%%. Protected unit: %s\n", printable(job.Unit))
+	for column := range job.Columns {
+		if isNoisy(job, column) {
+			fmt.Fprint(w, "Intervals cover 95%. ")
+			break
+		}
+	}
+	fmt.Fprintln(w, "Protected unit:", printable(job.Unit))
 	switch {
 	case job.Reused:
 		fmt.Fprintf(w, "Job %s reused an earlier answer, free.\n", job.ID)

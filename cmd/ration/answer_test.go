@@ -37,6 +37,14 @@ Job a cost ρ = 0.0001 on each of 7 days, 2026-12-01 to 2026-12-07.
 	}
 }
 
+func TestAnExactAnswerClaimsNoIntervals(t *testing.T) {
+	job := parseJob(t, `{"id": "a", "unit": "none: lookups are public", "columns": ["code"], "rows": [["A"]], "intervals": [[null]]}`)
+	var got strings.Builder
+	if printAnswer(&got, job, nil); strings.Contains(got.String(), "Intervals") {
+		t.Errorf("got\n%s", got.String())
+	}
+}
+
 func TestAnEstimateShowsOnlyMeaningfulDigits(t *testing.T) {
 	for _, test := range []struct {
 		cell     any

@@ -196,7 +196,7 @@ func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock 
 	}
 	rows := [][]string{
 		{"Protected unit", r.Unit}, {"Cap", limit}, {"Signed by", describeSigner(r, options)},
-		{"Ledger", fmt.Sprintf("%d jobs in %d charges on %d shards; %d catalog changes", r.Jobs, r.Charges, r.Shards, r.Changes)},
+		{"Ledger", fmt.Sprintf("%d jobs in %d charges on %s; %d catalog changes", r.Jobs, r.Charges, count(r.Shards, "shard"), r.Changes)},
 		{"Answers", answers},
 	}
 	if a := r.Answers; a != nil && a.Repeated+a.OtherDatasets+a.NotAnswers > 0 {

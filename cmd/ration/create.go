@@ -44,11 +44,11 @@ func newDatasetCreate() *cobra.Command {
 		return printResult(command, dataset, func(w io.Writer) {
 			fmt.Fprintf(w, "Created %s.\n\n", dataset.Name)
 			printMeaning(w, dataset.Schema, buysOf(dataset.Schema, *analysts))
-			table, orFolder := "", ""
+			input, orFile := "FILE", ""
 			if len(dataset.Schema.Tables) > 1 {
-				table, orFolder = " --table NAME", "\nOr leave out --table, and give a folder that has a file for each table."
+				input, orFile = "FOLDER", "\nThe folder has a file for each table. To load one table, give its file and --table NAME."
 			}
-			fmt.Fprintf(w, "\nNext: ration load %s FILE%s --from DATE --to DATE%s\n", dataset.Name, table, orFolder)
+			fmt.Fprintf(w, "\nNext: ration load %s %s --from DATE --to DATE%s\n", dataset.Name, input, orFile)
 		})
 	})
 	create := command.RunE
@@ -93,7 +93,7 @@ func describeCap(declared *schema.Dataset) string {
 }
 
 // describeWorstLoss says what a whole patient can lose once every day is spent. The longest period that it
-// names is three years, or all of the loaded days if they span more.
+// names is three years, or all of the loaded days if they span more. Those are calendar years, with their leap days.
 func describeWorstLoss(declared *schema.Dataset, loaded []client.Span) string {
 	unit := declared.Unit
 	epsilon := func(days, years int) string {
@@ -105,14 +105,14 @@ func describeWorstLoss(declared *schema.Dataset, loaded []client.Span) string {
 		return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s on 3 days and %s on 150, at δ = %g: a frequent patient is not protected",
 			epsilon(1, 1), epsilon(3, 1), epsilon(150, 1), delta)
 	}
-	years, days := 3, 3*schema.YearDays
+	years := 3
 	if len(loaded) > 0 {
 		first, last := loaded[0].From, loaded[len(loaded)-1].To
 		for !first.Time().AddDate(years, 0, 0).After(last.Time()) {
 			years++
 		}
-		days = max(years*schema.YearDays, int(last-first)+1) // the span may have leap days
 	}
+	days := years*schema.YearDays + (years+3)/4
 	return fmt.Sprintf("ε = %s for a patient seen on 1 day, %s for any patient over 1 year and %s over %d years, at δ = %g",
 		epsilon(1, 1), epsilon(unit.DaysPerYear, 1), epsilon(unit.MostDays(days), (days+schema.YearDays-1)/schema.YearDays), years, delta)
 }

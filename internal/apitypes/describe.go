@@ -30,12 +30,20 @@ func DescribeCharge(cost privacy.Rho, from, to day.Day) string {
 func (p Price) Sentence() string {
 	sentence := fmt.Sprintf("That is %s, charged on %s.", p.parts(), p.rows())
 	if p.Wide != nil {
-		sentence += " Of that, a wide charge is " + p.Wide.describe() + "."
+		sentence += " Of that, a wide charge is " + p.describeWide() + "."
 	}
 	return sentence
 }
 
-func (w *WideCharge) describe() string { return DescribeCharge(w.Cost, w.From, w.To) }
+func (p Price) describeWide() string {
+	charge, whole := DescribeCharge(p.Wide.Cost, p.Wide.From, p.Wide.To), "the patient share"
+	if p.Wide.Limit == 0 {
+		return charge
+	} else if p.Project != "" {
+		whole = "the reserve's wide part"
+	}
+	return fmt.Sprintf("%s, which is %s of %s", charge, Percent(float64(p.Wide.Cost)/float64(p.Wide.Limit)), whole)
+}
 
 func (p Price) parts() string {
 	whole := "your share"
@@ -68,8 +76,8 @@ func (q Quote) Facts() [][]string {
 	}
 	if q.Price.Cap > 0 { // a node of release 0.3.0 gives none
 		add("", q.Price.parts())
-		if wide := q.Price.Wide; wide != nil {
-			add("Wide", wide.describe())
+		if q.Price.Wide != nil {
+			add("Wide", q.Price.describeWide())
 			add("", fmt.Sprintf("One patient adds little to this answer, however many days they have. So every day within a year of yours pays a little, "+
 				"where the daily price would take ρ = %s from each of yours.", q.DailyCost))
 		}

@@ -22,6 +22,8 @@ type WideCharge struct {
 	From day.Day     `json:"from" doc:"First day that pays it, whether or not that is loaded."`
 	To   day.Day     `json:"to"`
 	Cost privacy.Rho `json:"cost" doc:"ρ on each of these days. It is a part of the job's cost, and the rest pays for running time on the days that are read."`
+	// Limit usually runs out before the share or the cap does.
+	Limit privacy.Rho `json:"limit,omitempty" doc:"The most that all wide charges may spend on a day: the patient share, or the wide part of the project's reserve."`
 }
 
 // Slice names the values of one column on which a job is charged.

@@ -239,3 +239,15 @@ func TestAWideJobIsToldThatItsProjectHasNothingForIt(t *testing.T) {
 	_, err = c.Admin.Query(t.Context(), request)
 	clustertest.Must(t, err)
 }
+
+func TestAWideJobsPriceSaysWhatItTakesOfItsProjectsWidePart(t *testing.T) {
+	t.Parallel()
+	c := startStudy(t, "0.5")
+	c.Run("project", "create", "study", "--dataset", "clinic", "--from", "2023-01-01", "--to", "2025-12-31", "--part", "0.25",
+		"--members", "admin", "--approval", "IRB 7", "--ends", "30d")
+	price := quoteOf(t, c.Admin, inProject("study", c.request("SELECT COUNT(DISTINCT id) FROM clinic", studyYears, "0.01"))).Price
+	if half := price.Share / 2; price.Wide.Limit < half-1 || price.Wide.Limit > half+1 {
+		t.Errorf("wide charges may spend %s of a reserve of %s, with a patient share of a half", price.Wide.Limit, price.Share)
+	}
+	wantPrinted(t, price.Sentence(), "of the reserve's wide part")
+}

@@ -65,7 +65,7 @@ func TestAWideJobIsQuotedChargedAndReusedLikeItsDailyTwin(t *testing.T) {
 	}
 	wantSpent(t, cluster, days, quote.Cost.String())
 	wantSpent(t, cluster, day.Range{First: days.First - 100, Last: days.First - 1}, around.Cost.String())
-	wantPrinted(t, cluster.Run("jobs", "get", "wide"), "a wide charge is ρ = "+around.Cost.String())
+	wantPrinted(t, cluster.Run("jobs", "get", "wide"), "a wide charge is ρ = "+around.Cost.String(), "of the patient share")
 
 	// An excerpt is no less accurate than it asks, however little its own wide charge would be.
 	excerpt.Rho, excerpt.MaxCost = "0.005", 0

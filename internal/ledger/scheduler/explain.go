@@ -41,7 +41,7 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 	if !claim.IsWide() || verdict.Obstacle >= budget.Obstacle_OBSTACLE_MISSING_DAY || verdict.AwaitsVault {
 		return explainCost(verdict, claim, patience, settings)
 	}
-	const advice = ` With "daily": true it would pay more, but only on the days that it reads, and nothing from the patient share.`
+	const advice = ` With the option "daily" it would pay more, but only on the days that it reads, and nothing from the patient share.`
 	tightest := day.Day(verdict.Tightest)
 	if verdict.InShare {
 		code, message, wait = explainShare(verdict, claim.Wide, patience, settings)
@@ -60,7 +60,7 @@ func explainReserve(verdict *budget.Verdict, claim budget.Claim) string {
 	tightest, free := day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	if verdict.InShare || !claim.Days.Contains(tightest) {
 		return fmt.Sprintf("This job is about whole patients, so it asks for rho %s on every day from %s, and its project has %s left for such jobs on %s. "+
-			`Ask for less, or pay the daily price with "daily": true, or ask the steward for another project.`, claim.Wide.Cost, claim.Wide.Days, free, tightest)
+			`Ask for less, or pay the daily price with the option "daily", or ask the steward for another project.`, claim.Wide.Cost, claim.Wide.Days, free, tightest)
 	}
 	return fmt.Sprintf("This job asks for rho %s a day, and its project has %s left on %s. Ask for less, or ask the steward for another project.", claim.Cost, free, tightest)
 }

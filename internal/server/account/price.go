@@ -16,8 +16,9 @@ import (
 // If the ledger has not said, or the days have nothing left, the share is 0, and the dataset's settings stand in.
 func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim, share privacy.Rho) apitypes.Price {
 	price := apitypes.Price{Cost: claim.Cost, Cap: dataset.Schema.DayCap(), Share: share}
+	wideLimit := patientShareOf(dataset.Schema)
 	if project := s.catalog.View().ProjectByID(claim.Project); project != nil {
-		price.Project, price.Share = project.Name, project.Reserve.Cost
+		price.Project, price.Share, wideLimit = project.Name, project.Reserve.Cost, project.Reserve.Wide.Cost
 	} else if share <= 0 {
 		price.Share = client.EqualShare(s.catalog.View(), dataset, claim)
 	}
@@ -28,9 +29,14 @@ func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim, share priv
 		price.Slice = &apitypes.Slice{Column: dataset.Schema.NameOf(table, column), Values: valuesInWords(column, slice.Ranges()), Cost: claim.Sliced.Cost}
 	}
 	if claim.IsWide() {
-		price.Wide = &apitypes.WideCharge{From: claim.Wide.Days.First, To: claim.Wide.Days.Last, Cost: claim.Wide.Cost}
+		price.Wide = &apitypes.WideCharge{From: claim.Wide.Days.First, To: claim.Wide.Days.Last, Cost: claim.Wide.Cost, Limit: wideLimit}
 	}
 	return price
+}
+
+// patientShareOf returns the most that wide charges may spend on one day of a dataset.
+func patientShareOf(declared *schema.Dataset) privacy.Rho {
+	return (&budget.Settings{PatientPercent: uint32(declared.Unit.SharePercent())}).WideLimit(declared.DayCap())
 }
 
 // valuesInWords spells ascending ranges of a slice's values, as in "F001, F003 to F007, NULL".

@@ -98,7 +98,7 @@ func reserveOf(dataset *catalog.Dataset, asked apitypes.NewProject) (budget.Clai
 		return budget.Claim{}, badProject("part must be above 0 and at most 1")
 	}
 	dayCap := dataset.Schema.DayCap()
-	share := (&budget.Settings{PatientPercent: uint32(dataset.Schema.Unit.SharePercent())}).WideLimit(dayCap)
+	share := patientShareOf(dataset.Schema)
 	cost, wide := asked.Rho, min(asked.Rho, share)
 	if asked.Part != 0 {
 		cost, wide = partOf(dayCap, asked.Part), partOf(share, asked.Part)

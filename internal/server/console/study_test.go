@@ -31,6 +31,9 @@ func TestAStudyIsDrawnAndItsConceptsAreFound(t *testing.T) {
 	b := openTab(t, chromium, cluster.Node(1).URL)
 	b.signIn(cluster.AdminToken)
 
+	// The first query can run, although the schema's first table has no days.
+	b.expect("#price", "Cost", "2025-01-01 to 2026-12-31")
+
 	b.set("#sql", "SELECT COUNT(DISTINCT person_id) FROM drug_exposure WHERE drug_concept_id IN ")
 	b.await(`/person_id\s*patient/.test(document.querySelector("#atlas + details").textContent)`)
 	b.click("#concepts > summary")

@@ -6,8 +6,9 @@ import { percent, range, rho } from "./format.js";
 
 const describeParts = (price) => `${percent(price.part_of_share)} of ${price.project ? `the reserve of ${price.project}` : "your share"} and ${percent(price.part_of_cap)} of a day's cap`;
 const describeSlice = ({ slice }) => (slice ? [el("code", slice.column), ` ${slice.values}`] : "all rows");
-const describeWide = (wide) => `ρ = ${rho(wide.cost)} on every day of ${range(wide)}`;
-const wideFacts = ({ wide }) => (wide ? [["Wide", `Of that, ${describeWide(wide)}, since it is about whole patients`]] : []);
+const widePart = ({ wide, project }) => (wide.limit ? ` (${percent(wide.cost / wide.limit)} of ${project ? "the reserve's wide part" : "the patient share"})` : "");
+const describeWide = (price) => `ρ = ${rho(price.wide.cost)} on every day of ${range(price.wide)}${widePart(price)}`;
+const wideFacts = (price) => (price.wide ? [["Wide", `Of that, ${describeWide(price)}, since it is about whole patients`]] : []);
 
 // A node of release 0.3.0, behind the same balancer, gives a quote without a price.
 export const priceFacts = ({ price, available }) =>
@@ -17,7 +18,7 @@ export const priceFacts = ({ price, available }) =>
 export function paidPrice(id) {
   const sentence = el("span");
   get(`/v1/prices/${encodeURIComponent(id)}`).then((price) => fill(sentence, `That is ${describeParts(price)}, charged on `, describeSlice(price), ". ",
-    price.wide && `It includes a wide charge of ${describeWide(price.wide)}. `), () => {});
+    price.wide && `It includes a wide charge of ${describeWide(price)}. `), () => {});
   return sentence;
 }
 

@@ -312,15 +312,15 @@ function readDraft(text) {
 function firstDraft(dataset) {
   if (!dataset) return { ...blank };
   const { from, to } = dataset.loaded.at(-1);
-  const { name, columns = [] } = tablesOf(dataset.schema)[0];
+  const tables = tablesOf(dataset.schema);
+  const events = tables.filter(({ day }) => day.column);
+  const { name, columns = [] } = events.find((table) => table.rows_per_patient !== 1) ?? events[0] ?? tables[0]; // visits, and not deaths
+  const { unit } = dataset.schema;
   const source = name === dataset.name ? name : `${dataset.name}.${name}`;
   const key = columns.find((column) => column.values?.length <= 20)?.name;
-  return {
-    ...blank,
-    sql: key ? `SELECT ${key}, COUNT(*)\nFROM ${source}\nGROUP BY ${key}` : `SELECT COUNT(*) FROM ${source}`,
-    from: dateOf(Math.max(secondsOf(from), secondsOf(to) - 6 * daySeconds)),
-    to,
-  };
+  // With a patient share, a count of patients over all days is the cheap question. Otherwise it is one of a week's rows.
+  const [count, first] = unit.patient_share ? [`COUNT(DISTINCT ${unit.column})`, from] : ["COUNT(*)", dateOf(Math.max(secondsOf(from), secondsOf(to) - 6 * daySeconds))];
+  return { ...blank, sql: key ? `SELECT ${key}, ${count}\nFROM ${source}\nGROUP BY ${key}` : `SELECT ${count} FROM ${source}`, from: first, to };
 }
 
 function describeQuote(quote, edit) {
