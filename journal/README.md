@@ -260,3 +260,4 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Trying to break five arguments](breaking-the-arguments.md)
 - [A trial of cohort SQL](trial-of-cohort-sql.md)
 - [A trial of the manual](trial-of-the-manual.md)
+- [A newcomer's reading of 0.6.0](newcomer-in-0.6.0.md)

@@ -76,7 +76,7 @@ func TestEveryPageWithExamplesIsRun(t *testing.T) {
 
 func TestAStewardGetsFromFilesToAnAnswer(t *testing.T) {
 	output := runShell(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), firstDatasetPage)
-	for _, shown := range []string{`a year's patients [1-9]\d+ times within ± 100,`, `load health FILE --table NAME`, `health\.labs as south`, `patients\n\d{4} ± `} {
+	for _, shown := range []string{`a year's patients [1-9]\d+ times within ± 100,`, `load health FOLDER`, `health\.labs as south`, `patients\n\d{4} ± `} {
 		if !regexp.MustCompile(shown).MatchString(output) {
 			t.Errorf("the output has nothing like %s", shown)
 		}
