@@ -66,8 +66,6 @@ The architecture page's names were all right. Its path had four gaps, where the 
 before it: from `submit` to the planner, to the ledger and to the scan, and from `Prepare` to its steps. The page now
 names those calls.
 
-TIMES
-
 ## A second reading of the rewrite
 
 The pages were compared with their text at 9656c0e8. The architecture, storage, simulation and glossary pages were only
