@@ -66,10 +66,13 @@ The architecture page's names were all right. Its path had four gaps, where the 
 before it: from `submit` to the planner, to the ledger and to the scan, and from `Prepare` to its steps. The page now
 names those calls.
 
+The README said that its tests take two minutes after the build. On two cores, from an empty build cache with the modules
+already downloaded, the build took 2 min 43 s and the tests 1 min 7 s more. The tests alone took 3 min 40 s from an empty
+cache, and 5 min 5 s in a run that shared those cores with other tests. The README now gives these times.
+
 ## A second reading of the rewrite
 
-The pages were compared with their text at 9656c0e8. The architecture, storage, simulation and glossary pages were only
-read as they are now. The privacy argument had kept its meaning. About fifty limits and conditions had been dropped
+The pages were compared with their text at 9656c0e8. The simulation page was only read as it is now, and the performance and statistics pages were not compared. The privacy argument had kept its meaning. About fifty limits and conditions had been dropped
 elsewhere, and were put back. These had changed in meaning:
 
 | Page | The rewrite said | What holds |
