@@ -25,7 +25,7 @@ class Folders:
     def __init__(self, session: Session) -> None:
         columns = {"edition": {"type": "integer", "min": 0, "max": EDITIONS}}
         declared = {"name": NAME, "cap": {"rho": 1000000}, "unlock": "immediate"}
-        declared["unit"] = {"column": "id", "days_per_year": 1}
+        declared["unit"] = {"column": "id", "days_per_year": 2, "burst": 1}
         declared["tables"] = {
             "people": {"one_row_per": "patient", "columns": columns},
             "calls": {"day": {"column": "day"}, "rows_per_day": 1, "columns": columns},
