@@ -525,7 +525,7 @@ func TestATestOfAnEndThatNamesADateFromMaxOnIsRefused(t *testing.T) {
 	}
 }
 
-// Such a query keeps its small program and its stored answers, and runs during an upgrade.
+// Such a query keeps its small program and its stored answers.
 func TestAnEndStaysCompactIfMaxIsAsGoodAsInfinity(t *testing.T) {
 	for _, tail := range []string{
 		"COUNT(*) FROM enrolment WHERE DATE '2026-07-01' BETWEEN start_day AND COALESCE(end_day, '9999-12-31')",

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 	"ration/internal/testing/clinic"
 )
 
@@ -52,34 +54,41 @@ func edited(sql string, random *rand.Rand) string {
 	}
 }
 
-// FuzzPlanner edits a random query of events, cohorts, spans or lookups a few times. It must end in a refusal, or in
+const queryKinds = 7
+
+var clinicWithCodes = clinic.WithLookups(clinic.Visits)
+
+// randomQuery draws a query of events, cohorts, spans or lookups.
+func randomQuery(kind uint8, seed uint64) (sql string, _ *schema.Dataset, _ day.Range) {
+	dataset, days, random := members, memberDays, rand.New(rand.NewPCG(seed, 13))
+	switch kind % queryKinds {
+	case 0:
+		sql, dataset, days = clinic.RandomQuery(seed), clinicWithCodes, clinic.Days
+	case 1:
+		sql, dataset, days = clinic.RandomNestedQuery(seed), clinicWithCodes, clinic.Days
+	case 2:
+		sql, days = randomCohortQuery(seed), wardDays
+	case 3:
+		sql = randomMemberQuery(seed)
+	case 4:
+		sql, days = forRation.Replace(phraseOf(thresholdPhrases, random, "question", 2)), wardDays
+	case 5:
+		sql = phraseOf(openEndPhrases, random, "question", 2)
+	default:
+		sql = "SELECT c.name AS key, SUM(LENGTH(s.code) * n) AS m FROM chapters c JOIN code_sets s ON s.code = c.code, generate_series(1, 4) n WHERE n > 1 AND s.name <> 'x' GROUP BY 1"
+	}
+	return sql, dataset, days
+}
+
+// FuzzPlanner edits a random query a few times. It must end in a refusal, or in
 // a plan that is made again as it was charged, and whose answer is valid JSON of no more than the promised size.
 func FuzzPlanner(f *testing.F) {
-	const kinds = 7
-	for seed := range uint64(10 * kinds) {
+	for seed := range uint64(10 * queryKinds) {
 		f.Add(uint8(seed), seed, []byte{1, 2, 3}[:seed%4])
 	}
-	withCodes := clinic.WithLookups(clinic.Visits)
 	memberRows, clinicRows := randomMembers(5, 1), clinicData(7, 1)
 	f.Fuzz(func(t *testing.T, kind uint8, seed uint64, changes []byte) {
-		var sql string
-		dataset, days, random := members, memberDays, rand.New(rand.NewPCG(seed, 13))
-		switch kind % kinds {
-		case 0:
-			sql, dataset, days = clinic.RandomQuery(seed), withCodes, clinic.Days
-		case 1:
-			sql, dataset, days = clinic.RandomNestedQuery(seed), withCodes, clinic.Days
-		case 2:
-			sql, days = randomCohortQuery(seed), wardDays
-		case 3:
-			sql = randomMemberQuery(seed)
-		case 4:
-			sql, days = forRation.Replace(phraseOf(thresholdPhrases, random, "question", 2)), wardDays
-		case 5:
-			sql = phraseOf(openEndPhrases, random, "question", 2)
-		default:
-			sql = "SELECT c.name AS key, SUM(LENGTH(s.code) * n) AS m FROM chapters c JOIN code_sets s ON s.code = c.code, generate_series(1, 4) n WHERE n > 1 AND s.name <> 'x' GROUP BY 1"
-		}
+		sql, dataset, days := randomQuery(kind, seed)
 		for i, change := range changes[:len(changes)%5] {
 			sql = edited(sql, rand.New(rand.NewPCG(seed, uint64(i)<<8|uint64(change))))
 		}

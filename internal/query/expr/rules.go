@@ -19,7 +19,9 @@ const (
 // because a job that was charged under an older sampler must keep its bytes.
 type Rules struct {
 	Sampler uint32
-	changed [NewestSampler + 1]bool
+	// IsDoubtful says that the release which brought Sampler might refuse the query. Any answer that it gave is still right.
+	IsDoubtful bool
+	changed    [NewestSampler + 1]bool
 }
 
 // Has reports whether the query gets the mends of a sampler.
@@ -36,6 +38,7 @@ func (r *Rules) Mends(sampler uint32) bool {
 
 // Inherit takes the changes that were recorded for a part of the query. Queries of several parts are no older than Sampler040.
 func (r *Rules) Inherit(part *Rules) {
+	r.IsDoubtful = r.IsDoubtful || part.IsDoubtful
 	for sampler := Sampler050; sampler <= NewestSampler; sampler++ {
 		r.changed[sampler] = r.changed[sampler] || part.changed[sampler]
 	}
@@ -52,6 +55,6 @@ func (r *Rules) Oldest() uint32 {
 
 // Outdated reports whether a later sampler than r.Sampler mends the query's answer.
 func (r *Rules) Outdated() bool {
-	newest := Rules{NewestSampler, r.changed}
+	newest := Rules{Sampler: NewestSampler, changed: r.changed}
 	return newest.Oldest() > r.Sampler
 }

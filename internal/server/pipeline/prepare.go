@@ -162,7 +162,7 @@ func (pl *planner) checkRunnable(view *catalog.View, r resolved) (prepared, erro
 		return p, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
 			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", r.Cells, most)
 	}
-	if r.IsOutdated() || r.followsLoads && !view.Allows(catalog.Release060) { // an older node would refuse its retry
+	if r.NeedsUpgrade() || r.followsLoads && !view.Allows(catalog.Release060) { // an older node would refuse its retry
 		return p, errUpgrading
 	}
 	return p, nil
