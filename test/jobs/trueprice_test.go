@@ -42,6 +42,13 @@ func TestASliceNeverKeepsAJobFromRunning(t *testing.T) {
 	if err != nil || job.Charged != unsliced.Cost {
 		t.Fatalf("got %+v, %v", job, err)
 	}
+	change(client.PolicyChange{DefaultLimit: new(2 * sliced.Cost)})
+	want("with room again", within("10"), true)
+	quoted := within("10")
+	quoted.MaxCost = unsliced.Cost
+	if job, err := c.Admin.Query(t.Context(), quoted); err != nil || job.Charged != unsliced.Cost {
+		t.Fatalf("if the slice would pass max_cost: got %+v, %v", job, err)
+	}
 	change(client.PolicyChange{RemoveDefaultLimit: true, Reuse: new("off")})
 	if quote := want("if the ledger keeps no counters", within("10"), false); quote.Cost != unsliced.Cost {
 		t.Errorf("it costs %v, and not %v", quote.Cost, unsliced.Cost)

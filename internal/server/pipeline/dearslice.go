@@ -9,10 +9,11 @@ import (
 )
 
 // dropSliceThatHinders takes a job whose slice makes it dearer, and returns it with no slice if it would
-// then run sooner. The ledger's word is only advice here, so without it the job keeps its slice.
+// then run sooner, or keep within its MaxCost. The ledger's word is only advice here, so without it the job keeps its slice.
 func (pl *planner) dropSliceThatHinders(ctx context.Context, user *catalog.User, sliced prepared) (prepared, error) {
 	onSlice, err := pl.Ledger.Check(ctx, user, sliced.dataset, sliced.request(user, ""))
-	if err != nil || onSlice.Verdict == nil {
+	isTooDear := sliced.asked.MaxCost > 0 && sliced.Cost > sliced.asked.MaxCost // its quote may have had no room for the slice
+	if !isTooDear && (err != nil || onSlice.Verdict == nil) {
 		return sliced, nil //nolint:nilerr // The job's own call to the ledger will meet the fault.
 	}
 	unsliced := sliced
@@ -25,6 +26,8 @@ func (pl *planner) dropSliceThatHinders(ctx context.Context, user *catalog.User,
 	})
 	if err != nil {
 		return sliced, refusal(err)
+	} else if isTooDear {
+		return unsliced, nil
 	}
 	if onBase, err := pl.Ledger.Check(ctx, user, sliced.dataset, unsliced.request(user, "")); err == nil && runsSooner(onBase.Verdict, onSlice.Verdict) {
 		return unsliced, nil
