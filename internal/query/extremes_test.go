@@ -54,6 +54,9 @@ func TestADateMayLeaveTheYears1To9999(t *testing.T) {
 		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE a.day + INTERVAL '9000 years' > b.day OR b.urgent",
 		"SELECT COUNT(*) FROM (SELECT SUM(amount)::int n FROM drugs GROUP BY patient_id) t WHERE DATE '2026-01-01' + n * 100000 > '2026-01-01'",
 		"SELECT day + 3000000" + firstDays, "SELECT day - 1000000" + firstDays, "SELECT (day - 1000000)::text" + firstDays, "SELECT EXTRACT(year FROM day - 1000000)" + firstDays,
+		"SELECT to_char(day - 1000000, 'YYYY-MM-DD')" + firstDays, "SELECT to_char(day - 1000000, 'IYYY-IW')" + firstDays,
+		"SELECT COUNT(*) FROM drugs WHERE to_char(day - 739950, 'YYYY-MM-DD') < '0001-06-01'", // which falls in 1 BC and in the year 1
+		"SELECT COUNT(*) FROM drugs WHERE to_char(day + 2912100, 'YYYY-MM-DD') < '1000-01-01' OR to_char(day + 2912100, 'YYYY-MM-DD') > '9999-12-15'",
 		"SELECT day + 3000000, n FROM (SELECT day, COUNT(*) n FROM visits WHERE day < '2026-11-14' GROUP BY 1 LIMIT 9) t",
 	}
 	requireAnswers(t, ward, wardDays, randomPatients(ward, wardDays, 100, 1), queries)

@@ -119,7 +119,10 @@ func (n *Node) AddsDays() bool { return n.Function == addDays }
 // ascendingFormat matches the patterns of to_char whose text sorts as the dates do.
 var ascendingFormat = regexp.MustCompile(`^(YYYY([-/. ]?(MM([-/. ]?DD)?|("Q")?Q))?|IYYY([-/. ]?("W")?IW)?)$`)
 
-func formatAscends(_, format Range) bool { return ascendingFormat.MatchString(format.Low.text) }
+// formatAscends is false outside the years 1 to 9999, since an earlier year counts backwards, and a later one has more digits.
+func formatAscends(dates, format Range) bool {
+	return ascendingFormat.MatchString(format.Low.text) && int64(FirstDay) <= dates.Low.Int() && dates.High.Int() <= int64(LastDay)
+}
 
 // monthsLater keeps the day of the month, or stops at a shorter month's end.
 func monthsLater(d, months Value, date func(int64) Value) Value {
@@ -188,8 +191,12 @@ var datePatterns = []struct {
 	{"Dy", func(v Value) string { return v.Day().Time().Format("Mon") }},
 }
 
+// padded writes a year BC as PostgreSQL does, with no sign. Before Sampler060, no date had one.
 func padded(field string, digits int) func(Value) string {
-	return func(v Value) string { return fmt.Sprintf("%0*d", digits, fields[field].apply(v, Null).Int()) }
+	return func(v Value) string {
+		number := fields[field].apply(v, Null).Int()
+		return fmt.Sprintf("%0*d", digits, max(number, 1-number))
+	}
 }
 
 // formatDate is to_char. It returns NULL for a pattern that it does not know.
