@@ -160,3 +160,42 @@ func wantSameProgramUnlessMended(t *testing.T, sql string) {
 		t.Errorf("an answer of sampler 4 is reused wrongly, or not at all: %s", sql)
 	}
 }
+
+// countPassing counts those of patientsOnThresholds whose drugs pass a test.
+func countPassing(test string) (float64, error) {
+	plan, err := Prepare(must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+test+") t")), ward, wardDays, hugeRho)
+	if err != nil {
+		return 0, err
+	}
+	return runExactly(plan, ward, patientsOnThresholds(1)).Rows[0][0].(float64), nil
+}
+
+// Each constant lies a little above LN(2), as 0.7 does, but so near that a computed float can't be told from it.
+func TestAThresholdWithMoreDigitsThanAFunctionKeepsIsExactOrRefused(t *testing.T) {
+	want := must(countPassing("SUM(LN(amount)) < 0.7"))
+	for test, mayBeRefused := range map[string]bool{
+		"SUM(LN(amount)) < 0.69314718056":                false,
+		"SUM(LN(amount)) < 0.69314718055995":             true,
+		"SUM(LN(amount)) < 0.693147180559945309418":      true,
+		"SUM(LN(amount)) < '0.69314718055995'::float":    true,
+		"SUM(LN(amount)) - 0.69314718055995 < 0":         true,
+		"SUM(LN(amount)) * 1e6 < 693147.18055995":        true,
+		"SUM(LN(amount)) * 1.44269504088896 < 1":         true,
+		"FLOOR(SUM(LN(amount)) / 0.69314718055995) < 1":  true,
+		"SUM(LN(amount)) + 1000000 < 1000000.693147181":  true,
+		"SUM(LN(amount)) < 0.693147181":                  false,
+		"SUM(LN(amount)) <= LN(2)":                       false,
+		"SUM(LN(amount)) + 10000000 < 10000000.70000000": false,
+	} {
+		if got, err := countPassing(test); err == nil && got != want || err != nil && !mayBeRefused {
+			t.Errorf("%s counts %v, and not %v: %v", test, got, want, err)
+		}
+	}
+}
+
+func TestKnownAComputedFloatTiesWithOneThatIsVeryNear(t *testing.T) {
+	if got, err := countPassing("SUM(LN(amount)) < LN(2 + 1e-14::float)"); err != nil || got == must(countPassing("SUM(LN(amount)) < 0.7")) {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: two computed floats count as equal if they agree in 12 to 14 digits")
+}

@@ -28,7 +28,7 @@ func (l *lowering) bind(e *tree.Expr) *expr.Node {
 		if n = l.binder.Bind(e); n.Folded.Wrong {
 			refuseDigits(e.Offset)
 		}
-		l.bound[e] = n
+		l.bound[e], l.hasLongNumber = n, l.hasLongNumber || l.places > 0 && e.Find(isLongNumber) != nil
 	}
 	return n
 }

@@ -92,6 +92,8 @@ type lowering struct {
 
 	undeclared Undeclared
 
+	hasLongNumber bool // among the expressions that have been bound; see refine.go
+
 	// See infinity.go.
 	widensEnds  bool           // or else the top code is taken for max
 	seesOpenEnd bool           // that makes a difference

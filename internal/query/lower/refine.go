@@ -3,10 +3,13 @@ package lower
 import (
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"ration/internal/cohort"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 )
 
 // Some cut values have no exact fraction (see exact.go): a function's result, a sum of quotients over rows, and whatever would overflow.
@@ -55,6 +58,18 @@ func refuseImprecise() {
 		"worked out here to test or round it: ROUND its parts before you compute with them, as in ROUND(AVG(paid / billed), 6), or cap them with LEAST")
 }
 
+// isLongNumber reports whether an expression is a number that is written with more digits than widestMargin leaves clear.
+// Whoever writes those means them, so a test that would ignore them is refused.
+func isLongNumber(e *tree.Expr) bool {
+	const mostDigits = 12
+	if e.Kind != syntax.Number && e.Kind != syntax.String {
+		return false
+	}
+	_, err := strconv.ParseFloat(e.Text, 64)
+	digits, _, _ := strings.Cut(strings.ToLower(e.Text), "e")
+	return err == nil && strings.Contains(digits, ".") && len(strings.Trim(strings.Replace(digits, ".", "", 1), "+-0")) > mostDigits
+}
+
 // cutNumber names a value. Its other fields only describe it.
 type cutNumber struct {
 	number *cohort.Expr
@@ -97,6 +112,10 @@ func (r refiner) marginOf(a, b *precise) (relative, absolute float64) {
 	both := a.or(b.margin)
 	relative, absolute = a.relativeCut+b.relativeCut, a.cut+b.cut
 	cut, isLast := relative+absolute/max(1, a.nearest(), b.nearest()), r.places == mostPlaces
+	if r.hasLongNumber && (both.isRounded || both.ofFloats && both.isComputed) {
+		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "in a join or a subquery, arithmetic on a function's result is tested to about 12 digits, and a constant here has more: "+
+			"shorten it, or write it as the function that it stands for, such as LN(2)")
+	}
 	allowed := widestCut
 	switch {
 	case isLast || both.isRounded || both.ofFloats && both.isComputed:
