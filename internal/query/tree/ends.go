@@ -3,12 +3,14 @@ package tree
 import (
 	"slices"
 
+	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 // ComputesWithAnEnd reports whether an aggregate does more with the end of a span than to test it for NULL, compare it with
-// another date, or cap it with a constant. In each of those, COALESCE may give the end a constant default.
+// another date, or cap it with a date before its max. In each of those, COALESCE may give the end a constant default.
 func (a *Aggregate) ComputesWithAnEnd() bool {
 	hasDateOfEnd := func(r *Relation) bool { return slices.ContainsFunc(r.Columns, isDateOfEnd) }
 	return slices.ContainsFunc(a.Expressions(), computesWithAnEnd) || a.Input.hasExpression(computesWithAnEnd) || a.Input.Find(hasDateOfEnd) != nil
@@ -30,27 +32,35 @@ func computesWithAnEnd(e *Expr) bool {
 	}
 	others := slices.DeleteFunc(slices.Clone(e.Parts()), isEndOrDefault)
 	isTest := e.Kind == syntax.Operator && slices.Contains([]string{"is null", "<", "<=", ">", ">="}, e.Text)
-	isCap := isLeast(e) && len(others) == 1 && readsNoColumn(others[0])
 	ends := len(e.Parts()) - len(others)
+	isCap := isLeast(e) && ends == 1 && len(others) == 1 && isDateBefore(others[0], endIn(e.Find(isEnd)).Max)
 	return ends > 1 || ends == 1 && !isTest && !isCap || slices.ContainsFunc(others, computesWithAnEnd)
 }
 
-func isEnd(e *Expr) bool {
-	c := ColumnOf(e)
-	if c == nil || c.Of.Op != Table {
-		return false
+// endIn returns the declared column if an expression is the end of a table's spans, or else nil.
+func endIn(e *Expr) *schema.Column {
+	if c := ColumnOf(e); c != nil && c.Of.Op == Table {
+		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == FirstDeclared+end {
+			return &c.Of.Table.Columns[end]
+		}
 	}
-	_, end, lasts := c.Of.Table.Ends()
-	return lasts && c.Position == FirstDeclared+end
+	return nil
+}
+
+func isEnd(e *Expr) bool { return endIn(e) != nil }
+
+// isDateBefore reports whether an expression is a date that is written out, and lies before some day.
+func isDateBefore(e *Expr, limit int64) bool {
+	if e.Kind == syntax.Cast && e.Text == "date" {
+		e = e.Args[0]
+	}
+	date, err := day.Parse(e.Text)
+	return e.Kind == syntax.String && err == nil && int64(date) < limit
 }
 
 func isEndOrDefault(e *Expr) bool {
 	if e.Kind != syntax.Call || e.Text != "coalesce" || len(e.Args) != 2 {
 		return isEnd(e)
 	}
-	return isEnd(e.Args[0]) && readsNoColumn(e.Args[1])
-}
-
-func readsNoColumn(e *Expr) bool {
-	return e.Find(func(part *Expr) bool { return ColumnOf(part) != nil }) == nil
+	return isEnd(e.Args[0]) && e.Args[1].Find(func(part *Expr) bool { return ColumnOf(part) != nil }) == nil
 }
