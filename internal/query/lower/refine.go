@@ -112,7 +112,7 @@ func (r refiner) marginOf(a, b *precise) (relative, absolute float64) {
 	both := a.or(b.margin)
 	relative, absolute = a.relativeCut+b.relativeCut, a.cut+b.cut
 	cut, isLast := relative+absolute/max(1, a.nearest(), b.nearest()), r.places == mostPlaces
-	if r.hasLongNumber && (both.isRounded || both.ofFloats && both.isComputed) {
+	if r.hasLongNumber && (both.isRounded && cut > widestCut || both.ofFloats && both.isComputed) {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "in a join or a subquery, arithmetic on a function's result is tested to about 12 digits, and a constant here has more: "+
 			"shorten it, or write it as the function that it stands for, such as LN(2)")
 	}
