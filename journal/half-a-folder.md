@@ -45,7 +45,8 @@ sender stopped and when a guard held one table and let the others through. A ste
 All later tables are tried whatever the earlier ones showed, and the token hears only a refusal that their own commits would give it. No check that it hears of reads the list of unfinished tables.
 The test of two clusters with different rows now sends such commits at random.
 
-**Costs.** One held table now holds its whole folder, and with it each later folder that appends to the same table of patients. During an upgrade from 0.5.0 no commit can name later tables, so the command refuses a folder that would need to.
+**Costs.** Joins wait while any source's folder is being committed. At first a new job got 503 at once, which failed 106 of a tester's 181 joins in psql while folders came back to back. A request now waits up to 15 seconds for the rest.
+One held table now holds its whole folder, and with it each later folder that appends to the same table of patients. During an upgrade from 0.5.0 no commit can name later tables, so the command refuses a folder that would need to.
 
 ## New Year
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +28,13 @@ func newSourceHeld() *cobra.Command {
 			printHeldLoads(w, args[0], list.Loads)
 		})
 	})
+}
+
+// remindOfFolders follows the settling of a load, which may have left its folder unfinished.
+func remindOfFolders(ctx context.Context, w io.Writer, cluster *client.Client, dataset string) {
+	if list, err := cluster.UnsettledLoads(ctx, dataset); err == nil { // the load is settled all the same
+		printUnfinishedFolders(w, dataset, list)
+	}
 }
 
 func printUnfinishedFolders(w io.Writer, dataset string, list client.HeldLoadList) {
@@ -93,7 +101,10 @@ func newSourceAccept() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, commit, func(w io.Writer) { printAcceptance(w, commit, accepted.DryRun) })
+		return printResult(command, commit, func(w io.Writer) {
+			printAcceptance(w, commit, accepted.DryRun)
+			remindOfFolders(command.Context(), w, cluster, args[0])
+		})
 	})
 }
 
@@ -126,6 +137,7 @@ func newSourceDismiss() *cobra.Command {
 		}
 		return printResult(command, map[string]any{"dismissed": numbers}, func(w io.Writer) {
 			fmt.Fprintf(w, "Dismissed %s. The senders are not told, so ask for any rows that are still missing.\n", counted(int64(len(numbers)), "load"))
+			remindOfFolders(command.Context(), w, cluster, args[0])
 		})
 	})
 }

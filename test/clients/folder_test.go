@@ -1,14 +1,19 @@
 package clients
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/client/load"
@@ -320,12 +325,12 @@ func (c folderCluster) stopAfterFirstTable(sender *client.Client, folder string,
 // mustHoldUp demands that a join is refused until a folder has reached the fills.
 func (c folderCluster) mustHoldUp(from string, last client.Day) {
 	c.t.Helper()
+	job := client.JobRequest{SQL: "SELECT COUNT(DISTINCT person_id) FROM " + from, From: client.Date(2023, 3, 1), To: last, Rho: "400"}
 	hasty, err := client.New(client.Config{URLs: []string{c.Node(1).URL}, Token: c.AdminToken, RetryFor: -1})
 	clustertest.Must(c.t, err)
 	defer hasty.Close()
-	job := client.JobRequest{SQL: "SELECT COUNT(DISTINCT person_id) FROM " + from, From: client.Date(2023, 3, 1), To: last, Rho: "400"}
-	if answer, err := hasty.Query(c.t.Context(), job); err == nil {
-		c.t.Fatalf("a join counted %v", answer.Rows)
+	if answer, err := hasty.Submit(c.t.Context(), rand.Text(), job, 0); err == nil {
+		c.t.Fatalf("a join got %s", answer.Raw)
 	} else if !strings.Contains(err.Error(), "has not reached drug_exposure") {
 		c.t.Fatal(err)
 	}
@@ -350,6 +355,37 @@ func TestNoJobJoinsTheTablesOfATokensFolderThatHasStopped(t *testing.T) {
 	c.Restart(1)
 	c.AwaitServing(1)
 	c.mustCount(3, mixture, "2026-11-30")
+}
+
+func TestARequestThatMayWaitOutlastsAFolder(t *testing.T) {
+	t.Parallel()
+	c, folder := startFolderCluster(t)
+	c.mustLoad(wholeExport, c.AdminToken, folder, wholeRange...)
+	job := client.JobRequest{SQL: "SELECT COUNT(DISTINCT person_id) FROM " + mixture, From: client.Date(2023, 3, 1), To: client.Date(2026, 11, 30), Rho: "400"}
+	body, err := json.Marshal(job)
+	clustertest.Must(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Node(1).URL+"/v1/jobs/amid?wait=60", bytes.NewReader(body))
+	clustertest.Must(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.AdminToken)
+	outcome := make(chan string, 1)
+	_, err = load.Folder(t.Context(), c.Admin, "omop", writeFolder(t, nextExport()), load.Options{From: job.From, To: job.To, Progress: func(stage load.Stage, done, _ int64) {
+		if stage == load.Committing && done == 3 {
+			go func() {
+				var text []byte
+				reply, err := http.DefaultClient.Do(request)
+				if err == nil {
+					defer reply.Body.Close()
+					text, err = io.ReadAll(reply.Body)
+				}
+				outcome <- fmt.Sprint(string(text), err)
+			}()
+			time.Sleep(500 * time.Millisecond)
+		}
+	}})
+	clustertest.Must(t, err)
+	if got := <-outcome; !strings.Contains(got, "[[0]]") {
+		t.Errorf("the job got %.300s", got)
+	}
 }
 
 func TestATokensFolderIsHeldWhole(t *testing.T) {
@@ -377,7 +413,10 @@ func TestATokensFolderIsHeldWhole(t *testing.T) {
 				if i > 0 {
 					c.mustHoldUp(mixture, client.Date(2026, 11, 30))
 				}
-				c.Run("source", "accept", "omop", fmt.Sprint(table.Number), "--allow-fewer")
+				said := c.Run("source", "accept", "omop", fmt.Sprint(table.Number), "--allow-fewer")
+				if strings.Contains(said, "a folder that has not reached") != (i < 3) {
+					t.Errorf("after table %d, the steward is told: %s", i, said)
+				}
 			}
 			c.mustCount(0, mixture, "2026-11-30")
 			c.mustCount(3, "drug_exposure WHERE quantity > 7", "2026-11-30")

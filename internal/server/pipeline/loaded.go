@@ -2,9 +2,11 @@ package pipeline
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -65,8 +67,24 @@ func checkFolders(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.E
 	if stale < 0 || !slices.ContainsFunc(reads, func(read query.TableDays) bool { return read.Table != reads[stale].Table }) {
 		return nil
 	}
-	return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, "A folder is being loaded into %s, and has not reached %s yet. "+
+	return apitypes.Errorf(http.StatusServiceUnavailable, codeAmidFolder, "A folder is being loaded into %s, and has not reached %s yet. "+
 		"Retry with the same ID. If that load has stopped, tell a steward.", dataset.Schema.Name, dataset.Schema.Tables[reads[stale].Table].Name)
+}
+
+const (
+	codeAmidFolder = "folder_unfinished"
+	// longestWaitForFolder covers the commits of a sound folder, so that a client which never retries seldom sees one.
+	longestWaitForFolder = 15 * time.Second
+)
+
+// awaitFolder reports whether the catalog has passed a version before some time, so that a request which a folder has held up is worth another try.
+// Meanwhile the request keeps only its text, and it does not wait without room for that.
+func (s *Service) awaitFolder(ctx context.Context, request apitypes.JobRequest, version uint64, until time.Time) bool {
+	room := s.Admission.Keep(ctx, len(request.SQL))
+	defer room.Release()
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	return room != nil && ctx.Err() == nil && s.Catalog.Await(ctx, version+1) == nil
 }
 
 // checkSpans refuses a read whose first year lacks some source's spans. Later years don't matter, since a span counts in the first year that it shares with the range.

@@ -42,7 +42,7 @@ func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request
 	}
 	for {
 		meanings := s.Catalog.View().Meanings()
-		stored, err := s.submitCaughtUp(ctx, user, id, request)
+		stored, err := s.submitCaughtUp(ctx, user, id, request, longestWaitForFolder)
 		isObsolete := errors.Is(err, client.ErrConflict)
 		if isObsolete { // the ID's job has another home, so either it or this try has an earlier meaning
 			if err := s.Accounts.ConfirmDays(ctx, user, asked.Days()); err != nil {

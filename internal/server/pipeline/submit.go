@@ -44,7 +44,7 @@ func found(stored *client.Job, err error) (job, error) { return job{Job: stored}
 // Submit runs a job or retries it, and waits up to wait for a final state.
 func (s *Service) Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (Outcome, error) {
 	start := time.Now()
-	stored, err := s.submitCaughtUp(ctx, user, func(apitypes.JobRequest) string { return id }, request)
+	stored, err := s.submitCaughtUp(ctx, user, func(apitypes.JobRequest) string { return id }, request, wait)
 	if err == nil && !stored.Created {
 		err = s.checkReadable(ctx, user, stored.Job)
 	} else if err != nil {
@@ -59,10 +59,14 @@ func (s *Service) Submit(ctx context.Context, user *catalog.User, id string, req
 // A naming returns the ID of a request that has its whole range.
 type naming func(asked apitypes.JobRequest) string
 
-// submitCaughtUp is submit, with one more try if this node's catalog proves to be behind.
-func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest) (job, error) {
-	start := time.Now()
+// submitCaughtUp is submit, with further tries as a folder's tables arrive within wait, and one more if this node's catalog proves to be behind.
+func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest, wait time.Duration) (job, error) {
+	start, version := time.Now(), s.Catalog.View().Version
 	stored, err := s.submit(ctx, user, id, request)
+	for apitypes.HasCode(err, codeAmidFolder) && s.awaitFolder(ctx, request, version, start.Add(min(wait, longestWaitForFolder))) {
+		version = s.Catalog.View().Version
+		stored, err = s.submit(ctx, user, id, request)
+	}
 	if errors.Is(err, client.ErrBehind) {
 		s.Catalog.Refresh(ctx)
 		stored, err = s.submit(ctx, user, id, request)
