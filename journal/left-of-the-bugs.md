@@ -1,17 +1,38 @@
 # What is left of the bugs of 0.5.0
 
 Each group of fixes had a tester who wrote none of it. They found over twenty more faults, which are mended. Nobody tried their last fixes, nor those of the hand-over, the late order and the waiting query's outage.
+What they left was then judged item by item: does it lose data, pass a cap or answer wrongly under default settings?
 
-- **A missing day can still show one patient's rows.** `undeclared` mends it for new codes, but only in schemas that have it. Three cases in `test/known` still show it.
-- **Some rows can count twice with no stop,** since a sound feed could send the same bytes: events with no key that are appended again with other values, and two senders who both give no source. The manual has both as limits.
-- **A threshold on a function ties at about 12 digits,** and on a sum of quotients at 16. That is not strictly exact or refused. An outer query's own arithmetic is not checked.
-- **A real end on or after a `max` that is ten years away counts as open.** With a nearer one, about one random query of spans in seven that 0.5.0 answered is refused.
-- **Outer means over impossible groups were mended five times,** all but the first after a tester's find, so expect more. Groups that only the limits on a patient rule out still count.
-- **A restore forgets a job that got only 202 in an outage of the vault.** A hold can last four calls to a slow vault, which passes 30 seconds once a call takes 8.
-- `ration up` could call a backup serving, and two planted faults fail its old test. Which of them failed that test in 0.5.0 is unknown.
-- Seen once and not traced: an answer that was bought again did not replace the lost one, so later askers waited, uncharged.
-- With no test: a quote with no slice gets 409 under `max_cost` if the slice comes back before the job is sent. A mistaken rolling upgrade from 0.4.0 shows only as nodes that are down. `to_char` writes a year BC with a sign.
-- Large free answers are in neither `test/together` nor the simulation. Several fixes of loads, and those of a former analyst's job in the console and a waiting query's outage, have tests that were not seen to fail first. The arguments for day blocks, open ends and ruled-out groups were written with their code, not before it.
+**Mended,** each with a test that failed first:
+
+- A threshold on a function tied with a constant of over 12 digits. [Such a test is now refused](precise-tests.md#the-rule).
+- `to_char` wrote a year BC with a sign, and its text was taken to sort as the dates do outside the years 1 to 9999.
+- A quote with no slice got 409 under `max_cost` if the slice came back before the job was sent. The job now drops the slice.
+
+**Open bugs,** each with a test that is expected to fail, and a line in the README:
+
+| Bug | Why it stays |
+|---|---|
+| A missing day can show one patient's rows. | [Hiding a stop lets wrong rows in](stops-that-leak.md). |
+| A computed float ties with a computed threshold that agrees in 12 to 14 digits. | No fixed number of digits is exact for logarithms. With no margin, true ties would be missed, as PostgreSQL misses them. |
+| An answer that is bought again does not replace a lost one after a change of leader. | Only the leader remembers that the old one was unreadable. To file every repeat would rewrite a question's list at each charge. This may be the fault that was once seen and not traced. |
+| A hold outlasts 30 seconds while the vault takes no write. It can need four calls, so calls of 8 seconds do that too, which no test shows. | [Freeing it is not safe](default-allowance.md#holds-in-an-outage). |
+
+**Limits,** which the manual states:
+
+| Limit | Why it is no bug |
+|---|---|
+| Events with no key that are appended again with other values count twice, and two senders with no source share their IDs. | A sound feed could send the same bytes. |
+| A real end on or after a `max` that is ten years away counts as open. | The schema declares that bound. With a nearer one, a query that could tell is refused, which is about one in seven of the random ones that 0.5.0 answered. |
+| A sum of quotients ties at 16 digits. | PostgreSQL keeps no more of a quotient. |
+| An outer mean counts empty groups that only the limits on a patient rule out. | It counts every empty group that the conditions allow. Those that they rule out were mended five times, so expect more. |
+| A restore forgets a job that got only 202 in an outage of the vault. | Nothing was charged or answered, and a retry submits it again. |
+| With one store and an allowance, a silent outage first stalls jobs for about 9 seconds. | It costs only time, and not under default settings. |
+| `COMMIT` saves several views one by one. | Its error says how many were saved. |
+| A rolling upgrade from 0.4.0 shows only as nodes that are down. | The changelog says to stop every node first. |
+
+**Not checked.** An outer query's own arithmetic is not held to those digits. `ration up` could call a backup serving, and two planted faults fail its old test, but which of them failed it in 0.5.0 is unknown. Large free answers are in neither `test/together` nor the simulation.
+Several fixes of loads, and those of a former analyst's job in the console and a waiting query's outage, have tests that were not seen to fail first. The arguments for day blocks, open ends and ruled-out groups were written with their code, not before it.
 
 ## Scripts and tests that were changed
 

@@ -24,6 +24,8 @@ No fixed program is exact for every sum of quotients, whose denominator grows wi
 3. Each `precise` has a bound on the digits that it dropped. If that passes 2 × 10⁻¹⁶ of the threshold, or of 1, the lowering starts again with 24 places and then 32. The last try allows 2 × 10⁻¹², and then refuses.
 4. A function's values are floats, with all their digits (`results.go`). Two that nothing was done to compare exactly. After arithmetic, they tie within 10⁻¹⁴ of their size, and at most 10⁻¹² more, so that `LOG(2) + LOG(5)` is 1.
 5. `MIN` and `MAX` take one integer, which has about 17 digits of the value's bound. If that leaves under 13 places, the integer also says whether the value was on its grid, so a test against a constant stays exact.
+6. A test that has such a margin is refused if the query writes a number of over 12 digits. `SUM(LN(x)) < 0.69314718055995` was false for a single 2. Marking the constant's own value did not work, since the binder has
+   made it a float by then, which looks like `LN(2)`. A threshold that is itself computed can still tie wrongly, and no fixed number of digits would end that.
 
 ## Evidence
 

@@ -14,5 +14,16 @@ During an upgrade, both releases apply the same logs and finish each other's job
 A waiting job is charged by its shard's leader. If that is of 0.5.0 and refuses the query, the job ends with 410 and its budget is spent. So **all new SQL must be refused under `SamplerBeside050`,** by `IsNew` or `Rules.Has`.
 The correlated total of a noisy result was not, and lost its answer on real nodes. A range with an open end was not either, and an old node refused its retry with 400. Both now wait for the last node.
 
-**The 16 are left.** In 14, all made at random, the finer analysis of open spans shows that the end doesn't matter, where 0.5.0 refuses. Two offer less than 0.5.0 asks for their time.
-To hold back every query that reads a span's end would stop common ones for the whole upgrade.
+**Queries of spans.** In 14 of the 16, the finer analysis of open spans shows that the end doesn't matter, where 0.5.0 refuses. The other two offer less than 0.5.0 asks for their time, which it doesn't check again after a charge.
+`TestRelease050CanFinishEveryJobThatIsTakenBesideIt` builds the old planner, and gives it the random jobs that a new node would take. Two thirds of its queries are of spans.
+
+| Rule for what waits until the last node | Taken, of 18,000 | 0.5.0 would abandon |
+|---|---|---|
+| Only what this release mends | 8,083 | 365 |
+| Also whatever widens an end | 6,177 | 53 |
+| Also whatever does more with an end than compare it or cap it | 4,856 | 2 |
+| **Also a date that a test of an end chooses** | 4,800 or so | 0 |
+
+The last two rules go by the query's form, so they don't rest on how either release bounds a value. Such a query keeps its older answers. A test for NULL, `BETWEEN start AND COALESCE(end, …)` and `LEAST(end, …)` still run.
+
+Two other ways were not built. A job that pins a later sampler makes an old node pass it on, but then nobody finishes it after a return to 0.5.0. And nodes of 0.5.0 have no call by which a peer could ask them to plan.
