@@ -17,13 +17,16 @@ The correlated total of a noisy result was not, and lost its answer on real node
 **Queries of spans.** In 14 of the 16, the finer analysis of open spans shows that the end doesn't matter, where 0.5.0 refuses. The other two offer less than 0.5.0 asks for their time, which it doesn't check again after a charge.
 `TestRelease050CanFinishEveryJobThatIsTakenBesideIt` builds the old planner, and gives it the random jobs that a new node would take. Two thirds of its queries are of spans.
 
-| Rule for what waits until the last node | Taken, of 18,000 | 0.5.0 would abandon |
-|---|---|---|
-| Only what this release mends | 8,083 | 365 |
-| Also whatever widens an end | 6,177 | 53 |
-| Also whatever does more with an end than compare it or cap it | 4,856 | 2 |
-| **Also a date that a test of an end chooses** | 4,800 or so | 0 |
+| Rule for what waits until the last node | Queries | Taken | 0.5.0 would abandon |
+|---|---|---|---|
+| Only what this release mends | 18,000 | 8,083 | 365 |
+| Also whatever widens an end | 18,000 | 6,177 | 53 |
+| Also whatever does more with an end than compare it or cap it | 18,000 | 4,856 | 2 |
+| Also a date that a test of an end chooses | 36,000 | 9,636 | 2 |
+| Also a cap from `max` on | 60,000 | 16,025 | 1 |
+| **Also a comparison with a computed date** | | | |
 
-The last two rules go by the query's form, so they don't rest on how either release bounds a value. Such a query keeps its older answers. A test for NULL, `BETWEEN start AND COALESCE(end, …)` and `LEAST(end, …)` still run.
+All but the first two rules go by the query's form, so they don't rest on how either release bounds a value. Each larger run found one more form, so a rarer one may be left.
+Such a query keeps its older answers. A test for NULL, `day BETWEEN start AND COALESCE(end, …)` and `LEAST(end, '2026-12-31')` still run.
 
 Two other ways were not built. A job that pins a later sampler makes an old node pass it on, but then nobody finishes it after a return to 0.5.0. And nodes of 0.5.0 have no call by which a peer could ask them to plan.

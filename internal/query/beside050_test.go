@@ -56,7 +56,7 @@ func TestRelease050CanFinishEveryJobThatIsTakenBesideIt(t *testing.T) {
 		offer(tenYearsLater.Replace(sql), far, year, ask)
 	}
 
-	const script = `git -C ../.. archive "$1" go.mod go.sum internal | tar -x -C "$2"; cp -r testdata/finish050 "$2"; cd "$2"; go run ./finish050`
+	const script = `git -C ../.. archive "$1" go.mod go.sum internal | tar -x -C "$2"; cp -r ../../test/upgrade/testdata/finish050 "$2"; cd "$2"; go run ./finish050`
 	old := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", release050, t.TempDir())
 	old.Stdin, old.Stderr = &jobs, t.Output()
 	if abandoned, err := old.Output(); err != nil || len(abandoned) > 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // ComputesWithAnEnd reports whether an aggregate does more with the end of a span than to test it for NULL, compare it with
-// another date, or cap it with a date before its max. In each of those, COALESCE may give the end a constant default.
+// a stored or constant date, or cap it with a date before its max. In each of those, COALESCE may give the end a constant default.
 func (a *Aggregate) ComputesWithAnEnd() bool {
 	hasDateOfEnd := func(r *Relation) bool { return slices.ContainsFunc(r.Columns, isDateOfEnd) }
 	return slices.ContainsFunc(a.Expressions(), computesWithAnEnd) || a.Input.hasExpression(computesWithAnEnd) || a.Input.Find(hasDateOfEnd) != nil
@@ -31,7 +31,7 @@ func computesWithAnEnd(e *Expr) bool {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(e.Parts()), isEndOrDefault)
-	isTest := e.Kind == syntax.Operator && slices.Contains([]string{"is null", "<", "<=", ">", ">="}, e.Text)
+	isTest := e.Kind == syntax.Operator && slices.Contains([]string{"is null", "<", "<=", ">", ">="}, e.Text) && !slices.ContainsFunc(others, isComputed)
 	ends := len(e.Parts()) - len(others)
 	isCap := isLeast(e) && ends == 1 && len(others) == 1 && isDateBefore(others[0], endIn(e.Find(isEnd)).Max)
 	return ends > 1 || ends == 1 && !isTest && !isCap || slices.ContainsFunc(others, computesWithAnEnd)
@@ -62,5 +62,15 @@ func isEndOrDefault(e *Expr) bool {
 	if e.Kind != syntax.Call || e.Text != "coalesce" || len(e.Args) != 2 {
 		return isEnd(e)
 	}
-	return isEnd(e.Args[0]) && e.Args[1].Find(func(part *Expr) bool { return ColumnOf(part) != nil }) == nil
+	return isEnd(e.Args[0]) && readsNoColumn(e.Args[1])
+}
+
+// isComputed is false for a stored column and for a constant.
+func isComputed(e *Expr) bool {
+	c := ColumnOf(e)
+	return (c == nil || c.Of.Op != Table) && !readsNoColumn(e)
+}
+
+func readsNoColumn(e *Expr) bool {
+	return e.Find(func(part *Expr) bool { return ColumnOf(part) != nil }) == nil
 }
