@@ -12,7 +12,7 @@ from typing import Any
 
 from cluster import ZONES
 from links import STORES
-from rig import EVERY_NODE, Site
+from rig import EVERY_NODE, Site, Store
 from session import SETTLE_SECONDS, Session
 
 # Through these, every Raft group keeps a majority, or the vault two stores.
@@ -35,6 +35,7 @@ class Failures:
         self.abandoned = threading.Event()
         self.probe: Callable[[list[int]], None] = lambda side: None  # sends jobs to a side that is cut off
         self.afterwards: list[Callable[[], Any]] = []  # what an operator does once the nodes are back
+        self.given_up: list[Any] = []  # the option by which a restore goes without this episode's lost store
 
     def draw(self) -> list[str]:
         special = "cut_store_links" if self.site.own_links else "replace_store"
@@ -51,6 +52,7 @@ class Failures:
             except BaseException:
                 self.abandoned.set()
                 raise
+        self.given_up = []
         while self.afterwards:
             self.afterwards.pop()()
         mended = time.time()
@@ -79,13 +81,13 @@ class Failures:
         if problems := self.site.await_health(SETTLE_SECONDS, BUSY):
             raise RuntimeError(f"the cluster did not recover: {problems}")
 
-    def _operate(self, *words: Any) -> None:
+    def _operate(self, words: Callable[[], list[Any]]) -> None:
         """The manual says to repeat a command that fails."""
         deadline = time.time() + SETTLE_SECONDS
-        while (done := self.site.command(*words))[0]:
-            self.session.note("repeated", command=str(words[0]), error=done[2])
+        while (done := self.site.command(*words()))[0]:
+            self.session.note("repeated", command=words()[0], error=done[2])
             if time.time() > deadline:
-                raise RuntimeError(f"ration {words} failed: {done[2]}")
+                raise RuntimeError(f"ration {words()} failed: {done[2]}")
             time.sleep(2)
 
     def _last(self) -> None:
@@ -182,7 +184,7 @@ class Failures:
 
     def _restore(self, *groups: str) -> None:
         config = self.site.config(self.chance.choice(EVERY_NODE))
-        self._operate("restore", "--config", config, *groups, "--yes", "--wait", "2m")
+        self._operate(lambda: ["restore", "--config", config, *groups, *self.given_up, "--yes", "--wait=2m"])
 
     def restore_all(self) -> None:
         self._restart(EVERY_NODE, self.site.empty)
@@ -204,11 +206,15 @@ class Failures:
         self._restore(*groups)
         return groups
 
+    def _give_up(self, store: Store) -> Store:
+        self.given_up = ["--without-store", self.site.vault.index(store) + 1]
+        return store
+
     def spare_stores(self) -> None:
         self._last()
 
     def kill_store(self) -> str:
-        store = self.chance.choice(self.site.vault)
+        store = self._give_up(self.chance.choice(self.site.vault))
         store.stop()
         self._last()
         self._last()
@@ -241,10 +247,10 @@ class Failures:
         return links
 
     def _name_stores(self) -> None:
-        self._operate("vault", "stores", *(store.url for store in self.site.vault))
+        self._operate(lambda: ["vault", "stores", *(store.url for store in self.site.vault)])
 
     def empty_store(self) -> str:
-        store = self.chance.choice(self.site.vault)
+        store = self._give_up(self.chance.choice(self.site.vault))
         store.empty()
         self._last()
         if self.site.own_links:  # or else it is refilled unasked
@@ -252,7 +258,7 @@ class Failures:
         return store.url
 
     def roll_back_store(self) -> str:
-        store = self.chance.choice(self.site.vault)
+        store = self._give_up(self.chance.choice(self.site.vault))
         store.back_up()
         self._last()
         store.roll_back()
@@ -262,7 +268,7 @@ class Failures:
     def replace_store(self) -> str:
         """A bucket is lost for good, and another takes its place once the nodes are back."""
         place, site = self.chance.randrange(2), self.site
-        lost = site.vault[place]
+        lost = self._give_up(site.vault[place])
         lost.stop()
         shutil.rmtree(lost.folder)
         site.vault[place], site.unused = site.unused, lost
