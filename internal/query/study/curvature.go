@@ -82,6 +82,17 @@ func (c *curvature) stretch(by []float64) {
 	}
 }
 
+// scaleAlong multiplies the variance of one predictor, and leaves what is uncorrelated with it. The axes stay as they are until decompose.
+func (c *curvature) scaleAlong(coefficients []float64, by float64) {
+	with := c.centred(c.times(coefficients))
+	part := limit((by-1)/dot(with, coefficients[1:]), math.MaxFloat32)
+	for j, row := range c.entries {
+		for k := range row {
+			row[k] += float64(part * (with[j] * with[k]))
+		}
+	}
+}
+
 func (c *curvature) decompose() {
 	const rounding, flatPart, flatDeviations = 1e-7, 0.3, 5
 	trace := float64(c.total * square(c.constant))
@@ -158,12 +169,18 @@ func (c *curvature) samplingOf(direction, parts []float64) float64 {
 
 // spreadOf returns the variance of a step in the predictor, among the patients as the curvature weighs them.
 func (c *curvature) spreadOf(step []float64) float64 {
-	const most = 4
+	const most = 16
 	var squares float64
 	for _, a := range c.axes {
 		squares += float64(a.value * square(dot(a.direction, step[1:])))
 	}
 	return max(0, limit(squares/c.total, most))
+}
+
+// isMostlyFlat reports whether the axes that may be flat give a combination most of its noise.
+func (c *curvature) isMostlyFlat(combination []float64) bool {
+	moved := c.inverse(combination, c.edge)
+	return 2*c.onFlatAxes(combination)/square(c.edge) > dot(moved, moved)
 }
 
 // onFlatAxes returns the squared length of a combination's part on the axes that may be flat.

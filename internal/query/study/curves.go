@@ -231,7 +231,7 @@ func (k *curves) Result(passes []Noisy) (table Table) {
 		tests := k.logRank(group, counts, smooth, noise)
 		for step, e := range steps {
 			e[followed].sampling = 0 // it is a fact of these patients
-			row := append(k.by.cells(group), Cell{Value: expr.Whole(k.dayOf(step))}, notNegative(e[followed].normal()), unknown, unknown)
+			row := append(k.by.cells(group), Cell{Value: expr.Whole(k.dayOf(step))}, e[followed].notNegative(), unknown, unknown)
 			if step < measurable {
 				row[len(row)-2], row[len(row)-1] = between(1-failures[step].Value.Float(), 1-failures[step].High, 1-failures[step].Low), risks[step]
 				tally.add(e[risk])
@@ -259,7 +259,7 @@ func risingShares(steps [][]estimate, quantity int) (cells []Cell) {
 			patients = min(max(value*(1-value)/e.sampling, min(patients, steps[0][followed].value)/2), steps[0][followed].value)
 		}
 		ends := share(e.value, patients, e.noise)
-		cells = append(cells, between(value, ends.Low, ends.High).within(0, 1))
+		cells = append(cells, between(min(max(value, 0), 1), ends.Low, ends.High).cut(0, 1))
 	}
 	return cells
 }

@@ -72,10 +72,15 @@ const radius = 1 << 18
 func (d design) scalingOf(means, deviations []float64, length float64) scaling {
 	s := scaling{[]int64{int64(radius / length)}, []int64{0}}
 	for j := 1; j < len(d.terms); j++ {
-		slope := max(1, math.Round(radius/(length*deviations[j])))
-		s.slopes, s.shifts = append(s.slopes, int64(slope)), append(s.shifts, int64(math.Round(slope*means[j])))
+		slope, shift := scaleOf(means[j], deviations[j], length)
+		s.slopes, s.shifts = append(s.slopes, slope), append(s.shifts, shift)
 	}
 	return s
+}
+
+func scaleOf(mean, deviation, length float64) (slope, shift int64) {
+	whole := max(1, math.Round(radius/(length*deviation)))
+	return int64(whole), int64(math.Round(whole * mean))
 }
 
 // wholeWeight is the weight of a patient whose scaled terms are within the radius.

@@ -102,7 +102,7 @@ func (e *effect) Row(earlier []Noisy) Row {
 	row := Row{Steps: s.list, Cell: choose(isKnown, e.treatment.value, null)}
 	for _, o := range e.outcomes {
 		counts := apply(cohort.And, o.isKnown(), o.hasEvent())
-		row.Values = append(row.Values, choose(counts, weight, number(0)), choose(counts, over(times(weight, weight), matchUnit), number(0)),
+		row.Values = append(row.Values, choose(counts, weight, number(0)), choose(counts, over(plus(times(weight, weight), number(matchUnit-1)), matchUnit), number(0)),
 			choose(o.isKnown(), times(weight, clamp(o.time.value, 0, o.until)), number(0)))
 	}
 	row.Weigh = func(add func(released, total int, weight int64)) {
@@ -127,13 +127,20 @@ func (e *effect) Columns() []Column {
 // Noise leaves those a little out of balance, and this says how far that moves a ratio. It is that of a strong risk score.
 const usualRiskSpread = 0.8
 
+// imbalanceOf returns the variance that a fit's errors give the logarithm of a ratio.
+func (e *effect) imbalanceOf(f *fit) float64 {
+	rounding := e.model.lostByRounding(f)
+	variance := float64((f.noise + dot(rounding, rounding)) * square(f.length/f.curvature.total))
+	return (variance + float64(square(f.partLeft())*f.curvature.spreadOf(f.lastStep))) * square(usualRiskSpread)
+}
+
 func (e *effect) Result(passes []Noisy) (table Table) {
 	const per = 1000
 	last, imbalance := passes[len(passes)-1], 0.0
 	if e.model != nil {
 		f := e.model.fitTo(passes[:len(passes)-1])
-		lost, isUnadjusted := e.model.lostNumbers(f)
-		if imbalance, table.Notes = f.noise*square(f.length*usualRiskSpread/f.curvature.total), append(e.model.notesOfLost(lost), f.notes()...); isUnadjusted {
+		trust := e.model.trustIn(f)
+		if imbalance, table.Notes = e.imbalanceOf(f), trust.notes; trust.isNone {
 			imbalance = math.Inf(1)
 		}
 	}

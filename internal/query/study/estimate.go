@@ -26,15 +26,6 @@ func between(value, low, high float64) Cell {
 	return Cell{expr.Real(value), min(low, value), max(high, value)}
 }
 
-// within cuts a cell to the values that its quantity can have.
-func (c Cell) within(low, high float64) Cell {
-	if c.Value.IsNull() {
-		return c
-	}
-	cut := func(x float64) float64 { return min(max(x, low), high) }
-	return Cell{expr.Real(cut(c.Value.Float())), cut(c.Low), cut(c.High)}
-}
-
 // An estimate has the variances of its two errors.
 type estimate struct{ value, sampling, noise float64 }
 
@@ -44,9 +35,28 @@ func (e estimate) normal() Cell {
 	return between(e.value, e.value-reach, e.value+reach)
 }
 
+// within is normal for a quantity that has a range. If noise has put the estimate outside, the interval is about the range's end,
+// since the part of its own that is inside would be short or empty.
+func (e estimate) within(low, high float64) Cell {
+	e.value = min(max(e.value, low), high)
+	return e.normal().cut(low, high)
+}
+
+func (e estimate) notNegative() Cell { return e.within(0, math.Inf(1)) }
+
+// cut leaves the part of an interval that is in a range. The value must be in it.
+func (c Cell) cut(low, high float64) Cell {
+	if !c.Value.IsNull() {
+		c.Low, c.High = max(c.Low, low), min(c.High, high)
+	}
+	return c
+}
+
 // score returns the cell of an estimate of x whose variance is noise + linear·x + quadratic·x². The interval has each x that is close enough to it.
+// A negative estimate counts as 0, as in within. The interval is not cut there.
 func score(value, noise, linear, quadratic float64) Cell {
 	const z2 = Deviations * Deviations
+	value = max(value, 0)
 	a, b, c := 1-float64(z2*quadratic), value+float64(z2/2*linear), square(value)-float64(z2*noise)
 	if a <= 0 { // the divisor may be 0
 		return between(value, math.Inf(-1), math.Inf(1))
@@ -55,9 +65,28 @@ func score(value, noise, linear, quadratic float64) Cell {
 	return between(value, (b-reach)/a, (b+reach)/a)
 }
 
-// share is the cell of a share of so many patients.
+// share is score for a share of so many patients.
 func share(value, patients, noise float64) Cell {
-	return score(value, noise, 1/patients, -1/patients).within(0, 1)
+	return score(min(value, 1), noise, 1/patients, -1/patients)
+}
+
+// jointly returns the cell of a function of two independent estimates. Its interval has the function's values on the ellipse that theirs span.
+// Adding variances would not do, as it takes the function for a straight line.
+func jointly(of func(x, y float64) float64, x, y Cell) Cell {
+	const points = 8 // in each quarter
+	value := of(x.Value.Float(), y.Value.Float())
+	low, high := value, value
+	for i := range points + 1 {
+		length := math.Sqrt(float64(i*i + (points-i)*(points-i)))
+		towards := func(c Cell, end float64, part int) float64 {
+			return float64(c.Value.Float()*(1-float64(part)/length)) + float64(end*float64(part)/length)
+		}
+		for _, ends := range [][2]float64{{x.Low, y.Low}, {x.Low, y.High}, {x.High, y.Low}, {x.High, y.High}} {
+			at := of(towards(x, ends[0], i), towards(y, ends[1], points-i))
+			low, high = min(low, at), max(high, at)
+		}
+	}
+	return between(value, low, high)
 }
 
 // noiseTally counts the estimates whose error is mostly noise.

@@ -10,6 +10,8 @@ import (
 // A fit is what a model's passes so far have told. Its vectors are of the scaled terms, in units of the radius.
 type fit struct {
 	scaling
+	// guessed has the numbers whose spread no pass has yet shown.
+	guessed []int
 	// length is the radius in the terms' deviations, and room is how many times the outcome's range a residual may be.
 	length float64
 	room   int64
@@ -17,18 +19,20 @@ type fit struct {
 	magnified int64
 	// weightParts has design.weightParts.
 	weightParts []float64
-	// skew is the slope of the curvature's logarithm in the predictor, for a usual patient.
-	skew     float64
-	patients estimate
+	patients    estimate
 
-	coefficients, lastStep []float64
+	coefficients, lastStep, stepBefore []float64
 	// score is the one that is expected at the coefficients, and noise is the variance of each coordinate of the true one about it.
 	score []float64
 	noise float64
 	// isMoving says that the last score was more than noise can explain.
 	isMoving bool
+	// lastNoise is the variance of each coordinate of the last pass's own score.
+	lastNoise float64
 
 	curvature curvature
+	// firstTotal is its total in the model with only a constant.
+	firstTotal float64
 	// spread is the sum of the squared residuals.
 	spread estimate
 }
@@ -38,7 +42,9 @@ func (m *model) fitTo(passes []Noisy) *fit {
 	f := m.surveyFit(passes[0])
 	for i, pass := range passes[1:] {
 		if pass.Vector != nil {
-			m.step(f, pass, i)
+			if m.step(f, pass, i); 1+i < curvaturePass {
+				m.rescale(f)
+			}
 		}
 	}
 	return f
@@ -60,47 +66,51 @@ func (m *model) surveyFit(survey Noisy) *fit {
 	outcome, exposure := place(), place()
 	start, variance, usualCurvature := m.start(min(max(outcome/min(max(exposure, doubt), 1), min(doubt, 0.5/float64(m.most))), 1-doubt))
 
-	means, deviations := []float64{1}, []float64{1}
+	means, deviations, guessed := []float64{1}, []float64{1}, []int(nil)
 	for _, t := range m.terms[1:] {
 		mean := min(max(place(), 0), 1)
 		spread := max(mean, doubt) * max(1-mean, doubt)
 		if !t.isTest() {
-			spread = numberSpread(mean, float64(place()/4)-square(mean-0.5), math.Sqrt(noise)/patients, t.steps)
+			var isGuess bool
+			if spread, isGuess = numberSpread(mean, float64(place()/4)-square(mean-0.5), math.Sqrt(noise)/patients, t.steps); isGuess {
+				guessed = append(guessed, len(means))
+			}
 		}
 		means, deviations = append(means, mean*float64(t.steps)), append(deviations, math.Sqrt(spread)*float64(t.steps))
 	}
 
 	// Where the last score's noise would be a small part of its sampling error, the bounds widen, and so weigh fewer patients down.
-	const smallPart = 0.02
+	const smallPart, tinyPart = 0.02, 0.001
 	length, last := m.usualLength(), m.passes[len(m.passes)-1]
 	lastNoise := square(length*survey.Deviation/m.passes[0].Bound) * m.passes[0].Share / last.Share
 	widening := math.Sqrt(math.Sqrt(max(1, smallPart*patients*variance*min(max(exposure, doubt), 1)/lastNoise)))
-	f := &fit{patients: estimate{value: sums[0], noise: noise}, score: make([]float64, len(m.terms)), noise: math.Inf(1)}
-	// That raises the curvature's noise faster than a higher cost lowers it, so they widen only while that noise stays a small part too.
+	f := &fit{guessed: guessed, patients: estimate{value: sums[0], noise: noise}, score: make([]float64, len(m.terms)), noise: math.Inf(1)}
+	// That raises the curvature's noise faster than a higher cost lowers it, so they widen only while that noise is an ever smaller part too.
 	paying := m.passes[curvaturePass]
 	deviation := survey.Deviation / m.passes[0].Bound * paying.Bound * math.Sqrt(m.passes[0].Share/paying.Share)
 	curvature := patients * usualCurvature * min(max(exposure, doubt), 1)
 	for widening = min(widening, mostLength); ; widening = max(1, 0.9*widening) {
 		unit := m.widen(f, widening, usualCurvature)
-		if reach := 2 * math.Sqrt(float64(len(m.terms))) * deviation / (offDiagonal * unit); !(widening > 1 && reach*square(f.length) > smallPart*curvature) {
+		if reach := 2 * math.Sqrt(float64(len(m.terms))) * deviation / (offDiagonal * unit); !(widening > 1 && reach*square(f.length) > tinyPart*curvature/widening) {
 			break
 		}
 	}
 	f.scaling, f.coefficients = m.scalingOf(means, deviations, f.length), make([]float64, len(m.terms))
 	f.weightParts = m.weightParts(f.scaling, means, f.length)
-	f.skew, f.curvature.constant = m.skewAt(start), float64(f.slopes[0])/radius
+	f.curvature.constant = float64(f.slopes[0]) / radius
 	f.coefficients[0] = start * radius / float64(f.slopes[0])
 	return f
 }
 
 // numberSpread returns the variance to scale a number by, for a range of 1. noise is the deviation of the mean's.
 // A cost or a count may fill so little of its range that its variance is lost in the noise. Its mean's distance from the end still tells its scale.
-func numberSpread(mean, variance, noise float64, steps int64) float64 {
-	const clear, usualMeans = 4, 1.5
-	if doubt := noise * math.Sqrt(1.0/16+float64(4*square(mean-0.5))); variance < clear*doubt {
+func numberSpread(mean, variance, noise float64, steps int64) (spread float64, isGuess bool) {
+	const usualMeans = 1.5
+	doubt := noise * math.Sqrt(1.0/16+float64(4*square(mean-0.5)))
+	if isGuess = variance < clearOfNoise*doubt; isGuess {
 		variance = min(max(variance, doubt), square(usualMeans*(min(mean, 1-mean)+noise)))
 	}
-	return max(variance, square(0.5/float64(steps)))
+	return max(variance, square(leastDeviation/float64(steps))), isGuess
 }
 
 // The widest that a fit's length and room get.
@@ -123,6 +133,9 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	scoreUnit, spreadUnit := scoreWeight*residualUnit*radius, scoreWeight*spreadWeight*square(residualUnit)/mostResidual
 	f.spread = estimate{value: pass.Vector[0] / spreadUnit, noise: square(pass.Deviation / spreadUnit)}
 	c.update(m.reading(pass, scoreWeight, curvatureUnit*float64(f.magnified)), m.drift(f))
+	if number == 0 {
+		f.firstTotal = c.total
+	}
 	surprise, noise := make([]float64, len(m.terms)), square(pass.Deviation/scoreUnit)
 	for j := range surprise {
 		surprise[j] = pass.Vector[firstScore+j]/scoreUnit - f.score[j]
@@ -142,20 +155,16 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 		f.score[j] += float64(part * surprise[j])
 	}
 
-	// A step is short along an axis whose curvature is lost in the noise, and leaves the rest to later ones. The last is whole, or it would shrink every effect.
-	least, isLast := max(c.edge, c.reach), number == len(m.scoreWeights)-1
+	// A step is short along an axis whose curvature is lost in the noise, or along which noise would throw it far, and leaves the rest to later ones.
+	// The last is whole, or it would shrink every effect.
+	const mostNoise = 0.2 // in the predictor, for each deviation of a term
+	least, isLast := max(c.edge, c.reach, math.Sqrt(part*noise)/(mostNoise*f.length)), number == len(m.scoreWeights)-1
 	if isLast {
 		least = c.edge
 	}
 	step := c.inverse(f.score, least)
 	isWhole := !f.shorten(step, surprise)
-	const mostStep = 2 // in the predictor, for a test or for a number's deviation
-	for j, t := range m.terms {
-		if reach := min(float64(f.slopes[j])/radius*float64(t.steps), 4/f.length); m.ratio != "" {
-			step[j] = limit(step[j], mostStep/max(reach, 1/f.length))
-		}
-		step[j] = limit(step[j], math.MaxFloat32)
-	}
+	m.restrain(f, step)
 	for j, taken := range c.times(step) {
 		if f.score[j] -= taken; !isWhole {
 			f.score[j] = 0
@@ -168,29 +177,82 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	if isLast {
 		c.decompose()
 	}
-	f.lastStep, f.noise = step, float64(part*noise)+float64((c.noise+square(c.drift))*dot(step, step))
+	f.lastStep, f.stepBefore = step, f.lastStep
+	f.noise, f.lastNoise = float64(part*noise)+float64((c.noise+square(c.drift))*dot(step, step)), noise
+}
+
+// restrain cuts a step to where the curvature could still be about what it is here.
+// The numbers are cut together, since two that go together may need long steps which nearly cancel.
+func (m *model) restrain(f *fit, step []float64) {
+	const mostForTest, mostForNumbers = 2, 1.5 // in the predictor, and in its deviation
+	ofNumbers := make([]float64, len(step))
+	for j, t := range m.terms {
+		if step[j] = limit(step[j], math.MaxFloat32); !t.isTest() {
+			ofNumbers[j] = step[j]
+		} else if m.ratio != "" {
+			step[j] = limit(step[j], mostForTest/max(min(float64(f.slopes[j])/radius, 4/f.length), 1/f.length))
+		}
+	}
+	if spread := dot(ofNumbers, f.curvature.times(ofNumbers)) / f.curvature.total; m.ratio != "" && spread > mostForNumbers*mostForNumbers {
+		for j, whole := range ofNumbers {
+			step[j] -= float64(whole * (1 - mostForNumbers/math.Sqrt(spread)))
+		}
+	}
+}
+
+// meanOf returns that of the patients' predictors under some coefficients, as the curvature weighs them.
+func (f *fit) meanOf(coefficients []float64) float64 {
+	return float64(f.curvature.constant*coefficients[0]) + dot(f.curvature.means, coefficients[1:])
 }
 
 // bend allows for the curve of the mean, which Newton's step takes for a straight line. Noise can move a rare test's coefficient by 1 or more,
 // so a straight step would leave it too high, and the curvature with it.
 func (m *model) bend(f *fit, step []float64) {
-	const least = 0.25 // part of a mean that one step leaves
-	c, ofNumbers, stretches := &f.curvature, slices.Clone(step), slices.Repeat([]float64{1}, len(step)-1)
-	for j := 1; j < len(step) && math.Abs(f.skew) > 0.01; j++ {
+	if m.ratio == "" {
+		return
+	}
+	c, ofNumbers, stretches, usual := &f.curvature, slices.Clone(step), slices.Repeat([]float64{1}, len(step)-1), f.meanOf(f.coefficients)
+	apart := c.centred(c.times(step))
+	for j := 1; j < len(step); j++ {
 		if !m.terms[j].isTest() {
 			continue
 		}
 		slope, shift := float64(f.slopes[j])/radius, float64(float64(f.shifts[j])/radius)
-		share, change := min(max((c.means[j-1]+shift)/slope, 0), 1), float64(step[j]*slope)
-		// These multiply the means of those who pass the test, and of the others.
-		with, without := max(least, 1+float64(f.skew*(1-share)*change)), max(least, 1-float64(f.skew*share*change))
-		bent := portable.Log(with/without) / f.skew
-		step[0] += (portable.Log(without)/f.skew + float64(share*change) + (bent-change)*shift/slope) / c.constant
-		step[j], ofNumbers[j], stretches[j-1] = bent/slope, 0, math.Sqrt(with*without)
+		share, change, gap := min(max((c.means[j-1]+shift)/slope, 0), 1), float64(step[j]*slope), float64(f.coefficients[j]*slope)
+		// The steps of other terms may move the two groups together again, as those of a text's other levels do.
+		change *= max(0, limit(apart[j-1]/(max(c.entries[j-1][j-1], c.edge)*step[j]), 1))
+		with, withStretch := m.bent(usual+float64((1-share)*gap), (1-share)*change)
+		without, withoutStretch := m.bent(usual-float64(share*gap), -share*change)
+		step[0] += (without + float64(share*change) + (with-without-change)*shift/slope) / c.constant
+		step[j], ofNumbers[j], stretches[j-1] = step[j]+(with-without-change)/slope, 0, math.Sqrt(withStretch*withoutStretch)
 	}
 	// A step in a number spreads the patients' predictors, which raises the mean of a rare outcome. The constant makes up for that.
-	step[0] -= f.skew * c.spreadOf(ofNumbers) / 2 / c.constant
+	step[0] -= m.skewAt(usual) * c.spreadOf(ofNumbers) / 2 / c.constant
+	m.narrow(f, ofNumbers)
 	c.stretch(stretches)
+}
+
+// narrow allows for a step in the numbers of a logistic model. Its curvature comes from the patients whose chance is near a half,
+// and the steeper the predictor is, the less they differ along it.
+func (m *model) narrow(f *fit, ofNumbers []float64) {
+	const wide = 0.2 // how much the bell of the curvature flattens, for each unit of the predictor's variance
+	c, before, after := &f.curvature, slices.Clone(f.coefficients), slices.Clone(f.coefficients)
+	for j, t := range m.terms {
+		if after[j] += ofNumbers[j]; t.isTest() {
+			before[j], after[j] = 0, 0
+		}
+	}
+	spread := c.spreadOf(before)
+	bell := (1 - square(m.skewAt(f.meanOf(f.coefficients)))) / 2 / (1 + float64(wide*spread))
+	c.scaleAlong(after, 1/max(0.5, 1+float64(bell*(c.spreadOf(after)-spread))))
+}
+
+// bent returns the step from a predictor that moves the mean as far as a straight one was meant to, and what that multiplies the curvature by.
+func (f *family) bent(predictor, straight float64) (step, stretch float64) {
+	const least = 0.25 // part of the outcomes, or of their absences, that one step leaves
+	chance := float64((1 - f.skewAt(predictor)) / 2)
+	outcomes, absences := max(least, 1+float64((1-chance)*straight)), max(least, 1-float64(chance*straight))
+	return portable.Log(outcomes / absences), outcomes * absences
 }
 
 // drift returns about how far the last step has moved an entry of the curvature, for a total of 1.
@@ -199,7 +261,7 @@ func (m *model) drift(f *fit) float64 {
 		return 0
 	}
 	spread := f.curvature.spreadOf(f.lastStep)
-	return 2 * (float64(math.Abs(f.skew)*math.Sqrt(spread)) + float64(spread/2)) / (square(f.length) * float64(len(m.terms)))
+	return 2 * (float64(math.Abs(m.skewAt(f.meanOf(f.coefficients)))*math.Sqrt(spread)) + float64(spread/2)) / (square(f.length) * float64(len(m.terms)))
 }
 
 // shorten cuts a step back if the last one went too far, since the true curvature is then greater that way. It reports whether it did.
@@ -223,21 +285,23 @@ func (f *fit) estimateOf(combination []float64) estimate {
 	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total
 	e := estimate{dot(combination, f.coefficients), float64(dispersion * c.samplingOf(moved, f.weightParts)), float64(f.noise * dot(moved, moved))}
 	e.noise += float64(c.onFlatAxes(combination) * square(unseenEffect*f.length))
-	if f.isMoving {
-		e.sampling += square(dot(combination, f.lastStep) / 2)
-	}
+	e.sampling += square(f.partLeft() * dot(combination, f.lastStep))
 	return e
 }
 
-// notes says if the last step was still large.
-func (f *fit) notes() []string {
-	for j := range f.slopes {
-		if e := f.estimateOf(f.rawOf(j)); f.isMoving && square(dot(f.rawOf(j), f.lastStep)) > 2*(e.sampling+e.noise) {
-			return []string{"The fit had not settled at its last pass, so some coefficients may be further out than they are shown. Look for a covariate that nearly decides the outcome."}
-		}
+// partLeft returns about how much of its last step the fit may still have to go. Steps fall short on a steep curve, even if noise hides that.
+func (f *fit) partLeft() float64 {
+	switch {
+	case f.isSteep():
+		return 1
+	case f.isMoving:
+		return 0.5
 	}
-	return nil
+	return 0
 }
+
+// isSteep reports whether a logistic model has nearly decided the outcome of half the patients.
+func (f *fit) isSteep() bool { return 2*f.curvature.total < f.firstTotal }
 
 // isAliased reports whether a combination rests mostly on axes that are flat beyond doubt, as for a level that nobody has.
 func (f *fit) isAliased(combination []float64) bool {

@@ -103,7 +103,7 @@ func (i incidence) estimate() estimate {
 
 // cell returns the rate in events for so many years.
 func (i incidence) cell(per float64) Cell {
-	return notNegative(score(per*i.rate, square(per)*i.noise, per*i.linear, i.quadratic))
+	return score(per*i.rate, square(per)*i.noise, per*i.linear, i.quadratic).cut(0, math.Inf(1))
 }
 
 func (e estimate) plus(other estimate) estimate {
@@ -121,7 +121,7 @@ func pooled(strata []incidence) incidence {
 
 // weighted returns the same, with the mean of their rates under some weights.
 func weighted(strata []incidence, weights []float64) incidence {
-	var total, spread, even float64
+	var total, spread, level, heaviest float64
 	for _, weight := range weights {
 		total += weight
 	}
@@ -131,13 +131,14 @@ func weighted(strata []incidence, weights []float64) incidence {
 		if w := weights[s] / total; w > 0 {
 			e := i.estimate()
 			mean.rate, mean.noise = mean.rate+float64(w*i.rate), mean.noise+float64(square(w)*e.noise)
-			spread, even = spread+float64(square(w)*i.linear*i.rate), even+float64(square(w)*i.linear)
+			part := float64(w * max(0, i.rate))
+			spread, level, heaviest = spread+float64(w*i.linear*part), level+part, max(heaviest, w*i.linear)
 		}
 	}
-	// The variance of sampling is taken to grow with the mean as it stands to it now, unless that is lost in the noise.
-	if mean.linear = even; spread > 0 && square(mean.rate) > Deviations*Deviations*mean.noise && mean.rate > 0 {
-		mean.linear = spread / mean.rate
-	}
+	// The variance of sampling is taken to grow with the mean as it stands to it now. The stratum whose events weigh most
+	// may have had none by chance, so that ratio counts two more of them.
+	const unseen = 2
+	mean.linear = (spread + float64(unseen*square(heaviest))) / (level + float64(unseen*heaviest))
 	return mean
 }
 
@@ -162,7 +163,7 @@ func (r *rates) Result(passes []Noisy) (table Table) {
 	var tally noiseTally
 	addRow := func(group int, stratum []Cell, of func([]incidence) incidence) {
 		i := of(byGroup[group])
-		row := slices.Concat(r.by.cells(group), stratum, []Cell{notNegative(i.events.normal()), notNegative(i.years.normal()), i.cell(r.per)})
+		row := slices.Concat(r.by.cells(group), stratum, []Cell{i.events.notNegative(), i.years.notNegative(), i.cell(r.per)})
 		if r.by != nil && group > 0 {
 			row = append(row, ratioOf(i, of(byGroup[0])))
 		} else if r.by != nil {
@@ -187,8 +188,6 @@ func (r *rates) Result(passes []Noisy) (table Table) {
 	return table
 }
 
-func notNegative(c Cell) Cell { return c.within(0, math.Inf(1)) }
-
 // ratioOf returns the ratio of two rates. Its interval has each x for which a − x·b is close to 0, if a's true rate were x times b's.
 func ratioOf(a, b incidence) Cell {
 	if !(b.rate > 0) {
@@ -196,5 +195,5 @@ func ratioOf(a, b incidence) Cell {
 	}
 	// Under that ratio, events that are divided between the two have this variance of a − x·b, to first order.
 	linear := (float64(a.linear*b.rate) + float64(b.linear*max(0, a.rate))) / square(b.rate)
-	return notNegative(score(a.rate/b.rate, a.estimate().noise/square(b.rate), linear, b.estimate().noise/square(b.rate)))
+	return score(a.rate/b.rate, a.estimate().noise/square(b.rate), linear, b.estimate().noise/square(b.rate)).cut(0, math.Inf(1))
 }

@@ -44,17 +44,17 @@ func (r regression) Columns() []Column {
 func (r regression) Result(passes []Noisy) (table Table) {
 	f := r.fitTo(passes)
 	var tally noiseTally
-	lost, isUnadjusted := r.lostNumbers(f)
+	trust := r.trustIn(f)
+	table.Notes = trust.notes
 	for j, t := range r.terms {
-		e := r.coefficient(f, j)
+		combination := r.combination(f, j)
+		e := r.coefficient(f, j, combination)
 		row := []Cell{text(t.name), {Value: t.level}, e.normal()}
-		if !isMeasurable(f.patients) || f.isAliased(f.rawOf(j)) || slices.Contains(lost, j) {
+		open := trust.opening(j, combination)
+		if !isMeasurable(f.patients) || f.isAliased(f.rawOf(j)) || slices.Contains(trust.lost, j) {
 			row[2], e.noise = unknown, math.Inf(1)
-		} else if isUnadjusted {
-			row[2].Low, row[2].High, e.sampling = unknown.Low, unknown.High, math.Inf(1)
-		} else if way := r.runsAway(f, j); way != 0 {
-			row[2].Low, row[2].High = min(row[2].Low, way*math.Inf(1)), max(row[2].High, way*math.Inf(1))
-			table.Notes = []string{"A covariate nearly decides the outcome, so the fit can't tell how large its coefficient is."}
+		} else if row[2] = open.apply(row[2]); open != closed && table.Notes == nil {
+			table.Notes = []string{openNote}
 		}
 		if r.ratio != "" {
 			row = append(row, ratioCell(row[2]))
@@ -62,41 +62,34 @@ func (r regression) Result(passes []Noisy) (table Table) {
 		table.Rows = append(table.Rows, append(row, pValue(row[2], e)))
 		tally.add(e)
 	}
-	table.Notes = slices.Concat(table.Notes, r.notesOfLost(lost), f.notes(), tally.notes("coefficient"))
+	table.Notes = append(table.Notes, tally.notes("coefficient")...)
 	return table
 }
 
-// runsAway returns the sign of a test's coefficient if that is large and may be infinite, and otherwise 0.
-// If the test decides the outcome, each step adds about 1 for ever, unless the few exceptions that the fit expects are lost in its error.
-func (r regression) runsAway(f *fit, term int) float64 {
-	const large, onward = 3, 0.4
-	e, step := f.estimateOf(f.rawOf(term)), dot(f.rawOf(term), f.lastStep)
-	way := math.Copysign(1, e.value)
-	if r.ratio != "" && term > 0 && r.terms[term].isTest() && way*e.value > large && (way*step > onward || Deviations*math.Sqrt(e.sampling+e.noise) > 1) {
-		return way
+// combination returns that of the scaled coefficients which a term's row shows. The intercept is for covariates of 0, and not at their least.
+func (r regression) combination(f *fit, term int) []float64 {
+	combination := f.rawOf(term)
+	for j := 1; term == 0 && j < len(r.terms); j++ {
+		combination[j] -= float64(f.rawOf(j)[j] * r.terms[j].low / r.terms[j].step)
 	}
-	return 0
+	return combination
 }
 
-func (r regression) coefficient(f *fit, term int) estimate {
-	combination, scale, offset := f.rawOf(term), r.scale/r.terms[term].step, 0.0
-	if term == 0 { // it is for covariates of 0, and not at their least
+func (r regression) coefficient(f *fit, term int, combination []float64) estimate {
+	scale, offset := r.scale/r.terms[term].step, 0.0
+	if term == 0 {
 		scale, offset = r.scale, r.offset
-		for j := 1; j < len(r.terms); j++ {
-			combination[j] -= float64(f.rawOf(j)[j] * r.terms[j].low / r.terms[j].step)
-		}
 	}
 	e := f.estimateOf(combination)
-	if r.terms[term].isRounded { // which adds a twelfth of a step to its variance, and flattens its slope by as much
-		variance, _ := f.varianceOf(term)
-		e.sampling += square(e.value / (12 * max(variance, 1)))
-	}
+	// What rounding took is put back. That is exact only for a smooth distribution, so it counts as an error too.
+	rounding := dot(f.curvature.inverse(combination, f.curvature.edge), r.lostByRounding(f))
+	e.value, e.sampling = e.value+rounding, e.sampling+square(rounding)
 	return estimate{offset + float64(scale*e.value), square(scale) * e.sampling, square(scale) * e.noise}
 }
 
-// pValue tests whether an estimate is 0, unless its cell is unknown.
+// pValue tests whether an estimate is 0, unless its interval is open towards 0.
 func pValue(shown Cell, e estimate) Cell {
-	if shown.Value.IsNull() || !(e.sampling+e.noise > 0) || math.IsInf(e.sampling, 0) {
+	if e.value >= 0 && math.IsInf(shown.Low, 0) || e.value <= 0 && math.IsInf(shown.High, 0) || !(e.sampling+e.noise > 0) {
 		return Cell{Value: expr.Null}
 	}
 	return Cell{Value: expr.Real(twoSided(e.value / math.Sqrt(e.sampling+e.noise)))}

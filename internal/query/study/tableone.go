@@ -147,11 +147,14 @@ func (t *tableOne) Columns() []Column {
 // A summary is one characteristic's mean in one group.
 type summary struct {
 	mean estimate
-	// variance is among the patients. For a number, doubt is the variance of that estimate.
-	variance, doubt float64
-	value           Cell
-	sd              Cell
+	// variance is among the patients, for a number.
+	variance estimate
+	// uncut is a share's cell, with an interval that may pass 0 or 1.
+	value, uncut, sd Cell
 }
+
+// isMean is false for the number of patients.
+func (s summary) isMean() bool { return s.mean != estimate{} }
 
 // missingLevel is the level of a characteristic's NULLs.
 const missingLevel = "missing"
@@ -165,12 +168,12 @@ func (t *tableOne) Result(passes []Noisy) (table Table) {
 		for group, sums := range byGroup {
 			s := of(sums)
 			row := slices.Concat([]Cell{text(name), level}, t.by.cells(group), []Cell{s.value, s.sd})
-			if t.by != nil && group > 0 && s.variance > 0 {
+			if t.by != nil && group > 0 && s.isMean() {
 				row = append(row, standardised(s, first))
 			} else if t.by != nil {
 				row = append(row, unknown)
 			}
-			if table.Rows = append(table.Rows, row); s.variance > 0 {
+			if table.Rows = append(table.Rows, row); s.isMean() {
 				tally.add(s.mean)
 			}
 		}
@@ -178,7 +181,7 @@ func (t *tableOne) Result(passes []Noisy) (table Table) {
 
 	noLevel := Cell{Value: expr.Null}
 	addRows("patients", noLevel, func(sums []float64) summary {
-		return summary{value: estimate{value: sums[0], noise: noise}.normal().within(0, math.Inf(1)), sd: unknown}
+		return summary{value: estimate{value: sums[0], noise: noise}.notNegative(), sd: unknown}
 	})
 	for _, c := range t.characteristics {
 		for i, value := range c.levels {
@@ -244,7 +247,7 @@ func meanOf(sum, noise float64, patients estimate) estimate {
 	return estimate{value: mean, noise: (float64(noise) + float64(square(mean)*patients.noise)) / square(patients.value)}
 }
 
-var unmeasurable = summary{estimate{value: math.NaN(), noise: math.Inf(1)}, math.Inf(1), 0, unknown, unknown}
+var unmeasurable = summary{mean: estimate{value: math.NaN(), noise: math.Inf(1)}, value: unknown, sd: unknown}
 
 func ofShare(count, noise float64, patients estimate) summary {
 	if !isMeasurable(patients) {
@@ -257,9 +260,9 @@ func summariseShare(p estimate, patients float64) summary {
 	// A share that noise has pushed to an end is taken to be as far from it as that noise reaches.
 	least := min(0.5, max(math.Sqrt(p.noise), math.SmallestNonzeroFloat32))
 	likely := min(max(p.value, least), 1-least)
-	variance := likely * (1 - likely)
-	p.sampling = variance / patients
-	return summary{p, variance, 0, share(p.value, patients, p.noise), unknown}
+	p.sampling = likely * (1 - likely) / patients
+	uncut := share(p.value, patients, p.noise)
+	return summary{mean: p, value: uncut.cut(0, 1), uncut: uncut, sd: unknown}
 }
 
 func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
@@ -282,7 +285,7 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 		value: (squares.value + 0.125 - square(place.value)) * patients.value / max(1, patients.value-1),
 		noise: (float64((square(toSquare)+float64(4*square(toPlace*place.value)))*noise) + float64(square(byCount)*patients.noise)) / square(patients.value),
 	}
-	spread.sampling = 2 * square(spread.value) / patients.value // as for a normal distribution
+	spread.sampling = (kurtosisOf(place.value, spread.value) - 1) * square(spread.value) / patients.value
 
 	width, low := float64(c.steps*c.step)/float64(c.Scale), float64(c.Low)/float64(c.Scale)
 	variance := float64(max(spread.value, math.Sqrt(spread.noise), math.SmallestNonzeroFloat32) * square(width))
@@ -291,15 +294,43 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 		mean.noise = float64(mean.noise) + square(width*step/2/Deviations)
 		spread.noise = float64(spread.noise) + square(square(step)/Deviations)
 	}
-	root := func(x float64) float64 { return math.Sqrt(max(0, x)) * width }
-	ends := spread.normal()
-	return summary{mean, variance, (spread.sampling + spread.noise) * square(square(width)), mean.normal().within(low, float64(c.High)/float64(c.Scale)), between(root(spread.value), root(ends.Low), root(ends.High))}
+	among := estimate{spread.value * square(width), spread.sampling * square(square(width)), spread.noise * square(square(width))}
+	ends := among.notNegative()
+	return summary{mean: mean, variance: among, value: mean.within(low, float64(c.High)/float64(c.Scale)),
+		sd: between(math.Sqrt(ends.Value.Float()), math.Sqrt(ends.Low), math.Sqrt(ends.High))}
+}
+
+// kurtosisOf guesses that of a number in a range from −½ to ½. It is a beta distribution's with the same mean and variance,
+// which has a long tail if the mean is near an end, or else a normal one's.
+func kurtosisOf(mean, variance float64) float64 {
+	const normal = 3
+	widest := 0.25 - square(mean)
+	if !(variance > 0 && widest > 0) {
+		return normal
+	}
+	size := max(0, widest/variance-1)
+	return normal + max(0, 6*(float64(4*square(mean)*(size+1)/widest)-(size+2))/((size+2)*(size+3)))
 }
 
 // standardised returns the difference between two means, in units of their pooled deviation.
 func standardised(s, first summary) Cell {
-	pooled := (s.variance + first.variance) / 2
-	difference := (s.mean.value - first.mean.value) / math.Sqrt(pooled)
-	ofDivisor := square(difference/(4*pooled)) * (s.doubt + first.doubt)
-	return estimate{difference, (s.mean.sampling+first.mean.sampling)/pooled + float64(ofDivisor), (s.mean.noise + first.mean.noise) / pooled}.normal()
+	if s.value.Value.IsNull() || first.value.Value.IsNull() {
+		return unknown
+	}
+	inDeviations := func(difference, variances float64) float64 {
+		if difference == 0 {
+			return 0
+		}
+		return difference / math.Sqrt(max(0, variances)/2)
+	}
+	if s.sd.Value.IsNull() {
+		return jointly(func(p, q float64) float64 {
+			p, q = min(max(p, 0), 1), min(max(q, 0), 1)
+			return inDeviations(p-q, float64(p*(1-p))+float64(q*(1-q)))
+		}, s.uncut, first.uncut)
+	}
+	// Variances that are lost in the noise are taken to be as large as it is, so that the difference has a value.
+	variances := s.variance.plus(first.variance)
+	variances.value, first.mean.value = max(variances.value, math.Sqrt(variances.noise)), -first.mean.value
+	return jointly(inDeviations, s.mean.plus(first.mean).normal(), variances.normal())
 }
