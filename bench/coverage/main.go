@@ -28,13 +28,13 @@ func main() {
 			trial.Rho[name] = *times * rho
 		}
 	}
-	fmt.Printf("%-20s %-19s %7s %7s %6s  %s\n", "statistic", "column", "rho", "held", "wider", "the lowest and highest row")
+	fmt.Printf("%-20s %-19s %7s %7s %7s %6s  %s\n", "statistic", "column", "rho", "held", "open", "wider", "the lowest and highest row")
 	for _, c := range trial.Run() {
 		rows := slices.DeleteFunc(c.Rows, func(row studytest.Count) bool { return row.Cells == 0 })
 		slices.SortStableFunc(rows, func(a, b studytest.Count) int { return cmp.Compare(a.Share(), b.Share()) })
 		c.Rows = rows
 		low, high := rows[0], rows[len(rows)-1]
-		fmt.Printf("%-20s %-19s %7.2g %6.1f%% %6.2f  %.1f%% %s, %.1f%% %s\n", c.Statistic, c.Column, trial.Rho[c.Statistic], 100*c.All().Share(), c.Widening(),
-			100*low.Share(), low.Name, 100*high.Share(), high.Name)
+		fmt.Printf("%-20s %-19s %7.2g %6.1f%% %6.2f%% %6.2f  %.1f%% %s, %.1f%% %s\n", c.Statistic, c.Column, trial.Rho[c.Statistic],
+			100*c.All().Share(), 100*float64(c.All().Open)/float64(c.All().Cells), c.Widening(), 100*low.Share(), low.Name, 100*high.Share(), high.Name)
 	}
 }

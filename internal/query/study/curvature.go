@@ -100,7 +100,8 @@ func (c *curvature) decompose() {
 		trace += row[j]
 	}
 	c.reach = 2 * math.Sqrt(float64(len(c.entries))*c.noise)
-	c.axes = drawnTogether(axesOf(c.entries), c.noise, flatPart*c.reach)
+	// Drawing the axes together also evens out the terms' own curvatures, which truly differ and are read well enough. So those are put back.
+	c.axes = axesOf(withDiagonal(drawnTogether(axesOf(c.entries), c.noise, flatPart*c.reach), c.entries))
 	c.edge = max(flatPart*c.reach, flatDeviations*math.Sqrt(c.noise), rounding*math.Abs(trace), math.SmallestNonzeroFloat32)
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// clearOfNoise is the deviations of its noise by which a variance is seen.
 	clearOfNoise = 4
-	// leastDeviation, in steps, keeps a pass's weights within their integers.
+	// leastDeviation, in steps, keeps the weights of model.weigh within 63 bits, of which they use 62.3. The bound on a pass rests on that, and on means that are within their ranges.
 	leastDeviation = 0.5
 )
 

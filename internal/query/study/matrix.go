@@ -58,3 +58,18 @@ func axesOf(matrix [][]float64) []axis {
 	}
 	return axes
 }
+
+// withDiagonal returns the matrix that has some axes, but for its diagonal, which is another's.
+func withDiagonal(axes []axis, other [][]float64) [][]float64 {
+	matrix := make([][]float64, len(other))
+	for j := range matrix {
+		matrix[j] = make([]float64, len(other))
+		for _, a := range axes {
+			for k, part := range a.direction {
+				matrix[j][k] += float64(a.value * (a.direction[j] * part))
+			}
+		}
+		matrix[j][j] = other[j][j]
+	}
+	return matrix
+}

@@ -21,10 +21,10 @@ type Coverage struct {
 	compared int
 }
 
-// A Count is of some intervals, and those of them that held the truth.
+// A Count is of some intervals, and those of them that held the truth. An Open one lacks an end, and may do that too.
 type Count struct {
-	Name        string
-	Cells, Held int
+	Name              string
+	Cells, Held, Open int
 }
 
 // Share returns the part of the intervals that held the truth.
@@ -36,7 +36,7 @@ func (c Coverage) Widening() float64 { return math.Exp(c.widening / float64(c.co
 // All returns the count of all rows.
 func (c Coverage) All() (all Count) {
 	for _, row := range c.Rows {
-		all.Cells, all.Held = all.Cells+row.Cells, all.Held+row.Held
+		all.Cells, all.Held, all.Open = all.Cells+row.Cells, all.Held+row.Held, all.Open+row.Open
 	}
 	return all
 }
@@ -158,6 +158,9 @@ func tally(all []Coverage, statistic string, noisy, exact, population Result) []
 			count.Name = row[0].Value.Text()
 			if count.Cells++; row[c].Low <= truth.Float() && truth.Float() <= row[c].High {
 				count.Held++
+			}
+			if math.IsInf(row[c].High-row[c].Low, 0) {
+				count.Open++
 			}
 			if exact.Rows == nil {
 				continue
