@@ -248,6 +248,11 @@ func over(e *cohort.Expr, divisor int64) *cohort.Expr {
 	return apply(cohort.Divide, e, number(divisor))
 }
 
+// nearest divides a number that is not negative, and rounds.
+func nearest(e *cohort.Expr, divisor int64) *cohort.Expr {
+	return over(plus(e, number(divisor/2)), divisor)
+}
+
 // clamp also takes Null to low.
 func clamp(e *cohort.Expr, low, high int64) *cohort.Expr {
 	return apply(cohort.Least, apply(cohort.Greatest, e, number(low)), number(high))

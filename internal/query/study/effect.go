@@ -102,7 +102,7 @@ func (e *effect) Row(earlier []Noisy) Row {
 	row := Row{Steps: s.list, Cell: choose(isKnown, e.treatment.value, null)}
 	for _, o := range e.outcomes {
 		counts := apply(cohort.And, o.isKnown(), o.hasEvent())
-		row.Values = append(row.Values, choose(counts, weight, number(0)), choose(counts, over(plus(times(weight, weight), number(matchUnit-1)), matchUnit), number(0)),
+		row.Values = append(row.Values, choose(counts, weight, number(0)), choose(counts, nearest(times(weight, weight), matchUnit), number(0)),
 			choose(o.isKnown(), times(weight, clamp(o.time.value, 0, o.until)), number(0)))
 	}
 	row.Weigh = func(add func(released, total int, weight int64)) {
@@ -136,17 +136,19 @@ func (e *effect) imbalanceOf(f *fit) float64 {
 
 func (e *effect) Result(passes []Noisy) (table Table) {
 	const per = 1000
-	last, imbalance := passes[len(passes)-1], 0.0
+	last, imbalance, isUnadjusted := passes[len(passes)-1], 0.0, false
 	if e.model != nil {
 		f := e.model.fitTo(passes[:len(passes)-1])
 		trust := e.model.trustIn(f)
-		if imbalance, table.Notes = e.imbalanceOf(f), trust.notes; trust.isNone {
-			imbalance = math.Inf(1)
-		}
+		imbalance, isUnadjusted, table.Notes = e.imbalanceOf(f), trust.isNone, trust.notes
 	}
 	var tally noiseTally
 	for i, o := range e.outcomes {
 		row, arms := []Cell{text(o.event.Name)}, make([]incidence, e.last.Cells)
+		if isUnadjusted {
+			table.Rows = append(table.Rows, append(row, unknown, unknown, unknown))
+			continue
+		}
 		for arm := range arms {
 			arms[arm] = o.weightedIncidence(last.Vector[arm*len(e.last.Sizes)+i*valuesOfOutcome:], last.Deviation)
 			arms[arm].quadratic += float64(imbalance / 4) // each arm has half of the ratio's error

@@ -24,13 +24,15 @@ type family struct {
 	// skewAt returns the slope of the curvature's logarithm.
 	skewAt func(predictor float64) float64
 	// fit returns a patient's residual and its curvature, which is the slope of the mean in the predictor.
-	// A residual may reach room times the outcome's range. units returns the integers that stand for 1 in each, before the curvature is magnified.
+	// A residual may reach room times the outcome's range, or for a count the greater of the two. units returns the integers that stand for 1 in each, before the curvature is magnified.
 	// If that would then pass its bound at the full exposure, both are scaled down alike. That follows from the covariates alone, so it biases nothing.
 	fit   func(predictor *cohort.Expr, room, magnified int64, s *steps) (residual, curvature *cohort.Expr)
 	units func(room int64) (residual, curvature float64)
 
 	// The result's coefficient is that of the predictor times scale, and its intercept also has offset.
 	scale, offset float64
+	// grain is the step in which a linear model's outcome is read, in the predictor's units, or 0 if none is rounded.
+	grain float64
 	// ratio names the column with a coefficient's exponential. A linear model has none.
 	ratio string
 }
@@ -84,15 +86,15 @@ func newPoisson(c *call) *family {
 	}
 	f.skewAt = func(float64) float64 { return 1 }
 	f.units = func(room int64) (float64, float64) {
-		unit := float64(mostResidual / (room * f.most))
+		unit := float64(mostResidual / max(room, f.most))
 		return unit, unit * mostCurvature / mostResidual
 	}
 	f.fit = func(predictor *cohort.Expr, room, magnified int64, s *steps) (*cohort.Expr, *cohort.Expr) {
 		l := lookupOf(predictor, s)
 		unit, _ := f.units(room)
 		scale := func(x float64) float64 { return min(unit, mostResidual/float64(magnified)*portable.Exp(-x)) }
-		mean := s.let(over(times(f.exposure, l.of(func(x float64) float64 { return scale(x) * portable.Exp(x) })), f.mostExposure))[0]
-		return apply(cohort.Subtract, times(f.outcome, l.of(scale)), mean), over(times(mean, number(magnified)), mostResidual/mostCurvature)
+		mean := s.let(nearest(times(f.exposure, l.of(func(x float64) float64 { return scale(x) * portable.Exp(x) })), f.mostExposure))[0]
+		return apply(cohort.Subtract, times(f.outcome, l.of(scale)), mean), nearest(times(mean, number(magnified)), mostResidual/mostCurvature)
 	}
 	return f
 }
@@ -104,8 +106,12 @@ func newLinear(c *call) *family {
 		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome is a number: for a test, use logistic_regression")
 	}
 	r := rulerOf(outcome, mostSteps)
-	perStep := linkUnit / r.steps
+	perStep, grain := linkUnit/r.steps, 0.0
+	if r.step > 1 {
+		grain = 1 / float64(r.steps)
+	}
 	return &family{
+		grain:   grain,
 		outcome: r.count(outcome), exposure: number(1), most: r.steps, mostExposure: 1, isKnown: isGiven(outcome.value),
 		scale: float64(r.step) / float64(outcome.Scale) * linkUnit / float64(perStep), offset: float64(outcome.Low) / float64(outcome.Scale),
 		start:  func(mean float64) (float64, float64, float64) { return mean, mean * (1 - mean) / 16, 1 }, // as if its deviation were a quarter of the most

@@ -282,12 +282,15 @@ func (f *fit) estimateOf(combination []float64) estimate {
 	const unseenEffect = 0.5
 	c := &f.curvature
 	moved := c.inverse(combination, c.edge)
-	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total
+	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total * f.patients.value / f.freedom()
 	e := estimate{dot(combination, f.coefficients), float64(dispersion * c.samplingOf(moved, f.weightParts)), float64(f.noise * dot(moved, moved))}
 	e.noise += float64(c.onFlatAxes(combination) * square(unseenEffect*f.length))
 	e.sampling += square(f.partLeft() * dot(combination, f.lastStep))
 	return e
 }
+
+// freedom returns the patients less the terms.
+func (f *fit) freedom() float64 { return f.patients.value - float64(len(f.slopes)) }
 
 // partLeft returns about how much of its last step the fit may still have to go. Steps fall short on a steep curve, even if noise hides that.
 func (f *fit) partLeft() float64 {
@@ -302,13 +305,6 @@ func (f *fit) partLeft() float64 {
 
 // isSteep reports whether a logistic model has nearly decided the outcome of half the patients.
 func (f *fit) isSteep() bool { return 2*f.curvature.total < f.firstTotal }
-
-// isAliased reports whether a combination rests mostly on axes that are flat beyond doubt, as for a level that nobody has.
-func (f *fit) isAliased(combination []float64) bool {
-	const flat = 1e-4
-	c := &f.curvature
-	return c.edge < flat*c.total*square(c.constant) && c.onFlatAxes(combination) > dot(combination, combination)/100
-}
 
 // usualLength is the radius in deviations, if the noise matters. Few patients' terms are longer.
 func (d design) usualLength() float64 { return 1.2 * math.Sqrt(float64(len(d.terms)+1)) }

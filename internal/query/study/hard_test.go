@@ -36,7 +36,9 @@ type truth struct {
 var anything, infinite = math.NaN(), math.Inf(1)
 
 func (want truth) isIn(c study.Cell) bool {
-	if math.IsNaN(want.value) {
+	if want.column == "log_rank_p" { // the arms are alike
+		return c.Value.IsNull() || c.Value.Float() > 0.05
+	} else if math.IsNaN(want.value) {
 		return math.IsInf(c.High, 1) && (math.IsInf(c.Low, -1) || c.Low == 0)
 	}
 	return c.Low <= want.value && want.value <= c.High
@@ -245,6 +247,12 @@ func hardFits() []hardCohort {
 		linear("clamped number", columns(numberAs("covariates", "age", 55, 65), drugColumn), ageAndTest(0.5, func(d dice, age, drug float64) []float64 {
 			return just(d.about(130+2*min(max(age, -5), 5)+5*drug, 14))
 		}), coefficient(1, 2, 0.05), coefficient(2, 5, 0.05)),
+		{"narrow outcome", "linear_regression", ageAndTest(0.5, func(d dice, age, drug float64) []float64 { return just(d.about(137+0.1*age+drug, 2)) }),
+			append(usual, numberAs("outcome", "sodium", 0, 999)), nil, []truth{coefficient(1, 0.1, 0.005), coefficient(2, 1, 0.005)}},
+		{"outcome within a step", "linear_regression", ageAndTest(0.5, func(d dice, _, drug float64) []float64 { return just(d.about(20+10*drug, 2)) }),
+			append(usual, numberAs("outcome", "cost", 0, 9_999_999)), nil, []truth{coefficient(2, 10, 0.005)}},
+		{"counts far under their cap", "poisson_regression", ageAndTest(0.5, func(d dice, age, drug float64) []float64 { return just(d.chance(0.05 * math.Exp(0.02*age+drug))) }),
+			append(usual, numberAs("outcome", "visits", 0, 1000)), nil, []truth{coefficient(0, math.Log(0.05)-1.2, infinite), coefficient(1, 0.02, infinite), coefficient(2, 1, infinite)}},
 		{"counts that vary much", "poisson_regression", ageAndTest(0.3, func(d dice, age, drug float64) []float64 {
 			return just(math.Floor(d.Float64() + math.Exp(0.02*age+drug)*d.ExpFloat64()))
 		}), append(usual, numberAs("outcome", "visits", 0, 100)), nil, []truth{coefficient(1, 0.02, 0.5), coefficient(2, 1, 0.5)}},
@@ -310,6 +318,9 @@ func hardDescriptions() []hardCohort {
 		followed("rate against no event", "incidence_rate", 0.5, 0, 0.01, truth{0, "rate", 0, 0.005}, truth{1, "rate_ratio", infinite, 0}),
 		followed("curve of the censored", "kaplan_meier", 0.5, 0, 0.001, truth{4, "survival", 1, 0.005}, truth{9, "risk", riskAt(0.001, 365), 0.005}),
 		followed("curve of a tiny arm", "kaplan_meier", 0.006, 0.1, 1, truth{5, "risk", riskAt(1, 73), 0.05}, truth{9, "risk", riskAt(1, 365), 0.5}),
+		followed("log-rank test of a tiny arm", "kaplan_meier", 0.01, 0.5, 0.5, truth{row: 9, column: "log_rank_p"}),
+		followed("log-rank test of a rare event", "kaplan_meier", 0.1, 0.004, 0.004, truth{row: 9, column: "log_rank_p"}),
+		followed("log-rank test of curves that end at 0", "kaplan_meier", 0.1, 6, 6, truth{row: 9, column: "log_rank_p"}),
 		followed("curve that ends at 0", "kaplan_meier", 0.5, 6, 9, truth{4, "risk", riskAt(6, 365), 0.5}, truth{8, "risk", riskAt(9, 292), 0.5}),
 		{"a small stratum has much weight", "incidence_rate", func(d dice) []float64 {
 			old := d.chance(0.002)

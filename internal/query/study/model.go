@@ -40,6 +40,9 @@ type product struct {
 
 const limb = 1 << 24
 
+// A squared residual is counted in squareUnit, which is small since an outcome may fill little of its range.
+const squareUnit, mostSquare = 1 << 8, mostResidual * mostResidual / squareUnit
+
 // A passShare divides a later pass's part of the cost.
 type passShare struct{ score, curvature float64 }
 
@@ -97,6 +100,8 @@ func (m *model) layOut() Pass {
 		most := m.terms[p.first].steps * m.terms[p.second].steps * mostResidual
 		if p.amount == curvatures {
 			most /= mostResidual / mostCurvature
+		} else if p.amount == squaredResiduals {
+			most = mostSquare
 		}
 		if _, tests := m.split(p); tests != nil {
 			continue
@@ -182,7 +187,7 @@ func (m *model) Row(earlier []Noisy) Row {
 	s, values, weight, predictor := m.predicted(f)
 	residual, curvature := m.fit(predictor, f.room, f.magnified, s)
 	weighted := s.let(over(times(weight, clamp(residual, -mostResidual, mostResidual)), wholeWeight), over(times(weight, clamp(curvature, 0, mostCurvature)), wholeWeight))
-	amounts := s.let(clamp(weighted[0], 0, mostResidual), clamp(times(weighted[0], number(-1)), 0, mostResidual), weighted[1], over(times(weighted[0], weighted[0]), mostResidual))
+	amounts := s.let(clamp(weighted[0], 0, mostResidual), clamp(times(weighted[0], number(-1)), 0, mostResidual), weighted[1], nearest(times(weighted[0], weighted[0]), squareUnit))
 
 	row := Row{Steps: s.list, Cell: m.cell(), Values: slices.Clone(values)}
 	for _, p := range m.factors {
@@ -215,7 +220,7 @@ func (m *model) weigh(s scaling, scoreWeight int64, add func(released, total int
 			add(released, 1+high, weight*limb)
 		}
 	}
-	addProduct(squaredResiduals, 0, 0, scoreWeight*spreadWeight)
+	addProduct(squaredResiduals, 0, 0, scoreWeight*(spreadWeight*mostResidual/mostSquare))
 	released++
 	addProduct(curvatures, 0, 0, scoreWeight*totalWeight)
 	for j := range m.terms {

@@ -2,7 +2,6 @@ package study
 
 import (
 	"math"
-	"slices"
 
 	"ration/internal/query/expr"
 )
@@ -50,11 +49,10 @@ func (r regression) Result(passes []Noisy) (table Table) {
 		combination := r.combination(f, j)
 		e := r.coefficient(f, j, combination)
 		row := []Cell{text(t.name), {Value: t.level}, e.normal()}
-		open := trust.opening(j, combination)
-		if !isMeasurable(f.patients) || f.isAliased(f.rawOf(j)) || slices.Contains(trust.lost, j) {
-			row[2], e.noise = unknown, math.Inf(1)
-		} else if row[2] = open.apply(row[2]); open != closed && table.Notes == nil {
-			table.Notes = []string{openNote}
+		if open := trust.opening(j, combination); open != closed {
+			if row[2] = open.apply(row[2]); table.Notes == nil {
+				table.Notes = []string{openNote}
+			}
 		}
 		if r.ratio != "" {
 			row = append(row, ratioCell(row[2]))
@@ -84,10 +82,13 @@ func (r regression) coefficient(f *fit, term int, combination []float64) estimat
 	// What rounding took is put back. That is exact only for a smooth distribution, so it counts as an error too.
 	rounding := dot(f.curvature.inverse(combination, f.curvature.edge), r.lostByRounding(f))
 	e.value, e.sampling = e.value+rounding, e.sampling+square(rounding)
+	if f.spread.value-float64(clearOfNoise*math.Sqrt(f.spread.noise)) < f.curvature.total*square(r.grain) { // rounding may then move whole groups' outcomes one way
+		e.noise += float64(square(r.grain/2*f.length) * dot(combination, combination))
+	}
 	return estimate{offset + float64(scale*e.value), square(scale) * e.sampling, square(scale) * e.noise}
 }
 
-// pValue tests whether an estimate is 0, unless its interval is open towards 0.
+// pValue tests whether an estimate is 0, unless its cell is unknown or open towards 0.
 func pValue(shown Cell, e estimate) Cell {
 	if e.value >= 0 && math.IsInf(shown.Low, 0) || e.value <= 0 && math.IsInf(shown.High, 0) || !(e.sampling+e.noise > 0) {
 		return Cell{Value: expr.Null}

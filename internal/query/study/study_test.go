@@ -1,6 +1,7 @@
 package study_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -100,6 +101,38 @@ func TestNoiseAloneGivesSoundTables(t *testing.T) {
 					t.Errorf("%s of %d patients at %g has %d rows, and the notes %q", call.Name, patients, rho, len(result.Rows), result.Notes)
 				}
 				checkCells(t, call.Name, result)
+			}
+		}
+	}
+}
+
+func TestAnEstimateThatNoisePushesOutOfItsRangeKeepsTheWidthOfThatNoise(t *testing.T) {
+	t.Parallel()
+	// Nothing happens to these patients, and one arm is empty, so about half of all estimates are below 0.
+	const patients, rho = 3000, 0.001
+	random, none := rand.New(rand.NewPCG(2, 3)), make([]int64, patients)
+	by, time, event := studytest.Test("arm", none).As("by"), studytest.Number("days", 0, 3, slices.Repeat([]int64{3}, patients)).As("time"), studytest.Test("event", none).As("event")
+	for _, call := range []studytest.Call{
+		{Name: "table_one", Columns: []studytest.Column{by, event.As("covariates"), studytest.Number("cost", 0, 99, none).As("covariates")}},
+		{Name: "incidence_rate", Columns: []studytest.Column{by, time, event}},
+		{Name: "kaplan_meier", Columns: []studytest.Column{by, time, event}},
+		{Name: "adjusted_effect", Columns: []studytest.Column{by.As("treatment"), time, event, studytest.Number("score", 0, 1, slices.Repeat([]int64{1}, patients)).As("log_odds")}},
+	} {
+		widths := map[string][]float64{}
+		for range 400 {
+			result := call.Run(rho, random, nil)
+			for r, row := range result.Rows {
+				for c, cell := range row {
+					if name := fmt.Sprint(result.Columns[c].Name, " of row ", r); result.Columns[c].HasInterval && !math.IsInf(cell.High-cell.Low, 0) {
+						widths[name] = append(widths[name], cell.High-cell.Low)
+					}
+				}
+			}
+		}
+		for name, all := range widths {
+			// An interval that is cut at 0 has at least half of its width. A cell that is mostly unknown has no usual one.
+			if slices.Sort(all); len(all) > 200 && all[0] < 0.4*all[len(all)/2] {
+				t.Errorf("%s: the narrowest interval of %s has a width of %v, and the usual one %v", call.Name, name, all[0], all[len(all)/2])
 			}
 		}
 	}

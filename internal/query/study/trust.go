@@ -21,16 +21,19 @@ const (
 )
 
 const (
-	openNote      = "An interval without an end is that of a term which nearly decides the outcome, nearly repeats others, or has too few patients or outcomes to stand clear of the noise."
-	unsettledNote = "The fit did not settle, so no interval has an end. The covariates nearly decide what it predicts, or too few patients differ in that to stand clear of the noise."
+	openNote      = "A term that is NULL, or whose interval lacks an end, nearly decides the outcome, nearly repeats other terms, or has too few patients or outcomes to stand clear of the noise."
+	unsettledNote = "The fit did not settle. Its covariates nearly decide what it predicts, or too few patients differ in that to stand clear of the noise."
 )
 
+// apply opens a cell. With no end on either side, its value would mean nothing.
 func (o opening) apply(c Cell) Cell {
-	if o&below != 0 {
+	switch o {
+	case below:
 		c.Low = unknown.Low
-	}
-	if o&above != 0 {
+	case above:
 		c.High = unknown.High
+	case both:
+		return unknown
 	}
 	return c
 }
@@ -41,7 +44,6 @@ func (o opening) opposite() opening { return o&below<<1 | o&above>>1 }
 // trust says which intervals of a finished fit have ends.
 type trust struct {
 	*fit
-	lost []int
 	// isNone says that none has, and notes why.
 	isNone bool
 	notes  []string
@@ -60,14 +62,15 @@ type looseTerm struct {
 const hidingPart = 0.7
 
 func (m *model) trustIn(f *fit) trust {
-	t, isSettled := trust{fit: f, lost: m.lostNumbers(f), terms: []looseTerm{{}}}, m.ratio == "" || m.hasSettled(f)
+	t := trust{fit: f, terms: []looseTerm{{}}}
+	isSettled := isMeasurable(estimate{value: f.freedom(), noise: f.patients.noise}) && (m.ratio == "" || m.hasSettled(f))
 	for j := 1; j < len(m.terms); j++ {
 		own := m.looseness(f, j)
 		// If a number has decided most patients' outcome, every coefficient grows along with its own.
 		t.terms, isSettled = append(t.terms, own), isSettled && (own.opening == closed || m.terms[j].isTest() || !f.isSteep())
 	}
-	if t.notes = m.notesOfLost(t.lost); !isSettled {
-		t.lost, t.notes = nil, []string{unsettledNote}
+	if t.notes = m.notesOfLost(m.lostNumbers(f)); !isSettled {
+		t.notes = []string{unsettledNote}
 	}
 	t.isNone = t.notes != nil
 	return t
