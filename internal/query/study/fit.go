@@ -195,7 +195,9 @@ func (m *model) restrain(f *fit, step []float64) {
 	}
 	if spread := dot(ofNumbers, f.curvature.times(ofNumbers)) / f.curvature.total; m.ratio != "" && spread > mostForNumbers*mostForNumbers {
 		for j, whole := range ofNumbers {
-			step[j] -= float64(whole * (1 - mostForNumbers/math.Sqrt(spread)))
+			if whole != 0 {
+				step[j] = whole * mostForNumbers / math.Sqrt(spread)
+			}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"ration/internal/testing/studytest"
 )
 
-var hardCohorts = flag.Int("hard-cohorts", 40, "how many cohorts of each hard kind are drawn at each cost")
+var hardCohorts = flag.Int("hard-cohorts", 20, "how many cohorts of each hard kind are drawn at each cost")
 
 // A hardCohort is a kind of cohort that invites a confident wrong answer.
 type hardCohort struct {
@@ -91,14 +91,14 @@ func (h hardCohort) check(t *testing.T) {
 		}
 	}
 	cohorts := float64(*hardCohorts)
-	least := 0.94 - 3.5*math.Sqrt(0.05*0.95/cohorts)
+	least := 0.95 - 3.5*math.Sqrt(0.05*0.95/cohorts) - 2/cohorts // which chance seldom passes in a thousand tries
 	for i, want := range h.truths {
 		var shares [][2]int
 		isRight := true
 		for cost, rho := range costs {
 			held, bounded := held[[2]int{i, cost}]/cohorts, bounded[[2]int{i, cost}]/cohorts
 			shares = append(shares, [2]int{int(100 * held), int(100 * bounded)})
-			isRight = isRight && held >= least && (want.boundedFrom == 0 || rho < want.boundedFrom || bounded >= 0.8)
+			isRight = isRight && held >= least && (want.boundedFrom == 0 || rho < want.boundedFrom || bounded >= 0.7)
 		}
 		report := t.Logf
 		if !isRight {

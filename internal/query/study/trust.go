@@ -114,14 +114,16 @@ func (m *model) decayOf(f *fit, term int) float64 {
 func (m *model) hasSettled(f *fit) bool {
 	const resting = 0.1
 	c := &f.curvature
-	total := c.total * min(1, portable.Exp(limit(m.skewAt(f.meanOf(f.coefficients))*f.meanOf(f.lastStep), 1))) // after the last step
-	if !(total > 1 && Deviations*math.Sqrt(f.noise)/c.constant < hidingPart*total) {
+	usual := f.meanOf(f.coefficients)
+	skew, isLookedUp := m.skewAt(usual), firstSegment < usual*segmentsInOne && usual*segmentsInOne < lastSegment
+	total := c.total * min(1, portable.Exp(limit(skew*f.meanOf(f.lastStep), 1))) // after the last step
+	if !(isLookedUp && total > 1 && Deviations*math.Sqrt(f.noise)/c.constant < hidingPart*total) {
 		return false
 	}
 	// The steeper a logistic curve is, the fewer patients it leaves undecided. So the whole predictor's scale must stand clear of the noise too.
 	slopes := slices.Concat([]float64{0}, f.coefficients[1:])
 	reach := float64(Deviations*math.Sqrt(f.noise*dot(slopes, slopes))) + math.Abs(dot(c.centred(c.times(f.lastStep)), slopes[1:]))
-	if f.isSteep() && reach*(1-square(m.skewAt(f.meanOf(f.coefficients)))) > hidingPart/2*c.total {
+	if f.isSteep() && reach*(1-square(skew)) > hidingPart/2*c.total {
 		return false
 	}
 	onward := c.times(f.stepBefore)
