@@ -31,8 +31,8 @@ type fit struct {
 	lastNoise float64
 
 	curvature curvature
-	// firstTotal is its total in the model with only a constant.
-	firstTotal float64
+	// firstTotal is its total in the model with only a constant, and leastTotal the least in any pass.
+	firstTotal, leastTotal float64
 	// spread is the sum of the squared residuals.
 	spread estimate
 }
@@ -122,7 +122,7 @@ func (m *model) widen(f *fit, widening, usualCurvature float64) (unit float64) {
 	// A rare outcome's curvature is far below its bound, so it is magnified, and cut for the few patients who then pass that.
 	const usualPartOfBound, mostMagnified = 0.2, 64
 	_, curvatureUnit := m.units(f.room)
-	f.magnified = int64(min(max(usualPartOfBound*mostCurvature/(usualCurvature*curvatureUnit*square(widening)), 1), mostMagnified))
+	f.magnified = int64(min(max(usualPartOfBound*mostCurvature/(usualCurvature*curvatureUnit*square(min(widening, mostRoom))), 1), mostMagnified))
 	return curvatureUnit * float64(f.magnified) * radius * radius
 }
 
@@ -134,8 +134,9 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	f.spread = estimate{value: pass.Vector[0] / spreadUnit, noise: square(pass.Deviation / spreadUnit)}
 	c.update(m.reading(pass, scoreWeight, curvatureUnit*float64(f.magnified)), m.drift(f))
 	if number == 0 {
-		f.firstTotal = c.total
+		f.firstTotal, f.leastTotal = c.total, c.total
 	}
+	f.leastTotal = min(f.leastTotal, c.total)
 	surprise, noise := make([]float64, len(m.terms)), square(pass.Deviation/scoreUnit)
 	for j := range surprise {
 		surprise[j] = pass.Vector[firstScore+j]/scoreUnit - f.score[j]
@@ -222,7 +223,7 @@ func (m *model) bend(f *fit, step []float64) {
 		slope, shift := float64(f.slopes[j])/radius, float64(float64(f.shifts[j])/radius)
 		share, change, gap := min(max((c.means[j-1]+shift)/slope, 0), 1), float64(step[j]*slope), float64(f.coefficients[j]*slope)
 		// The steps of other terms may move the two groups together again, as those of a text's other levels do.
-		change *= max(0, limit(apart[j-1]/(max(c.entries[j-1][j-1], c.edge)*step[j]), 1))
+		change = float64(change * max(0, limit(apart[j-1]/(max(c.entries[j-1][j-1], c.edge)*step[j]), 1)))
 		with, withStretch := m.bent(usual+float64((1-share)*gap), (1-share)*change)
 		without, withoutStretch := m.bent(usual-float64(share*gap), -share*change)
 		step[0] += (without + float64(share*change) + (with-without-change)*shift/slope) / c.constant

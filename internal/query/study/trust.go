@@ -112,12 +112,13 @@ func (m *model) decayOf(f *fit, term int) float64 {
 
 // hasSettled reports whether the outcomes as a whole stand clear of the noise, and the usual patient's predictor has come to rest.
 func (m *model) hasSettled(f *fit) bool {
-	const resting = 0.1
-	c := &f.curvature
-	usual := f.meanOf(f.coefficients)
-	skew, isLookedUp := m.skewAt(usual), firstSegment < usual*segmentsInOne && usual*segmentsInOne < lastSegment
+	const resting, fewestUnits = 0.1, 4
+	c, skew := &f.curvature, m.skewAt(f.meanOf(f.coefficients))
+	if unit, _ := m.units(f.room); f.leastTotal*unit < fewestUnits*f.patients.value { // a pass's integers could not tell a patient's mean from 0
+		return false
+	}
 	total := c.total * min(1, portable.Exp(limit(skew*f.meanOf(f.lastStep), 1))) // after the last step
-	if !(isLookedUp && total > 1 && Deviations*math.Sqrt(f.noise)/c.constant < hidingPart*total) {
+	if !(total > 1 && Deviations*math.Sqrt(f.noise)/c.constant < hidingPart*total) {
 		return false
 	}
 	// The steeper a logistic curve is, the fewer patients it leaves undecided. So the whole predictor's scale must stand clear of the noise too.
@@ -135,7 +136,7 @@ func (m *model) hasSettled(f *fit) bool {
 func (f *fit) runsOn(combination []float64, least float64) opening {
 	const shrinking, beyondNoise = 0.4, 3
 	last, before, moved := dot(combination, f.lastStep), dot(combination, f.stepBefore), f.curvature.inverse(combination, f.curvature.edge)
-	noise := beyondNoise * math.Sqrt(f.lastNoise*dot(moved, moved))
+	noise := float64(beyondNoise * math.Sqrt(f.lastNoise*dot(moved, moved)))
 	switch isOnward := last*before > 0 && math.Abs(before) > 2*noise; {
 	case math.Abs(last) < max(least, shrinking*math.Abs(before), noise) || !isOnward && math.Abs(last) < 2*noise:
 		return closed
