@@ -156,7 +156,7 @@ func (c *call) whole(name string, usual int64) int64 {
 
 func (in *Input) mustBeTest() *Input {
 	if in != nil && in.Type != expr.Boolean {
-		syntax.Refuse(syntax.WrongType, in.Offset, "%s is true or false: write a test, such as outcome_date IS NOT NULL", in.Argument)
+		syntax.Refuse(syntax.WrongType, in.Offset, "%s must be true or false: write a condition, such as arm = 1 or outcome_date IS NOT NULL", in.Argument)
 	}
 	return in
 }
@@ -199,11 +199,14 @@ func (f followUp) endsInTime() *cohort.Expr {
 // hasEvent is a test that the event came by until.
 func (f followUp) hasEvent() *cohort.Expr { return apply(cohort.And, f.event.value, f.endsInTime()) }
 
+// unnamed is the name of an expression that was given none.
+const unnamed = "?column?"
+
 // covariates returns the inputs that are to be described or adjusted for.
 func (c *call) covariates() []Input {
 	list := c.list(syntax.Covariates)
 	for _, in := range list {
-		if in.Name == "?column?" {
+		if in.Name == unnamed {
 			syntax.Refuse(syntax.BadSyntax, in.Offset, "this characteristic needs a name: add one with AS")
 		} else if in.Type == expr.Date {
 			syntax.Refuse(syntax.WrongType, in.Offset, "%.80q is a date: take its year, or the days from another", in.Name)

@@ -3,6 +3,7 @@ package study
 import (
 	"math"
 	"slices"
+	"strconv"
 
 	"ration/internal/cohort"
 	"ration/internal/portable"
@@ -44,6 +45,9 @@ func newEffect(c *call) Method {
 	}
 	e.last = Pass{Cells: 2, Released: 2 * valuesOfOutcome * len(events), Share: outcomesShare}
 	for i := range events {
+		if events[i].Name == unnamed {
+			events[i].Name = "event " + strconv.Itoa(1+i)
+		}
 		outcome := c.followUpOf(&days[min(i, len(days)-1)], events[i].mustBeTest())
 		e.outcomes, e.last.Sizes = append(e.outcomes, outcome), append(e.last.Sizes, matchUnit+1, matchUnit+1, uint32(matchUnit*outcome.until+1))
 	}

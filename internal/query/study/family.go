@@ -65,7 +65,7 @@ func newPoisson(c *call) *family {
 	const mostCount = 1000
 	outcome := c.required("outcome", "each patient's number of events, or true for one")
 	if !outcome.Type.IsNumber() && outcome.Type != expr.Boolean || outcome.Scale != 1 {
-		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome is a whole number of events, or a test")
+		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome must be a whole number of events, or true or false")
 	} else if outcome.High > mostCount {
 		syntax.Refuse(syntax.NeedsBound, outcome.Offset, "one patient could have over %d events: cap them, as in LEAST(visits, 20)", mostCount)
 	}
@@ -103,7 +103,7 @@ func newPoisson(c *call) *family {
 func newLinear(c *call) *family {
 	outcome := c.required("outcome", "a number for each patient")
 	if !outcome.Type.IsNumber() {
-		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome is a number: for a test, use logistic_regression")
+		syntax.Refuse(syntax.WrongType, outcome.Offset, "outcome must be a number: if it is true or false, use logistic_regression")
 	}
 	r := rulerOf(outcome, mostSteps)
 	perStep, grain := linkUnit/r.steps, 0.0

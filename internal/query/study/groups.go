@@ -19,9 +19,9 @@ type levels struct {
 
 func levelsOf(in *Input) levels {
 	if in.Levels == nil && in.IsConcept {
-		syntax.Refuse(syntax.TooLarge, in.Offset, "%.80q could be any of over %d concepts: name some, as in CASE WHEN %[1]s IN (8515, 8516, 8527) THEN %[1]s ELSE 0 END, or write a test", in.Name, MaxLevels)
+		syntax.Refuse(syntax.TooLarge, in.Offset, "%.80q could be any of over %d concepts: name some, as in CASE WHEN %[1]s IN (8515, 8516, 8527) THEN %[1]s ELSE 0 END, or write a condition", in.Name, MaxLevels)
 	} else if in.Levels == nil || in.Type == expr.Date {
-		syntax.Refuse(syntax.TooLarge, in.Offset, "%.80q must be a test, a text or a number with at most %d values: put it in bands with CASE", in.Name, MaxLevels)
+		syntax.Refuse(syntax.TooLarge, in.Offset, "%.80q must be a condition, a text or a number with at most %d values: put it in bands with CASE", in.Name, MaxLevels)
 	}
 	l := levels{Input: in, index: &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{in.value}}}
 	for _, level := range in.Levels {

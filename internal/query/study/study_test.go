@@ -1,10 +1,13 @@
 package study_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os/exec"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -151,5 +154,28 @@ func checkCells(t *testing.T, name string, result studytest.Result) {
 		if result.At(r, "survival").Value.Float() > result.At(r-1, "survival").Value.Float() || result.At(r, "risk").Value.Float() < result.At(r-1, "risk").Value.Float() {
 			t.Fatalf("a curve turns back at row %d", r)
 		}
+	}
+}
+
+func TestAnOutcomeWithNoNameIsShownByItsPlace(t *testing.T) {
+	c := studytest.NewCohort(100, rand.New(rand.NewPCG(2, 4)))
+	c.Death.Name = "?column?"
+	result := exactly("adjusted_effect", nil, c.Arm.As("treatment"), c.Time.As("time"), c.Event.As("event"), c.Death.As("event"))
+	if name := result.At(1, "outcome").Value.Text(); name != "event 2" {
+		t.Errorf("it is called %q", name)
+	}
+}
+
+// A retry must give the same bytes on any node, and a fused instruction rounds once where others round twice.
+func TestNoProductIsFusedWithASum(t *testing.T) {
+	t.Parallel()
+	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".")
+	build.Env = append(build.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
+	assembly, err := build.CombinedOutput()
+	if err != nil || !bytes.Contains(assembly, []byte("FMULD")) {
+		t.Fatalf("%v: %.500s", err, assembly)
+	}
+	for _, fused := range regexp.MustCompile(`\w+\.go:\d+\)\s+FN?M(ADD|SUB)`).FindAll(assembly, -1) {
+		t.Errorf("convert the product with float64 at %s", fused)
 	}
 }
