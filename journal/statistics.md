@@ -43,7 +43,7 @@ Taking the variance at the estimate fails where noise has pushed that to 0. A cu
 A survey of the means centres the terms and scales them to equal spread. Five passes of Newton's method follow. Each releases the score and the curvature, but only three pay for the curvature's entries.
 With no noise it is the usual method, and agrees with R's `glm` to 2% of a standard error. Passes are averaged by their precision, unless a score is more than noise explains.
 The bounds widen as the noise becomes small beside the sampling error, so the weights become 1.
-At first that looked only at the score. The curvature's noise then grew with the cost, and a Poisson model of 2,000 patients had intervals up to five times too wide at ρ = 30,000. So they widen only while that noise stays under 2% too.
+At first that looked only at the score. The curvature's noise then grew with the cost, and a Poisson model of 2,000 patients had intervals up to five times too wide at ρ = 30,000. So they widen only while that noise stays under 0.1% too.
 
 A public guess at the curvature would save about a third of the cost. But intervals would then be too narrow for correlated covariates, with nothing to show it.
 
@@ -93,8 +93,61 @@ Such a number is now scaled by its mean's distance from the end of its range. If
 Two faults were outside the fits. A standardised difference ignored the error of its divisor, so that of age held in 92.6%. And **a curve counted patients who were censored on its last day as at risk for half of the last step.**
 A cohort that caps its times has most of them there, and a risk of 3.1% came out as 4.4%. The benchmark could not see that, since its truth is the same method's. A test of a quote's accuracy did.
 
+## Hard cohorts
+
+Testers reported three wrong answers: an interval of [0, 0], a number that was 5% to 20% too low, and a finite interval under separation.
+`hard_test.go` now draws 65 kinds of awkward cohort of 20,000, at five costs from ρ = 0.005 to no noise. 39 kinds failed, so the three were a small part.
+
+    go test ./internal/query/study -run HardCohorts -v -hard-cohorts 400
+
+| Fault | Held before | Change |
+|---|---|---|
+| An estimate below 0 had its interval cut to a point | | The interval is about the clamped estimate. |
+| The standardised difference of shares of 0.1 and 0.9, and of a number whose variance is lost in the noise | 56%, and 0% | Its ends are the extremes on an ellipse of its two inputs. |
+| The deviation of an exponential number | 67% | Its kurtosis is a beta distribution's. |
+| A standardised rate whose heaviest stratum is small | 70% | Its variance counts two unseen events there. |
+| 137 ± 3 in a range of 999 | NULL below ρ = 20 | The first three passes rescale it. It is fitted from 0.005. |
+| A strong number, and two that matter by their difference | 0% | Steps were cut for each number. They are now cut together, and the curvature narrows as a logistic curve steepens. |
+| Separation by a number, by two terms or by a text's first level, no events at all, and arms that don't overlap | 0% to 60% | `trust.go`, below |
+| An empty or repeated term, under noise | Finite intervals | It is NULL if flat axes give it most of its noise. They had a prior of 0.5 for each deviation. |
+| A linear outcome that fills little of its range, at a very high cost | 0% | Squared residuals were rounded down to 0. They have 11 more bits. |
+
+Separation was looked for only in a test whose coefficient had passed 3. Under noise a fit stalls long before that, as soon as the outcomes that it expects are about as few as the noise.
+So the rule is now the cause: **a term has no interval if noise could hide all of its outcomes,** and lacks one end if its steps don't shrink. Other rows follow it if they take much of their error from it.
+I tried to keep the end nearer 0 in the first case too, and gave that up on paper. With a rare outcome, a large positive coefficient is open towards 0, and not away from it.
+
+Two other changes came from the same cohorts. An early pass has four times the last one's noise, and could throw a rare outcome's coefficient where the fit never recovered. Damping such steps took the errors of age from 1.37 to 1.06 of what its interval says.
+And rounding a number to its steps flattened its slope by 0.38 deviations, which Sheppard's correction takes to 0.07.
+
+### The Poisson row that held in 92.5%
+
+Age was 0.19 deviations too low, and its errors 1.06 times too large. These are 800 cohorts at ρ = 0.3:
+
+| Change | Bias | Errors | Held | Width of all rows |
+|---|---|---|---|---|
+| None | −0.19 | 1.06 | 92.8% | 1.17 |
+| The curvature is bought earlier, in the best of three ways | −0.10 | 1.07 | 93.0% | |
+| Longer steps | −0.03 | 1.08 | 92.5% | |
+| The carried score is trusted a third as much | −0.09 | 1.01 | 94.2% | 1.23 |
+| Each term keeps its own curvature (kept) | −0.10 | 0.99 | 94.5% | 1.19 |
+
+I took it for a fit that had not converged. But drawing the eigenvalues together also evened out the diagonal, and so overstated the curvature of a term that has less than the others.
+
+### The planted hazard ratio
+
+An adjusted effect's intervals hold the population's weighted rate ratio, which is what it estimates. Each patient's own hazard ratio is a little further from 1, since the frailest leave the untreated arm sooner.
+That gap doesn't shrink with the cohort, so at 200,000 it shows. Only a model of the outcome would close it, and `poisson_regression` is one.
+
+### No split of a study's cost reaches a width of 1.15
+
+A study of 20,000 has ρ = 0.046. Dividing that for equal widths gives Table 1 0.017, rates 0.0074, curves 0.011 and the effect 0.011, and widths of 1.25, 1.21, 1.20 and 1.25, in 100 cohorts.
+That widens the study's main result, so the usual costs stay. A width of 1.15 needs 0.03 for Table 1 and about 0.016 for curves, which would be about 15 studies from a cap, and not 25.
+Table 1's bound is that of a patient with every disease or with none. Clipping to a usual patient's would halve its square, but bias every share in a sicker arm, so I did not build it.
+
 ## What is left
 
 - Each pass derives the cohort again. Keeping each patient's row between passes would make a fit several times faster.
-- There is no hazard ratio. An effect from an earlier score held the planted ratio in 95% of 600 cohorts, with that score fitted at ρ = 0.05, but it can't allow for a cheaper one.
-- A number with a small spread in the middle of its range, such as 137 ± 3 from 0 to 999, is lost up to about ρ = 1. Scaling it again after the first step would mend that.
+- There is no hazard ratio. An effect from an earlier score held the planted ratio in 95% of 600 cohorts, with that score fitted at ρ = 0.05. It can't allow for a cheaper one, or see that the score's arms don't overlap.
+- Errors suppose one dispersion, as R's `lm` does. If an arm of a tenth varies four times as much as the other, its interval holds in 62% to 67%. A sandwich would cost about as much again as the curvature.
+- Near the cost at which a term becomes NULL, the answers that do have an interval are those whose noise fell one way. With 60 events at ρ = 0.05, 92% of all answers hold, and about four fifths of the third that have ends.
+- Terms are scaled one by one, so two numbers that nearly repeat each other need a high cost. Age and its square need more than ρ = 0.5.

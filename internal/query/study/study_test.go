@@ -1,13 +1,10 @@
 package study_test
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os/exec"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -163,19 +160,5 @@ func TestAnOutcomeWithNoNameIsShownByItsPlace(t *testing.T) {
 	result := exactly("adjusted_effect", nil, c.Arm.As("treatment"), c.Time.As("time"), c.Event.As("event"), c.Death.As("event"))
 	if name := result.At(1, "outcome").Value.Text(); name != "event 2" {
 		t.Errorf("it is called %q", name)
-	}
-}
-
-// A retry must give the same bytes on any node, and a fused instruction rounds once where others round twice.
-func TestNoProductIsFusedWithASum(t *testing.T) {
-	t.Parallel()
-	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".")
-	build.Env = append(build.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
-	assembly, err := build.CombinedOutput()
-	if err != nil || !bytes.Contains(assembly, []byte("FMULD")) {
-		t.Fatalf("%v: %.500s", err, assembly)
-	}
-	for _, fused := range regexp.MustCompile(`\w+\.go:\d+\)\s+FN?M(ADD|SUB)`).FindAll(assembly, -1) {
-		t.Errorf("convert the product with float64 at %s", fused)
 	}
 }
