@@ -98,9 +98,10 @@ func (m *model) layOut() Pass {
 	all = append(all, product{amount: squaredResiduals})
 	for _, p := range all {
 		most := m.terms[p.first].steps * m.terms[p.second].steps * mostResidual
-		if p.amount == curvatures {
+		switch p.amount {
+		case curvatures:
 			most /= mostResidual / mostCurvature
-		} else if p.amount == squaredResiduals {
+		case squaredResiduals:
 			most = mostSquare
 		}
 		if _, tests := m.split(p); tests != nil {
