@@ -21,7 +21,9 @@ If marks don't all fit, one makes way only for another that is asked for twice a
 3. **A quick job shows that others have lately asked about the same table and days.** [Running totals](running-totals.md#time) and the columns in memory show as much already.
 4. **With a filter's mark it shows that others have used that filter.** A free answer shows the same of a whole question, so these marks follow the same setting. Unless the dataset's reuse is `anyone`,
    the analyst is a part of the mark's name, and of its count of requests. Others then feel only that the room is in use, and how often some mark that they can't name is asked for.
-5. **A mark's bits follow the rows, but no call or address does.** Reading them is reading a plane. A job that finds a mark does less than its quote, and keeps the quote's jitter.
+5. **A mark's bits follow the rows, but no call or address does.** Reading them is reading a plane.
+6. **A job that finds a mark takes its jitter from the gates that it really runs** on its dearest slab, with the making of the marks that it lacks. [The shift](set-bits.md#the-shift) is in proportion to those.
+   It takes and holds all marks before its first slab, so the jitter follows from earlier requests and paid times alone. A second reader accepted 4 to 6.
 
 ## Measured
 

@@ -17,5 +17,16 @@ func (j *Job) GatesOf(heights []int) int64 {
 	return gates
 }
 
+// GatesWith is GatesOf for a run that makes only the marks of one Marker.
+func (j *Job) GatesWith(heights []int, k Marker) int64 {
+	if k.circuit == nil {
+		return j.circuitFor(heights).Gates
+	}
+	return j.circuitFor(heights).Gates + k.circuit.Gates
+}
+
+// FinishingGates returns the work of Finish.
+func (j *Job) FinishingGates() int64 { return j.finishingGates }
+
 // Reads reports whether the job needs a plane of the slabs of one of its classes, once it has its marks.
 func (j *Job) Reads(heights []int, plane int) bool { return j.circuitFor(heights).Reads(plane) }

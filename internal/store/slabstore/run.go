@@ -56,7 +56,7 @@ func (s *Store) Run(ctx context.Context, job Job, sets []*Set, result *scan.Part
 		if r.job, err = s.compile(ctx, job, alike); err != nil {
 			return 0, err
 		}
-		took, err := r.run(ctx, alike, job.Program.Scan.JitterFor(r.job.Gates))
+		took, err := r.run(ctx, alike, job.Program.Scan.JitterFor)
 		if worked += took; err != nil {
 			return 0, err
 		}
@@ -133,8 +133,9 @@ type worker struct {
 	err     error
 }
 
-func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worked time.Duration, _ error) {
-	shared, gates := r.store.config.Admission, int64(0)
+// run takes its jitter from the gates of its dearest slab. Those leave out the marks that are made, all of which it holds before it begins.
+func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) time.Duration) (worked time.Duration, _ error) {
+	shared := r.store.config.Admission
 	for _, set := range sets {
 		marks, unmade := r.takeMarks(ctx, set)
 		defer r.giveBack(marks)
@@ -143,7 +144,10 @@ func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worke
 			return 0, err
 		}
 		defer r.addShifts(set, marks, markers)()
-		gates += r.job.GatesOn(set.shape)
+	}
+	gates, dearest := r.job.FinishingGates(), int64(0)
+	for _, one := range r.shifts {
+		gates, dearest = gates+one.gates, max(dearest, one.gates/int64(one.end-one.first))
 	}
 	slices.SortStableFunc(r.shifts, func(a, b shift) int { return cmp.Compare(b.gates/shiftGates, a.gates/shiftGates) }) // so that the cores end together
 
@@ -156,7 +160,7 @@ func (r *run) run(ctx context.Context, sets []*Set, jitter time.Duration) (worke
 	defer release()
 	defer r.end()
 	work := scanning.Spread[*worker]{
-		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitter, MostTotals: cores, MeasuresSpeed: true,
+		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitterFor(dearest + r.job.FinishingGates()), MostTotals: cores, MeasuresSpeed: true,
 		Typical:  time.Duration(gates/gatesPerMicrosecond) * time.Microsecond / time.Duration(max(1, len(r.shifts))),
 		NewTotal: r.newWorker, Do: r.do, Rest: r.finish,
 	}
@@ -218,7 +222,7 @@ func (r *run) addShifts(set *Set, marks []jobMark, markers []lanes.Marker) (rele
 	resident, release := r.store.hold(set, slices.Compact(all))
 	first := 0
 	for i, tier := range set.shape {
-		gates, length := max(1, r.job.GatesOf(tier.Heights)), 0
+		gates, length := max(1, r.job.GatesWith(tier.Heights, markers[i])), 0
 		for _, position := range byTier[i] {
 			if resident[position] == nil {
 				length += set.columns[position].length(first)

@@ -297,7 +297,7 @@ func TestTheSecondJobKeepsItsMarksUnlessItFailsAndTheyGoWithTheirSet(t *testing.
 	compiled := must(s.compile(t.Context(), jobOf(program), []*Set{set}))
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := (&run{store: s, job: compiled}).run(cancelled, []*Set{set}, 0); err == nil || len(s.marks.kept) > 0 {
+	if _, err := (&run{store: s, job: compiled}).run(cancelled, []*Set{set}, program.Scan.JitterFor); err == nil || len(s.marks.kept) > 0 {
 		t.Errorf("a cancelled job gives %v, and leaves %d marks", err, len(s.marks.kept))
 	}
 	check("the second job", true)
@@ -308,6 +308,23 @@ func TestTheSecondJobKeepsItsMarksUnlessItFailsAndTheyGoWithTheirSet(t *testing.
 	s.Release(set)
 	if s.Purge(0, 1); len(s.marks.kept)+len(s.marks.requests) > 0 || s.marks.sizeBytes != 0 {
 		t.Error("a mark outlasts its set")
+	}
+}
+
+func TestAJobsJitterIsForItsQuoteUnlessItFindsMarks(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	sets, program := []*Set{must(acquire(t, s, healthOrder(State{}, twoYears)))}, mix()["criteria"]
+	compiled, gates := must(s.compile(t.Context(), jobOf(program), sets)), []int64(nil)
+	for range 3 {
+		must((&run{store: s, job: compiled, result: compiled.Result().NewPartial()}).run(t.Context(), sets, func(dearest int64) time.Duration {
+			gates = append(gates, dearest)
+			return 0
+		}))
+	}
+	withMarks := compiled.GatesWith(sets[0].shape[0].Heights, lanes.Marker{}) + compiled.FinishingGates()
+	if want := []int64{compiled.Gates, compiled.Gates, withMarks}; !slices.Equal(gates, want) || withMarks >= compiled.Gates {
+		t.Errorf("three jobs have the jitters of %v gates, want %v", gates, want)
 	}
 }
 
