@@ -73,8 +73,8 @@ On 15 real processes, in five groups of three, the cohort mix then ran at 300 jo
 ## The rules in 0.6.0
 
 Each node keeps to a few holders, and leaves one whose calls have waited for longer than a scan takes. A scan that is
-estimated at 10 ms or more is first offered to up to five holders in turn. The first with a free core takes it, or else
-the one with the fewest scans. Busy leaders and their relays take one only if they have a free core, and every other holder has a backlog. Days that were loaded
+estimated at 10 ms or more first [asks up to five holders at once](#asking-all-holders-first). The first that says it has a free core takes it, or else
+the best by queue and speed. Busy leaders and their relays take one only if they have fewer scans than the others. Days that were loaded
 since the last checkpoint are scanned by keepers.
 
 Every node also has the segments of the newest 35 days, so most jobs make no call. If those days are over about 32

@@ -47,6 +47,7 @@ func (s *Service) enterCluster(asking, deciding context.Context, user *catalog.U
 		return nil
 	}
 	return s.hold(deciding, user, p, request, t, func() (err error) {
+		s.metrics.heldBack.Inc()
 		t.place, err = s.Cluster.Enter(asking, p.dataset.ID, holders)
 		return err
 	})

@@ -20,6 +20,7 @@ type metrics struct {
 	submits    *prometheus.HistogramVec
 	mismatches prometheus.Counter
 	putOff     prometheus.Counter
+	heldBack   prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, shards *client.Client) metrics {
@@ -46,6 +47,9 @@ func newMetrics(registry prometheus.Registerer, shards *client.Client) metrics {
 		}, []string{"status"}),
 		putOff: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ration_answers_put_off_total", Help: "Tries at computing and storing a charged job's answer that failed, and will be repeated.",
+		}),
+		heldBack: factory.NewCounter(prometheus.CounterOpts{
+			Name: "ration_jobs_held_back_total", Help: "Cohort jobs that had to wait before their charge, because the cluster had as many as it can scan.",
 		}),
 	}
 }

@@ -39,6 +39,18 @@ func TestEveryAnswerIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
 	}
 }
 
+// The holders are asked before each scan, and each has only some of the buckets.
+func TestEveryLongScanIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, 10, 3, func(c *cluster) { c.storm(seed%2 == 1) }, compact, func(c *cluster) {
+				c.random, c.limits.firstClassRows, c.limits.longScan, c.limits.slabsOnDemand = rand.New(rand.NewPCG(seed, 2)), 1500, 0, true
+			})
+		})
+	}
+}
+
 // racingNoUnreadSlabs spares the race detector the large slabs that no job of a test reads. Without the detector they are built
 // as usual. TestEveryAnswerInLanesIsAnExactCountOfItsPinUnderFaults has it watch the builds of small ones, in the same storms.
 func racingNoUnreadSlabs(c *cluster) {
