@@ -22,7 +22,7 @@ All but the last were weighed on paper.
 A cohort job takes a place from the *usher* before its charge, and keeps it until its answer is computed. The usher is the last active node that is not silent.
 A dataset has such a window only if each of its groups is on at most half of the nodes. Otherwise the nodes' own windows are narrow enough.
 
-- The window has at least eight places for each core of a group's holders. A job that met at most four scans for each core widens it by a quarter of a place, and any other narrows it. So a distant vault leaves no core idle.
+- The window has at least twelve places for each core of a group's holders. A job that met at most eight scans for each core widens it by a quarter of a place, and any other narrows it. So a distant vault leaves no core idle.
 - Whoever holds least goes first. A job that has waited for 4 s joins one shared line, so that new jobs don't wait behind the backlog of an overload that is over.
 - A job waits outside its node's window, for as long as its caller offers, and then gets 429. A retry, a free answer and a job that would wait for budget pass a full window. So do plain scans, whose [convoys](convoys.md) gain from long queues.
 

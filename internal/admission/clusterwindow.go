@@ -14,7 +14,7 @@ import (
 
 const (
 	// leastScansPerCore gives a window its least width, as if that many scans shared each core of a group's holders.
-	leastScansPerCore = 8
+	leastScansPerCore = 12
 	// A job asks so many ushers in turn, if they fail. It then goes ahead without a place.
 	mostUshers = 3
 	// A place lapses after placeLease, unless its job renews it. A charged job does that after each renewalTime.

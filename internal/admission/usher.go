@@ -13,7 +13,7 @@ import (
 const (
 	// A job that met more than longQueue scans for each core narrows its window by widthStep, and any other widens it as much.
 	// So a window has room for the time that jobs spend elsewhere, as with a distant vault.
-	longQueue, widthStep = 4, 0.25
+	longQueue, widthStep = 8, 0.25
 	// A window narrows too while it is over spareWidth times as wide as its use, so that a burst meets a narrow one.
 	spareWidth = 3
 	// A job that has waited for lateTime joins the latecomers, who have only one user's turn between them.

@@ -2,7 +2,6 @@ package faults
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -25,8 +23,8 @@ func TestAFloodOfCohortJobsIsHeldBackAndAnsweredWhileUshersFail(t *testing.T) {
 	t.Parallel()
 	const (
 		nodes, clients, patients, returning = 6, 150, 1500, 600
-		schema                              = "name: ward\ncap: {rho: 100000000}\nunlock: immediate\nsize: {patients: 1500, rows: 200000000}\n" +
-			"unit: {column: p, rows_per_day: 1, days_per_year: 8, burst: 4}\nday: {column: t}\ncolumns: {x: {type: boolean}}\n"
+		schema                              = "name: ward\ncap: {rho: 1000000}\nunlock: immediate\nsize: {patients: 1500, rows: 200000000}\n" +
+			"unit: {column: p, rows_per_day: 1, days_per_year: 3, burst: 2}\nday: {column: t}\ncolumns: {x: {type: boolean}}\n"
 		returns = "SELECT COUNT(DISTINCT a.p) FROM ward a WHERE EXISTS (SELECT 1 FROM ward b WHERE b.p = a.p AND b.t > a.t)"
 	)
 	c, first := clustertest.Start(t, clustertest.Options{Nodes: nodes, Replicas: 3}), day.Date(2024, 1, 1)
@@ -42,41 +40,31 @@ func TestAFloodOfCohortJobsIsHeldBackAndAnsweredWhileUshersFail(t *testing.T) {
 	clustertest.Must(t, err)
 	c.AwaitHealthy()
 
-	ctx, stop := context.WithCancel(t.Context())
-	var analysts sync.WaitGroup
-	defer analysts.Wait()
-	defer stop()
-	var answers atomic.Int64
-	for range clients {
-		analysts.Go(func() {
-			for ; ctx.Err() == nil; answers.Add(1) {
-				job, err := c.Admin.Query(t.Context(), client.JobRequest{SQL: returns, From: first, To: first + 1, Rho: "200", Reuse: new(false)})
-				if err != nil || fmt.Sprint(job.Rows[0][0]) != fmt.Sprint(returning) {
-					t.Errorf("a job gives %+v, with %v", job, err)
-					return
+	// floodBeside has each client send two jobs, and does something once a few of them are answered.
+	floodBeside := func(fault func()) {
+		var analysts sync.WaitGroup
+		defer analysts.Wait()
+		ended := make(chan struct{}, 2*clients)
+		for range clients {
+			analysts.Go(func() {
+				for range 2 {
+					job, err := c.Admin.Query(t.Context(), client.JobRequest{SQL: returns, From: first, To: first + 1, Rho: "200", Reuse: new(false)})
+					if ended <- struct{}{}; err != nil || fmt.Sprint(job.Rows[0][0]) != fmt.Sprint(returning) {
+						t.Errorf("a job gives %+v, with %v", job, err)
+					}
 				}
-			}
-		})
+			})
+		}
+		for range clients / 10 {
+			<-ended
+		}
+		fault()
 	}
-	awaitMore := func() {
-		wanted := answers.Load() + 2*clients
-		clustertest.Await(t, func() error {
-			if got := answers.Load(); got < wanted {
-				return fmt.Errorf("%d jobs were answered, of %d", got, wanted)
-			}
-			return nil
-		})
-	}
-	awaitMore()
-	c.Kill(nodes)
-	awaitMore()
-	c.Restart(nodes)
-	c.AwaitServing(nodes)
-	awaitMore()
-	c.Signal(nodes, syscall.SIGSTOP)
-	awaitMore()
-	c.Signal(nodes, syscall.SIGCONT)
-	awaitMore()
+	floodBeside(func() { c.Kill(nodes) })
+	floodBeside(func() { c.Restart(nodes) })
+	c.AwaitHealthy()
+	floodBeside(func() { c.Signal(nodes, syscall.SIGSTOP) })
+	floodBeside(func() { c.Signal(nodes, syscall.SIGCONT) })
 
 	var metrics []byte
 	for id := 1; id < nodes; id++ {
