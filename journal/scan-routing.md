@@ -70,6 +70,32 @@ It says nothing of the standard mix, most of whose scans are short. Those gain o
 
 On 15 real processes, in five groups of three, the cohort mix then ran at 300 jobs/s for 10 s on 100,000 patients. One node ran a third of the time, and another was killed. All 2,997 jobs were answered, and none of 100 sampled answers was wrong.
 
+## Asking all holders first
+
+On 200 machines, [offers in turn](the-target-under-a-real-cap.md#the-second-run) left about 20 nodes with queues of hundreds. A spared holder took a scan only while it had none, and a slow one was never offered any.
+Five offers in turn also took 62 ms at 100 jobs a second. And an offer to a node that has just died may have read rows, so it cost a timeout and [a delay 6.4 times as long](repeated-scans.md).
+
+**The rule.** Before a long scan, the caller asks all of its holders at once for their scans for each core, *n*, and their *slowness*. The question starts no scan.
+
+- The first to say that it is idle gets the scan, unless it is spared. It declines if another scan has come meanwhile.
+- Otherwise the others have 40 ms to answer, and the least (1 + 2*n*) × slowness wins. A spared or slow holder counts 0.75 scans more.
+- A holder that lacks the slabs, or that has just restarted, comes last. One that says nothing is left out.
+
+**Why this tells nothing more.** The counts are those of the argument above. A node's slowness is the time that its last 32 or so scans in lanes took, over their estimates. The work of such a scan follows from no row, and its time is
+counted together with its delay. Whether a holder has a job's slabs showed in its reply before. The argument held on a second reading, of the first version of this rule.
+
+**Wrong guesses.**
+
+| Guess | What was seen |
+|---|---|
+| The scan should go where it would finish soonest, which is by (1 + *n*) × slowness. An idle holder was given 5 ms to be beaten by a faster one, and a spared one counted 1.5 scans more. | On 200 machines at 50 jobs/s the p99 rose from 1.45 to 1.85 s, and a tenth of the nodes were only 11% busy. Jobs crowded onto the fast holders. A scan also delays those that it joins, hence the 2*n*. |
+| A node that has measured nothing can say that its slowness is 1. | Others said more, so restarted nodes drew every long plain scan, with [all their columns cold](a-zone-returns.md). Such a node now counts as the slowest. |
+| Speed matters as much as the queue. | At 50 jobs/s a slower machine explained 5 ms of the last scan's lateness, and waiting for the core 153. |
+
+One more cause was no matter of routing. A circuit's compilation took its time so far as its length, waits included, so on a busy core it fell ever further behind. At 100 jobs/s a job's last scan spent 5.7 s there on average.
+
+[The cluster's window](cluster-window.md#what-each-change-gains) has what this rule gains by itself. I did not try serving the oldest job first on every node, since that gives up the equal shares of users, and the window leaves few scans to order.
+
 ## The rules in 0.6.0
 
 Each node keeps to a few holders, and leaves one whose calls have waited for longer than a scan takes. A scan that is
