@@ -11,6 +11,8 @@ import time
 from harness import PORT, add_user
 
 CRITICAL_Z = 4.6
+# A node stores answers at most every 5 ms. So short jobs that follow each other at once all take that long.
+REST_SECONDS = 0.01
 
 
 class Analyst:
@@ -34,6 +36,10 @@ class Analyst:
 
     def time(self, job):
         """Returns microseconds."""
+        time.sleep(REST_SECONDS)
+        return self.time_at_once(job)
+
+    def time_at_once(self, job):
         started = time.perf_counter_ns()
         self.send(job)
         reply = self.read()
@@ -43,10 +49,11 @@ class Analyst:
 
     def probe(self, job, prober, small):
         """Returns the longest wait of another analyst's small jobs while a job runs."""
+        time.sleep(REST_SECONDS)
         self.send(job)
-        longest = prober.time(small)
+        longest = prober.time_at_once(small)
         while not self.has_reply():
-            longest = max(longest, prober.time(small))
+            longest = max(longest, prober.time_at_once(small))
         assert "rows" in self.read()
         return longest
 
