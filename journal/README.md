@@ -36,6 +36,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Shorter delays at the same price](steady-scatters.md)
 - [Even scans](even-scans.md)
 - [Marks: reading fewer planes in lanes](marks.md)
+- [Scans on every core of a small machine](cores-for-scans.md)
 - [Builds of slabs on a busy node](busy-builds.md)
 - [Slabs for an erasure, before its commit](foreseen-erasures.md)
 - [A join to the span that holds a date](one-row-for-each-patient.md)

@@ -50,3 +50,15 @@ After an erasure, the lanes of the erased could be emptied in place of a whole b
 - **Whole builds overrun often on that busy machine.** Of 17 for buckets of 6 million rows, 14 did. Seats spin, and so use up the allowance, while another's task waits for a page or a processor.
 - **With loads that replace, the replay twice found a day's spend above its sum.** Such loads fold the counters of slices, which the replay didn't model. [It now does, and agrees](trial-of-projects-and-upkeep.md).
 - **The slowest plain scan after five erasures of 30 million rows took 2.0 s,** now that [a checkpoint can overtake it](waiting-for-a-tick.md#the-argument).
+
+## What stands in the way of 2 s
+
+These are twelve loads on one busy node, with scans on all four cores. A build takes 0.3 to 0.5 s for its ticks, 0.02 to 0.6 s to touch its pages, and 1.35 s for an allowance of 0.9, since jobs share the cores.
+A job that comes just after a load, and just after a build of the load before has begun, waits for two of those: 3.6 s.
+
+| Option | Result |
+|---|---|
+| A small load's trial waits for a build that jobs want, so that no job waits for two | The slowest job took 2.4 s. But the loads took 21 s in place of 9, each had its own build, and so twice as many jobs waited. Not kept. |
+| A quicker derivation, with a lower allowance | The work is 1.4 s of one core, and its profile suggests that it could be halved. A third of the allowance is for steps that seats can't divide, so the slowest job would take about 2.7 s, with less margin against overruns. Not built. |
+| Sharing the planes of tables that did not change | Whether any patient has changed lanes follows the rows, so the allowance could not count on it. |
+| [Building before the commit](foreseen-erasures.md) | A trial that is repeated would show two counts of one load. |

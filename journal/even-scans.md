@@ -62,6 +62,21 @@ One node with six busy cores served that mix to 60 clients, with a vault. Each r
 
 In the cohort mix, delays fell from a third of a node's time to a sixth. Most of the rest is its median of 4,365 bins and its top codes, which have too many cells for pairs. At the peak those now wait longer, up to 5 s, since more short work passes them.
 
+## The tail at the peak
+
+With 160 clients that never pause, the standard mix's median fell from 85 ms to 35, and its p99 just after a load rose from 250 to about 500. I first blamed the builds of slabs. But after they had ended the p99 was still 370 to 500.
+
+The tail is the mean by two categories, which is a quarter of the jobs. With AVX2 it is even only for a week, so it keeps 3 to 12 ms of jitter, and rides in convoys of 30 to 90 ms. The other three queries used to wait in such convoys too.
+Now they pass, and their clients come back sooner, until most clients wait for a mean. On one busy node of four cores with 50 clients, the others took 35 to 58 ms at the median. A mean took 160 for a month or less, and 300 to 650 for more.
+The mean wait of all jobs is the number of clients over the rate, whatever the order. So at the peak this p99 can fall only if the median rises again, or the rate does.
+
+| Option | Result |
+|---|---|
+| A convoy queues for cores with the claim of all of its users, and not of one | No gain in three runs side by side: a p99 of 762 to 888 against 672 to 979, at equal rates. |
+| A quicker even sum for AVX2, on bytes and not on planes | By calculation it takes 1 ns a row in place of 4.8, and saves a mean a quarter of its time. Not built. |
+
+## Wrong guesses and other options
+
 A wrong guess: I first counted all of an even scan's work against it. A count runs by pairs in either way, so the widest counts kept their long delays for nothing.
 
 | Option | Why not |

@@ -36,11 +36,26 @@ Two nodes ran the mix side by side, each on three cores of a busy Zen 5, with 60
 
 So circuits take about an eighth less, where I had calculated a sixth. Of 300 answers none was wrong.
 
+Marks of filters ran on an idle Zen 3, with four nodes side by side on four cores each. Each cell is three runs of 12 s, with the same traces for all four.
+
+| Jobs a second | The first replay | The second |
+|---|---|---|
+| Marks of days alone | 118; 119; 122 | 111; 121; 118 |
+| With marks of filters | 123; 121; 130 | 124; 133; 129 |
+| Marks of days alone, and [scans on all four cores](cores-for-scans.md) | 136; 133; 152 | 143; 144; 141 |
+| Both | 149; 142; 151 | 160; 158; 155 |
+
+A job in lanes read 127 MB of planes before, 102 in the first replay and 94 in the second. I had expected twice the gain. Many of the mix's bytes are days, values and lists of exclusions, and the first replay pays for fresh pages.
+The gain rests on repeats: the mix draws its diseases from a Zipf distribution over 1,000. The shorter jitter of point 6 came later, and was not timed by itself.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | Fetching the whole next slab in order | In a loop in C on one core, it took a vector from 3.4 to 2.4 ns in slabs of 54 rows. From 144 rows on, which is most of the bytes, it gained nothing. |
+| Prefetching only four rows with AVX2, or into the second cache, or past the caches | None could be told from the present way on Zen 3, in runs that shared a saturated memory. With no prefetch the mix took a third longer. |
+| A mark for each patient, for criteria | It is a hundred times smaller, but serves only a third of the mix, and only on the same days. |
+| One compiled circuit for all jobs that differ only in their marks | Compiling is 5% of a four-core node's time, and 3% at 500,000 patients. |
 | Slabs of recent years | Lower slabs need counts of their own, and the reserve for shapes has no room for those. |
 | One pass for several waiting jobs | It gained 22% of the circuits' time [in a trial](circuits.md#wrong-guesses-and-what-is-left), and only with a queue. Each job's end would show the others' set bits, so all must end together, as in a convoy. The median would double. |
 | Compiling a fit's pass once for all classes | Compiling is 45% of a node's time in `adjusted_effect` on 3 million rows. Sharing it needs a circuit in two stages, whose second has the same slots in every class. A study already meets its aim. |
