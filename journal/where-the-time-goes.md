@@ -18,7 +18,7 @@ The logging was on in every run here. Clocks are aligned from the scans themselv
 
 | Part | How it is counted | ms |
 |---|---|---|
-| One group's scan | A job of the mix has 6.7 million gates on 60 million rows (`bench/lanes`), so 14 million on a group's 125 million. [A gate takes at least 0.33 ns](circuits.md#the-limits). Its 59 MB of planes take 2.4 ms at the 25 GB/s that these cores read, and can overlap. Plain scans add about 0.5. | 5 |
+| One group's scan | A job of the mix has 6.7 million gates on 60 million rows (`bench/lanes`), so 14 million on a group's 125 million. [A gate takes at least 0.33 ns](circuits.md#the-limits). If all its marks are kept, it reads 59 MB of planes, and with none 187. That takes 2.4 to 7.5 ms at the 25 GB/s that these cores read, and can overlap. Plain scans add about 0.5. | 5 |
 | The vault | Two writes in turn, for the holds and for the charge. This vault takes 13 ms for one. | 26 |
 | Messages | Four round trips of 2 ms: to the node, the home, the other shards and the holders | 8 |
 | **A job** | | **39** |
