@@ -24,9 +24,9 @@ The correlated total of a noisy result was not, and lost its answer on real node
 | Also whatever does more with an end than compare it or cap it | 18,000 | 4,856 | 2 |
 | Also a date that a test of an end chooses | 36,000 | 9,636 | 2 |
 | Also a cap from `max` on | 60,000 | 16,025 | 1 |
-| **Also a comparison with a computed date** | | | |
+| **Also a comparison with a computed date** | 90,000 | 23,376 | 0 |
 
-All but the first two rules go by the query's form, so they don't rest on how either release bounds a value. Each larger run found one more form, so a rarer one may be left.
+All but the first two rules go by the query's form, so they don't rest on how either release bounds a value. Each larger run but the last found one more form, so a rarer one may be left.
 Such a query keeps its older answers. A test for NULL, `day BETWEEN start AND COALESCE(end, …)` and `LEAST(end, '2026-12-31')` still run.
 
 Two other ways were not built. A job that pins a later sampler makes an old node pass it on, but then nobody finishes it after a return to 0.5.0. And nodes of 0.5.0 have no call by which a peer could ask them to plan.
