@@ -50,6 +50,26 @@ func TestABucketThatMayHaveBeenReadIsScannedAgainWithALongerDelay(t *testing.T) 
 	})
 }
 
+func TestANodeThatIsStillStartingCostsNoLongerDelay(t *testing.T) {
+	simulate(t, 6, 3, func(c *cluster) {
+		c.fill()
+		asker, calls := c.node(c.outsider(firstBucket)), 0
+		for _, id := range c.ids() {
+			c.node(id).Serve(transport.BucketScan, func(context.Context, transport.NodeID, []byte) ([]byte, error) {
+				if calls++; calls == 1 {
+					return nil, transport.NotServed(id, transport.BucketScan)
+				}
+				return nil, nil
+			})
+		}
+		q := c.bothQuestions()[0]
+		g := &gather{store: asker.store, question: q, first: q, dataset: 1, revision: c.dataset().Revision, pinVersion: headOf(c.dataset()).version}
+		if must(g.collect(asker.ctx, []bucketID{firstBucket})); calls != 2 || g.pass != 0 {
+			c.t.Errorf("after %d calls the pass is number %d", calls, g.pass)
+		}
+	})
+}
+
 func TestAScanEndsThoughNoNodeReachesAllOfItsBuckets(t *testing.T) {
 	simulate(t, 4, 1, func(c *cluster) {
 		c.fill()

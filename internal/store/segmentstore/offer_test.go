@@ -1,6 +1,8 @@
 package segmentstore
 
 import (
+	"cmp"
+	"context"
 	"testing"
 	"time"
 
@@ -124,6 +126,24 @@ func TestAHolderThatHasRestartedDrawsNoLongScansToItself(t *testing.T) {
 			fresh.Advanced()
 			if c.must(c.scan(p.Rankings[1][0], c.view(), oldDays)); fresh.Advanced() != one.scans {
 				c.t.Errorf("%+v is wrong for a holder with 2 scans a core", one)
+			}
+		}
+	}, func(c *cluster) { c.limits.longScan = 0 })
+}
+
+func TestAHolderThatHasJustFallenSilentIsGivenNoLongScan(t *testing.T) {
+	simulate(t, 15, 1, func(c *cluster) {
+		c.fill()
+		p := c.placement()
+		for _, id := range p.Rankings[0][:p.Holders-1] {
+			c.node(id).Serve(transport.BucketScan, func(ctx context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
+				return nil, cmp.Or(sleep(ctx, time.Minute), transport.ErrUnreachable)
+			})
+		}
+		for _, asker := range p.Rankings[1][:p.Holders] {
+			began := time.Now()
+			if c.must(c.scan(asker, c.view(), oldDays)); time.Since(began) > 10*time.Second || c.node(asker).store.Status().Failures > 0 {
+				c.t.Errorf("node %d waited for %v, or needed a further round of calls", asker, time.Since(began))
 			}
 		}
 	}, func(c *cluster) { c.limits.longScan = 0 })
