@@ -259,6 +259,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Trying the new rules for disks and slow nodes, and the upgrade from 0.3.0](trying-disks-and-upgrades.md)
 - [Checking the upgrade from 0.5.0](upgrade-from-0.5.0.md)
 - [A second reading of the proofs for cohorts and slices](trial-of-privacy.md)
+- [Trying to learn about one patient in 0.6.0](one-patient-in-0.6.0.md)
 - [Trying to break five arguments](breaking-the-arguments.md)
 - [A trial of cohort SQL](trial-of-cohort-sql.md)
 - [A trial of the manual](trial-of-the-manual.md)
