@@ -310,6 +310,7 @@ func hardDescriptions() []hardCohort {
 		table("rare shares", sickColumn, func(d dice, arm float64) float64 { return d.chance(0.002 * arm) }, truth{3, "smd", 0.002 / math.Sqrt(0.000998), 0.005}, truth{3, "value", 0.002, 0.005}),
 		table("mean of a narrow number", sodiumColumn, func(d dice, arm float64) float64 { return d.about(137+3*arm, 3) },
 			truth{3, "smd", 3 / 3.0139, infinite}, truth{3, "value", 140, 0.005}, truth{3, "sd", 3.0139, 0.005}),
+		table("means far apart", ageColumn, func(d dice, arm float64) float64 { return d.about(30+60*arm, 10) }, truth{3, "smd", 5.9975, 0.05}),
 		table("mean of a skewed number", sodiumColumn, func(d dice, arm float64) float64 { return math.Round((30 + 10*arm) * d.ExpFloat64()) },
 			truth{3, "smd", 10 / math.Sqrt(1250), 0.5}, truth{3, "value", 40, 0.005}, truth{3, "sd", 40, 0.005}),
 		followed("rate of a rare event", "incidence_rate", 0.5, 0.003, 0.001, truth{1, "rate", 1, 0.005}, truth{1, "rate_ratio", 1.0 / 3, 0.5}),

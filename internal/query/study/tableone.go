@@ -147,8 +147,9 @@ func (t *tableOne) Columns() []Column {
 // A summary is one characteristic's mean in one group.
 type summary struct {
 	mean estimate
-	// variance is among the patients, for a number.
-	variance estimate
+	// variance is among the patients, for a number. It is computed from the mean, so their noises have a covariance.
+	variance   estimate
+	covariance float64
 	// uncut is a share's cell, with an interval that may pass 0 or 1.
 	value, uncut, sd Cell
 }
@@ -295,8 +296,9 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 		spread.noise = float64(spread.noise) + square(square(step)/Deviations)
 	}
 	among := estimate{spread.value * square(width), spread.sampling * square(square(width)), spread.noise * square(square(width))}
+	covariance := place.value * (float64(byCount*patients.noise) - float64(2*square(toPlace)*noise)) / square(patients.value) * square(width) * width
 	ends := among.notNegative()
-	return summary{mean: mean, variance: among, value: mean.within(low, float64(c.High)/float64(c.Scale)),
+	return summary{mean: mean, variance: among, covariance: covariance, value: mean.within(low, float64(c.High)/float64(c.Scale)),
 		sd: between(math.Sqrt(ends.Value.Float()), math.Sqrt(ends.Low), math.Sqrt(ends.High))}
 }
 
@@ -329,8 +331,14 @@ func standardised(s, first summary) Cell {
 			return inDeviations(p-q, float64(p*(1-p))+float64(q*(1-q)))
 		}, s.uncut, first.uncut)
 	}
+	first.mean.value = -first.mean.value
+	difference, variances := s.mean.plus(first.mean), s.variance.plus(first.variance)
 	// Variances that are lost in the noise are taken to be as large as it is, so that the difference has a value.
-	variances := s.variance.plus(first.variance)
-	variances.value, first.mean.value = max(variances.value, math.Sqrt(variances.noise)), -first.mean.value
-	return jointly(inDeviations, s.mean.plus(first.mean).normal(), variances.normal())
+	variances.value = max(variances.value, math.Sqrt(variances.noise))
+	// A part of their error follows the difference's, and the rest is independent of it.
+	slope := (s.covariance - first.covariance) / (difference.sampling + difference.noise)
+	variances.noise = max(0, variances.noise-float64(slope*(s.covariance-first.covariance)))
+	return jointly(func(d, rest float64) float64 {
+		return inDeviations(d, rest+float64(slope*(d-difference.value)))
+	}, difference.normal(), variances.normal())
 }
