@@ -96,9 +96,9 @@ A cohort that caps its times has most of them there, and a risk of 3.1% came out
 ## Hard cohorts
 
 Testers reported three wrong answers: an interval of [0, 0], a number that was 5% to 20% too low, and a finite interval under separation.
-`hard_test.go` now draws 65 kinds of awkward cohort of 20,000, at five costs from ρ = 0.005 to no noise. 39 kinds failed, so the three were a small part.
+`hard_test.go` now draws 67 kinds of awkward cohort of 20,000, at five costs from ρ = 0.005 to no noise. Over half of them failed, so the three were a small part.
 
-    go test ./internal/query/study -run HardCohorts -v -hard-cohorts 400
+    go test ./internal/query/study -run HardCohorts -v -hard-cohorts 200
 
 | Fault | Held before | Change |
 |---|---|---|

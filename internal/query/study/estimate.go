@@ -76,12 +76,18 @@ func jointly(of func(x, y float64) float64, x, y Cell) Cell {
 	const points = 8 // in each quarter
 	value := of(x.Value.Float(), y.Value.Float())
 	low, high := value, value
+	corners := [][2]float64{{x.Low, y.Low}, {x.Low, y.High}, {x.High, y.Low}, {x.High, y.High}}
+	for _, ends := range corners {
+		if at := of(ends[0], ends[1]); math.IsInf(at, 0) { // the ellipse could pass just short of such a pole
+			low, high = min(low, at), max(high, at)
+		}
+	}
 	for i := range points + 1 {
 		length := math.Sqrt(float64(i*i + (points-i)*(points-i)))
 		towards := func(c Cell, end float64, part int) float64 {
 			return float64(c.Value.Float()*(1-float64(part)/length)) + float64(end*float64(part)/length)
 		}
-		for _, ends := range [][2]float64{{x.Low, y.Low}, {x.Low, y.High}, {x.High, y.Low}, {x.High, y.High}} {
+		for _, ends := range corners {
 			at := of(towards(x, ends[0], i), towards(y, ends[1], points-i))
 			low, high = min(low, at), max(high, at)
 		}

@@ -201,6 +201,10 @@ func hardFits() []hardCohort {
 			age, band := d.about(60, 13), d.chance(0.95)*float64(1+d.IntN(3))
 			return []float64{age, band, d.odds(0.03*(age-60)-1) * is(band > 0)}
 		}, coefficient(1, 0.03, 0.05), coefficient(2, infinite, 0), coefficient(0, -infinite, 0)),
+		logistic("the first level is small", columns(ageColumn, band), func(d dice) []float64 {
+			age, band := d.about(60, 13), d.chance(0.95)*float64(1+d.IntN(3))
+			return []float64{age, band, d.odds(0.03*(age-60) - 2 + is(band > 0))}
+		}, coefficient(1, 0.03, 0.05), coefficient(2, 1, 0.5)),
 		poisson("an arm has no event", usual, ageAndTest(0.3, func(d dice, age, drug float64) []float64 { return d.followed(0.1 * math.Exp(0.03*age) * (1 - drug)) }),
 			coefficient(1, 0.03, 0.5), coefficient(2, -infinite, 0)),
 		poisson("the first arm has no event", usual, ageAndTest(0.7, func(d dice, age, drug float64) []float64 { return d.followed(0.1 * math.Exp(0.03*age) * drug) }),

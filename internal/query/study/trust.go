@@ -81,8 +81,11 @@ func (m *model) looseness(f *fit, term int) looseTerm {
 	c, combination, decay := &f.curvature, f.rawOf(term), m.decayOf(f, term)
 	t := looseTerm{moved: c.inverse(combination, c.edge)}
 	reach := float64(Deviations * math.Sqrt(f.noise*dot(t.moved, t.moved)))
-	if !m.terms[term].isTest() { // only a test's curvature has followed the last step
-		reach += math.Abs(dot(combination, f.lastStep))
+	// The curvature has followed the last steps only along a test that varies apart from the other terms, which a text's levels may not.
+	if last := math.Abs(dot(combination, f.lastStep)); !m.terms[term].isTest() {
+		reach += last
+	} else if m.ratio != "" && t.moved[term]*c.entries[term-1][term-1] > 2*combination[term] {
+		reach += last + math.Abs(dot(combination, f.stepBefore))
 	}
 	if c.isMostlyFlat(combination) || decay*reach > hidingPart {
 		t.opening = both
