@@ -67,7 +67,7 @@ func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
 	simulate(t, 15, 1, func(c *cluster) {
 		c.fill()
 		p := c.placement()
-		fast, asker := c.node(p.Rankings[0][1]).store, p.Rankings[1][0]
+		fast := c.node(p.Rankings[0][1]).store
 		cores := int64(fast.config.Admission.Cores.Count())
 		for _, id := range c.ids() {
 			if s := c.node(id).store; s != fast {
@@ -78,9 +78,11 @@ func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
 		fast.progress.NoteSpeed(time.Second, time.Second)
 		for own, scans := range map[int64]bool{8: true, 10: false} {
 			fast.scansUnderWay.Store(own * cores)
-			fast.Advanced()
-			if c.must(c.scan(asker, c.view(), oldDays)); fast.Advanced() != scans {
-				c.t.Errorf("with %d scans a core, and 4 on holders of half its speed, it is %t that a holder scanned", own, !scans)
+			for _, asker := range p.Rankings[1][:p.Holders] {
+				fast.Advanced()
+				if c.must(c.scan(asker, c.view(), oldDays)); fast.Advanced() != scans {
+					c.t.Errorf("with %d scans a core, and 4 on holders of half its speed, it is %t that a holder scanned", own, !scans)
+				}
 			}
 		}
 	}, func(c *cluster) { c.limits.longScan = 0 })

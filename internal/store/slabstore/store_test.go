@@ -393,7 +393,7 @@ func TestACompilationThatHasWaitedForTheCoreKeepsItsPlace(t *testing.T) {
 				}
 			})
 		}
-		time.Sleep(time.Second)
+		time.Sleep(time.Second + time.Millisecond) // just after another has taken the core
 		job := Job{Compile: func(_ []*schema.Schema, _ *cohort.Program, _ *slab.Layout, _ [][]int, _ lanes.Quote, pause func() error) (_ *lanes.Job, err error) {
 			for i := 0; i < 100 && err == nil; i++ {
 				err = pause()
