@@ -25,10 +25,13 @@ Each zone's five nodes shared one core. With no fault, the slowest job took 1.3 
 
 | Build | The leader's zone: cut; return | Another zone: cut; return |
 |---|---|---|
+| Before | 1,042; 4,440 | 895; 4,055 |
 | Holders are asked first, and a restarted node is slow. But it claims a slowness of 1. | 2,049; 5,646, and 1,886; 5,271 | 1,020; 5,738 |
 | It comes last while it is slow, and then counts as the slowest. | 3,038; 2,427 | 1,227; 1,677 |
+| The present rules, and faster scans | 796; 1,189 | 2,136; 1,262 |
 
-Tests shared the cores during the last row's first run. Its slowest jobs waited on nodes that had not been struck.
+The first and last rows ran in turn, on a calmer machine than the others. Tests shared the cores during the third row's first run, whose slowest jobs waited on nodes that had not been struck.
+So the return is mended here, and **the cut shows no gain.** I did not trace its 2,136.
 
 On the 50 processes with [sleeping scans](cluster-window.md#what-each-change-gains), asking first by itself took the slowest job at the cut from 1,482 ms to 753, and at the return from 5,081 to 2,680. Those clients did not retry, so the
 19 and 12 jobs that they sent to dead nodes are left out.

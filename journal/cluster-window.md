@@ -71,6 +71,9 @@ On 200 machines, each figure is one run. The last also has faster scans, which g
 **The window was then too narrow.** In that last run the machines were 23% idle, and even the busiest tenth 10%. By calculation it held 41 jobs, which was its least width. The longest of 40 queues is over four scans long
 well before any group is saturated. So the constants went from eight places and a queue of four to twelve and eight.
 
+With those, 60 clients got 20.7 and 25.1 answers a second from the 50 processes. Offered 56 a second for 40 s, they answered 26.9 and 32.7 of the same two traces. That is above the peak, since cheap plain jobs pass the window.
+But 4% of those jobs were late, against 1.6% in the table. A run that was to time the recovery again was void, because the dataset's budget ran out.
+
 **A stalled ledger let a flood through.** When one shard stood still for 30 s, its jobs' places lapsed, as they should. A thousand jobs were then charged at once, and their scans queued for 37 s. That is why a charged job without a place now waits for one.
 
 ## What is left
