@@ -116,8 +116,8 @@ Separation was looked for only in a test whose coefficient had passed 3. Under n
 So the rule is now the cause: **a term has no interval if noise could hide all of its outcomes,** and lacks one end if its steps don't shrink. Other rows follow it if they take much of their error from it.
 I tried to keep the end nearer 0 in the first case too, and gave that up on paper. With a rare outcome, a large positive coefficient is open towards 0, and not away from it.
 
-Two other changes came from the same cohorts. An early pass has four times the last one's noise, and could throw a rare outcome's coefficient where the fit never recovered. Damping such steps took the errors of age from 1.37 to 1.06 of what its interval says.
-And rounding a number to its steps flattened its slope by 0.38 deviations, which Sheppard's correction takes to 0.07.
+Three other changes came from the same cohorts and the benchmark. An early pass has four times the last one's noise, and could throw a rare outcome's coefficient where the fit never recovered. Damping such steps took the errors of age from 1.37 to 1.06 of what its interval says.
+Rounding a number to its steps flattened its slope by 0.38 deviations, which Sheppard's correction takes to 0.07. And a variance shares the noise of its mean, without which the standardised difference of age held in 93.3%.
 
 ### The Poisson row that held in 92.5%
 
@@ -132,11 +132,12 @@ Age was 0.19 deviations too low, and its errors 1.06 times too large. These are 
 | Each term keeps its own curvature (kept) | −0.10 | 0.99 | 94.5% | 1.19 |
 
 I took it for a fit that had not converged. But drawing the eigenvalues together also evened out the diagonal, and so overstated the curvature of a term that has less than the others.
+In 5,000 cohorts the rows now hold in 94.5% to 97.2%. The highest is the rarest disease.
 
 ### The planted hazard ratio
 
 An adjusted effect's intervals hold the population's weighted rate ratio, which is what it estimates. Each patient's own hazard ratio is a little further from 1, since the frailest leave the untreated arm sooner.
-That gap doesn't shrink with the cohort, so at 200,000 it shows. Only a model of the outcome would close it, and `poisson_regression` is one.
+That gap doesn't shrink with the cohort, so at 200,000 it shows: 95.4% of 5,000 intervals hold the population's ratio, and 92.5% the planted one. Only a model of the outcome would close it, and `poisson_regression` is one.
 
 ### No split of a study's cost reaches a width of 1.15
 
