@@ -65,6 +65,23 @@ func TestBenchCountsTheSpendOfSlicesAcrossALoadThatReplaces(t *testing.T) {
 	}
 }
 
+func TestBenchExpectsNoSlicesWhereAnalystsReuseOnlyTheirOwnAnswers(t *testing.T) {
+	t.Parallel()
+	visits, err := schema.Parse(synth.SchemaFile(24))
+	clustertest.Must(t, err)
+	visits.Unlock = schema.Immediate
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	cluster.LoadVisits(visits, synth.Spec{From: day.Date(2024, 1, 1), Days: 7, Rows: 1000, Seed: 1})
+	cluster.Run("dataset", "policy", "visits", "--reuse", "own")
+	trace := filepath.Join(t.TempDir(), "trace.jsonl")
+	cluster.Run("trace", "mix", "--blocks", "7", "--analysts", "5", "--rate", "50", "--seconds", "1", "--rho", "0.00001", "--out", trace)
+	var report struct{ Checks bench.Checks }
+	clustertest.Must(t, json.Unmarshal([]byte(cluster.Run("bench", trace, "--json")), &report))
+	if report.Checks.Answers == 0 || report.Checks.Blocks == 0 {
+		t.Errorf("too little was checked: %+v", report.Checks)
+	}
+}
+
 func TestASampleOfAnswersAboutHealthEqualsTheGeneratorsOwn(t *testing.T) {
 	t.Parallel()
 	cluster, folder := clustertest.Start(t, clustertest.Options{Nodes: 1}), t.TempDir()

@@ -85,6 +85,8 @@ type answer struct {
 type checker struct {
 	*replay
 	truth *truth // nil if the rows are not known
+	// hasSlices is false if the dataset's reuse has every job charged to the base.
+	hasSlices bool
 
 	mutex sync.Mutex
 	Checks
@@ -101,8 +103,12 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 	if err != nil {
 		return Checks{}, fmt.Errorf("read the loads from an audit export: %w", err)
 	}
-	c := &checker{replay: r}
-	for _, table := range r.dataset.Schema.Tables { // JSON leaves the mark out
+	policy, err := r.cluster.Policy(ctx, r.Dataset)
+	if err != nil && !isForbidden(err) {
+		return Checks{}, err
+	}
+	c := &checker{replay: r, hasSlices: err != nil || policy.Reuse == "anyone"} // which is the default
+	for _, table := range r.dataset.Schema.Tables {                             // JSON leaves the mark out
 		table.ReservesShapes = r.dataset.HasShapes
 	}
 	if r.Rows > 0 {
@@ -189,6 +195,9 @@ func (c *checker) checkJob(o *outcome) error {
 	claim := budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced(), Wide: budget.Wide(plan.Wide)}
 	if claim.Sliced.Version = got.Receipt.Release.CatalogVersion; !o.answered() {
 		claim = claim.Whole() // nothing says between which loads it may have been charged
+	}
+	if !c.hasSlices {
+		claim = claim.Whole()
 	}
 	if cost > 0 {
 		*claims = append(*claims, claim)

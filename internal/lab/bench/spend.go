@@ -21,10 +21,15 @@ func (r *replay) readFolds(ctx context.Context) (audit.Folds, error) {
 	defer export.Close()
 	go func() { sink.CloseWithError(r.cluster.ExportPartialAudit(ctx, r.Dataset, sink)) }()
 	folds, err := audit.ReadFolds(export)
-	if refusal, ok := errors.AsType[*apitypes.Error](err); ok && refusal.Status == http.StatusForbidden {
+	if isForbidden(err) {
 		return audit.Folds{}, nil
 	}
 	return folds, err
+}
+
+func isForbidden(err error) bool {
+	refusal, ok := errors.AsType[*apitypes.Error](err)
+	return ok && refusal.Status == http.StatusForbidden
 }
 
 // checkSpend requires every block to have paid for each answer once. That is exact for a day that had
