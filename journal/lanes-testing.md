@@ -56,7 +56,7 @@ Each node had one core, on a machine with 30 to 150 runnable threads on 32. A ca
 | Go | 76; 42 | 1.6; 1.4 | 96 (−500 to 923) | 76 | 0.0 (−13 to 10) | not run; 1.7 |
 
 The planted leak is 200 ns for each slot that holds a row, or about 0.35 ms. **That is at the edge of what these runs could see.** The first run took each round's median and missed it. The second took each round's least time,
-and found it in one case of six with each set of vector kernels, and not in 38 rounds with Go's. No probe reached 4.6. So the runs rule out about a millisecond, and smaller effects rest on the section above. A quiet machine should do better.
+and found it in one case of six with each set of vector kernels, and not in 38 rounds with Go's. No probe reached 4.6. So the runs rule out about a millisecond, and smaller effects rest on the section above. The cause was [not the busy machine](one-patient-in-0.6.0.md#why-the-timing-script-missed-its-planted-leak), and later runs find it.
 
 With 200 worst patients a whole build took 2.0 ms more (−2.0 to 6.1, z = 2.1). Without the spinning it took 23 ms more (7 to 41, z = 6.4), so the allowance does hide real work. One patient did not show even then.
 Derived builds had |z| of at most 0.6, but those read only the table of patients again. Beside the whole test suite, 25 of 140 builds overran their allowance.

@@ -56,3 +56,17 @@ It reached 0.395 and 0.375 for a rate, with a standard error of 0.05, at most 0.
 2. **The leak read a plane that a job need not load,** once a mark stands for it. It now reads the set.
 
 The leak is as small as before. A round now gives the median of its pairs' differences, in place of the difference of two least times.
+
+    TMPDIR=/dev/shm NODES=1 REPLICAS=1 CORES=0 MINUTES=6.5 KERNELS=go bench/lanes-timing
+
+Each set of kernels then ran once as above at 3fd93616, and once with `PLANT=1 BUILDS=0`. The node and the client each had a core, and the machine's load was 12 to 70 on 32. A case leaks if |z| passes 4.6.
+
+| Kernels | Rounds | Largest \|z\| of six cases of jobs; of two of builds | What the patient adds to a count of 2.4 ms, in µs | Rounds with the leak | What it adds; z |
+|---|---|---|---|---|---|
+| AVX-512 | 60 | 1.7; 1.8 | 33 (−111 to 214) | 114 | 502; **9.1** |
+| AVX2 | 62 | 1.2; 0.3 | 27 (−125 to 211) | 110 | 493; **9.0** |
+| Go | 40 | 2.7; 1.2 | 11 (−271 to 408) | 56 | 450; **6.5** |
+
+So the script finds its leak with each, in the count and the merge, and finds nothing without it. The sort and the probes are too noisy to show it. With the node's folder on a busy disk, 32 rounds of Go's kernels reached only 4.2.
+One run of 3.3 minutes with `PLANT=1 WORST=200` **failed:** in its 30 rounds, where z can't pass 4.8, the count reached 4.5 and a whole build 3.6. So the planted leak in builds was not confirmed again.
+`bench/cohort-timing`, with the rest between jobs, passed its 48 cases in 81 pairs each, with |z| of at most 2.3. Its intervals were a millisecond wide or more.
