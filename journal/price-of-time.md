@@ -69,7 +69,7 @@ I found these by reading, and showed none of them with a client. Nodes were pric
 
 ## What it gains and costs
 
-[One cap now answers 7,284 such counts](../docs/performance.md#what-a-cap-buys), and each takes 132 ms of a core on small data, where it took 18. Counts of visits gain 28% to 35%.
+[One cap now answers 7,284 such counts](figures-of-0.4.0.md#what-a-cap-buys), and each takes 132 ms of a core on small data, where it took 18. Counts of visits gain 28% to 35%.
 
 `bench/timing` ran three of its cases under (10, 10⁻⁷), at the least price and at 10 and 1,000 times that. In 21 tests of up to 300 rounds, |z| was at most 2.2. They would have shown a leak of
 126 µs at best, so they rule out only a gross mistake.

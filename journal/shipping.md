@@ -80,7 +80,7 @@ A dead catalog is not restarted. Its copies may lack a confirmed load or revocat
 
 ## What it costs
 
-[The performance page](../docs/performance.md#a-vault) has the figures. A swap carries all that was applied during the one before, so under load a job waits for one and a half round trips at each shard in sequence.
+[Another page](figures-of-0.4.0.md#a-vault) has the figures. A swap carries all that was applied during the one before, so under load a job waits for one and a half round trips at each shard in sequence.
 
 ## A leader that has applied nothing
 

@@ -54,7 +54,7 @@ A lost update is repeated only on a state with the same text, byte for byte.
 
 ## What it gains
 
-[The performance page](../docs/performance.md#ten-years-of-the-catalog) has ten years of loads, before and after. After one year a node's copy had 206 MB, and now has 21 MB. Its start went from 3.1 s of processor time to 1.3 s.
+[Another page](figures-of-0.4.0.md#ten-years-of-the-catalog) has ten years of loads, before and after. After one year a node's copy had 206 MB, and now has 21 MB. Its start went from 3.1 s of processor time to 1.3 s.
 "Before" is commit `5e6914a4` with the same benchmarks. The loads' figures come from thinning alone, and the schemas' from patches and two small changes:
 
 | 120 updates of 74,000 codes | Disk | Start, processor time | Memory |

@@ -87,3 +87,55 @@ A thousand jobs had queued in the ledger by then, and were all charged at once, 
 
 The second try was void, since a replay with `--wait` never leaves a dead node. In the third, of e0f51a03 at 59 jobs a second, all 4,102 jobs were answered. The slowest took 4.0 s at the cut, and 2.2 s at the return.
 Elections took 1.2 s of the first. The jobs that they held up then began together, and their scans took up to 2.4 s.
+
+## The release
+
+The questions for a second cluster, after the last changes: does the wider window give 100 jobs a second, and what do twice the peak of cohort jobs and of small jobs cost? Are the answers right?
+
+This cluster ran 3fd93616. **It had slower processors,** Zen 4, whose cores read 18 GB/s. The same scans took 50 ms where they had taken 30. I put that down to the processors, but did not run the earlier build there to prove it.
+
+| Median; p99, in ms | First cluster, e0f51a03, 50 jobs/s | Second, 5 jobs/s | 50 jobs/s | Offered 100, delivered 61 |
+|---|---|---|---|---|
+| **The whole job,** against a limit of 39 | 272; 983 | 289; 1,319 | 493; 1,660 | 2,807; 59,345 |
+| Planning, and being held back | 7; 269 | 9; 226 | 9; 339 | 411; 58,028 |
+| **The ledger** | 109; 331 | 98; 242 | 184; 489 | 221; 1,121 |
+| Half of the shards have voted | 39; 97 | 33; 57 | 63; 198 | 67; 208 |
+| 90% have | 60; 123 | 52; 96 | 92; 248 | 105; 260 |
+| The last has | 79; 313 | 69; 212 | 123; 456 | 152; 951 |
+| **Scans and noise** | 138; 677 | 155; 1,124 | 277; 1,380 | 755; 8,546 |
+| Half of the machines have ended | 55; 298 | 61; 292 | 93; 497 | 139; 1,288 |
+| 90% have | 90; 503 | 98; 410 | 170; 881 | 322; 2,766 |
+| The last has | 131; 630 | 143; 1,128 | 268; 1,363 | 745; 8,282 |
+| **A scan among the first 90%,** mean: on its way | 21 | 21 | 36 | 67 |
+| Compiling, or waiting for the core | 18 | 6 | 35 | 108 |
+| Working, with its delay | 30 | 50 | 51 | 52 |
+| **Why the last was last,** mean: it began later | 9 | 5 | 13 | 3 |
+| It waited for its core, also to compile | 66 | 33 | 175 | 1,074 |
+| Its machine is slower | 7 | 23 | 12 | 13 |
+| Its delay or its reads were longer | 20 | 63 | 35 | 15 |
+| **A machine's time,** mean %: the node computing | 31 | 9 | 45 | 49 |
+| The node in system calls | 5 | 2 | 5 | 5 |
+| The tunnel, and other processes | 12 | 8 | 14 | 15 |
+| Taken by the host | 4 | 9 | 8 | 10 |
+| Waiting for the disk | 0.6 | 0.4 | 0.4 | 0.3 |
+| Idle | 47 | 71 | 29 | 21 |
+
+The column at 50 jobs a second is the best of three runs. In the worst, jobs stalled for about 10 s, which I did not trace.
+
+- **The slowest group sets the peak.** All groups got the same scans, and spent 239 to 373 core-seconds on them. The same five node numbers were among the last in both clusters, which suggests more work and not slower machines. I did not find what work.
+- **Losing a zone at 45 jobs a second overloaded it.** One group's four remaining holders had the last scan of two thirds of all jobs. So three quarters of the peak leaves too little for a fifth of the machines to go.
+- **Twice the peak is not survived well.** Offered 200, it delivered 44. Plain scans, which are 29% of the mix, pass the cluster's window, and are probably the cause. Of 6,061 jobs, 951 got 503 and 3,757 got 429.
+- **Small jobs fell over at 6,000 a second.** Four machines sent them. About 42,000 were answered, ever later, and then only a tenth, even at 1,000 a second. The rest got no reply within 30 s. A tenth is about the part whose home is not the newest shard.
+  I gave the machines back without their logs. The debug logging, the senders and the end of that dataset's budget are all possible causes.
+
+## What stands in the way
+
+On the better cluster a job takes 7 times its limit, and the peak is an eleventh of it. The aim of twice the limit is far off.
+
+| In the way | The measurement | What would help |
+|---|---|---|
+| A scan works for 30 ms, against 5. | Circuits are half of that. Delays are 18% of a node's time, and the tunnel and the host take a fifth of the core while it runs. | One pass for several jobs, and slabs of recent years: see [marks](marks.md#not-built) |
+| A job waits for the last of 40 shards. | The ledger takes 109 ms, against 30. Half have voted after 39 ms and the last after 79. Each job causes about 30 writes to the vault. | One shard, which is the default |
+| It then waits for the last of 40 scans. | Half end after 55 ms, and the last after 131, mostly since it met another scan. | A second copy of a late scan, which [its price does not cover](repeated-scans.md) |
+| A scan is 21 ms on its way. | It passes a relay and an offer, on cores that are scanning. | Two cores for each node |
+| Groups can't share work. | Machines are 21% to 23% idle at the peak. | Several smaller buckets on each node, with different partners |

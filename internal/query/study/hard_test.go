@@ -333,3 +333,40 @@ func hardDescriptions() []hardCohort {
 		}, columns(daysColumn, eventColumn, testAs("strata", "old")), map[string][]float64{"weights": {1, 1}}, []truth{{1, "rate", 25, 0.5}}},
 	}
 }
+
+func TestKnownAFitsIntervalIsTooNarrowForASmallArmThatVariesMore(t *testing.T) {
+	t.Parallel()
+	const cohorts = 100
+	h := hardCohort{statistic: "linear_regression", columns: columns(drugColumn, numberAs("outcome", "pressure", 0, 300)), patient: func(d dice) []float64 {
+		drug := d.chance(0.1)
+		return []float64{drug, d.about(150, 5+15*drug)}
+	}}
+	random, want, held := rand.New(rand.NewPCG(9, 9)), coefficient(1, 0, 0), 0.0
+	for range cohorts {
+		held += is(want.isIn(h.draw(5000, random).Run(infinite, random, nil).At(want.row, want.column)))
+	}
+	if held > 0.85*cohorts {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skipf("KNOWN BUG: %v of %d intervals of 95%% hold", held, cohorts)
+}
+
+func TestKnownAFitCanHaveAnIntervalThoughAnArmHasNoOutcome(t *testing.T) {
+	t.Parallel()
+	const cohorts = 200
+	h := hardCohort{statistic: "logistic_regression", columns: columns(drugColumn, testAs("outcome", "event")), patient: func(d dice) []float64 {
+		drug := d.chance(0.5)
+		return []float64{drug, d.chance(0.2 * (1 - drug))}
+	}}
+	random, want, missed := rand.New(rand.NewPCG(9, 9)), coefficient(1, -infinite, 0), 0
+	call := h.draw(5000, random)
+	for range cohorts {
+		if got := call.Run(0.5, random, nil).At(want.row, want.column); !want.isIn(got) {
+			missed++
+		}
+	}
+	if missed <= cohorts/20 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skipf("KNOWN BUG: %d of %d intervals leave out an odds ratio of 0", missed, cohorts)
+}
