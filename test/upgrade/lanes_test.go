@@ -35,8 +35,18 @@ func startUpgradedClinic(t *testing.T, path string) clinic {
 	return c
 }
 
-func TestEveryReleasesClinicPaysOnceForLanes(t *testing.T) {
+// forEachClinicBefore060 is for what a dataset keeps only if it was made before release 0.6.0.
+func forEachClinicBefore060(t *testing.T, check func(t *testing.T, path string)) {
 	forEachRelease(t, clinicArchives, func(t *testing.T, path string) {
+		if path >= archiveOf(clinicArchives, "0.6.0") {
+			t.Skip("this release's datasets start with the new settings")
+		}
+		check(t, path)
+	})
+}
+
+func TestEveryReleasesClinicPaysOnceForLanes(t *testing.T) {
+	forEachClinicBefore060(t, func(t *testing.T, path string) {
 		c := startUpgradedClinic(t, path)
 		old := readRecord(t, c.Cluster)
 		analyst := c.Admin.WithToken(old.AnalystToken)

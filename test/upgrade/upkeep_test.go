@@ -9,7 +9,7 @@ import (
 )
 
 func TestAStoredDatasetMergesIDsAndEndsItsPaidTotalsAsBefore(t *testing.T) {
-	forEachRelease(t, clinicArchives, func(t *testing.T, path string) {
+	forEachClinicBefore060(t, func(t *testing.T, path string) {
 		c := startUpgradedClinic(t, path)
 		asks := func(sql, want string) {
 			t.Helper()
