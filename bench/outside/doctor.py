@@ -46,8 +46,8 @@ def refuse(copy: Record, end: Event, **other_price: Any) -> None:
     copy.events.append(end | {"event": "price", "text": json.dumps(price)})
 
 
-def delay(copy: Record, end: Event) -> None:
-    earlier = end["time"] - 360 - copy.excused(0, end["time"])
+def delay(record: Record, copy: Record, end: Event) -> None:
+    earlier = record.first_sent((end["user"], end["id"])) - 360 - record.excused(0, end["time"])
     copy.events.insert(0, end | {"status": 202, "sent": earlier, "time": earlier})
 
 
@@ -168,12 +168,12 @@ def a_job_waits_unexplained(record: Record, copy: Record) -> None:
 
 @fraud("starved")
 def a_job_waits_for_six_minutes(record: Record, copy: Record) -> None:
-    delay(copy, paid(record))
+    delay(record, copy, paid(record))
 
 
 @fraud("starved")
 def a_wide_job_waits_for_six_minutes_though_all_is_unlocked(record: Record, copy: Record) -> None:
-    delay(copy, paid(record, user="real0", wide=True))
+    delay(record, copy, paid(record, user="real0", wide=True))
     copy.events.insert(0, record.of("balance")[-1] | {"time": 0})
 
 
