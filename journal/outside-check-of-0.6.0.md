@@ -55,6 +55,7 @@ Each round also doctors its record in 42 ways, at least one for each row, and fa
 **These promises were not checked:** scale, the fairness of the order of waiting jobs, the privacy proof and what time shows, rules of access and sign-on, floods, sources' tokens and held loads, limits that drop rows,
 spans and vocabularies, updates of a schema, allowances, spares and changes of membership, power cuts, wrong clocks and upgrades. `test/together` and [the other tests](../docs/promises.md) have most of those.
 A regression's values were not compared with the rows. Refusals through PostgreSQL's protocol are not judged by `starved`. Nor are jobs whose own patience of 3 to 20 seconds ran out.
+No job was seen to wait five minutes, so only doctored records have tried that half of the rule. Ten still waited when all budget was unlocked, and none of them fitted.
 
 ## The runs
 
@@ -72,7 +73,10 @@ Every run is listed, and none was repeated to make it pass. Each had four cores 
 | 47 | 5a7ce894 | Three kinds of restore, with a store emptied, rolled back or cut off. Restarts with a store paused. Disks emptied and a zone cut off, with two stores away. | 4,175 | 2,286 | 11,285 | 181, 84 | **Finding 3** |
 | 14 | a86022c5 | The five minutes again, after finding 3 was mended | 9,225 | 5,221 | 22,304 | 748, 248 | No rule broken |
 | 58 | 3fd93616 | All nodes killed, and some paused, with a store emptied. A zone cut off with a store rolled back. A kill with a store replaced. | 5,219 | 3,085 | 14,572 | 197, 49 | No rule broken |
-FINAL
+| 69 | d8196e9a | Three whole restores, one with a store emptied and one with a store paused. Disks emptied with links to stores cut. Zones pausing. A split. A rollback with two stores away. | 4,162 | 2,320 | 11,579 | 147, 80 | No rule broken |
+| 76 | c15c83e9 | Restarts, a rollback, a whole restore and all nodes killed, each with a store replaced. A whole restore with a store killed. | 5,460 | 3,182 | 15,566 | 177, 34 | No rule broken |
+
+The first run passed the earlier rules, and its record was then checked with these.
 Through the five minutes, the longest gap between two paid answers was 1.8 s in the first run and 3.2 s in the second. The cluster was healthy 49 s after each.
 
 ### With the earlier rules
@@ -121,10 +125,12 @@ A restore now needs all three stores, so the check gives `--without-store` for a
 
 ## Installs and upgrades
 
+The first two passed at 3fd93616. The last two ran at 9656c0e8 and at 4b064365.
+
 | Check | Result |
 |---|---|
 | `go test ./test/install` | The program from a git URL and from the package each ran the study of `docs/omop.md`, on three nodes with a vault. The Python client repeated it, from its wheel and from a git URL. |
 | `go test ./test/upgrade` | Folders of 0.1.0 to 0.5.0 opened, with the same bytes for retries. So did the vaults of 0.4.0 and 0.5.0, the only releases that had one. The archives of 0.5.0 were written after its last change of code. |
-| `bench/upgrade` from da5665f5 | 7,846 jobs ran through the upgrade of one shard with no vault, and 3,756 with three shards and a vault. Each was charged once and kept its bytes, and the slowest took 0.2 s. |
+| `bench/upgrade` from da5665f5 | 7,846 jobs ran through the upgrade of one shard with no vault, and 3,756 with three shards and a vault. Each was charged once and kept its bytes, and the slowest took 0.2 s. At 3fd93616, the second kind had 6,299 jobs, and the slowest took 2.3 s. |
 | The help of 0.5.0 against today's | All 75 commands and their flags remain, with the same stated defaults. |
 | `test/clients` of 0.5.0, with that release's manual and clients, against today's program | 16 of 19 tests passed. The other three passed after two steps from the changelog: `--no-vault` for `ration init`, and `ration source declare`. The manual's `bash` blocks were not run. |
