@@ -29,7 +29,7 @@ The aim of this release is that a whole study is fast, affordable and right unde
 | Within twice the hardware's limit | **Missed.** On 200 machines a job takes [7 times its limit](where-the-time-goes.md#what-stands-in-the-way). On four cores the peak is a quarter of it. |
 | No type has over 100 methods; a quick suite | Met |
 | A short README, and a manual no longer than that of 0.5.0 | Met, at about 1,200 and 81,000 words against 84,000. [A model that was new to it](newcomer-in-0.6.0.md) ran a study and followed a job through the code. |
-| The outside check | [The record under faults](outside-check-of-0.6.0.md), [the try at one patient](one-patient-in-0.6.0.md), the installs, the five releases' data and the upgrade under load were all checked. |
+| The outside check | [Four runs under faults](outside-check-of-0.6.0.md) broke no rule once the statistics were mended, three of them on the final product code. No real job waited five minutes in them. The installs, the five releases' data and the upgrade under load pass. [The try at one patient](one-patient-in-0.6.0.md) found one leak that stays. |
 
 ## Wrong answers
 

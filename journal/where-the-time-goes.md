@@ -126,7 +126,7 @@ The column at 50 jobs a second is the best of three runs. In the worst, jobs sta
 - **Losing a zone at 45 jobs a second overloaded it.** One group's four remaining holders had the last scan of two thirds of all jobs. So three quarters of the peak leaves too little for a fifth of the machines to go.
 - **Twice the peak is not survived well.** Offered 200, it delivered 44. Plain scans, which are 29% of the mix, pass the cluster's window, and are probably the cause. Of 6,061 jobs, 951 got 503 and 3,757 got 429.
 - **Small jobs fell over at 6,000 a second.** Four machines sent them. About 42,000 were answered, ever later, and then only a tenth, even at 1,000 a second. The rest got no reply within 30 s. A tenth is about the part whose home is not the newest shard.
-  I gave the machines back without their logs. The debug logging, the senders and the end of that dataset's budget are all possible causes. Ten nodes on one machine, offered 8,000 a second for 10 s, refused half with 429 and had a p99 of 73 ms two seconds later.
+  I gave the machines back without their logs. The hot leader, its debug logging and the senders are all possible causes. The budget is not, since one machine answered 74,000 such jobs from one cap. Ten nodes on one machine, offered 8,000 a second for 10 s, refused half with 429 and had a p99 of 73 ms two seconds later.
 
 ## What stands in the way
 
