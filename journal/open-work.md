@@ -52,6 +52,8 @@ Each has a line in the README, and a test that is expected to fail.
 
 ## Other faults and gaps
 
+- **A file whose writer dies can stay on one of three stores until the scrub,** since only that process knew that the others missed it. This can fail `test/together` again. Comparing all stores after a restore or a crash should mend it.
+  I did not check whether a restored cluster then relies on such a file.
 - Plain scans pass [the cluster's window](cluster-window.md), so a flood of them is not shed. Under overload about 4% of jobs are charged just before their wait ends, and get 503 until they finish.
 - A machine that dies in the middle of a write can still [lock its shard's record](where-the-time-goes.md#a-zones-loss) in MinIO for 30 s, though the gap is now one burst of packets.
 - The rules that keep a node of 0.5.0 from abandoning a job missed a rare form several times, so one may be left. An answer that is still being computed is not checked against a rollback before it is reused.
@@ -77,7 +79,7 @@ Others changed with the behaviour that they demand, such as those of open ranges
 
 ## Failures of the whole suite
 
-Other work shared the machine in each of these runs.
+Other work shared the machine in each of these runs but the last.
 
 | Commit | What failed | Cause |
 |---|---|---|
@@ -86,6 +88,9 @@ Other work shared the machine in each of these runs.
 | f0a8346d | Four tests and two known bugs' scripts | They had not followed open ranges, quotes, a project's name and the security log, or raced with a shared table's purchase. |
 | Both that and d71e9a16 | The test of a vault that grows | It rested on timing. |
 | Both | Tests of real nodes: 5 at a load of 470 on 32 cores, and 8 at 900. Holds lasted up to 44 s, and nodes called themselves slow. | Starved nodes, as inferred from those messages. The suite now runs fewer packages at once. |
+| 95802f6d | `bench/peer-postgres` | A replay now asks for the policy, which that ledger lacked. Mended. |
+| 95802f6d | `test/together`, seed 923716: the drill | Five packs of answers were on one store each, all written in the second in which every node was killed. **Not mended:** see [above](#other-faults-and-gaps). |
+| 95802f6d | The same round: a false alarm | The checker took a true message of a node that had just started on an emptied disk for an alarm. It now allows that message, during that fault alone. |
 
 It passed at 9656c0e8 and at 0f688170. The short rounds of `test/together` were broken for half an hour between those, by a case that was merged unrun.
 [Earlier failures](left-of-the-bugs.md#failures-of-the-whole-suite) are kept too.

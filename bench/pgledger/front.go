@@ -52,6 +52,7 @@ func newFront(w *writer, balances *pgx.Conn) http.Handler {
 	mux.HandleFunc("GET /v1/datasets/visits/audit", func(reply http.ResponseWriter, _ *http.Request) {
 		http.Error(reply, `{"state": "refused", "reason": {"code": "wrong_role", "message": "this ledger has no export"}}`, http.StatusForbidden)
 	})
+	mux.HandleFunc("GET /v1/datasets/visits/policy", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"reuse": "anyone"}`) })
 	mux.HandleFunc("GET /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"users": []}`) })
 	mux.HandleFunc("POST /v1/users", func(reply http.ResponseWriter, _ *http.Request) { fmt.Fprint(reply, `{"token": "unchecked"}`) })
 	return mux

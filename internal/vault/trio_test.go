@@ -412,3 +412,21 @@ func TestNoCallWaitsForASilentBucket(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownAFileWhoseWriterDiedStaysOnOneStore(t *testing.T) {
+	f := foundFolders(t)
+	f.write("half")
+	f.awaitWrites()
+	for _, m := range f.three.members[1:] {
+		expect(t, "taking back a copy", m.plain.Delete(t.Context(), "files/half"), nil)
+	}
+	f.Vault = f.open()
+	f.catchUp()
+	var lacking int
+	_, _, err := f.Get(Inspecting(t.Context(), func(int, string) { lacking++ }), "files/half")
+	if expect(t, "inspecting", err, nil); lacking != 2 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	f.expectConditions(Sound, Sound, Sound)
+	t.Skip("KNOWN BUG: only the scrub copies a file that its writer got to one store before it died")
+}

@@ -35,6 +35,8 @@ NEWEST_SECONDS = 3
 OUT_OF_REACH = r'no reachable node has a copy of a stored answer.*"nodes_down":\[\d+,\d'
 ALARM = "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR"
 AWAITS_DISK = '"msg":"the node serves nothing, and waits for its disk"'
+# A node that starts on an empty disk says this until it has reached a peer.
+SEEKS_PEER = r"^node \d+ is not ready: this node is still catching up on the catalog, and has yet to reach"
 
 Events = list[dict[str, Any]]
 Changes = list[tuple[int, dict[str, Any]]]  # each under a version at which it applied
@@ -230,6 +232,8 @@ class Checker:
             others = [text for text in status["problems"] if "the vault's store" not in text]
             if not re.search(ALARM, str(others)):
                 cause = "one_of_three_(emptied|rolled_back)"
+            elif all(re.search(SEEKS_PEER, text) for text in status["problems"] if re.search(ALARM, text)):
+                cause += "|empty_disk"
             losses = [fault for fault in self.events["fault"] if re.search(cause, fault["name"])]
             alarm = re.search(ALARM, str(status["problems"]))
             alarm = alarm and not re.search(OUT_OF_REACH, status["problems"][0])
