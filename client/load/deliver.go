@@ -125,7 +125,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 		err = cmp.Or(l.checkEmptyDays(ticket), l.checkOtherDays(), l.checkUnreadOrders())
 	}
 	// A folder must load again as it did at first, empty columns included. The cluster still stops a load that would blank stored values.
-	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 && !l.isInFolder {
+	if err == nil && o.replaces() && ticket.LoadedDays > 0 && !l.isInFolder {
 		err = l.checkFiles((*ingest.Days).CheckReplacing)
 	}
 	if err == nil && o.DryRun && !o.Delete && !l.isInFolder {

@@ -17,6 +17,7 @@ import (
 	"ration/client"
 	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/ingest"
 	"ration/internal/ingest/table"
 )
 
@@ -126,6 +127,9 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 		return nil, fmt.Errorf("%s has no file or folder with the name of a table (%s); if it holds the parts of one table, name that with --table",
 			path, strings.Join(names, ", "))
 	}
+	if err := options.checkUnread(stored.Schema, path, others); err != nil {
+		return nil, err
+	}
 	f := &folderLoad{options: options, report: &FolderReport{Dataset: stored.Name, Tables: make([]TableReport, len(tables)), Unread: others}}
 	for i, declared := range tables {
 		outcome := &f.report.Tables[i]
@@ -143,6 +147,25 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 	return f, nil
 }
 
+// checkUnread refuses a folder with a file that could be loaded into a table, and that has no table's name.
+func (o Options) checkUnread(declared *client.Schema, folder string, names []string) error {
+	patients, _ := os.Stat(o.PatientFile)
+	reading, err := o.reading(apitypes.LoadTicket{})
+	for _, name := range names {
+		path := filepath.Join(folder, name)
+		if info, _ := os.Stat(path); !canReadAgain(path) || os.SameFile(info, patients) {
+			continue
+		}
+		for _, own := range declared.Tables {
+			if ingest.HasColumnsOf(own, path, reading) {
+				return fmt.Errorf("%s has the columns of the table %s, and would not be read; "+
+					"put all of that table's files in the folder %s, or move this one away", name, own.Name, filepath.Join(folder, own.Name))
+			}
+		}
+	}
+	return err
+}
+
 func rank(declared *client.Table) int {
 	return slices.Index([]bool{declared.IsUndated(), declared.HasSpans(), true}, true)
 }
@@ -154,9 +177,7 @@ func (o Options) forTable(stored client.Dataset, declared *client.Table) (Option
 		return o, fmt.Errorf("give --from and --to, since %s has days", declared.Name)
 	}
 	// These tables are replaced beyond the days that were given, which an extract of some days can't mean.
-	if o.AllowFewer && !o.Undated && !declared.HasEvents() && slices.ContainsFunc(stored.Loaded, func(span client.Span) bool {
-		return span.Days() != day.UndatedRange && (span.Days().Last > given.Last || span.Days().First < given.First.NewYear(0))
-	}) {
+	if o.AllowFewer && o.replaces() && !o.Undated && !declared.HasEvents() && hasOtherDays(stored, given) {
 		return o, fmt.Errorf("--allow-fewer would remove the rows that %s lacks outside %s too; give all loaded days, or load each table with --table", declared.Name, given)
 	}
 	o.Table, o.Undated, o.Progress = declared.Name, declared.IsUndated(), nil
@@ -174,6 +195,28 @@ func (o Options) forTable(stored client.Dataset, declared *client.Table) (Option
 		}
 	}
 	return o, nil
+}
+
+// hasOtherDays reports whether any day outside a range was loaded. A table of spans is loaded from 1 January whatever
+// the command named, so those first days don't count if a table of events shows where the range began.
+func hasOtherDays(stored client.Dataset, given day.Range) bool {
+	var hasEvents, hasEarlierSpans bool
+	for _, declared := range stored.Schema.Tables {
+		for _, span := range stored.LoadedTables[declared.Name] {
+			switch days := span.Days(); {
+			case declared.IsUndated(): // which is listed with every day
+			case days.Last > given.Last || days.First < given.First.NewYear(0):
+				return true
+			case declared.HasSpans():
+				hasEarlierSpans = hasEarlierSpans || days.First < given.First
+			case days.First < given.First:
+				return true
+			default:
+				hasEvents = true
+			}
+		}
+	}
+	return hasEarlierSpans && !hasEvents
 }
 
 // tablesAtOnce keeps the cores busy beside a file that only one can unpack, and bounds the memory.
@@ -339,8 +382,7 @@ func (f *folderLoad) tablesAfter(position int) (tables []apitypes.LaterTable) {
 		if t.ticket.LoadedDays == 0 && t.ticket.Source == "" { // no job can read those days yet, whereas a source's new days may be another's old ones
 			continue
 		}
-		o := t.options
-		later := apitypes.LaterTable{Table: t.outcome.Table, From: t.days.First, To: t.days.Last, Replaces: !o.Append && !o.Correct && !o.Delete}
+		later := apitypes.LaterTable{Table: t.outcome.Table, From: t.days.First, To: t.days.Last, Replaces: t.options.replaces()}
 		if position == 0 && !t.ticket.SeesCounts && f.triesFirst(t) && t.commitment.Parts != nil {
 			later.Load, later.Commit = t.ticket.ID, &t.commitment
 		}

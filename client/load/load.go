@@ -113,6 +113,8 @@ type Options struct {
 	Progress func(stage Stage, done, total int64)
 }
 
+func (o Options) replaces() bool { return !o.Append && !o.Correct && !o.Delete }
+
 // Clock says what a timestamp without a zone means.
 type Clock = table.Clock
 
