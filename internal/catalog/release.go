@@ -24,9 +24,11 @@ const (
 	Release050 Release = 5
 	// Release060 is version 0.6.0, whose nodes run beside those of 0.5.0 during an upgrade.
 	Release060 Release = 6
+	// Release070 is version 0.7.0, whose nodes run beside those of 0.6.0 during an upgrade.
+	Release070 Release = 7
 	// ThisRelease is the running program's.
-	ThisRelease = Release060
-	// OldestPeer is the only other release whose nodes can connect to this one's. So no code asks whether a view
+	ThisRelease = Release070
+	// OldestPeer is the oldest release whose nodes can connect to this one's. So no code asks whether a view
 	// allows it, except to apply a stored entry as its own release did.
 	OldestPeer = Release050
 )
@@ -51,6 +53,9 @@ func releaseOf(entry *catalogpb.Entry) Release {
 		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources, *catalogpb.Entry_Migrate,
 		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset, *catalogpb.Entry_SetVaultKeys:
 		return OldestPeer
+	case *catalogpb.Entry_SetVaultStores, *catalogpb.Entry_DeclareIds, *catalogpb.Entry_HoldLoad, *catalogpb.Entry_DismissLoad,
+		*catalogpb.Entry_Restate, *catalogpb.Entry_DeclineVault, *catalogpb.Entry_ChangeViews, *catalogpb.Entry_ChangeProject:
+		return Release060
 	}
 	return ThisRelease
 }

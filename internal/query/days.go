@@ -17,9 +17,9 @@ import (
 func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err error) {
 	// The days name a request, and this may be the retry of one that an earlier release accepted.
 	// If it is not, Prepare refuses it.
-	for _, sampler := range []uint32{Sampler, expr.Sampler050, expr.Sampler040, expr.Sampler010} {
+	for _, sampler := range []uint32{Sampler, expr.Sampler060, expr.Sampler050, expr.Sampler040, expr.Sampler010} {
 		first, last, err = s.Under(sampler).days(dataset)
-		if _, refused := errors.AsType[*Error](err); !refused || s.tree.IsNew {
+		if _, refused := errors.AsType[*Error](err); !refused || s.tree.IsNew && sampler == expr.Sampler060 {
 			break
 		}
 	}

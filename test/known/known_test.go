@@ -3,6 +3,8 @@
 // Each is a script, cases/NAME.py, that exits with 1 and prints "BUG: ..." if it shows its bug, and with
 // 0 and "right: ..." if it does not. lib/lab.py says more. The README links to every one, but for those
 // that show a limit of running without a vault, which docs/no-vault.md links to.
+//
+// The scripts in mended have the same form. Their bugs are fixed, so they must say "right".
 package known
 
 import (
@@ -39,7 +41,7 @@ const (
 )
 
 // oldCommits is for a script that starts from an earlier release, which is built from the repository's history.
-var oldCommits = map[string]string{"# known: needs 0.3.0\n": "8ff9a0e", "# known: needs 0.4.0\n": "9f65a2cf"}
+var oldCommits = map[string]string{"# known: needs 0.3.0\n": "8ff9a0e", "# known: needs 0.4.0\n": "9f65a2cf", "# known: needs 0.6.0\n": "1f7192b3"}
 
 const (
 	// nodesPerCase gives a script 100 ports.
@@ -52,8 +54,8 @@ var verdict = regexp.MustCompile(`(?m)^(BUG|right): .*`)
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func scripts(t *testing.T) []string {
-	paths, err := filepath.Glob("cases/*.py")
+func scripts(t *testing.T, folder string) []string {
+	paths, err := filepath.Glob(folder + "/*.py")
 	clustertest.Must(t, err)
 	return paths
 }
@@ -65,43 +67,66 @@ func read(t *testing.T, path string) string {
 }
 
 func TestKnownBugsStillShow(t *testing.T) {
+	forEachVerdict(t, "cases", func(t *testing.T, script, said, output string) {
+		switch {
+		case strings.HasPrefix(said, "BUG"):
+			t.Skip("KNOWN ", said)
+		case strings.Contains(script, racy):
+			t.Skip("it rests on a race, and did not show this time:\n", output)
+		default:
+			t.Errorf("the bug has gone, so move its script to mended and take it out of the manual: %s", said)
+		}
+	})
+}
+
+func TestMendedBugsStayMended(t *testing.T) {
+	forEachVerdict(t, "mended", func(t *testing.T, _, said, output string) {
+		if !strings.HasPrefix(said, "right") {
+			t.Errorf("the bug is back:\n%s", output)
+		}
+	})
+}
+
+func forEachVerdict(t *testing.T, folder string, judge func(t *testing.T, script, said, output string)) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("python3 is not on PATH")
 	}
-	for _, path := range scripts(t) {
+	t.Parallel()
+	for _, path := range scripts(t, folder) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
 			t.Parallel()
 			script := read(t, path)
-			if strings.Contains(script, slow) && !*runSlow {
-				t.Skip("it is slow: give -slow")
-			} else if strings.Contains(script, large) && !*runLarge {
-				t.Skip("it is large: give -large")
-			} else if strings.Contains(script, movesClocks) {
-				clustertest.NeedTimeNamespaces(t)
-			}
-			var settings []string
-			for line, commit := range oldCommits {
-				if strings.Contains(script, line) {
-					settings = append(settings, "RATION_PREVIOUS_BIN="+buildOld(t, commit))
-				}
-			}
+			settings := prepare(t, script)
 			output := run(t, path, settings)
 			for try := 1; try < racyTries && strings.Contains(script, racy) && !verdict.MatchString(output); try++ {
 				t.Logf("try %d reached no verdict:\n%s", try, output)
 				output = run(t, path, settings)
 			}
-			switch said := verdict.FindString(output); {
-			case said == "":
-				t.Errorf("the script could not run:\n%s", output)
-			case strings.HasPrefix(said, "BUG"):
-				t.Skip("KNOWN ", said)
-			case strings.Contains(script, racy):
-				t.Skip("it rests on a race, and did not show this time:\n", output)
-			default:
-				t.Errorf("the bug has gone, so make its script a test and take it out of the manual: %s", said)
+			said := verdict.FindString(output)
+			if said == "" {
+				t.Fatalf("the script could not run:\n%s", output)
 			}
+			judge(t, script, said, output)
 		})
 	}
+}
+
+// prepare skips a script that is not to run here. It returns what any other needs in its environment.
+func prepare(t *testing.T, script string) (settings []string) {
+	switch {
+	case strings.Contains(script, slow) && !*runSlow:
+		t.Skip("it is slow: give -slow")
+	case strings.Contains(script, large) && !*runLarge:
+		t.Skip("it is large: give -large")
+	case strings.Contains(script, movesClocks):
+		clustertest.NeedTimeNamespaces(t)
+	}
+	for line, commit := range oldCommits {
+		if strings.Contains(script, line) {
+			settings = append(settings, "RATION_PREVIOUS_BIN="+buildOld(t, commit))
+		}
+	}
+	return settings
 }
 
 func buildOld(t *testing.T, commit string) (binary string) {
@@ -129,7 +154,7 @@ func run(t *testing.T, path string, settings []string) string {
 
 func TestTheManualListsEveryKnownBug(t *testing.T) {
 	bugs, limits := read(t, "../../README.md"), read(t, "../../docs/no-vault.md")+read(t, "../../docs/files.md")
-	for _, path := range scripts(t) {
+	for _, path := range scripts(t, "cases") {
 		if strings.Contains(bugs, "(test/known/"+path+")") == strings.Contains(limits, "(../test/known/"+path+")") {
 			t.Errorf("either the README or a page of the manual must link to %s, and not both", path)
 		}

@@ -55,7 +55,7 @@ func play(seed uint64, trace io.Writer, phases func(*world)) (report Report) {
 	w := newWorld(seed, trace, &report)
 	report.Counts = map[string]int{}
 	if seed%3 == 0 {
-		w.release = catalog.ThisRelease - 1
+		w.release = catalog.OldestPeer
 	}
 	defer func() {
 		defer w.endTasks()

@@ -8,9 +8,10 @@ const (
 	Sampler040 = 3
 	Sampler050 = 4
 	Sampler060 = 5
+	Sampler070 = 6
 
 	// NewestSampler is that of new jobs, once every node knows it.
-	NewestSampler = Sampler060
+	NewestSampler = Sampler070
 )
 
 // Rules says which sampler a query is planned under, and collects the samplers that changed its answer.

@@ -3,7 +3,7 @@ package node
 import "runtime/debug"
 
 // productVersion heads the changelog.
-const productVersion = "0.6.0"
+const productVersion = "0.7.0"
 
 // Version is the program's, with its commit if the build recorded one.
 func Version() string {

@@ -27,8 +27,11 @@ var ErrNoVocabulary = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.Co
 
 // newestSampler returns the last that a view's nodes know.
 func newestSampler(view *catalog.View) uint32 {
-	if !view.Allows(catalog.Release060) {
+	switch {
+	case !view.Allows(catalog.Release060):
 		return query.SamplerBeside050
+	case !view.Allows(catalog.Release070):
+		return expr.Sampler060
 	}
 	return query.Sampler
 }

@@ -36,7 +36,7 @@ func TestARetryKeepsTheDateOfItsFirstTry(t *testing.T) {
 }
 
 func TestNewSQLWaitsForEveryNodesRelease(t *testing.T) {
-	f := fixtureOf(t, catalog.ThisRelease-1, 1, immediate())
+	f := fixtureOf(t, catalog.Release050, 1, immediate())
 	for _, sql := range []string{
 		onDay(10).SQL,
 		"SELECT COUNT(*) FROM visits WHERE day > TIMESTAMP '1970-01-02 09:00' AND sex LIKE 'F' ESCAPE ''",
@@ -52,7 +52,7 @@ func TestNewSQLWaitsForEveryNodesRelease(t *testing.T) {
 
 // A node of 0.5.0 would refuse the retry of such a job, though it was charged.
 func TestAnOpenEndWaitsForEveryNodesRelease(t *testing.T) {
-	f, request := fixtureOf(t, catalog.ThisRelease-1, 1, immediate()), count()
+	f, request := fixtureOf(t, catalog.Release050, 1, immediate()), count()
 	request.From = apitypes.FromWhere
 	if _, err := f.submit(0, "job", request); !errors.Is(err, errUpgrading) {
 		t.Errorf("got %v", err)
