@@ -55,8 +55,8 @@ func (f *Folder) openVault(config vault.Config) (*vault.Vault, error) {
 	return vault.Open(config, vault.NewKeyring(f.secrets.ReceiptKey, authority))
 }
 
-func (f *Folder) checkVaultPlace(config vault.Config) error {
-	return node.CheckVaultPlace(config, filepath.Join(f.Dir, "data"), filepath.Join(f.Dir, "config"), node.DataFolder)
+func (f *Folder) checkVaultPlace(config vault.Config, present ...string) error {
+	return node.CheckVaultPlace(config, present, filepath.Join(f.Dir, "data"), filepath.Join(f.Dir, "config"), node.DataFolder)
 }
 
 // confirmVault checks the vault that is given for an existing cluster, and stores its present keys.
@@ -71,7 +71,7 @@ func (f *Folder) confirmVault(given vault.Config) error {
 	default:
 		given = given.InOrderOf(stored.URLs())
 		if len(given.URLs()) > 1 && !slices.Equal(stored.URLs(), given.URLs()) { // the stores are changed once the cluster runs
-			return errors.Join((&catalog.Vault{URLs: stored.URLs()}).CheckStores(given.URLs()), f.checkVaultPlace(given))
+			return errors.Join((&catalog.Vault{URLs: stored.URLs()}).CheckStores(given.URLs()), f.checkVaultPlace(given, stored.URLs()...))
 		}
 		if !slices.Equal(stored.URLs(), given.URLs()) {
 			return fmt.Errorf("the cluster in %s has the vault %s: leave --vault out, or if that vault has moved, correct each node's %s",

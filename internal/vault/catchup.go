@@ -26,7 +26,7 @@ const (
 	Lost   Condition = "lost"    // it does not count until it has caught up from both others
 	Empty  Condition = "empty"   // it has no label
 	Down   Condition = "down"    // it does not answer, or is not this vault's
-	Joins  Condition = "joining" // a vault of one is being copied to it
+	Joins  Condition = "joining" // it may lack files from when the first store was the whole vault
 )
 
 // A StoreState is what one process knows of one of three stores.
@@ -45,7 +45,7 @@ func (t *trio) states() (states []StoreState) {
 		case err != nil:
 			state = StoreState{Down, err.Error()}
 		case now.isAlone() && store == 0:
-		case seen.label.Joins:
+		case seen.label.Joins && (now.unusable(store) == nil || !now.hasGrown):
 			state.Condition = Joins
 		case now.unusable(store) != nil:
 			state.Condition = Lost
@@ -93,8 +93,16 @@ func (t *trio) publish(ctx context.Context) error {
 // emptyPatience leaves time to whoever is emptying a store, or copying one into place.
 const emptyPatience = 3 * time.Second
 
+// Care is what the nodes do for a catch-up.
+type Care struct {
+	// MayRefill reports whether a store that was emptied may be labelled anew.
+	MayRefill func(store int) bool
+	// Backfill has the nodes write all their files again. It is for a vault that lost its first store while it grew.
+	Backfill func(context.Context) error
+}
+
 // catchUp does what is due for each store that is in reach.
-func (t *trio) catchUp(ctx context.Context, mayRefill func(store int) bool) (hasWorked bool, err error) {
+func (t *trio) catchUp(ctx context.Context, nodes Care) (hasWorked bool, err error) {
 	if now := t.now(); now.isAlone() {
 		return true, t.grow(ctx)
 	} else if now.isHalfGrown() {
@@ -107,14 +115,16 @@ func (t *trio) catchUp(ctx context.Context, mayRefill func(store int) bool) (has
 		defer stop()
 		var failure error
 		switch seen := now.seen[store]; {
-		case now.unusable(store) == nil && now.isBehind(store) && len(others) > 0:
+		case now.unusable(store) == nil && seen.label.Joins && (now.hasWhole(others) || len(others) == register.Majority):
+			failure = t.endJoining(working, now, m, others, nodes.Backfill)
+		case now.unusable(store) == nil && !seen.label.Joins && now.isBehind(store) && len(others) > 0:
 			failure = t.fill(working, now, m, others)
 		case now.unusable(store) == nil || len(others) < register.Majority:
 			continue
 		case now.unreachable(store) == nil:
-			failure = t.revive(working, now, m, others)
-		case mayRefill(store) && time.Since(seen.since) > emptyPatience && m.isEmptied(seen.err, now.soundLabel()):
-			failure = t.enrol(ctx, m, now.soundLabel())
+			failure = t.revive(working, m, others)
+		case nodes.MayRefill(store) && time.Since(seen.since) > emptyPatience && m.isEmptied(seen.err, now.soundLabel()):
+			failure = t.enrolEmptied(ctx, m, now.soundLabel())
 		default:
 			continue
 		}
@@ -138,17 +148,26 @@ func (m *member) isEmptied(fault error, other storeLabel) bool {
 	return (errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist)) && other.Mounts[m.index] != "" && other.Mounts[m.index] == m.mountPoint()
 }
 
+// enrolEmptied enrols a store that is still empty. What was seen of it earlier may be from while its storage was away.
+func (t *trio) enrolEmptied(ctx context.Context, m *member, model storeLabel) error {
+	if !m.isEmptied(t.look(ctx, m).err, model) {
+		return nil
+	}
+	return m.enrol(ctx, model, false)
+}
+
 // enrol labels a store as one that is not believed yet. It then gets every new file.
-func (t *trio) enrol(ctx context.Context, m *member, model storeLabel) error {
+// Unless the store is new to the vault, it keeps a label that it turns out to have.
+func (m *member) enrol(ctx context.Context, model storeLabel, isNew bool) error {
 	if err := tryStore(ctx, m.common); err != nil {
 		return err
 	}
-	return m.labelAsLost(ctx, model)
+	return m.labelAsLost(ctx, model, isNew)
 }
 
-func (m *member) labelAsLost(ctx context.Context, model storeLabel) error {
+func (m *member) labelAsLost(ctx context.Context, model storeLabel, replaces bool) error {
 	old, tag, err := m.readLabel(ctx)
-	if err != nil && err != ErrNoLabel && !isLeftOver(old, err) {
+	if err == nil && !replaces || err != nil && err != ErrNoLabel && !isLeftOver(old, err) {
 		return err
 	}
 	model.Life, model.Lags = 0, [register.Stores]lag{}
@@ -157,10 +176,10 @@ func (m *member) labelAsLost(ctx context.Context, model storeLabel) error {
 
 // isLeftOver reports whether a store has the label of another place, from a growth that was refused. It then has nothing of its own.
 func isLeftOver(label storeLabel, fault error) bool {
-	return errors.Is(fault, errOtherPlace) && label.Joins
+	return errors.Is(fault, errOtherPlace) && label.Joins && label.Life == 0
 }
 
-// fill catches up a store that is behind.
+// fill catches up a store that is behind. It deletes nothing, since only a file's owner knows whether a lone copy is needed.
 func (t *trio) fill(ctx context.Context, now standing, m *member, sources []*member) error {
 	begun, err := t.editLabels(ctx, now.born, func(label *storeLabel) { label.Lags[m.index].Begun = label.Lags[m.index].Wanted })
 	if err != nil {
@@ -168,11 +187,6 @@ func (t *trio) fill(ctx context.Context, now standing, m *member, sources []*mem
 	}
 	if err := t.copyFiles(ctx, m, sources); err != nil {
 		return err
-	}
-	if len(sources) == register.Majority && !now.isBehind(sources[0].index) && !now.isBehind(sources[1].index) {
-		if err := deleteStrays(ctx, m, sources); err != nil {
-			return err
-		}
 	}
 	err = t.forEachRegister(ctx, sources, func(name string) error {
 		o, err := t.operate(ctx, name)
@@ -199,7 +213,12 @@ func (t *trio) fill(ctx context.Context, now standing, m *member, sources []*mem
 const lifeShift = 32
 
 // revive gives a lost store a new life.
-func (t *trio) revive(ctx context.Context, now standing, m *member, sources []*member) error {
+func (t *trio) revive(ctx context.Context, m *member, sources []*member) error {
+	seen := t.look(ctx, m)
+	now := t.now()
+	if seen.err != nil || now.unusable(m.index) == nil { // another process has revived it
+		return seen.err
+	}
 	life, mount := (now.lives[m.index]>>lifeShift+1)<<lifeShift|uint64(rand.Uint32()), m.mountPoint()
 	var model storeLabel
 	for _, source := range sources {
@@ -212,12 +231,13 @@ func (t *trio) revive(ctx context.Context, now standing, m *member, sources []*m
 		}
 	}
 	// If the store is struck again meanwhile, this label goes too.
-	err := m.labelAsLost(ctx, model)
-	if err == nil { // a backup may have rows that have been erased since
-		err = deleteStrays(ctx, m, sources)
+	model.Joins = now.seen[sources[0].index].label.Joins || now.seen[sources[1].index].label.Joins
+	err := m.labelAsLost(ctx, model, true)
+	if err == nil && now.hasWhole(sources) {
+		err = t.deleteStrays(ctx, m, sources)
 	}
 	if err == nil {
-		err = t.deleteDamaged(ctx, m)
+		err = t.replaceDamaged(ctx, m, sources)
 	}
 	if err == nil {
 		err = t.copyFiles(ctx, m, sources)

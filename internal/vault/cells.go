@@ -17,7 +17,7 @@ import (
 
 // isRegister reports whether a file may be swapped in a vault of three.
 func isRegister(name string) bool {
-	return name == ringName || strings.HasPrefix(name, recordsFolder) && strings.HasSuffix(name, "/record")
+	return name == ringName || strings.HasPrefix(name, recordsFolder) && strings.HasSuffix(name, "/record") && copiedName.MatchString(name)
 }
 
 // recordsFolder has all registers but the ring.

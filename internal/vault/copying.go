@@ -14,11 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// isCopied reports whether a file is alike in all three stores.
-func isCopied(name string) bool {
-	return !isRegister(name) && name != labelName && name != versionedName && !strings.HasPrefix(name, probesFolder)
-}
-
 // A nameSet has hashes, which take a tenth of the names' memory. If two should collide, the scrub brings the file.
 type nameSet map[uint64]bool
 
@@ -33,7 +28,7 @@ func (s nameSet) add(name string) (isNew bool) {
 func nameSetOf(ctx context.Context, stores ...*member) (nameSet, error) {
 	names := nameSet{}
 	for _, m := range stores {
-		for name, err := range m.plain.List(ctx, "") {
+		for name, err := range m.copiedNames(ctx) {
 			if err != nil {
 				return nil, err
 			}
@@ -99,7 +94,7 @@ func (m *member) has(ctx context.Context, name string) (bool, error) {
 const parallelPacks = 96
 
 func weightOf(name string) int64 {
-	if strings.HasPrefix(name, "answers/") {
+	if strings.HasPrefix(name, answersFolder) {
 		return 1
 	}
 	return parallelPacks / parallelCopies
@@ -109,11 +104,11 @@ func weightOf(name string) int64 {
 func forEachFileOf(ctx context.Context, m *member, isChosen func(name string) bool, do func(ctx context.Context, name string) error) error {
 	calls, calling := errgroup.WithContext(ctx)
 	room := semaphore.NewWeighted(parallelPacks)
-	for name, err := range m.plain.List(calling, "") {
+	for name, err := range m.copiedNames(calling) {
 		if err != nil || calling.Err() != nil {
 			return cmp.Or(context.Cause(ctx), calls.Wait(), err)
 		}
-		if isCopied(name) && isChosen(name) {
+		if isChosen(name) {
 			if err := room.Acquire(calling, weightOf(name)); err != nil {
 				return cmp.Or(context.Cause(ctx), calls.Wait(), err)
 			}
@@ -128,13 +123,18 @@ func forEachFileOf(ctx context.Context, m *member, isChosen func(name string) bo
 	return calls.Wait()
 }
 
-// deleteStrays deletes the files that both other stores lack. Those were deleted, or were never confirmed.
-func deleteStrays(ctx context.Context, m *member, others []*member) error {
+// deleteStrays deletes a lost store's files that both other stores lack, since a backup may have rows that were erased later.
+// It leaves what the cluster did not write, and answers, which are never deleted.
+func (t *trio) deleteStrays(ctx context.Context, m *member, others []*member) error {
 	kept, err := nameSetOf(ctx, others...)
 	if err != nil {
 		return err
 	}
-	return forEachFileOf(ctx, m, kept.add, func(ctx context.Context, name string) error {
+	isStray := func(name string) bool { return !strings.HasPrefix(name, answersFolder) && kept.add(name) }
+	return forEachFileOf(ctx, m, isStray, func(ctx context.Context, name string) error {
+		if _, _, err := t.getFrom(ctx, m, name); err != nil {
+			return unlessLost(err)
+		}
 		for _, other := range others {
 			if isNew, err := other.has(ctx, name); isNew || err != nil {
 				return err
@@ -144,12 +144,19 @@ func deleteStrays(ctx context.Context, m *member, others []*member) error {
 	})
 }
 
-// deleteDamaged reads all that a lost store has kept, since whatever struck its records may have struck its files.
-func (t *trio) deleteDamaged(ctx context.Context, m *member) error {
+// replaceDamaged reads all that a lost store has kept, since whatever struck its records may have struck its files.
+func (t *trio) replaceDamaged(ctx context.Context, m *member, sources []*member) error {
 	return forEachFileOf(ctx, m, isCopied, func(ctx context.Context, name string) error {
 		if _, _, err := t.getFrom(ctx, m, name); !IsLost(err) {
 			return err
 		}
-		return m.plain.Delete(ctx, name)
+		return t.copyFromAny(ctx, name, sources, m)
 	})
+}
+
+func unlessLost(err error) error {
+	if IsLost(err) {
+		return nil
+	}
+	return err
 }

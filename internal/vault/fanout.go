@@ -215,6 +215,8 @@ func (r *roster) isWorthWaiting(ctx context.Context, store int, began time.Time)
 		return false
 	case isUnanimous(ctx):
 		return isNeeded(ctx, store)
+	case store == 0 && now.seen[1].label.Joins && now.seen[2].label.Joins: // it alone has some files
+		return true
 	}
 	deadline, hasDeadline := ctx.Deadline()
 	return careOf(ctx) >= thorough && (!hasDeadline || time.Since(began) < time.Until(deadline))

@@ -252,6 +252,8 @@ func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 					return ignoreMissing(err)
 				case name == draftsFolder && prefix != Drafts || name == "lost+found":
 					return fs.SkipDir
+				case entry.IsDir() && name != path.Dir(prefix) && !strings.HasPrefix(name, prefix):
+					return fs.SkipDir
 				case entry.IsDir():
 					folders = append(folders, name)
 				case strings.HasPrefix(name, prefix):
@@ -289,7 +291,7 @@ func (f *folder) Delete(ctx context.Context, name string) error {
 		}
 		return nil, errors.Join(syncWay(root, name), deleteDrafts(root, draftsFolder, func(draft fs.DirEntry) bool {
 			info, err := draft.Info()
-			return err == nil && time.Since(info.ModTime()) > draftLifetime
+			return err == nil && strings.HasPrefix(draft.Name(), durable.DraftPrefix) && time.Since(info.ModTime()) > draftLifetime
 		}))
 	})
 	return err

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io/fs"
 	mathrand "math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +16,12 @@ import (
 	"ration/internal/vault/register"
 )
 
-// A vault of three begins with three empty stores, or grows from a vault of one. The first store then stays the whole vault
-// while its files are copied. Its label changes next, which stops every process, and its records become registers.
-// The other two count only once they have those.
+// A vault of three begins with three empty stores, or grows from a vault of one. journal/growing-a-vault.md has the argument.
+//
+//  1. The first store stays the whole vault while its files are copied.
+//  2. Its label changes, which stops every process, and its records become registers.
+//  3. Each other store counts as soon as it has those, so either is enough for jobs to go on.
+//  4. It is still joining, until it has the files that only the first store got in the last moments.
 
 // eachStore does something for all three at once.
 func (t *trio) eachStore(do func(*member) error) error {
@@ -43,6 +48,11 @@ func (t *trio) found(ctx context.Context, id string) error {
 	var tags [register.Stores]Tag
 	label := storeLabel{Vault: cmp.Or(id, rand.Text()), Born: max(time.Now().UnixNano(), t.now().born+1), Life: foundingLife}
 	err := t.eachStore(func(m *member) (err error) {
+		if id == "" {
+			if err := checkVacant(ctx, m.common); err != nil {
+				return err
+			}
+		}
 		if err := tryStore(ctx, m.common); err != nil {
 			return err
 		}
@@ -112,9 +122,14 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 	}
 	return t.eachStore(func(m *member) error {
 		fault := now.unreachable(m.index)
+		if isNew(m.index) {
+			if err := checkVacant(ctx, m.common); err != nil {
+				return err
+			}
+		}
 		// A new store that has a label may be a copy of the one that it replaces, and the two must never both count.
 		if errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) || isLeftOver(now.seen[m.index].label, fault) || fault == nil && isNew(m.index) {
-			return errIfSame(t.enrol(ctx, m, model))
+			return errIfSame(m.enrol(ctx, model, isNew(m.index)))
 		}
 		return fault
 	})
@@ -122,6 +137,17 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 
 // grow copies the first store's files to the others, and then makes the three one vault.
 func (t *trio) grow(ctx context.Context) error {
+	if err := t.endSoleStore(ctx); err != nil {
+		return err
+	}
+	if now, err := t.checkAll(ctx); err != nil || !now.isHalfGrown() {
+		return err
+	}
+	return t.shareRecords(ctx)
+}
+
+// endSoleStore changes the first store's label, once the others have nearly all its files.
+func (t *trio) endSoleStore(ctx context.Context) error {
 	ctx, stop := t.whileInReach(ctx, t.members[:])
 	defer stop()
 	for range 2 { // the second round is short, and leaves few files that only the first store has
@@ -144,55 +170,113 @@ func (t *trio) grow(ctx context.Context) error {
 	for store, m := range t.members {
 		label.Lives[store], label.Mounts[store], label.Lags[store].Wanted = foundingLife, m.mountPoint(), 1
 	}
-	if err := t.members[0].writeLabel(ctx, tag, label); err != nil {
-		return err
-	}
-	if _, err := t.checkAll(ctx); err != nil {
-		return err
-	}
-	return t.shareRecords(ctx)
+	return t.members[0].writeLabel(ctx, tag, label)
 }
 
-// isHalfGrown reports whether the first store is no longer a vault alone, and the others have yet to count.
+// awaitsRecords reports whether a store is in reach, and has been given only files of a vault of one.
+func (s *standing) awaitsRecords(store int) bool {
+	label := s.seen[store].label
+	return s.unreachable(store) == nil && label.Joins && label.Life == 0 && s.lives[store] <= foundingLife
+}
+
+// isHalfGrown reports whether the first store is no longer a vault alone, and no other counts yet.
 func (s *standing) isHalfGrown() bool {
-	joins := func(store int) bool { return s.unreachable(store) == nil && s.seen[store].label.Joins }
-	return s.unusable(0) == nil && joins(1) && joins(2)
+	return s.unusable(0) == nil && s.lacksMajority() != nil && (s.awaitsRecords(1) || s.awaitsRecords(2))
 }
 
-// shareRecords ends the growth. Any process may do it, again and at once: no register changes until a second store counts.
+// joinPatience is how long jobs stay paused for the slower of two new stores. It is then revived like a lost one.
+const joinPatience = 2 * time.Second
+
+var errRecordsMoved = errors.New("the records have changed since the vault grew, so it must catch up from both other stores")
+
+// shareRecords lets the new stores count. Any process may do it, again and at once: no register changes until a second store counts.
 func (t *trio) shareRecords(ctx context.Context) error {
-	first := t.now().seen[0].label
+	now := t.now()
 	t, err := t.withStoredKeys(ctx)
 	if err != nil {
 		return err
 	}
-	err = t.forEachRegister(ctx, t.members[:1], func(name string) error {
+	defer t.refresh(0)
+	sharing, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var errs [register.Stores]error
+	var calls sync.WaitGroup
+	for _, m := range t.members[1:] {
+		calls.Go(func() {
+			if errs[m.index] = t.giveRecords(sharing, now, m); errs[m.index] == nil {
+				time.AfterFunc(joinPatience, cancel)
+			}
+		})
+	}
+	calls.Wait()
+	return t.eachStore(func(m *member) error {
+		if m.index == 0 || errs[m.index] != nil {
+			return errs[m.index]
+		}
+		ctx, cancel := context.WithTimeout(ctx, labelTimeout)
+		defer cancel()
+		_, err := m.editLabel(ctx, now.born, func(label *storeLabel) {
+			if label.Joins && label.Life == 0 && label.Lives[m.index] <= foundingLife {
+				*label = now.seen[0].label
+				label.Life, label.Joins = foundingLife, true
+			}
+		})
+		return err
+	})
+}
+
+// giveRecords copies the first store's cells to a new one, provided that nobody has written to them yet.
+func (t *trio) giveRecords(ctx context.Context, now standing, m *member) error {
+	if !now.awaitsRecords(m.index) {
+		return now.unusable(m.index)
+	}
+	ctx, stop := t.whileInReach(ctx, []*member{t.members[0], m})
+	defer stop()
+	return t.forEachRegister(ctx, t.members[:1], func(name string) error {
 		cell, err := t.makeCell(ctx, name)
 		if err != nil {
 			return err
 		}
-		return t.eachStore(func(m *member) error {
-			if m.index == 0 || cell.Marks[0].Writes > register.WritesOfCopy { // or another process has ended the growth
-				return nil
-			}
-			if _, err := t.swapCell(ctx, m, name, Absent, cell); !errors.Is(err, ErrChanged) {
-				return err
-			}
-			return nil
-		})
+		if cell.Marks != firstCell(nil).Marks {
+			return errRecordsMoved
+		}
+		if _, err := t.swapCell(ctx, m, name, Absent, cell); !errors.Is(err, ErrChanged) {
+			return err
+		}
+		return nil
 	})
-	if err != nil {
+}
+
+// hasWhole reports whether one of some usable stores has every file from before the vault grew.
+func (s *standing) hasWhole(stores []*member) bool {
+	return slices.ContainsFunc(stores, func(m *member) bool { return !s.seen[m.index].label.Joins })
+}
+
+// endJoining gives a store that counts the last files of the vault of one.
+func (t *trio) endJoining(ctx context.Context, now standing, m *member, sources []*member, backfill func(context.Context) error) error {
+	select { // until no process can confirm a write to the first store alone
+	case <-time.After(LeaseTime - time.Since(now.grownAt)):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := t.fill(ctx, now, m, sources); err != nil {
 		return err
 	}
-	defer t.refresh(0)
-	return t.eachStore(func(m *member) error {
-		_, err := m.editLabel(ctx, first.Born, func(label *storeLabel) {
-			if label.Joins {
-				*label = first
-			}
-		})
-		return err
+	// A source that was emptied meanwhile has listed too little.
+	for _, source := range sources {
+		if seen := t.look(ctx, source); seen.err != nil || seen.label.Life != now.seen[source.index].label.Life {
+			return atStore(source.index, cmp.Or(seen.err, errCatchingUp))
+		}
+	}
+	if !now.hasWhole(sources) {
+		if err := backfill(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := m.editLabel(ctx, now.born, func(label *storeLabel) {
+		label.Joins = label.Joins && label.Life != now.seen[m.index].label.Life
 	})
+	return err
 }
 
 // withStoredKeys returns a trio that has the first store's ring, and needs no majority to look for a later one.

@@ -33,7 +33,8 @@ type storeLabel struct {
 	Lags [register.Stores]lag
 	// Mounts has the mount point of each store that is a folder.
 	Mounts [register.Stores]string
-	// Joins is set on the two stores that a vault of one is growing to, until they have its records.
+	// Joins is set on the two stores that a vault of one is growing to, until they have all its files.
+	// They count from when they have its records, and so a Life.
 	Joins bool
 	// isAlone says that the file is the label of a vault of one store, which has only the ID.
 	isAlone bool

@@ -57,12 +57,21 @@ func (l *Lease) run(c *leaseCheck, check func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), leaseCheckTimeout)
 	defer cancel()
 	c.err = check(ctx)
+	if c.err == nil {
+		l.renew(c.began)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if c.err == nil && c.began.After(l.passed) {
-		l.passed = c.began
-	}
 	if close(c.ended); l.latest == c {
 		l.latest = nil
+	}
+}
+
+// renew takes the time at which a check that has passed began.
+func (l *Lease) renew(began time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if began.After(l.passed) {
+		l.passed = began
 	}
 }

@@ -103,12 +103,12 @@ func TestDamageIsNeverTakenForAnotherKey(t *testing.T) {
 	h := newHolders(t)
 	writer := h.start(1)
 	h.rotate(writer, Ring{}, 1)
-	file := must(writer.alone.seal(t.Context(), "file", []byte("a patient")))
+	file := must(writer.alone.Store.(encrypted).seal(t.Context(), "file", []byte("a patient")))
 	for i := range file {
 		changed := slices.Clone(file)
 		changed[i]--
 		for _, damaged := range [][]byte{changed, slices.Clone(file[:i])} {
-			_, err := writer.alone.open(t.Context(), "file", damaged)
+			_, err := writer.alone.Store.(encrypted).open(t.Context(), "file", damaged)
 			expect(t, "a damaged file", err, ErrDamaged)
 		}
 	}

@@ -64,6 +64,7 @@ type standing struct {
 	lives [register.Stores]uint64
 	// hasGrown says that some label has shown a vault of three, and isJoined that one has shown a store that joins a vault of one.
 	hasGrown, isJoined bool
+	grownAt            time.Time // when hasGrown was set
 }
 
 func newRoster(members [register.Stores]*member) *roster {
@@ -202,6 +203,9 @@ func (r *roster) note(store int, seen sighting) {
 	if seen.err == nil && seen.label.Born == r.born {
 		for each, life := range seen.label.Lives {
 			r.lives[each] = max(r.lives[each], life)
+		}
+		if !r.hasGrown {
+			r.grownAt = time.Now()
 		}
 		r.hasGrown, r.isJoined = r.hasGrown || seen.label.Life > 0, r.isJoined || seen.label.Joins
 	}

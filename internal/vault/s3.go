@@ -74,11 +74,15 @@ func (s *s3Store) put(ctx context.Context, name string, data []byte, options min
 	sum := sha256.Sum256(data)
 	options.ServerSideEncryption = s.encryption
 	options.DisableContentSha256 = true // sign the whole body's hash, since not every store takes signed chunks
-	info, err := s.client.PutObject(ctx, s.name, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
+	var info minio.UploadInfo
+	err := inRegion(func() (err error) {
+		info, err = s.client.PutObject(ctx, s.name, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
+		return err
+	})
 	if err == nil {
 		s.noteVersion(ctx, name, info.VersionID)
 	}
-	return Tag(info.ETag), translate(err)
+	return Tag(info.ETag), err
 }
 
 type existsKey struct{}
@@ -117,21 +121,35 @@ func (s *s3Store) Swap(ctx context.Context, name string, old Tag, data []byte) (
 	return tag, nil
 }
 
+// Get believes a content that the vault did not write only if a listing agrees.
 func (s *s3Store) Get(ctx context.Context, name string) ([]byte, Tag, error) {
-	body, info, _, err := s.client.GetObject(ctx, s.name, s.prefix+name, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.AuthorizationHeaderMalformed {
-		// The library has only now learnt the bucket's region. A Vault's first call is a Get, or is repeated.
-		body, info, _, err = s.client.GetObject(ctx, s.name, s.prefix+name, minio.GetObjectOptions{})
+	for range conflictTries { // the file may change in between
+		data, tag, err := s.get(ctx, name)
+		isTrue := err == nil && isSealed(data)
+		if err == nil && !isTrue {
+			isTrue, err = s.isListed(ctx, name, len(data))
+		}
+		if err != nil {
+			return nil, Absent, err
+		} else if isTrue {
+			return data, tag, nil
+		}
 	}
-	if err != nil {
-		return nil, Absent, translate(err)
-	}
-	defer body.Close()
-	data, err := io.ReadAll(body)
-	if err != nil {
-		return nil, Absent, translate(err)
-	}
-	return data, Tag(info.ETag), nil
+	return nil, Absent, translate(errNotS3)
+}
+
+func (s *s3Store) get(ctx context.Context, name string) (data []byte, tag Tag, _ error) {
+	err := inRegion(func() error {
+		body, info, _, err := s.client.GetObject(ctx, s.name, s.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data, err = io.ReadAll(body)
+		tag = Tag(info.ETag)
+		return err
+	})
+	return data, tag, err
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[string, error] {

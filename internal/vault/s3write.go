@@ -25,8 +25,21 @@ func newS3Transport(isSecure bool) (s3Transport, error) {
 	return s3Transport{transport}, nil
 }
 
-// RoundTrip gives net/http a body that it knows to be in memory, since it sends the headers of any other ahead.
+// RoundTrip passes on no success but S3's own.
 func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := t.send(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReply(request, reply); err != nil {
+		_ = reply.Body.Close()
+		return nil, err
+	}
+	return reply, nil
+}
+
+// send gives net/http a body that it knows to be in memory, since it sends the headers of any other ahead.
+func (t s3Transport) send(request *http.Request) (*http.Response, error) {
 	if request.ContentLength <= 0 || request.ContentLength > wholeWriteBytes {
 		return t.Transport.RoundTrip(request)
 	}

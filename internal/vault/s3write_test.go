@@ -22,7 +22,7 @@ func TestARecordsHeadersDoNotLeaveBeforeItsBody(t *testing.T) {
 	record := bytes.Repeat([]byte("record"), 5000)
 	request := must(http.NewRequest(http.MethodPut, server.URL, struct{ *bytes.Reader }{bytes.NewReader(record)}))
 	request.ContentLength = int64(len(record))
-	reply, err := transport.RoundTrip(request)
+	reply, err := transport.send(request)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -66,8 +66,8 @@ func (t *trio) Delete(ctx context.Context, name string) error {
 const writeTries = 3
 
 func (t *trio) write(ctx context.Context, name string, sizeBytes int, write func(context.Context, Store) error) error {
-	if isRegister(name) {
-		return errors.New(name + " in a vault of three stores changes only by a swap")
+	if err := checkWritable(name); err != nil {
+		return err
 	}
 	noteMisses := func(errs [register.Stores]error) {
 		failed := slices.IndexFunc(errs[:], func(err error) bool { return err != nil })

@@ -22,6 +22,8 @@ type folders struct {
 	*Vault
 	t     *testing.T
 	paths []string
+	// backfills counts the times that the nodes were asked for all their files.
+	backfills int
 }
 
 func newFolders(t *testing.T) *folders {
@@ -66,7 +68,7 @@ func (f *folders) write(contents ...string) {
 		ctx := Thorough(f.t.Context())
 		_, tag, _ := f.Get(ctx, testRecord)
 		_, err := f.Swap(ctx, testRecord, tag, []byte(content))
-		expect(f.t, "writing "+content, errors.Join(err, f.Put(ctx, "files/"+content, []byte(content))), nil)
+		expect(f.t, "writing "+content, errors.Join(err, f.Put(ctx, "segments/1/"+content, []byte(content))), nil)
 	}
 }
 
@@ -80,7 +82,7 @@ func (f *folders) expectWhole(contents ...string) {
 		}
 		bringBack()
 		for _, content := range contents {
-			_, _, err := f.three.getFrom(f.t.Context(), f.three.members[store], "files/"+content)
+			_, _, err := f.three.getFrom(f.t.Context(), f.three.members[store], "segments/1/"+content)
 			expect(f.t, "reading a copy", err, nil)
 		}
 	}
@@ -100,6 +102,13 @@ func (f *folders) expectConditions(want ...Condition) {
 	}
 }
 
+func (f *folders) care() Care {
+	return Care{func(int) bool { return true }, func(context.Context) error {
+		f.backfills++
+		return nil
+	}}
+}
+
 // catchUp does what the nodes do, until all stores are sound.
 func (f *folders) catchUp() {
 	f.t.Helper()
@@ -109,7 +118,7 @@ func (f *folders) catchUp() {
 			f.t.Fatalf("the stores stay %v: %v", f.Stores(), err)
 		}
 		if err = f.Publish(ctx); err == nil {
-			_, err = f.CatchUp(ctx, func(int) bool { return true })
+			_, err = f.CatchUp(ctx, f.care())
 		}
 	}
 }
@@ -119,9 +128,9 @@ func TestAStoreThatReturnsCatchesUpAndHoldsUpAnErasure(t *testing.T) {
 	f.write("one", "erased")
 	bringBack := f.takeDown(0)
 	f.write("two")
-	expect(t, "deleting", f.Delete(t.Context(), "files/erased"), nil)
+	expect(t, "deleting", f.Delete(t.Context(), "segments/1/erased"), nil)
 	f.expectConditions(Down, Sound, Sound)
-	_, err := listAll(Everywhere(t.Context()), f, "files/")
+	_, err := listAll(Everywhere(t.Context()), f, "segments/1/")
 	expect(t, "listing everywhere", err, ErrStoreAway)
 	f.awaitWrites()
 	bringBack()
@@ -131,7 +140,11 @@ func TestAStoreThatReturnsCatchesUpAndHoldsUpAnErasure(t *testing.T) {
 	f.expectConditions(Behind, Sound, Sound)
 	f.catchUp()
 	f.expectWhole("one", "two")
-	if names := must(listAll(Everywhere(t.Context()), f, "files/")); slices.Contains(names, "files/erased") {
+	if names := must(listAll(Everywhere(t.Context()), f, "segments/1/")); !slices.Contains(names, "segments/1/erased") {
+		t.Errorf("an erasure would overlook the copy that is left: %v", names)
+	}
+	expect(t, "tidying", f.Delete(Everywhere(t.Context()), "segments/1/erased"), nil)
+	if names := must(listAll(Everywhere(t.Context()), f, "segments/1/")); slices.Contains(names, "segments/1/erased") {
 		t.Errorf("a deleted file is among %v", names)
 	}
 }
@@ -171,12 +184,12 @@ func TestAnEmptiedOrOldStoreCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 			strike := map[string]func(){
 				"emptied": func() { f.empty(2) }, "rolled back": f.backUp(2),
 				"damaged": func() {
-					for _, name := range []string{testRecord, "files/one"} {
+					for _, name := range []string{testRecord, "segments/1/one"} {
 						expect(t, "damaging", os.WriteFile(filepath.Join(f.paths[2], name), nil, 0o600), nil)
 					}
 				},
 			}[fault]
-			expect(t, "deleting", f.Delete(Thorough(t.Context()), "files/erased"), nil)
+			expect(t, "deleting", f.Delete(Thorough(t.Context()), "segments/1/erased"), nil)
 			f.write("two", "three")
 			bringBack := f.takeDown(0)
 			f.write("four")
@@ -191,7 +204,7 @@ func TestAnEmptiedOrOldStoreCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 			f.write("five")
 			f.catchUp()
 			f.expectWhole("one", "two", "three", "four", "five")
-			_, _, err := f.Get(t.Context(), "files/erased")
+			_, _, err := f.Get(t.Context(), "segments/1/erased")
 			expect(t, "reading what was deleted", err, ErrNotFound)
 		})
 	}
@@ -205,7 +218,7 @@ func TestAFolderIsNotRefilledWhereItsStorageMayOnlyBeUnmounted(t *testing.T) {
 	f.empty(2)
 	f.conditions()
 	time.Sleep(emptyPatience)
-	if must(f.CatchUp(t.Context(), func(int) bool { return true })) || len(must(os.ReadDir(f.paths[2]))) > 0 {
+	if must(f.CatchUp(t.Context(), f.care())) || len(must(os.ReadDir(f.paths[2]))) > 0 {
 		t.Error("a mount point was written to")
 	}
 	expect(t, "an operator's order", f.Enrol(t.Context(), func(int) bool { return false }), nil)
@@ -241,8 +254,8 @@ func TestAVaultOfOneGrowsToThree(t *testing.T) {
 	f.Vault = f.open()
 	expect(t, "enrolling", f.Enrol(t.Context(), func(store int) bool { return store > 0 }), nil)
 	f.expectConditions(Sound, Joins, Joins)
-	expect(t, "writing meanwhile", f.Put(t.Context(), "files/two", nil), nil)
-	_, err := listAll(Everywhere(t.Context()), f, "files/")
+	expect(t, "writing meanwhile", f.Put(t.Context(), "segments/1/two", nil), nil)
+	_, err := listAll(Everywhere(t.Context()), f, "segments/1/")
 	expect(t, "listing everywhere", err, ErrStoreBehind)
 	f.catchUp()
 	_, err = alone.stores[0].Swap(t.Context(), testRecord, oldTag, []byte("unfenced")) // which has passed its checks already
@@ -276,20 +289,22 @@ func TestACommandEndsAGrowthThatWasCutShortAfterAChangeOfKey(t *testing.T) {
 	if record, _, err := f.open().Get(ctx, testRecord); string(record) != "one" {
 		t.Errorf("the record is %q, %v", record, err)
 	}
-	f.expectConditions(Sound, Sound, Sound)
+	f.expectConditions(Sound, Joins, Joins)
+	f.catchUp()
+	f.expectWhole("one")
 }
 
 func TestAScrubMendsEachStoreAndADrillOnlyLooks(t *testing.T) {
 	f := foundFolders(t)
 	f.write("one")
-	expect(t, "spoiling", errors.Join(os.Remove(filepath.Join(f.paths[0], "files/one")), os.WriteFile(filepath.Join(f.paths[1], "files/one"), nil, 0o600)), nil)
-	if stamp := must(f.Stamps(t.Context(), "files/"))["files/one"]; stamp.MayHold(3) {
+	expect(t, "spoiling", errors.Join(os.Remove(filepath.Join(f.paths[0], "segments/1/one")), os.WriteFile(filepath.Join(f.paths[1], "segments/1/one"), nil, 0o600)), nil)
+	if stamp := must(f.Stamps(t.Context(), "segments/1/"))["segments/1/one"]; stamp.MayHold(3) {
 		t.Errorf("a listing shows nothing amiss: %v", stamp)
 	}
 	var lacking []int
 	inspecting := Inspecting(t.Context(), func(store int, _ string) { lacking = append(lacking, store) })
 	for _, ctx := range []context.Context{t.Context(), inspecting, inspecting, Scrubbing(t.Context()), inspecting} {
-		if data, _, err := f.Get(ctx, "files/one"); string(data) != "one" {
+		if data, _, err := f.Get(ctx, "segments/1/one"); string(data) != "one" {
 			t.Errorf("the file is %q, %v", data, err)
 		}
 	}
@@ -339,12 +354,12 @@ func TestACallTurnsToAStoreThatReturnsJustAsAnotherFallsSilent(t *testing.T) {
 	f, proxies := foundBuckets(t)
 	proxies[0].Set(vaulttest.Conditions{Cut: true})
 	f.expectConditions(Down, Sound, Sound)
-	expect(t, "writing", f.Put(t.Context(), "files/one", nil), nil)
+	expect(t, "writing", f.Put(t.Context(), "segments/1/one", nil), nil)
 	proxies[1].Set(vaulttest.Conditions{Silent: true})
 	time.AfterFunc(100*time.Millisecond, func() { proxies[0].Set(vaulttest.Conditions{}) })
 	ctx, cancel := context.WithTimeout(t.Context(), stragglerTimeout)
 	defer cancel()
-	expect(t, "writing", f.Put(ctx, "files/two", nil), nil)
+	expect(t, "writing", f.Put(ctx, "segments/1/two", nil), nil)
 }
 
 func foundBuckets(t *testing.T) (_ *folders, proxies []*vaulttest.Proxy) {
@@ -378,7 +393,7 @@ func TestProcessesThatLearnOfANewKeyTogetherDoNotDuelOverTheRing(t *testing.T) {
 				keys.Defer(patience * time.Duration(process))
 				vault := must(Open(Config{}.With(slots), keys))
 				for range 5 {
-					writers.Go(func() { expect(t, "writing", vault.Put(t.Context(), "files/one", nil), nil) })
+					writers.Go(func() { expect(t, "writing", vault.Put(t.Context(), "segments/1/one", nil), nil) })
 				}
 			}
 			writers.Wait()
@@ -395,7 +410,7 @@ func TestNoCallWaitsForASilentBucket(t *testing.T) {
 		began := time.Now()
 		proxy.Set(vaulttest.Conditions{Silent: true})
 		for i := range 5 {
-			name := fmt.Sprint("files/", store, i)
+			name := fmt.Sprint("segments/1/", store, i)
 			tag = must(f.Swap(ctx, testRecord, tag, []byte(name)))
 			expect(t, "writing", f.Put(ctx, name, nil), nil)
 		}
@@ -407,7 +422,7 @@ func TestNoCallWaitsForASilentBucket(t *testing.T) {
 		f.catchUp()
 	}
 	for _, m := range f.three.members {
-		if names := must(listAll(ctx, m.plain, "files/")); len(names) != 15 {
+		if names := must(listAll(ctx, m.plain, "segments/1/")); len(names) != 15 {
 			t.Errorf("store %d has %v", m.index+1, names)
 		}
 	}
@@ -418,12 +433,12 @@ func TestKnownAFileWhoseWriterDiedStaysOnOneStore(t *testing.T) {
 	f.write("half")
 	f.awaitWrites()
 	for _, m := range f.three.members[1:] {
-		expect(t, "taking back a copy", m.plain.Delete(t.Context(), "files/half"), nil)
+		expect(t, "taking back a copy", m.plain.Delete(t.Context(), "segments/1/half"), nil)
 	}
 	f.Vault = f.open()
 	f.catchUp()
 	var lacking int
-	_, _, err := f.Get(Inspecting(t.Context(), func(int, string) { lacking++ }), "files/half")
+	_, _, err := f.Get(Inspecting(t.Context(), func(int, string) { lacking++ }), "segments/1/half")
 	if expect(t, "inspecting", err, nil); lacking != 2 {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}

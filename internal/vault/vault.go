@@ -42,8 +42,8 @@ type Vault struct {
 	Store
 	// stores has each store under the first key, which is for the files that tell nothing. These and the next lack the check of the label.
 	stores []encrypted
-	alone  encrypted // the first store, as a whole vault
-	three  *trio     // nil unless the Config has three stores
+	alone  *soleStore
+	three  *trio // nil unless the Config has three stores
 	// isThree is set for good once the labels show that three is the vault, which they do not while it grows from one.
 	isThree  atomic.Bool
 	keyring  *Keyring
@@ -74,7 +74,7 @@ func Open(config Config, keyring *Keyring) (_ *Vault, err error) {
 	if len(v.stores) == register.Stores {
 		v.three = &trio{roster: newRoster(members), keyring: keyring, files: encrypted{keys: v}, common: encrypted{keys: first}}
 	}
-	v.Store, v.alone = Finder(v.checked), encrypted{v.stores[0].Store, v}
+	v.Store, v.alone = Finder(v.checked), &soleStore{Store: encrypted{v.stores[0].Store, v}, check: v.confirmAlone}
 	return v, nil
 }
 
@@ -129,6 +129,11 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 }
 
 func (v *Vault) foundAlone(ctx context.Context) error {
+	if v.id == "" {
+		if err := checkVacant(ctx, v.stores[0]); err != nil {
+			return err
+		}
+	}
 	if err := tryStore(ctx, v.stores[0]); err != nil {
 		return err
 	}
@@ -168,16 +173,25 @@ func (v *Vault) Check(ctx context.Context) (id string, err error) {
 }
 
 func (v *Vault) checkAlone(ctx context.Context) (id string, _ error) {
+	began := time.Now()
 	label, _, err := readLabel(ctx, v.stores[0], v.id)
 	if err == nil && !label.isAlone {
 		err = errOneOfThree
+	} else if err == nil {
+		v.alone.isWhole.renew(began)
 	}
 	return label.Vault, err
 }
 
+func (v *Vault) confirmAlone(ctx context.Context) error {
+	_, err := v.checkAlone(ctx)
+	return err
+}
+
 func (v *Vault) checkThree(ctx context.Context) (id string, _ error) {
 	now, err := v.three.check(ctx, 0)
-	if v.id == "" && now.isHalfGrown() && v.three.shareRecords(ctx) == nil { // the site may have been lost just then
+	if v.id == "" && now.isHalfGrown() { // the site may have been lost just then
+		_ = v.three.shareRecords(ctx) // one store is enough
 		now, err = v.three.check(ctx, 0)
 	}
 	if err != nil {
@@ -241,13 +255,13 @@ func (v *Vault) Publish(ctx context.Context) error {
 	return v.three.publish(ctx)
 }
 
-// CatchUp brings the stores that are behind or lost up to date, and grows a vault of one. It labels a store that was emptied only if mayRefill
-// allows that. It may take hours. One process should do it, though several do no harm.
-func (v *Vault) CatchUp(ctx context.Context, mayRefill func(store int) bool) (hasWorked bool, _ error) {
+// CatchUp brings the stores that are behind or lost up to date, and grows a vault of one.
+// It may take hours. One process should do it, though several do no harm.
+func (v *Vault) CatchUp(ctx context.Context, nodes Care) (hasWorked bool, _ error) {
 	if v.three == nil {
 		return false, nil
 	}
-	return v.three.catchUp(ctx, mayRefill)
+	return v.three.catchUp(ctx, nodes)
 }
 
 // MayStillWrite is that of a Link.

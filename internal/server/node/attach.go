@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -103,29 +102,23 @@ func (n *node) AwaitVault(ctx context.Context) error {
 	return n.ledger.AwaitVault(ctx, n.vault.attached())
 }
 
-// CheckVaultPlace refuses a folder that would be lost or rolled back with a node's own.
-func CheckVaultPlace(config vault.Config, nodeFolders ...string) error {
-	for _, folder := range nodeFolders {
-		isInside := func(place vault.Place) bool {
-			return place.Folder() != "" && within(resolve(folder), resolve(place.Folder()))
+// CheckVaultPlace refuses a folder that would be lost or rolled back with a node's own, or that holds one.
+// It passes over the stores that the vault has already.
+func CheckVaultPlace(config vault.Config, present []string, nodeFolders ...string) error {
+	for _, place := range config.Places() {
+		if place.Folder() == "" || slices.Contains(present, place.URL) {
+			continue
 		}
-		if slices.ContainsFunc(config.Places(), isInside) {
-			return fmt.Errorf("a vault in %s would be lost or rolled back with the nodes: choose a folder on other storage", folder)
+		for _, folder := range nodeFolders {
+			switch own, store := vault.Resolve(folder), vault.Resolve(place.Folder()); {
+			case within(own, store):
+				return fmt.Errorf("a vault in %s would be lost or rolled back with the nodes: choose a folder on other storage", folder)
+			case within(store, own):
+				return fmt.Errorf("%s holds the nodes' folder %s, so it would be lost with them: choose a folder on other storage", place.Folder(), folder)
+			}
 		}
 	}
 	return nil
-}
-
-// resolve follows the symbolic links in a path, as far as it exists.
-func resolve(path string) string {
-	path, _ = filepath.Abs(path) // which fails only if the working folder is gone
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolve(parent), filepath.Base(path))
-	}
-	return path
 }
 
 // openOffered opens a vault that is not attached yet, with this node's keys.
@@ -139,9 +132,13 @@ func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
 			}
 		}
 	}
+	var present []string
+	if n.vault.attached() != nil {
+		present = n.vault.current().config.URLs()
+	}
 	config = config.At(urls...)
 	config.ID = offer.ID
-	if err := errors.Join(err, CheckVaultPlace(config, n.config.DataDir, n.vault.dir)); err != nil {
+	if err := errors.Join(err, CheckVaultPlace(config, present, n.config.DataDir, n.vault.dir)); err != nil {
 		return nil, err
 	}
 	return vault.Open(config, n.vault.keyring)

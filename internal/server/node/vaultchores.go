@@ -47,6 +47,7 @@ func (n *node) tendVault(ctx context.Context) {
 	loops.Go(func() { repair.Repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
 	loops.Go(func() { n.findDetours(ctx) })
 	stores := &storeTender{link: n.vault, view: n.catalog.View, leadsCatalog: n.survey.LeadsCatalog, self: n.transport.Self(), logger: n.logger}
+	stores.backfill = func(ctx context.Context) error { return n.catalog.StartBackfill(ctx, catalog.ClusterActor) }
 	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.publish(ctx) }) })
 	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.catchUp(ctx) }) })
 	n.watchVault(ctx)

@@ -16,6 +16,7 @@ type storeTender struct {
 	link         *vaultLink
 	view         func() *catalog.View
 	leadsCatalog func() bool
+	backfill     func(context.Context) error
 	self         transport.NodeID
 	logger       *slog.Logger
 	logged       []vault.StoreState // only publish uses it
@@ -70,7 +71,7 @@ func (t *storeTender) catchUp(ctx context.Context) {
 	// Under a URL of its own, this node might be the only one to find a store empty.
 	mayRefill := func(store int) bool { return opened.config.Slots()[store].URL == attached.URLs[store] }
 	began := time.Now()
-	hasWorked, err := opened.vault.CatchUp(working, mayRefill)
+	hasWorked, err := opened.vault.CatchUp(working, vault.Care{MayRefill: mayRefill, Backfill: t.backfill})
 	if t.link.catchUpFault.Store(nil); err != nil && working.Err() == nil {
 		t.link.catchUpFault.Store(&err)
 	}

@@ -1,0 +1,43 @@
+package vault
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"regexp"
+	"strings"
+)
+
+// A store may also hold other people's files. So the vault writes and lists only names of the forms here.
+// A file that merely has such a name is still neither copied nor deleted, unless it opens under the cluster's key.
+
+const answersFolder = "answers/"
+
+// copiedPrefixes are those of the files that are alike in all three stores.
+var copiedPrefixes = []string{recordsFolder, "segments/", "vocabularies/", answersFolder, scrubFolder, unfilledName}
+
+var copiedName = regexp.MustCompile(`^(?:(?:groups|segments|answers)/\d+/|vocabularies/[0-9a-f]+$|scrub/[a-z]+$|unfilled$)`)
+
+// isCopied reports whether a file is alike in all three stores.
+func isCopied(name string) bool { return copiedName.MatchString(name) && !isRegister(name) }
+
+// checkWritable refuses a file that no catch-up would copy.
+func checkWritable(name string) error {
+	if isCopied(name) || strings.HasPrefix(name, probesFolder) || strings.HasPrefix(name, Drafts) {
+		return nil
+	}
+	return fmt.Errorf("%s is no name for a plain file in a vault of three stores", name)
+}
+
+// copiedNames yields the names of a store's files that are alike in all three. An error ends it.
+func (m *member) copiedNames(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, prefix := range copiedPrefixes {
+			for name, err := range m.plain.List(ctx, prefix) {
+				if (err != nil || isCopied(name)) && !yield(name, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,34 @@
+# Growing a vault from one store to three
+
+## The problem
+
+Release 0.6.0 copied the first store's files twice, changed its label, and gave the records to both new stores. Testers of the vault broke that in two ways.
+
+- The files that were written after the second copy were only in the first store. Each new store was then compared with whichever others were in reach, and called sound. If the first store was lost just then, released answers were gone under a healthy status.
+- Neither new store counted until both had the records. If one failed in the pause, no job ran, nothing could be replaced, and nothing restored.
+
+## The design
+
+| Step | Who is the vault | If a new store fails | If the first is lost |
+|---|---|---|---|
+| 1. The files are copied. | The first store | Jobs run. The operator replaces it. | As for any vault of one |
+| 2. The first store's label changes, and its records become cells. | Nobody, for a few round trips | The other goes on to step 3. | As for any vault of one |
+| 3. A new store has all cells, and counts. It is still `joining`. | Any two | The other two serve. | The records are safe, and the nodes write all files again. |
+| 4. It has been compared with a store that is not joining. | Any two | The same | Nothing is lost. |
+
+**Every confirmed file is in the listing of step 4.** A vault of one confirms a file only if a reading of the label, begun at most `LeaseTime` (2 s) before the file was there, found the store alone.
+The label therefore changed later than `LeaseTime` before the file was there. Step 4 lists the first store at least `LeaseTime` after it saw the changed label, and so after the file was there.
+This needs only that clocks run at about the same rate. A node reads the label every second anyway, so a write makes no extra call, except in a cluster of over 40 nodes.
+
+**One new store may count without the other.** All three cells start as the same copy, so a store that gets it late is only a slow acceptor. A store is given the copy only while the first store's cell is untouched. Otherwise it is revived from both others, like any lost store.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Copy once more during the pause | Jobs would wait for a listing of the whole vault, which takes minutes for millions of files. |
+| Have each write go to the new stores from step 1 on | A node that has not heard of them still writes to one, so the lease is needed anyway. |
+| Read the label after each write | It doubles the wait for every file of a vault of one. |
+| Turn back to one store if both new ones fail in step 2 | It only moves the point from which two failures are fatal by a few round trips. Once a label may have reached a new store, nobody can tell that the two have not gone on without the first. |
+
+So the loss of *both* new stores from step 2 on is the loss of two of three, as at any later time.
