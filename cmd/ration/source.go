@@ -60,6 +60,9 @@ A source's IDs can't be changed once it has sent rows.`,
 		if err != nil {
 			return err
 		}
+		if declared.IDs == "own" {
+			fmt.Fprintln(command.ErrOrStderr(), "A list of patients under other IDs doesn't apply to these. Give each source's opt-outs with: ration erase --source")
+		}
 		return printSources(command, sources)
 	})
 }

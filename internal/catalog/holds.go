@@ -149,7 +149,7 @@ func (v *draft) holdLoad(entry *catalogpb.Entry) error {
 		if err := v.checkTrial(d, change); err != nil {
 			return err
 		}
-		d.Senders.noteSent(held.SourceName, false)
+		d.Senders.noteSent(held.SourceName)
 		d.noteDecided(held.Load, change)
 		d.noteReceived(held.Load, held.SourceName)
 		held.Source, d.Held = 0, append(slices.Clip(d.Held), held)

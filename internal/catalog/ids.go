@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 )
 
@@ -38,6 +39,8 @@ type Senders struct {
 
 type sender struct {
 	name, owner string
+	// follows is the key of the source whose IDs it was last declared to use, or empty.
+	follows string
 	// declared is the version of its first declaration, or 0. assigned is that of the last which changed its owner.
 	declared, assigned uint64
 	hasSent            bool
@@ -73,9 +76,14 @@ func (s *Senders) Knows(source string) bool {
 	return found
 }
 
-// Admits reports whether it is settled whose IDs a sender uses. The first to use the shared IDs needs no declaration.
+// Admits reports whether it is settled whose IDs a sender uses. Only a dataset's first sender needs no declaration.
 func (s *Senders) Admits(source string) bool {
-	return s.sharesByDefault || s.Knows(source) || !slices.Contains(s.Owners(), "")
+	return s.sharesByDefault || s.Knows(source) || len(s.known) == 0
+}
+
+// HasOnlyOwnIDs reports whether there are senders, and none of them uses the shared IDs.
+func (s *Senders) HasOnlyOwnIDs() bool {
+	return len(s.known) > 0 && !s.sharesByDefault && !slices.Contains(s.Owners(), "")
 }
 
 // Owners lists, in order, the owners of all IDs that some sender uses. The empty name stands for the shared IDs.
@@ -112,10 +120,18 @@ func (s *Senders) assignments() (text string) {
 	return text
 }
 
-// noteSent records a sender's load. One that replaces every source's rows, as a restore does, may have no source and admits nobody.
-func (s *Senders) noteSent(source string, needsAdmission bool) {
+// isSendersOwn is false for a load that replaces the rows of other senders, as a restore does. Such a load admits nobody.
+func (v *View) isSendersOwn(d *Dataset, kind bucket.Kind, source string) bool {
+	if kind != bucket.ReplaceAll || !v.Allows(Release060) || d.Senders.Admits(source) {
+		return true
+	}
+	return !v.Allows(Release070) && d.Senders.HasOnlyOwnIDs() // as release 0.6.0 applied it
+}
+
+// noteSent records a sender's load.
+func (s *Senders) noteSent(source string) {
 	key := strings.ToLower(source)
-	if known := s.known[key]; !known.hasSent && (!needsAdmission || s.Admits(source)) {
+	if known := s.known[key]; !known.hasSent {
 		known.name, known.hasSent = cmp.Or(known.name, source), true
 		s.known = withKey(s.known, key, known)
 	}
@@ -147,11 +163,23 @@ type IDDeclaration struct {
 // DeclareIDs records a declaration. A sender's IDs can change only until some of them are stored.
 func (c *Catalog) DeclareIDs(ctx context.Context, actor, dataset string, declared IDDeclaration) error {
 	change := &catalogpb.DeclareIDs{Dataset: dataset, Sources: declared.Sources, Own: declared.Own, Like: declared.Like, Others: declared.Others}
+	if view := c.View(); !view.Allows(Release070) && view.Dataset(dataset) != nil { // the log doesn't check strictly yet
+		tried := *view.Dataset(dataset)
+		if err := tried.declareIDs(view.Version+1, change, true); err != nil {
+			return err
+		}
+	}
 	return c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_DeclareIds{DeclareIds: change}})
 }
 
-func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs) error {
+// declareIDs applies a declaration. Without isStrict, it accepts all that release 0.6.0 did.
+func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs, isStrict bool) error {
 	s := &d.Senders
+	if isStrict && change.Own && len(s.known) == 0 && d.HasErasedSince(0) {
+		return refuse(CodeInvalid, "patients of %s were erased under the shared IDs, which no sender uses yet, and under other IDs they would come back. "+
+			"First declare the source whose IDs that list had, with --ids shared. If it had several sources' own IDs, delete the dataset, "+
+			"declare them in a new one, and then erase with --source", d.Schema.Name)
+	}
 	if change.Like != "" && !s.Knows(change.Like) {
 		return refuse(CodeInvalid, "%s has no source %s whose IDs are known: declare that one first", d.Schema.Name, change.Like)
 	}
@@ -175,12 +203,27 @@ func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs) error
 			known.owner, known.assigned, s.lastAssigned = owner, version, version
 		}
 		known.name, known.declared = cmp.Or(known.name, name), cmp.Or(known.declared, version)
+		known.follows = strings.ToLower(change.Like)
 		next[key] = known
+	}
+	if err := checkFollowers(next, version); isStrict && err != nil {
+		return err
 	}
 	if len(next) > mostSources+1 {
 		return refuse(CodeInvalid, "%s can have at most %d sources", d.Schema.Name, mostSources)
 	}
 	s.known, s.sharesByDefault = next, s.sharesByDefault || change.Others
+	return nil
+}
+
+// checkFollowers refuses a version that gives a source other IDs than those of a source which follows it.
+func checkFollowers(senders map[string]sender, version uint64) error {
+	for _, key := range slices.Sorted(maps.Keys(senders)) {
+		follower := senders[key]
+		if leader := senders[follower.follows]; follower.follows != "" && leader.assigned == version && leader.owner != follower.owner {
+			return refuse(CodeInvalid, "%s uses the IDs of %s, so first declare %[1]s with --ids shared, and afterwards with --ids-of again", follower.name, leader.name)
+		}
+	}
 	return nil
 }
 

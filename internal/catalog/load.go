@@ -137,8 +137,8 @@ func (v *draft) commitLoad(entry *catalogpb.Entry) error {
 				d.noteReceived(load, change.Delivery.GetSourceName())
 			}
 		}
-		if !load.Kind.Withdraws() {
-			d.Senders.noteSent(change.Delivery.GetSourceName(), load.Kind == bucket.ReplaceAll && v.Allows(Release060))
+		if source := change.Delivery.GetSourceName(); !load.Kind.Withdraws() && v.isSendersOwn(d, load.Kind, source) {
+			d.Senders.noteSent(source)
 		}
 		load.keepsExpected = load.CreatesNoDay() && v.Allows(Release060)
 		d.commitLoad(load, change, cmp.Or(v.UserNamed(entry.Actor), &User{}).ID)

@@ -123,7 +123,9 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_DismissLoad:
 		err = next.alterDataset(change.DismissLoad.Dataset, func(d *Dataset) error { return d.dismissLoad(next.Version, change.DismissLoad) })
 	case *catalogpb.Entry_DeclareIds:
-		err = next.alterDataset(change.DeclareIds.Dataset, func(d *Dataset) error { return d.declareIDs(next.Version, change.DeclareIds) })
+		err = next.alterDataset(change.DeclareIds.Dataset, func(d *Dataset) error {
+			return d.declareIDs(next.Version, change.DeclareIds, next.Allows(Release070))
+		})
 	case *catalogpb.Entry_ExpectSources:
 		err = next.alterDataset(change.ExpectSources.Dataset, func(d *Dataset) error { return d.expectSources(change.ExpectSources) })
 	case *catalogpb.Entry_UnlockEarly:

@@ -76,6 +76,9 @@ func (s *Service) openErasure(ctx context.Context, steward *catalog.User, datase
 		e.hashedBy = append(e.hashedBy, &candidate{ticket: t, user: steward})
 		request.SharedIDs = true // to give a further ticket is to say whose IDs it is for
 	}
+	if err := checkUsedIDs(s.catalog.View().DatasetByID(dataset.ID), e.hashedBy[0].Source, request); err != nil {
+		return w, err
+	}
 	e.hashedBy[0].request.IDForm = request.IDForm
 	return withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, erasure: e, days: (*catalog.Dataset).OpenDays}, nil
 }

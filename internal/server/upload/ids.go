@@ -46,6 +46,9 @@ func (c *candidate) checkIDs(dataset *catalog.Dataset) error {
 // checkFurtherSender is checkDeclared for a replacement with no source, unless that takes the place of stored or lost rows. It then speaks for their senders.
 func (t *trial) checkFurtherSender() error {
 	takesPlace := t.isStepOfRestore() || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.replaced > 0 || tally.isUnread })
+	if t.dataset.Senders.HasOnlyOwnIDs() && len(t.request.WithIDsOf) == 0 { // its rows have IDs that none of those senders uses
+		takesPlace = false
+	}
 	if t.Kind != bucket.ReplaceAll || takesPlace || !t.addsRows {
 		return nil
 	}
@@ -70,6 +73,15 @@ func checkListedIDs(dataset *catalog.Dataset, source string, request apitypes.Er
 		}
 	}
 	return nil
+}
+
+// checkUsedIDs refuses a list under IDs that no patient has, which would erase nobody. A merge may have given patients the shared IDs.
+func checkUsedIDs(dataset *catalog.Dataset, source string, request apitypes.EraseRequest) error {
+	if source != "" || request.Restore || !dataset.Senders.HasOnlyOwnIDs() || dataset.Aliases != nil {
+		return nil
+	}
+	return apitypes.Errorf(http.StatusBadRequest, apitypes.CodeUndeclaredIDs,
+		"no sender of %s uses the shared IDs, so nothing was done; say whose the list has with --source, or first declare its source", dataset.Schema.Name)
 }
 
 // newIDForm returns the form that the load gives its sender's IDs, or nil if that stays as it is. A load may only

@@ -148,8 +148,8 @@ func TestARestoreKeepsOwnIDsApart(t *testing.T) {
 	t.Parallel()
 	c := newClinics(t, "days_per_year: 24")
 	const norths, souths, erased = "1,2020-12-01,1,A", "1,2020-12-01,2,A", "2,2020-12-01,3,B"
-	c.check(c.declare("own", "south"))
 	c.check(c.loadAs(load.Options{Source: "north"}, norths))
+	c.check(c.declare("own", "south"))
 	c.check(c.loadAs(load.Options{Source: "south"}, souths, erased))
 	list := load.EraseOptions{Source: "south"}
 	_, err := load.Erase(t.Context(), c.client, "visits", c.list("2"), list)
@@ -191,4 +191,52 @@ func TestALoadWithNoSourceThatTakesNobodysPlaceIsAFurtherSender(t *testing.T) {
 	for n := range 2 {
 		c.check(c.loadAs(c.options, fmt.Sprintf("1,2020-12-01,%d,A", n)))
 	}
+}
+
+func TestNobodyJoinsSourcesWithOwnIDsUndeclared(t *testing.T) {
+	t.Parallel()
+	c := newClinics(t, "protect: day")
+	const row = "1,2020-12-01,1,A"
+	c.check(c.declare("own", "north", "south"))
+	c.check(c.loadAs(load.Options{Source: "north"}, row))
+	c.isUndeclared(c.loadAs(load.Options{Source: "nroth"}, row))
+	c.isUndeclared(c.loadAs(load.Options{Append: true}, row))
+	_, err := load.Erase(t.Context(), c.client, "visits", c.list("1"), load.EraseOptions{SharedIDs: true})
+	c.isUndeclared(err)
+
+	replaces := load.Options{AllowFewer: true, With: map[string]load.SourceFile{"north": {Path: c.write([]string{row})}}}
+	c.check(c.loadAs(replaces, ""))
+	c.isUndeclared(c.loadAs(load.Options{Append: true}, row))
+	c.isUndeclared(c.loadAs(load.Options{AllowFewer: true}, row))
+	c.expect("[[1]]")
+}
+
+func TestTheFirstSenderHasTheIDsOfAnEarlierErasure(t *testing.T) {
+	t.Parallel()
+	c := newClinics(t, "protect: day")
+	_, err := load.Erase(t.Context(), c.client, "visits", c.list("1"), load.EraseOptions{})
+	c.check(err)
+	c.equal(strings.Contains(fmt.Sprint(c.declare("own", "north", "south")), "would come back"), true)
+	c.check(c.declare("shared", "north"))
+	c.check(c.declare("own", "south"))
+	c.check(c.loadAs(load.Options{Source: "north"}, "1,2020-12-01,1,A", "2,2020-12-01,2,B"))
+	c.expect("[[2]]")
+}
+
+func TestASourceIsNotPartedFromOneThatUsesItsIDs(t *testing.T) {
+	t.Parallel()
+	c := newClinics(t, "protect: day")
+	follow := func() {
+		_, err := c.client.DeclareIDs(t.Context(), "visits", client.DeclaredIDs{Names: []string{"labs"}, IDsOf: "North"})
+		c.check(err)
+	}
+	c.check(c.declare("shared", "north"))
+	follow()
+	c.equal(strings.Contains(fmt.Sprint(c.declare("own", "north")), "labs uses the IDs of north"), true)
+	c.check(c.declare("shared", "labs"))
+	c.check(c.declare("own", "north"))
+	follow()
+	c.check(c.loadAs(load.Options{Source: "north"}, "1,2020-12-01,1,A"))
+	c.check(c.loadAs(load.Options{Source: "labs"}, "1,2020-12-01,2,B", "2,2020-12-01,3,C"))
+	c.expect("[[1 3]]")
 }
