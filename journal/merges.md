@@ -23,6 +23,8 @@ and an opt-out under one ID leaves the other. The two IDs hash to different buck
 | Keep the pairs in a bucket's files | Each upload would fetch them, and their loss would need a restore of its own. |
 | **Keep the pairs in the catalog** | Chosen. It never learns who is erased. It does keep 16 bytes a pair for good, and whoever can read it has the hashes' key already. |
 
+Since release 0.7.0 a merge also [carries the old ID's days, and remembers which ID a row came under](one-history.md).
+
 ## Why the bounds hold
 
 Call all that is ever stored under one hash a *slot*. The manual's proofs bound a slot's loss by its kept days, and use nothing about where its rows came from.
@@ -94,5 +96,4 @@ A merge also reads every segment three times: for the lookup, the append and the
 ## What is left
 
 - An erasure deletes the rows of held loads, and now does so every night. The command says so first.
-- The search for a row under the other ID's key covers only the load's own days.
 - A merge can't be undone, and the catalog keeps its hashes for good.

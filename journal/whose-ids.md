@@ -26,3 +26,22 @@ Own IDs are hashed under a key that is derived from the dataset's and the owner'
 ## A second sender with no source
 
 Beside a named source it needs a declaration, unless its load takes the place of stored or lost rows. The first version took `--allow-fewer`, or days that existed, as proof of that, and a tester merged people with it on a new day and on an empty one. Beside other loads with no source nothing names it. Its file for the same days now stops if it changes most values of most rows, whether or not it adds rows, so a correction of nearly everything needs `--allow-fewer`, a source or a key. A file for other days, or an append, is byte for byte the first sender's next file, and the manual lists that as a limit.
+
+## Every load belongs to a declared space
+
+Release 0.6.0 admitted "the first to use the shared IDs" undeclared, and kept only the owner of each sender's IDs. Testers got round both.
+
+**The rule.** Only a dataset's very first sender needs no declaration. Each later hash is then made under a key that a steward chose for that sender,
+so no person gains a second slot, with its own limit on days, unless a steward declared that.
+
+| What could still part a person from their hashes | What stops it |
+|---|---|
+| A restore with no source, which made the unnamed sender known | It admits nobody. Where all sources have their own IDs, a load with no source must bring their files. |
+| An erasure under the shared IDs, and then only sources with their own | The first sender after such an erasure must have the shared IDs. |
+| An erasure under the shared IDs, which no sender uses | It is refused, unless a merge may have given patients those IDs. |
+| A source that moves away from one that was declared `--ids-of` it | The catalog keeps that link, and refuses the move. |
+
+A new source with its own IDs may join after an erasure under IDs that are in use. Nothing shows whether that list was also meant for it,
+and refusing would bar every new hospital after the first opt-out. The command says that it needs its own list.
+
+The stricter checks decide how an entry is applied, so the log uses them only once every node has release 0.7.0. Until then the proposing node makes them.

@@ -61,7 +61,9 @@ A source's IDs can't be changed once it has sent rows.`,
 			return err
 		}
 		if declared.IDs == "own" {
-			fmt.Fprintln(command.ErrOrStderr(), "A list of patients under other IDs doesn't apply to these. Give each source's opt-outs with: ration erase --source")
+			if erasure, err := cluster.Erasure(command.Context(), args[0]); err == nil && erasure.Version != 0 {
+				fmt.Fprintln(command.ErrOrStderr(), "Earlier lists of patients under other IDs don't apply to these. Give each source's opt-outs with: ration erase --source")
+			}
 		}
 		return printSources(command, sources)
 	})

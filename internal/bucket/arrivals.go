@@ -14,7 +14,12 @@ import (
 // An erasure with the rule Merges first appends the rows that its parcels bring from other IDs. journal/merges.md has the argument.
 
 // takeIn returns the State with a bucket's arriving rows, and a Tally of Stored and Dropped rows for each table. It writes no segment.
-func (s *State) takeIn(erasure Load, arrivals Transfer, files Files) (_ *State, byTable []Tally, _ error) {
+func (s *State) takeIn(erasure Load, arrivals Transfer, files Files) (_ *State, byTable []Tally, err error) {
+	if erasure.follows(CarriesHistory) {
+		if s, err = s.carryDays(erasure, arrivals, files); err != nil {
+			return nil, nil, err
+		}
+	}
 	for _, table := range erasure.Revisions[0].Tables {
 		load := erasure.appendingTo(table, s.storedDays(table))
 		a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, arrivals: arrivals, tallies: make([]Tally, load.Days.Len())}
@@ -58,12 +63,16 @@ func dropsAmong(sent DayRows, table int, tally *Tally) (drops []MergeDrop) {
 // appendingTo returns the part of a merge that appends to one table, which has rows only within some days. No two tables share a draw.
 func (l *Load) appendingTo(table *schema.Schema, days day.Range) Load {
 	load := *l
-	if load.Table, load.Kind, load.Rules, load.Days = table, AppendRepeats, UsualRules, days; !table.IsUndated() {
+	load.Rules, load.Seed = UsualRules|l.Rules&CarriesHistory, l.seedFor(table.Position)
+	if load.Table, load.Kind, load.Days = table, AppendRepeats, days; !table.IsUndated() {
 		load.Days = days.Intersect(l.Days)
 	}
-	seed := sha256.Sum256(appendUint32s(slices.Clone(l.Seed[:]), uint32(table.Position)))
-	copy(load.Seed[:], seed[:])
 	return load
+}
+
+func (l *Load) seedFor(table int) Seed {
+	hash := sha256.Sum256(appendUint32s(slices.Clone(l.Seed[:]), uint32(table)))
+	return Seed(hash[:len(Seed{})])
 }
 
 // storedDays spans a table's segments. Which those are follows from the loads' ranges.
@@ -98,8 +107,8 @@ func (a *applier) eachRunOfArrivals(visit func(run day.Run, days day.Range, sent
 }
 
 // takeInPatients is storePatients for a merge. A source has one row of a patient, and the kept ID's stays.
-// An arriving row has its old ID as its key. Among several from one source, the lowest key wins.
-func takeInPatients(e *editor, before, reserved openDay, sent DayRows, numbers []uint32) (taken int64) {
+// Among several arriving rows from one source, the largest key wins. Release 0.6.0 took the lowest, and then stored the kept ID as its key.
+func (a *applier) takeInPatients(e *editor, before, reserved openDay, sent DayRows, numbers []uint32) (taken int64) {
 	type place struct{ number, source uint32 }
 	var receives RowSet
 	var positions []int32
@@ -114,13 +123,18 @@ func takeInPatients(e *editor, before, reserved openDay, sent DayRows, numbers [
 		isTaken[place{number, at(stored.Sources, position)}] = true
 	}
 	slices.SortFunc(positions, func(a, b int32) int { return cmp.Compare(at(sent.Keys, int(a)), at(sent.Keys, int(b))) })
+	keys := sent.Patients
+	if a.load.follows(CarriesHistory) {
+		keys = sent.Keys
+		slices.Reverse(positions)
+	}
 	positions = slices.DeleteFunc(positions, func(position int32) bool {
 		own := place{numbers[position], at(sent.sources, int(position))}
 		wasTaken := isTaken[own]
 		isTaken[own] = true
 		return wasTaken
 	})
-	arriving := appendRows(segment.Rows{}, &segment.Rows{Patients: numbers, Sources: sent.sources, Keys: sent.Patients, Values: sent.Codes}, positions)
+	arriving := appendRows(segment.Rows{}, &segment.Rows{Patients: numbers, Sources: sent.sources, Keys: keys, Values: sent.Codes}, positions)
 	shown, waiting := promote(before, reserved.with(arriving).joined())
 	e.set(Undated, before, shown)
 	e.set(reserveDay, reserved, waiting)

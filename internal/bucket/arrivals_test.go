@@ -3,6 +3,7 @@ package bucket
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"ration/internal/day"
@@ -11,14 +12,14 @@ import (
 
 // mergeOf returns the load that merges one patient of a State into another, and the rows that it moves.
 func mergeOf(s *State, dataset *schema.Dataset, from, into uint64, days day.Range, files Files) (Load, Transfer) {
-	found, rows, sent := must(s.LookUp(dataset, Lookup{Leaving: []uint64{from}, ForMerge: true, MostBytes: 1 << 20}, files)), Transfer{}, Transfer{}
+	found, rows, sent := must(s.LookUp(dataset, Lookup{Leaving: []uint64{from}, ForMerge: true, WithDays: true, MostBytes: 1 << 20}, files)), Transfer{}, Transfer{}
 	if err := sent.UnmarshalBinary(must(found.Rows.MarshalBinary())); err != nil {
 		panic(err)
 	}
 	rows.Take(sent, func(uint64) (uint64, bool) { return into, true })
 	parcel := Parcel{must(files.Write(EncodeErasure([]uint64{from}, rows, allHashes, [saltBytes]byte{}))), days}
 	return Load{
-		Table: dataset.Tables[0], Days: days, Kind: Erase, Rules: Merges, Seed: Seed{byte(from)}, Stamp: from, Parcels: []Parcel{parcel}, Revisions: []*schema.Dataset{dataset},
+		Table: dataset.Tables[0], Days: days, Kind: Erase, Rules: Merges | CarriesHistory, Seed: Seed{byte(from)}, Stamp: from, Parcels: []Parcel{parcel}, Revisions: []*schema.Dataset{dataset},
 	}, rows
 }
 
@@ -29,6 +30,10 @@ func (h *history) mergeIDs() error {
 	leaving, staying := divide(h.twin.rows, func(r twinRow) bool { return r.patient == from })
 	h.twin.rows, h.twin.erased = staying, append(h.twin.erased, from)
 	delete(h.census, from)
+
+	if h.calm.hashes.Contains(into) && !slices.Contains(h.twin.erased, into) && h.twin.mistake != "a merge leaves the old ID's days behind" {
+		h.twin.carryDays(h.dataset.Tables[0].Unit, from, into, leaving)
+	}
 
 	next, tallies, err := h.calm.Try(load, h.files)
 	if err != nil {
@@ -116,6 +121,36 @@ func TestALookupStopsAtItsLimitOnRows(t *testing.T) {
 	for mostBytes, areTooMany := range map[int]bool{279: true, 280: false} {
 		if found := must(s.LookUp(c.dataset, Lookup{Leaving: []uint64{hashOf(0)}, ForMerge: true, MostBytes: mostBytes}, c.files)); found.HasTooManyRows != areTooMany {
 			t.Errorf("with %d bytes it found %+v", mostBytes, found)
+		}
+	}
+}
+
+func TestARenumberedPatientKeepsEveryRowAndGetsNoDayBack(t *testing.T) {
+	t.Parallel()
+	dataset, year := newDataset(24, 3), day.Range{First: 0, Last: 364}
+	for n := range 20 {
+		files, from, into := newFiles(), hashOf(n), hashOf(n+100)
+		every := func(first day.Day, patient uint64) Load {
+			var rows []DayRows
+			for of := first; of <= year.Last; of += 2 {
+				rows = append(rows, visitsOf(of, patient))
+			}
+			return withParcel(Load{Table: dataset.Tables[0], Kind: Replace, Days: year}, files, year, rows...)
+		}
+		renumbered := func(s *State) *State {
+			merge, _ := mergeOf(s, dataset, from, into, year, files)
+			return restarted(must(s.Apply(merge, files)), files)
+		}
+		full := must(Empty(allHashes).Apply(every(0, from), files))
+		if rows := renumbered(full).Rows(); rows != full.Rows() {
+			t.Errorf("%d of %d rows are left", rows, full.Rows())
+		}
+		emptied := renumbered(must(full.Apply(every(year.Last+1, from), files)))
+		if rows := must(emptied.Apply(every(1, into), files)).Rows(); rows > 1 {
+			t.Errorf("%d further days are kept", rows)
+		}
+		if rows := must(emptied.Apply(every(0, into), files)).Rows(); rows < full.Rows() {
+			t.Errorf("%d of %d rows come back", rows, full.Rows())
 		}
 	}
 }

@@ -218,7 +218,7 @@ func (h *history) compare(s *State, w twin) error {
 func (h *history) checkMostDays() error {
 	byPatient := map[uint64][]day.Day{}
 	for one, isKept := range h.twin.kept {
-		if isKept {
+		if isKept && one.table != twinDoubted {
 			byPatient[one.patient] = append(byPatient[one.patient], one.day)
 		}
 	}
@@ -288,6 +288,7 @@ func TestHistoriesShowPlantedMistakes(t *testing.T) {
 		"a correction stays on its day", "an erased patient comes back", "two sources repeat each other",
 		"each source has its own places", "each table has its own days", "old days are forgotten", "later days don't count",
 		"a row that comes again draws lots", "a merge passes the limits", "moved rows lose their source",
+		"a merge leaves the old ID's days behind",
 	} {
 		seed := uint64(0)
 		for seed < histories && runHistory(seed, mistake) == nil {

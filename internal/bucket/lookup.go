@@ -16,6 +16,8 @@ type Lookup struct {
 	// Leaving are those whose rows it asks for. If ForMerge is set, every day is read even if there are none.
 	Leaving  []uint64
 	ForMerge bool
+	// WithDays also asks for the days that count against them.
+	WithDays bool
 	// MostBytes bounds the memory of those rows.
 	MostBytes int
 }
@@ -45,15 +47,15 @@ func (s *State) LookUp(dataset *schema.Dataset, asked Lookup, files Files) (foun
 	if s.erased.isPartial || s.LostDays() != nil {
 		return found, fmt.Errorf(`%w, so nobody was merged or erased; first restore the days that "ration status" names, or erase without merging`, ErrLostDays)
 	}
-	found.Rows, found.HasTooManyRows, err = s.rowsOf(asked.Leaving, asked.MostBytes, files)
+	found.Rows, found.HasTooManyRows, err = s.rowsOf(asked, files)
 	return found, err
 }
 
 // rowsOf decodes every day, so that its time doesn't show on how many the patients have rows.
-func (s *State) rowsOf(patients []uint64, mostBytes int, files Files) (_ Transfer, areTooMany bool, _ error) {
-	found, byNumber := Transfer{}, map[uint32]uint64{}
+func (s *State) rowsOf(asked Lookup, files Files) (_ Transfer, areTooMany bool, err error) {
+	found, byNumber, mostBytes := Transfer{}, map[uint32]uint64{}, asked.MostBytes
 	var isWanted RowSet
-	for _, patient := range patients {
+	for _, patient := range asked.Leaving {
 		if number, isKnown := s.numbers.find(patient); isKnown {
 			isWanted.Add(int(number))
 			byNumber[number] = patient
@@ -81,7 +83,10 @@ func (s *State) rowsOf(patients []uint64, mostBytes int, files Files) (_ Transfe
 			found.add(key.table, rows, allHashes)
 		}
 	}
-	return found, false, nil
+	if asked.WithDays {
+		areTooMany, err = s.addDaysOf(byNumber, found, mostBytes, files)
+	}
+	return found, areTooMany, err
 }
 
 // bytesOf returns what rows take in a Transfer: a hash, a key, a source and the values.

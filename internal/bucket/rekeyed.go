@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 	"ration/internal/segment"
 )
 
@@ -16,12 +17,17 @@ type likeKey struct {
 	values uint64
 }
 
-// findRekeyed looks on a load's days for a stored row of its source that one of its rows may be meant to repeat, correct or delete, and doesn't.
+// findRekeyed looks for a stored row of its source that one of its rows may be meant to repeat, correct or delete, and doesn't.
 func (s *State) findRekeyed(load Load, files Files) (_ *Unreached, err error) {
 	table := load.Table
-	if load.WasMerged == nil || !table.DeclaresKey() || !slices.Contains(table.KeyNames(), table.Unit.Column) || load.Kind != Append && !load.Kind.GoesByKey() {
+	if load.WasMerged == nil || !table.DeclaresKey() || !slices.Contains(table.KeyNames(), table.Unit.Column) || load.Kind == AppendRepeats {
 		return nil, nil
 	}
+	replaces := load.Kind != Append && !load.Kind.GoesByKey()
+	if replaces && (keyHasDay(table) || table.HasSpans()) { // it removes every row that one of its own could be
+		return nil, nil
+	}
+	k := &keySearch{chooser: newChooser(load, nil)}
 	a := &applier{load: load, files: files}
 	if a.state, err = s.readPatients(files); err != nil {
 		return nil, err
@@ -45,8 +51,9 @@ func (s *State) findRekeyed(load Load, files Files) (_ *Unreached, err error) {
 					continue
 				}
 				if number, isKnown := a.state.numbers.find(rows.Patients[position]); isKnown {
-					like := likeKeyOf(number, rows.Day, row{rows: &segment.Rows{Values: rows.Codes}, position: int32(position)})
-					sought[like] = append(sought[like], sentKey{key: key, day: rows.Day})
+					r := row{rows: &segment.Rows{Values: rows.Codes}, position: int32(position)}
+					like := likeKeyOf(number, rows.Day, r)
+					sought[like] = append(sought[like], sentKey{key: key, day: rows.Day, values: k.valuesHash(r)})
 					isSought.Add(int(number))
 				}
 			}
@@ -58,26 +65,62 @@ func (s *State) findRekeyed(load Load, files Files) (_ *Unreached, err error) {
 	}
 	var suspects []Unreached
 	isStored := map[uint64]bool{}
-	for run, days := range load.Days.Runs() {
-		e := a.state.edit(table, run, files)
-		for of := days.First; of <= days.Last; of++ {
-			stored, err := e.day(of)
-			if err != nil {
-				return nil, err
-			}
-			own := stored.filter(func(number uint32) bool { return isSought.Has(int(number)) })
-			for position, number := range own.Patients {
-				if r := (row{rows: &own, position: int32(position)}); r.source() == load.Source && r.key() != 0 {
-					isStored[r.key()] = true
-					for _, sent := range sought[likeKeyOf(number, of, r)] {
-						suspects = append(suspects, Unreached{Day: of, SentDay: sent.day, Key: sent.key, IsOwn: true, IsRekeyed: true})
-					}
-				}
+	err = a.eachStoredRow(isSought, func(of day.Day, r row) {
+		if r.source() != load.Source || r.key() == 0 {
+			return
+		}
+		isStored[r.key()] = true
+		for _, sent := range sought[likeKeyOf(r.number(), of, r)] {
+			// A replacement removes the rows of its days, and has no flag to say that a row is a further one.
+			if !replaces || !load.Days.Contains(of) && sent.values == k.valuesHash(r) {
+				suspects = append(suspects, Unreached{Day: of, SentDay: sent.day, Key: sent.key, IsOwn: true, IsRekeyed: true})
 			}
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	if i := slices.IndexFunc(suspects, func(suspect Unreached) bool { return !isStored[suspect.Key] }); i >= 0 {
 		return &suspects[i], nil
 	}
 	return nil, nil
+}
+
+func keyHasDay(table *schema.Schema) bool {
+	return slices.ContainsFunc(table.KeyNames(), func(name string) bool { return table.Index(name) < 0 && name != table.Unit.Column })
+}
+
+// eachStoredRow visits some patients' rows on all days where a key of the load may be. It decodes only the days that have one.
+func (a *applier) eachStoredRow(patients RowSet, visit func(day.Day, row)) error {
+	table := a.load.Table
+	isWanted := func(number uint32) bool { return patients.Has(int(number)) }
+	earlier := &earlierRows{before: a.state, load: &a.load, files: a.files}
+	for _, key := range a.state.partKeys() {
+		isLoaded := key.run.Days().Intersect(a.load.Days).Len() > 0
+		if key.table != table.Position || keyHasDay(table) && !isLoaded {
+			continue
+		}
+		owners, err := earlier.owners(key.run)
+		if err != nil && isLoaded && a.load.Kind == ReplaceAll { // which may restore days that can't be read
+			continue
+		} else if err != nil {
+			return err
+		}
+		e := &editor{files: a.files, part: *a.state.parts[key]}
+		for i, numbers := range owners {
+			if !slices.ContainsFunc(numbers, isWanted) {
+				continue
+			}
+			of := key.run.Days().First + day.Day(i)
+			stored, err := e.day(of)
+			if err != nil {
+				return err
+			}
+			own := stored.filter(isWanted)
+			for position := range own.Patients {
+				visit(of, row{rows: &own, position: int32(position)})
+			}
+		}
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 		return err
 	}
 	if a.arrivals != nil {
-		tally.Stored = takeInPatients(e, before, reserved, sent, numbers)
+		tally.Stored = a.takeInPatients(e, before, reserved, sent, numbers)
 		return nil
 	}
 	others := sent
@@ -35,16 +35,20 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 	for _, codes := range sent.Codes {
 		others.Codes = append(others.Codes, slices.Clone(codes))
 	}
-	shown, _ := a.chooser.choose(before, sent, numbers, tally)
-	var waiting openDay
+	contest := a.newContest(sent, slices.Concat(before, reserved))
+	shown, waiting := contest.settle(before), contest.settle(reserved)
+	numbers = contest.withoutLosers(numbers)
+	shown, _ = a.chooser.choose(shown, sent, numbers, tally)
+	tally.Erased, tally.Repeated = tally.Erased-contest.losers.Len(), tally.Repeated+int64(contest.losers.Len())
 	switch {
 	case a.load.Kind != ReplaceAll:
-		waiting = a.chooseReserves(reserved, others, numbers, shown.joined(), tally)
+		waiting = a.chooseReserves(waiting, others, numbers, shown.joined(), tally)
 		shown, waiting = promote(shown, waiting.joined())
 	case a.load.follows(SparesReserves):
-		shown, waiting = promote(shown, reserved.joined())
+		shown, waiting = promote(shown, waiting.joined())
 	default:
-		countRemoved(reserved.joined(), tally)
+		countRemoved(waiting.joined(), tally)
+		waiting = nil
 	}
 	e.set(Undated, before, shown)
 	e.set(reserveDay, reserved, waiting)

@@ -32,6 +32,8 @@ const (
 	Compacts
 	// Merges has an erasure first append the rows that its parcels bring from other IDs. It needs release 0.6.0, and a Seed.
 	Merges
+	// CarriesHistory goes with Merges. The parcels also bring the old IDs' days, and keys that say which ID a row of a table of patients came under.
+	CarriesHistory
 
 	knownRules = 1<<iota - 1
 )

@@ -54,6 +54,7 @@ func (t Transfer) within(hashes Range) Transfer {
 
 // transferFormat lists days in order. Each has its table, its number, lists of its patients and keys,
 // its number of columns, and what appendPackedLists makes of its sources and columns.
+// Under the rule CarriesHistory, the tables include keptDaysTable and doubtedDaysTable.
 const transferFormat = 1
 
 // MarshalBinary returns the rows as nodes exchange them, and as a parcel ends.

@@ -9,6 +9,7 @@ import (
 	"github.com/dchest/siphash"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // A twin is a bucket written as plainly as possible: a list of rows, and a set of kept days.
@@ -33,8 +34,10 @@ type twinRow struct {
 type twinDay struct {
 	patient uint64
 	day     day.Day
-	table   int // 0, unless by mistake
+	table   int // 0, unless by mistake, or twinDoubted
 }
+
+const twinDoubted = -1
 
 type twinTally struct{ stored, repeated, beyondRows, beyondDays, erased, changed, removed, unplaced int }
 
@@ -249,9 +252,31 @@ func (w twin) keepsDay(load Load, r twinRow) bool {
 	if w.kept[wanted] || !unit.ProtectsPatient() {
 		return true
 	}
-	limit := newDayLimit(unit).staggered(r.patient, *w.begins)
+	return w.fits(newDayLimit(unit).staggered(r.patient, *w.begins), wanted)
+}
+
+// carryDays lets one patient's days count against another.
+func (w *twin) carryDays(unit schema.Unit, from, into uint64, moving []twinRow) {
+	w.kept = maps.Collect(maps.All(w.kept))
+	keepEach := func(isWanted func(day.Day) bool) {
+		for of := historyDays.First; of <= historyDays.Last; of++ {
+			if wanted := (twinDay{into, of, 0}); unit.ProtectsPatient() && !w.kept[wanted] && isWanted(of) {
+				w.fits(newDayLimit(unit), wanted)
+			}
+		}
+	}
+	keepEach(func(of day.Day) bool { return slices.ContainsFunc(moving, func(r twinRow) bool { return r.day == of }) })
+	keepEach(func(of day.Day) bool { return w.kept[twinDay{from, of, 0}] })
+	for of := historyDays.First; of <= historyDays.Last; of++ {
+		if w.kept[twinDay{from, of, 0}] || w.kept[twinDay{from, of, twinDoubted}] {
+			w.kept[twinDay{into, of, twinDoubted}] = true
+		}
+	}
+}
+
+func (w twin) fits(limit dayLimit, wanted twinDay) bool {
 	spend := func(debt int64, of day.Day) int64 {
-		if w.kept[twinDay{r.patient, of, wanted.table}] {
+		if w.kept[twinDay{wanted.patient, of, wanted.table}] || w.kept[twinDay{wanted.patient, of, twinDoubted}] {
 			return min(debt+limit.cost, limit.size)
 		}
 		return debt
@@ -263,12 +288,12 @@ func (w twin) keepsDay(load Load, r twinRow) bool {
 		return max(0, debt-limit.refill)
 	}
 	var earlier, later int64
-	for of := historyDays.First; of < r.day; of++ {
-		if of >= r.day-2*day.RunDays || w.mistake != "old days are forgotten" {
+	for of := historyDays.First; of < wanted.day; of++ {
+		if of >= wanted.day-2*day.RunDays || w.mistake != "old days are forgotten" {
 			earlier = earn(spend(earlier, of), of)
 		}
 	}
-	for of := historyDays.Last; of > r.day && w.mistake != "later days don't count"; of-- {
+	for of := historyDays.Last; of > wanted.day && w.mistake != "later days don't count"; of-- {
 		later = earn(spend(later, of), of-1)
 	}
 	w.kept[wanted] = earlier+limit.cost+later <= limit.size

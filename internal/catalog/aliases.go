@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -12,24 +13,39 @@ type Pair = apitypes.Pair
 
 // Aliases has the IDs of a dataset that were merged into others. It is secret, and immutable. A nil one has none.
 type Aliases struct {
-	version uint64   // of the last merge
-	merges  [][]Pair // in order. No pair's From is in a later pair.
+	version uint64  // of the last merge
+	merges  []merge // in order. No pair's From is in a later pair.
+	pairs   uint64  // in all of them
 
 	indexing sync.Once // so that a replay of the log indexes only the last
 	into     map[uint64]uint64
 	isKept   map[uint64]bool
+	origins  map[uint64]Origin
+}
+
+type merge struct {
+	pairs          []Pair
+	carriesHistory bool // see bucket.CarriesHistory
+}
+
+// An Origin says which ID a row of a table of patients came under. journal/one-history.md has the rules.
+type Origin struct {
+	// Key is a kept ID's hash, or the number of the pair that merged an old ID.
+	Key uint64
+	// IsBorrowed says that release 0.6.0 merged the ID. Its rows have the key of the ID that they went to.
+	IsBorrowed bool
 }
 
 // With returns the Aliases after a merge. Each pair joins two IDs that were kept until then.
-func (a *Aliases) With(pairs []Pair, version uint64) *Aliases {
+func (a *Aliases) With(pairs []Pair, version uint64, carriesHistory bool) *Aliases {
 	if len(pairs) == 0 {
 		return a
 	}
 	next := &Aliases{version: version}
 	if a != nil {
-		next.merges = slices.Clip(a.merges)
+		next.merges, next.pairs = slices.Clip(a.merges), a.pairs
 	}
-	next.merges = append(next.merges, pairs)
+	next.merges, next.pairs = append(next.merges, merge{pairs, carriesHistory}), next.pairs+uint64(len(pairs))
 	return next
 }
 
@@ -42,14 +58,19 @@ func (a *Aliases) Index() map[uint64]uint64 {
 		return nil
 	}
 	a.indexing.Do(func() {
-		a.into, a.isKept = map[uint64]uint64{}, map[uint64]bool{}
-		for _, pairs := range slices.Backward(a.merges) {
-			for _, pair := range pairs {
+		a.into, a.isKept, a.origins = map[uint64]uint64{}, map[uint64]bool{}, map[uint64]Origin{}
+		number := a.pairs
+		for _, merge := range slices.Backward(a.merges) {
+			for _, pair := range slices.Backward(merge.pairs) {
 				kept, isMerged := a.into[pair.Into]
 				if !isMerged {
 					kept = pair.Into
 				}
-				a.into[pair.From], a.isKept[kept] = kept, true
+				origin := Origin{Key: number}
+				if number--; !merge.carriesHistory {
+					origin = Origin{Key: cmp.Or(a.origins[pair.Into].Key, pair.Into), IsBorrowed: true}
+				}
+				a.into[pair.From], a.isKept[kept], a.origins[pair.From] = kept, true, origin
 			}
 		}
 	})
@@ -62,6 +83,14 @@ func (a *Aliases) Kept(patient uint64) uint64 {
 		return kept
 	}
 	return patient
+}
+
+// OriginOf returns the Origin of the rows that come under an ID.
+func (a *Aliases) OriginOf(patient uint64) Origin {
+	if _, isMerged := a.Index()[patient]; isMerged {
+		return a.origins[patient]
+	}
+	return Origin{Key: patient}
 }
 
 // IsKept reports whether other IDs lead to one.

@@ -20,7 +20,7 @@ func (d *Dataset) noteWithdrawal(load Load, listing Listing) {
 	switch load.Kind {
 	case bucket.Erase:
 		d.Withdrawn, d.Erasures = load.Version, d.Erasures.With(listing, load.Version, time.UnixMilli(load.unixMillis))
-		d.Aliases = d.Aliases.With(listing.Merged, load.Version)
+		d.Aliases = d.Aliases.With(listing.Merged, load.Version, load.Rules&bucket.CarriesHistory != 0)
 		d.recordDrops(listing.Drops)
 	case bucket.Retire:
 		d.Withdrawn, d.Retired = load.Version, &load.Days.Last

@@ -1,47 +1,58 @@
 package upload
 
 import (
+	"slices"
+
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 )
 
 // followMerges gives an upload's rows of merged IDs to the kept ones, and notes each pair that it uses.
-//
-// A table of patients has one row of a person from each source, whose key is their ID. Where the upload has several, all but one keep their
-// old IDs, so that the buckets leave them out. A deletion there doesn't follow either: a sender may well delete the record that it has merged away.
 func followMerges(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Aliases, used map[uint64]uint64) {
 	index := aliases.Index()
-	if len(index) == 0 || rows.Day == bucket.Undated && kind == bucket.Delete {
+	if len(index) == 0 {
 		return
 	}
+	follows := func(int) bool { return true }
 	if rows.Day == bucket.Undated {
-		index = standInsAmong(rows.Patients, index)
+		follows = keyByOrigin(rows, kind, aliases)
 	}
 	for row, patient := range rows.Patients {
-		if kept, isMerged := index[patient]; isMerged {
-			if rows.Patients[row], used[patient] = kept, kept; rows.Day == bucket.Undated {
-				rows.Keys[row] = kept
-			}
+		kept, isMerged := index[patient]
+		if isMerged && follows(row) {
+			rows.Patients[row], used[patient] = kept, kept
+		} else if isMerged {
+			rows.Keys[row] = patient // which no stored row has
 		}
 	}
 }
 
-// standInsAmong returns the part of an index that has, for each kept ID that some patients lack, the lowest of its old IDs among them.
-func standInsAmong(patients []uint64, index map[uint64]uint64) map[uint64]uint64 {
-	lowest := map[uint64]uint64{}
-	for _, patient := range patients {
-		if kept, isMerged := index[patient]; isMerged {
-			if other, isFound := lowest[kept]; !isFound || patient < other {
-				lowest[kept] = patient
-			}
+// keyByOrigin gives the rows of a table of patients the keys that say which IDs they came under, and returns which are to follow their merges.
+// A source has one row of a person. So where it sends several, all but one keep their old IDs, and the buckets leave them out.
+func keyByOrigin(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Aliases) (follows func(row int) bool) {
+	rows.Keys = slices.Clone(rows.Keys) // which may be the patients themselves
+	type claim struct {
+		catalog.Origin
+		patient uint64
+	}
+	best := map[uint64]claim{} // by the kept ID
+	for row, patient := range rows.Patients {
+		kept := aliases.Kept(patient)
+		if kept == patient && !aliases.IsKept(patient) {
+			continue
+		}
+		own := claim{aliases.OriginOf(patient), patient}
+		rows.Keys[row] = own.Key
+		other, isFound := best[kept]
+		if !isFound || own.Key > other.Key || own.Key == other.Key && other.IsBorrowed && (!own.IsBorrowed || patient < other.patient) {
+			best[kept] = own
 		}
 	}
-	for _, patient := range patients {
-		delete(lowest, patient)
+	return func(row int) bool {
+		patient := rows.Patients[row]
+		if kind == bucket.Delete {
+			return !aliases.OriginOf(patient).IsBorrowed
+		}
+		return best[aliases.Kept(patient)].patient == patient
 	}
-	standIns := map[uint64]uint64{}
-	for kept, patient := range lowest {
-		standIns[patient] = kept
-	}
-	return standIns
 }

@@ -23,7 +23,7 @@ import (
 // mostMovedBytes bounds the memory of the rows that one erasure moves between merged IDs, and keeps each parcel within one message.
 const mostMovedBytes = 192 << 20
 
-// ErrUpgrading refuses what a node of release 0.5.0 could not follow.
+// ErrUpgrading refuses what a node of the release before could not follow.
 var ErrUpgrading = apitypes.Errorf(http.StatusConflict, catalog.CodeUpgrading, `this can be done only once every node is upgraded: see "ration status"`)
 
 // Erase removes some patients from a dataset for good, and merges some IDs. It returns once no job can be charged for the earlier rows.
@@ -58,7 +58,7 @@ func (s *Service) openErasure(ctx context.Context, steward *catalog.User, datase
 		return w, stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case pairs > 0 && request.Restore:
 		return w, apitypes.Errorf(http.StatusBadRequest, "bad_request", "restore the list of erased patients and the lost days first, and then merge")
-	case pairs > 0 && !s.catalog.View().Allows(catalog.Release060):
+	case pairs > 0 && !s.catalog.View().Allows(catalog.Release070):
 		return w, ErrUpgrading
 	}
 	e, tickets := &erasure{request: request}, []string{request.Load}
@@ -130,7 +130,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 		return nil
 	}
 
-	asked := bucket.Lookup{Patients: slices.Clone(e.patients), ForMerge: readsRows && len(pairs.fresh) > 0, MostBytes: mostMovedBytes}
+	asked := bucket.Lookup{Patients: slices.Clone(e.patients), ForMerge: readsRows && len(pairs.fresh) > 0, WithDays: true, MostBytes: mostMovedBytes}
 	for _, pair := range pairs.fresh {
 		asked.Patients, asked.Leaving = append(asked.Patients, pair.From, pair.Into), append(asked.Leaving, pair.From)
 	}
@@ -166,7 +166,9 @@ func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased f
 		}
 	}
 	e.patients, e.outcome.MergedAndErased, e.rows = slices.AppendSeq(e.patients, maps.Keys(gone)), len(gone), bucket.Transfer{}
+	after := pairs.earlier.With(pairs.fresh, 0, true)
 	for _, own := range found {
+		own.Rows.NumberOldIDs(func(from uint64) uint64 { return after.OriginOf(from).Key })
 		e.rows.Take(own.Rows, func(from uint64) (uint64, bool) { return pairs.kept(from), !gone[pairs.kept(from)] })
 	}
 }
@@ -193,7 +195,7 @@ func (e *erasure) planTotals(dataset *catalog.Dataset, merged []catalog.Pair, no
 // addTo gives a load the erasure's rules, and a parcel for every bucket, also for one that has none of the patients.
 func (e *erasure) addTo(ctx context.Context, load *catalog.Load, store Store, dataset *catalog.Dataset) error {
 	if load.Rules = bucket.DrawsRoom; e.rows != nil {
-		load.Rules |= bucket.Merges
+		load.Rules |= bucket.Merges | bucket.CarriesHistory
 		rand.Read(load.Seed[:])
 	}
 	if e.request.Restore {

@@ -166,7 +166,7 @@ func (t *trial) checkReach() error {
 	switch {
 	case t.unreached != nil && t.unreached.IsRekeyed:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the key of a stored row of %s, apart from an ID that was merged, so it may be that row or a further one; "+
-			"load those whole days without --append, --correct or --delete, or give --append --repeats keep if it is a further one", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
+			"load both whole days at once, without --append, --correct or --delete, or give --append --repeats keep if it is a further one", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
 	case t.unreached != nil && t.unreached.IsAnothers:
 		return stop(apitypes.CodeUnsureRepeats, "the key of a row of %s is on another patient's stored row of %s, and a key names one row of a source; "+
 			"to give that row to this patient, first remove it with --delete. If they are two rows, export a key that differs between patients, "+

@@ -157,9 +157,7 @@ func (h *history) mergeIDs() {
 // idFor returns one of the IDs under which a sender may have a row's patient.
 func (h *history) idFor(r plainRow, l plainLoad) int {
 	switch {
-	case h.kind == "patients" && l.Delete: // which follows no merge
-		return r.patient() + 1
-	case h.hasKey && strings.Contains(h.key, "id") || h.random.IntN(2) == 0:
+	case h.kind == "patients" && !l.Delete, h.hasKey && strings.Contains(h.key, "id"), h.random.IntN(2) == 0:
 		return r.firstID() + 1
 	}
 	return r.patient() + 1

@@ -18,7 +18,7 @@ func pairsOf(ids ...uint64) (pairs []catalog.Pair) {
 
 func TestPairsLeadToOneKeptIDOrAreRefused(t *testing.T) {
 	t.Parallel()
-	earlier := new(catalog.Aliases).With(pairsOf(1, 2), 1).With(pairsOf(2, 3), 2)
+	earlier := new(catalog.Aliases).With(pairsOf(1, 2), 1, true).With(pairsOf(2, 3), 2, true)
 	for _, c := range []struct {
 		pairs []catalog.Pair
 		want  string

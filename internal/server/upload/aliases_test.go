@@ -1,0 +1,73 @@
+package upload_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/client/load"
+	"ration/internal/day"
+)
+
+func (c *cluster) mergeMembers(pairs ...string) {
+	c.Helper()
+	defer func(header string) { c.header = header }(c.header)
+	c.header = "from,into"
+	_, err := load.Erase(c.Context(), c.client, "members", "", load.EraseOptions{Pairs: c.write(append(pairs, ""))})
+	c.check(err)
+}
+
+func TestATableOfPatientsRemembersWhichIDARowCameUnder(t *testing.T) {
+	t.Parallel()
+	// Each step is a kind of load or a merge, its rows, and the values that the table then shows.
+	for _, steps := range [][]string{
+		{"replace 1,1 2,2 = 1 2", "merge 2,1 = 1", "correct 2,3 = 1", "append 2,2 = 1", "delete 2,0 = 1", "correct 1,4 2,5 = 4", "delete 1,0 ="},
+		{"replace 2,2 = 2", "merge 2,1 = 2", "append 2,2 = 2", "correct 2,3 = 3", "delete 2,0 ="},
+		{"replace 2,2 = 2", "merge 2,1 = 2", "delete 1,0 =", "append 2,3 = 3", "append 1,4 = 4", "delete 2,0 = 4"},
+		{"replace 2,2 = 2", "merge 2,1 = 2", "replace 1,3 = 3", "replace 2,5 = 5", "correct 2,6 = 6", "correct 1,7 = 7", "correct 2,4 = 7"},
+		{"replace 3,3 = 3", "merge 3,2 = 3", "merge 2,1 = 3", "correct 3,4 = 4", "correct 2,5 = 5", "correct 3,6 = 5", "delete 3,0 2,0 ="},
+	} {
+		for _, source := range []string{"", "north"} {
+			c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
+			c.header = "id,n"
+			for _, step := range steps {
+				action, want, _ := strings.Cut(step, " =")
+				kind, rows := strings.Fields(action)[0], strings.Fields(action)[1:]
+				if kind == "merge" {
+					c.mergeMembers(rows...)
+				} else {
+					options := load.Options{Table: "members", Undated: true, Source: source, Append: kind == "append", Correct: kind == "correct", Delete: kind == "delete"}
+					c.loaded(load.File(t.Context(), c.client, "members", c.write(append(rows, "")), options))
+				}
+				c.check(store.catchUp(c.members(), true))
+				shown := slices.Sorted(slices.Values(slices.Concat(store.rows(c, day.Undated).Values...)))
+				if got := fmt.Sprint(shown); got != "["+strings.TrimSpace(want)+"]" {
+					t.Fatalf("%q of %q leaves %s", step, steps, got)
+				}
+			}
+		}
+	}
+}
+
+func TestARowUnderTheOtherIDsKeyIsFoundOnAnyDay(t *testing.T) {
+	t.Parallel()
+	c, store := newMemoryCluster(t, membersWith(`{day: {column: date}, rows_per_day: 2, key: [id, visit],
+		columns: {n: {type: integer, min: 1, max: 9}, visit: {type: integer, min: 1, max: 9}}}`))
+	c.header = "id,date,n,visit"
+	send := func(options load.Options, from, to day.Day, rows ...string) error {
+		options.From, options.To, options.AllowEmptyDays = first+from, first+to, true
+		_, err := load.File(t.Context(), c.client, "members", c.write(append(rows, "")), options)
+		c.check(store.catchUp(c.members(), true))
+		return err
+	}
+	c.check(send(load.Options{}, -60, 0, fmt.Sprintf("1,%s,1,1", first-60)))
+	c.mergeMembers("1,2")
+	c.check(store.catchUp(c.members(), true))
+	moved := fmt.Sprintf("2,%s,1,1", first)
+	for _, options := range []load.Options{{}, {Append: true}, {Correct: true}, {Delete: true}} {
+		c.stopsAsUnsure("an ID that was merged", send(options, 0, 0, moved))
+	}
+	c.check(send(load.Options{AllowFewer: true}, -60, 0, moved))
+	c.check(send(load.Options{}, 1, 1, fmt.Sprintf("1,%s,2,1", first+1))) // another visit, which has the same number
+}
