@@ -17,7 +17,7 @@ import (
 
 // A HeldLoad is a load by a source's own user that a guard has stopped.
 type HeldLoad struct {
-	// Load has no parcels and no source's number. Its Version is that of the hold, by which stewards name it.
+	// Load has no source's number, and no parcels once it is settled. Its Version is that of the hold, by which stewards name it.
 	Load
 	SourceName string
 	Received   time.Time
@@ -68,6 +68,7 @@ func (h HeldLoads) lastVersion() uint64 {
 func (h HeldLoads) settling(held *HeldLoad, version uint64, isAccepted bool) HeldLoads {
 	settled, next := *held, slices.Clone(h)
 	settled.Request, settled.Settled, settled.IsAccepted = nil, version, isAccepted
+	settled.Parcels = nil
 	next[slices.Index(h, held)] = &settled
 	return next
 }
@@ -153,6 +154,7 @@ func (v *draft) holdLoad(entry *catalogpb.Entry) error {
 		d.noteDecided(held.Load, change)
 		d.noteReceived(held.Load, held.SourceName)
 		held.Source, d.Held = 0, append(slices.Clip(d.Held), held)
+		held.Parcels = parcelsOfRequest(hold.Request)
 		return nil
 	})
 }

@@ -18,6 +18,9 @@ func checkLostDays(view *catalog.View, reports []Report) (found Problems) {
 			switch dataset := view.Dataset(lost.Dataset); {
 			case slices.Contains(known, lost):
 				continue
+			case lost.Held != 0:
+				found.Add(rowsLost, "every copy of the held load %d of %s is lost", lost.Held, lost.Dataset).
+					Advise(mountOr + "dismiss that load and have its source send the file again")
 			case lost.Days == day.UndatedRange:
 				found.Add(rowsLost, "every copy of a table of patients in %s is lost", lost.Dataset).Advise(mountOr + "load that table again")
 			case dataset != nil && dataset.IsRetired(lost.Days.Last):

@@ -59,7 +59,11 @@ func (r Restorer) Drill(ctx context.Context) (drill Drill, err error) {
 	}
 	rows, err := r.checkRows(ctx, view)
 	for _, days := range rows.Lost {
-		faults = append(faults, fmt.Errorf("the vault lacks the rows of %s for %s", days.Dataset, days.Days))
+		if days.Held != 0 {
+			faults = append(faults, fmt.Errorf("the vault lacks the rows of the held load %d of %s", days.Held, days.Dataset))
+		} else {
+			faults = append(faults, fmt.Errorf("the vault lacks the rows of %s for %s", days.Dataset, days.Days))
+		}
 	}
 	pieces, unread := vocabularystore.CheckVault(ctx, vault.Patient(r.Store), view)
 	if err = errors.Join(err, unread); pieces > 0 {

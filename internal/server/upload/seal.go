@@ -15,7 +15,7 @@ import (
 // nodes can make, and the client hands them all in with the commit. So a commit can name only its own load's parcels.
 
 func (s *Service) seal(t ticket, parcels []catalog.Parcel) []byte {
-	content, _ := binary.Append(nil, binary.LittleEndian, parcels) // fails only for a type without a fixed size
+	content := catalog.EncodeParcels(parcels)
 	return append(s.sealOf(t, content), content...)
 }
 
@@ -34,8 +34,8 @@ func (s *Service) unseal(t ticket, parts [][]byte) (all []catalog.Parcel, _ erro
 		if len(part) < sha256.Size+parcelBytes || !hmac.Equal(part[:sha256.Size], s.sealOf(t, part[sha256.Size:])) {
 			return nil, incomplete
 		}
-		parcels := make([]catalog.Parcel, (len(part)-sha256.Size)/parcelBytes)
-		if _, err := binary.Decode(part[sha256.Size:], binary.LittleEndian, parcels); err != nil || parcels[0].Days.First != next {
+		parcels := catalog.DecodeParcels(part[sha256.Size:])
+		if parcels[0].Days.First != next {
 			return nil, incomplete
 		}
 		all, next = append(all, parcels...), parcels[0].Days.Last+1

@@ -2,14 +2,12 @@ package segmentstore
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/cluster/transport"
 	"ration/internal/vault"
 )
 
@@ -48,12 +46,7 @@ func TestAHeldLoadKeepsItsParcelsUntilItIsDismissed(t *testing.T) {
 		s := c.node(1).store
 		c.must(errors.Join(c.node(1).Await(s.ctx, c.view().Version), s.FillVault(s.ctx), c.load(1, allDays, bucket.Erase)))
 		c.settle()
-		load, view := must(c.put(1, oldDays, bucket.Replace)), c.view()
-		name := c.dataset().Schema.Name
-		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_HoldLoad{HoldLoad: &catalogpb.HoldLoad{Begun: view.Version, Load: &catalogpb.CommitLoad{
-			Dataset: name, LoadId: load.ID, FirstDay: int32(oldDays.First), LastDay: int32(oldDays.Last), Delivery: new(catalogpb.Delivery),
-			Begun: view.Version, History: c.dataset().History(view.Version), Counted: view.Version,
-		}}}}))
+		load, name := c.hold(), c.dataset().Schema.Name
 		cleaner, parcel := s.NewVaultCleaner(), parcelFileOf(1, &load, load.Parcels[0])
 		expectKept := func(want bool) {
 			for range 3 {
@@ -67,12 +60,9 @@ func TestAHeldLoadKeepsItsParcelsUntilItIsDismissed(t *testing.T) {
 		}
 		c.settle()
 		expectKept(true)
-		for id := range transport.NodeID(3) { // as after a restore on empty disks
-			c.node(id+1).store.endLease(1, load.ID)
-		}
-		c.eventually("no node has the parcel", func() bool {
-			return !slices.ContainsFunc(c.ids(), func(id transport.NodeID) bool { return c.node(id).store.localFiles.has(parcel.key) })
-		})
+		c.emptyEveryDisk() // as in a restore
+		s = c.node(1).store
+		cleaner = s.NewVaultCleaner()
 		c.must(s.Confirm(s.ctx, c.dataset(), load))
 		expectKept(true)
 		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_DismissLoad{DismissLoad: &catalogpb.DismissLoad{Dataset: name, LoadId: load.ID}}}))

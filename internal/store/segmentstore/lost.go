@@ -52,7 +52,7 @@ func (f *fetcher) mayHaveAllFiles(ctx context.Context, dataset *catalog.Dataset)
 func (f *fetcher) anyNewestFiles(ctx context.Context, dataset *catalog.Dataset, pass func(b bucketID, keys []key, isComplete bool) bool) bool {
 	defer f.localDisk.localFiles.beginTask()()
 	newest := *dataset
-	newest.Storage = &catalog.Storage{Oldest: dataset.Storage.Newest, Newest: dataset.Storage.Newest}
+	newest.Held, newest.Storage = nil, &catalog.Storage{Oldest: dataset.Storage.Newest, Newest: dataset.Storage.Newest}
 	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
 		err := f.learnManifests(ctx, &newest, b)
 		files, isComplete := f.manifestCache.liveFiles(&newest, b)
@@ -119,19 +119,20 @@ func (a *availability) lacksRetiredRecord(dataset *catalog.Dataset) bool {
 	return dataset.Retired != nil && a.needsLostFile(dataset, day.Range{First: dataset.Oldest, Last: *dataset.Retired})
 }
 
-// lostDays returns the loaded days on which a new job could never be answered, and the retired ones if they stop loads.
+// lostDays returns the loaded days on which a new job could never be answered, the retired ones if they stop loads, and those of lost held loads.
 func (a *availability) lostDays() (lost []LostDays) {
 	for _, dataset := range datasetsOf(a.view()) {
 		if a.lacksRetiredRecord(dataset) {
-			lost = append(lost, LostDays{dataset.Schema.Name, day.Range{First: dataset.Oldest, Last: *dataset.Retired}})
+			lost = append(lost, LostDays{Dataset: dataset.Schema.Name, Days: day.Range{First: dataset.Oldest, Last: *dataset.Retired}})
 		}
 		var days []day.Range
 		for _, span := range dataset.Stored() {
 			days = a.appendLost(days, dataset, day.Range{First: span.From, Last: span.To})
 		}
 		for _, joined := range days {
-			lost = append(lost, LostDays{dataset.Schema.Name, joined})
+			lost = append(lost, LostDays{Dataset: dataset.Schema.Name, Days: joined})
 		}
+		lost = append(lost, a.lostHeldLoads(dataset)...)
 	}
 	return lost
 }

@@ -277,14 +277,13 @@ func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[l
 	// A view that is behind would take a committed load for an abandoned one. A fresh one was the newest long
 	// after any lease that has run out was last renewed, and so after the commit that may have followed.
 	isFresh := s.config.Catalog.Age() < s.limits.lease/4 && s.view() == view
-	loads, held := map[loadKey]bool{}, heldLoads(view)
+	loads := map[loadKey]bool{}
 	for _, c := range copies {
 		if dataset := view.DatasetByID(c.key.dataset); dataset != nil && dataset.IsDeleted() {
 			continue
 		}
 		// A commit reaches no node before it reaches the vault, which may have lost the load's parcels too.
-		// A held load waits for a steward, however long that takes.
-		if c.key.kind == parcelFile && (view.Vault != nil && s.config.Vault.Outage() != nil || held[loadKey{c.key.dataset, c.key.owner}]) && time.Since(*c.renewed.Load()) < s.limits.lease {
+		if c.key.kind == parcelFile && view.Vault != nil && s.config.Vault.Outage() != nil && time.Since(*c.renewed.Load()) < s.limits.lease {
 			c.renew()
 		}
 		if c.key.kind == parcelFile && (!isFresh || time.Since(*c.renewed.Load()) < s.limits.lease) {
@@ -294,6 +293,11 @@ func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[l
 	for _, dataset := range datasetsOf(view) {
 		for id := range dataset.CommittedIDs {
 			delete(loads, loadKey{dataset.ID, id})
+		}
+		for _, held := range dataset.Held {
+			if !held.KeepsRows(dataset) {
+				delete(loads, loadKey{dataset.ID, held.ID})
+			}
 		}
 	}
 	return loads

@@ -188,27 +188,6 @@ func checkpointsOf(dataset *catalog.Dataset) []*catalog.Checkpoint {
 	return []*catalog.Checkpoint{dataset.Storage.Newest}
 }
 
-// liveFiles lists a bucket's live files. The list is complete only if its manifests are in memory.
-func (mc *manifestCache) liveFiles(dataset *catalog.Dataset, b bucketID) (files []liveFile, isComplete bool) {
-	files, isComplete = parcelsOf(dataset.ID, b, dataset.LoadsAfter(dataset.Storage.Oldest.Version)...), true
-	for _, checkpoint := range checkpointsOf(dataset) {
-		if checkpoint.Number > 0 {
-			files = append(files, manifestFileOf(dataset.ID, checkpoint, b))
-		}
-		if m := mc.knownManifest(dataset.ID, checkpoint, b); m != nil {
-			files = append(files, m.files...)
-		} else {
-			isComplete = false
-		}
-	}
-	listed := make(map[liveFile]bool, len(files))
-	return those(files, func(file liveFile) bool {
-		isNew := !listed[file]
-		listed[file] = true
-		return isNew
-	}), isComplete
-}
-
 // learnManifests brings a bucket's manifests into memory.
 func (f *fetcher) learnManifests(ctx context.Context, dataset *catalog.Dataset, b bucketID) (err error) {
 	for _, checkpoint := range checkpointsOf(dataset) {

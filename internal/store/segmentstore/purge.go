@@ -167,11 +167,6 @@ func (s *Store) hasLeftovers(dataset *catalog.Dataset, k leftoverKey, names map[
 			delete(names, nameOf(file))
 		}
 	}
-	held := heldLoads(s.view())
-	maps.DeleteFunc(names, func(name string, _ bool) bool {
-		load, isParcel := loadOfFile(name)
-		return isParcel && held[load.loadKey]
-	})
 	left := s.leftovers.remain(k, names)
 	s.watchLoads(left)
 	return len(left) > 0

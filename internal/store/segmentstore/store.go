@@ -295,6 +295,8 @@ type Status struct {
 type LostDays struct {
 	Dataset string
 	Days    day.Range
+	// Held is the number of the held load whose rows these are, or 0 for stored rows.
+	Held uint64
 }
 
 // Status returns figures for operators.

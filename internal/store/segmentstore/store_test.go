@@ -258,14 +258,14 @@ func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 				}
 				for _, id := range c.ids() {
 					s := c.node(id).store
-					c.eventually("the days are named", func() bool { return slices.Equal(s.Status().Lost, []LostDays{{"visits", lost}}) })
+					c.eventually("the days are named", func() bool { return slices.Equal(s.Status().Lost, []LostDays{{Dataset: "visits", Days: lost}}) })
 					if s.Reachable(c.dataset(), oldDays) || s.Reachable(c.dataset(), newDays) == (lost == allDays) {
 						c.t.Error("just the lost days should be out of reach")
 					}
 				}
 				c.must(c.load(2, day.Range{First: lost.First, Last: lost.First + 9}, bucket.ReplaceAll))
 				lost.First += 10
-				c.eventually("the other days are named", func() bool { return slices.Equal(c.node(3).store.Status().Lost, []LostDays{{"visits", lost}}) })
+				c.eventually("the other days are named", func() bool { return slices.Equal(c.node(3).store.Status().Lost, []LostDays{{Dataset: "visits", Days: lost}}) })
 				if err := c.scan(1, c.view(), lost); !errors.Is(err, ErrUnavailable) {
 					c.t.Errorf("a scan of the lost days gave %v", err)
 				}
@@ -375,7 +375,7 @@ func TestTheVaultKeepsJustTheLiveFiles(t *testing.T) {
 		files, _ := s.liveFiles(c.dataset(), firstBucket)
 		oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
 		c.must(c.vault.Delete(s.ctx, oldest.vaultName()))
-		if _, lost, _ := c.checkVault(); !slices.Equal(lost, []LostDays{{"visits", oldDays}}) {
+		if _, lost, _ := c.checkVault(); !slices.Equal(lost, []LostDays{{Dataset: "visits", Days: oldDays}}) {
 			c.t.Errorf("a drill finds %v lost", lost)
 		}
 		if text := (namelessError{errors.New(oldest.vaultName())}).Error(); !strings.HasSuffix(text, "/…") {

@@ -71,19 +71,6 @@ func loadOfFile(name string) (_ watchedLoad, isParcel bool) {
 	return watchedLoad{loadKey{folder.dataset, folder.owner}, folder}, err == nil
 }
 
-// heldLoads returns those whose parcels stay until a steward settles them. Each began after its dataset's last withdrawal.
-func heldLoads(view *catalog.View) map[loadKey]bool {
-	loads := map[loadKey]bool{}
-	for _, dataset := range view.Datasets() {
-		for _, held := range dataset.Held {
-			if held.KeepsRows(dataset) {
-				loads[loadKey{dataset.ID, held.ID}] = true
-			}
-		}
-	}
-	return loads
-}
-
 // endIdleLoads is one round. It repeats in the next whatever has failed.
 func (s *Store) endIdleLoads() (pause time.Duration) {
 	const nodesPerRound = 20

@@ -44,10 +44,7 @@ func (c *VaultCheck) Run(ctx context.Context, view *catalog.View) (found Vaulted
 			}
 		}
 		for _, b := range bucketsOf(dataset) {
-			add(parcelsOf(dataset.ID, b, dataset.LoadsAfter(dataset.Storage.Oldest.Version)...)...)
-			for _, checkpoint := range those(checkpointsOf(dataset), func(checkpoint *catalog.Checkpoint) bool { return checkpoint.Number > 0 }) {
-				add(manifestFileOf(dataset.ID, checkpoint, b))
-			}
+			add(namedFiles(dataset, b)...)
 		}
 		roots := slices.Collect(maps.Values(files))
 		if err := c.read(ctx, dataset, roots, &found); err != nil {
@@ -84,10 +81,7 @@ func (c *VaultCheck) read(ctx context.Context, dataset *catalog.Dataset, files [
 		if !vault.IsLost(err) {
 			return err
 		}
-		days := LostDays{dataset.Schema.Name, dataset.LoadedDays()}
-		if file.days.Len() > 0 {
-			days.Days = days.Days.Intersect(file.days)
-		}
+		days := lostWith(dataset, file)
 		if !slices.Contains(found.Lost, days) {
 			found.Lost = append(found.Lost, days)
 		}
