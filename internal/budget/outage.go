@@ -90,6 +90,16 @@ func (c *ceilingRules) UnderCeilings(days day.Range) bool {
 	return true
 }
 
+// PassedCeiling reports whether one of some days would be above its logged ceiling even without its holds, and without some of its spend.
+func (c *ceilingRules) PassedCeiling(days day.Range, without map[day.Day]privacy.Rho) bool {
+	for r, i := range c.loadedDays(days) {
+		if r.used[i]-r.held[i]-without[r.day(i)] > r.ceilings[i] {
+			return true
+		}
+	}
+	return false
+}
+
 // Reach says how a shard's leader stands with the vault.
 type Reach uint8
 

@@ -71,6 +71,9 @@ func (*machine) Resume(uint64) {}
 // Ceilings names the last version that a record lets the nodes have.
 func (m *machine) Ceilings([]byte) []byte { return binary.AppendUvarint(nil, m.view.Version) }
 
+// Extent is not needed, as the store says which versions are shipped.
+func (*machine) Extent() uint64 { return 0 }
+
 func (m *machine) Shipped(index uint64, ceilings []byte) {
 	m.shippedIndex, m.outage = index, false
 	if shipped, _ := binary.Uvarint(ceilings); shipped > max(m.publishable(), m.publishing) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -105,9 +106,33 @@ func (c *localCopy) hasCopyToSalvage() bool {
 }
 
 // Salvage returns nil once every change in a replica's kept state is in the catalog, or
-// has been reported as lost.
+// has been reported as lost. A change that waited for the vault was never confirmed, and no node or shard has followed it.
+// So it is dropped, unless it is a revocation, whose tokens the nodes have been refusing.
 func (c *healer) Salvage(ctx context.Context, kept kv.Store) error {
-	return c.salvage(ctx, storedEntries(kept))
+	history, unpublished := c.splitAtPublished(kept)
+	if err := c.salvage(ctx, history); err != nil {
+		return err
+	}
+	own, err := c.log().after(uint64(firstStoredVersion+len(history)-1), math.MaxInt)
+	since := decodeEntries(own)
+	for _, entry := range decodeEntries(unpublished) {
+		if err == nil && !slices.ContainsFunc(since, func(again *catalogpb.Entry) bool { return bytes.Equal(again.Id, entry.Id) }) {
+			err = c.repeatRevocation(ctx, entry, since)
+		}
+	}
+	return err
+}
+
+// splitAtPublished divides a replica's entries, from version 2, as machine.publishable does.
+func (c *localCopy) splitAtPublished(store kv.Store) (published, waiting [][]byte) {
+	entries := storedEntries(store)
+	attach := slices.IndexFunc(entries, func(encoded []byte) bool { return decodeEntry(encoded).GetAttachVault() != nil })
+	if attach < 0 && c.FirstView().Vault == nil {
+		return entries, nil
+	}
+	version, _ := binary.Uvarint(store.Get([]byte{publishedKey}))
+	count := max(attach+1, int(version)+1-firstStoredVersion)
+	return entries[:count], entries[count:]
 }
 
 // salvage is given another history, from version 2. Several nodes may be given the same

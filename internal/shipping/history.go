@@ -38,6 +38,9 @@ func decode[M proto.Message](data []byte, message M) M {
 // EpochOf returns the epoch that a replica's store belongs to.
 func EpochOf(store kv.Store) Epoch { return Epoch(loadProgress(store).Epoch) }
 
+// NotedExtent returns how much of its machine's Extent a replica's store knows the vault to have had.
+func NotedExtent(store kv.Store) uint64 { return loadProgress(store).Noted.GetExtent() }
+
 // A link is an entry and its position.
 type link struct {
 	entry *Entry

@@ -24,6 +24,8 @@ type Gated interface {
 	// Ceilings returns the ceilings of a record whose head is the last applied entry, given
 	// those of the record that it is to replace. It is called only while leading.
 	Ceilings(replaced []byte) []byte
+	// Extent is a number that grows with what the machine has logged. The log notes how much of it was shipped: see NotedExtent.
+	Extent() uint64
 	// Shipped tells a leader that a swap of its own has landed, or that it has read a record
 	// whose head its log contains. Index is that of the head. It ends an outage.
 	Shipped(index uint64, ceilings []byte)

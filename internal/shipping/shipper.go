@@ -287,7 +287,7 @@ func (l *leader) read() {
 		l.adoptFiles(found.Record)
 		// A vault that can be read and not written is still in an outage.
 		if found.GetHead() != nil && (!found.Head.is(l.shipped.GetHead()) || !l.behind()) {
-			l.tellShipped(found.Record)
+			l.tellShipped(found.Record, l.extentAt(found.Head))
 		}
 	})
 }
@@ -334,7 +334,7 @@ func (l *leader) swapIfChanged() bool {
 		Snapshot: l.draft.snapshot, ChunkBytes: l.draft.chunkBytes, Sealed: l.draft.tail.start, Tail: entriesOf(l.draft.tail.links),
 	}
 	var landed Reading
-	nonce := l.Env.Random()
+	nonce, extent := l.Env.Random(), l.Machine.Extent()
 	l.calling, l.calledAt = true, l.now
 	l.call(func(files Files) (err error) {
 		landed, err = old.replace(files, next, nonce)
@@ -347,7 +347,7 @@ func (l *leader) swapIfChanged() bool {
 		}
 		l.known, l.fault = &landed, ""
 		l.noteSuccess()
-		l.tellShipped(landed.Record)
+		l.tellShipped(landed.Record, extent)
 	})
 	return true
 }
@@ -357,11 +357,19 @@ func (l *leader) needsRefresh() bool {
 	return l.passed(refreshInterval, time.UnixMilli(l.known.UnixMillis)) && l.passed(refreshInterval, l.swappedAt)
 }
 
-func (l *leader) tellShipped(record *Record) {
+// extentAt returns a lower bound, unless the head is the last applied entry.
+func (l *leader) extentAt(head *Position) uint64 {
+	if head.is(l.history.Applied) {
+		return l.Machine.Extent()
+	}
+	return max(l.shipped.GetExtent(), l.history.Noted.GetExtent())
+}
+
+func (l *leader) tellShipped(record *Record, extent uint64) {
 	if l.mayUseAllowance {
 		l.unguarded = l.history.Applied.GetIndex()
 	}
-	l.shipped, l.wait = &Note{Serial: record.Serial, Head: record.Head}, wait{}
+	l.shipped, l.wait = &Note{Serial: record.Serial, Head: record.Head, Extent: extent}, wait{}
 	l.Machine.Shipped(record.Head.Index, record.Ceilings)
 }
 

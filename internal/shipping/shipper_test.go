@@ -110,6 +110,7 @@ func (d *diary) Ceilings([]byte) []byte             { return []byte("ceilings") 
 func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage, d.spends = index, false, false }
 func (d *diary) Resume(index uint64)                { d.resumed = index }
 func (d *diary) Slow()                              { d.outage, d.slow = true, true }
+func (*diary) Extent() uint64                       { return 0 }
 func (*diary) CallTook(time.Duration)               {}
 func (d *diary) Noted(index uint64)                 { d.noted = index }
 func (d *diary) Outage(spends bool)                 { d.outage, d.slow, d.spends = true, false, spends }

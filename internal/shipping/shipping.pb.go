@@ -639,7 +639,9 @@ type Note struct {
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Head   *Position              `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	// In place of the other fields, why a record has fenced the group.
-	Fence         string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// At most the machine's Extent at the head. Releases up to 0.6.0 leave it 0.
+	Extent        uint64 `protobuf:"varint,4,opt,name=extent,proto3" json:"extent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *Note) GetFence() string {
 		return x.Fence
 	}
 	return ""
+}
+
+func (x *Note) GetExtent() uint64 {
+	if x != nil {
+		return x.Extent
+	}
+	return 0
 }
 
 // Progress is what shipping keeps in a replica's store.
@@ -817,11 +826,12 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"unixMillis\"2\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"c\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"{\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12-\n" +
 	"\x04head\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\x04head\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\tR\x05fence\"\x98\x01\n" +
+	"\x05fence\x18\x03 \x01(\tR\x05fence\x12\x16\n" +
+	"\x06extent\x18\x04 \x01(\x04R\x06extent\"\x98\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\aapplied\x12+\n" +

@@ -14,7 +14,8 @@ import (
 )
 
 // The catalog decides a change, but the shards decide charges. So a change binds
-// only once every shard that could charge under the old state has logged it. The
+// only once every shard that could charge under the old state has logged it, and
+// has shipped that to any vault, which then fences a shard that is rolled back. The
 // Await methods return nil from then on. Their error says where it is not in
 // force yet; those shards log it by themselves as soon as they can.
 
@@ -60,7 +61,8 @@ func (c *Client) AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days d
 	if replaced, _ := dataset.AsOf(version - 1).Version(days); replaced > 0 {
 		shards = c.homesOf(dataset, days)
 	}
-	read := &pb.Read{CatalogVersion: version, CeilingsOf: dataset.ID, First: int32(days.First), Last: int32(days.Last)}
+	read := c.readBinding(version)
+	read.CeilingsOf, read.First, read.Last = dataset.ID, int32(days.First), int32(days.Last)
 	return errNotInForce("The load", c.lacking(ctx, shards, read), "don't load the rows again")
 }
 
@@ -73,12 +75,21 @@ func (c *Client) homesOf(dataset *catalog.Dataset, days day.Range) []int {
 }
 
 func (c *Client) await(ctx context.Context, change string, shards []int, version uint64) error {
-	return errNotInForce(change, c.lacking(ctx, shards, &pb.Read{CatalogVersion: version}), repeatAdvice)
+	return errNotInForce(change, c.lacking(ctx, shards, c.readBinding(version)), repeatAdvice)
 }
 
 // awaitLiving waits for every shard but the frozen ones, which can charge nothing under any state.
 func (c *Client) awaitLiving(ctx context.Context, change string, version uint64) error {
-	return errNotInForce(change, c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), &pb.Read{CatalogVersion: version})), repeatAdvice)
+	return errNotInForce(change, c.livingLacking(ctx, c.readBinding(version)), repeatAdvice)
+}
+
+// readBinding is answered by a shard on which a version of the catalog binds.
+func (c *Client) readBinding(version uint64) *pb.Read {
+	return &pb.Read{CatalogVersion: version, Shipped: c.host.View().Vault != nil}
+}
+
+func (c *Client) livingLacking(ctx context.Context, read *pb.Read) []int {
+	return c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), read))
 }
 
 func (c *Client) lacking(ctx context.Context, shards []int, read *pb.Read) (lacking []int) {

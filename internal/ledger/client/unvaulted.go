@@ -9,9 +9,9 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
-// AwaitVault waits until every shard has logged a vault and its present allowance.
+// AwaitVault waits until every shard has logged a vault and its present allowance. Their first shipments may take far longer.
 func (c *Client) AwaitVault(ctx context.Context, vault *catalog.Vault) error {
-	return c.awaitLiving(ctx, "The vault's allowance", vault.AllowanceVersion)
+	return errNotInForce("The vault's allowance", c.livingLacking(ctx, &pb.Read{CatalogVersion: vault.AllowanceVersion}), repeatAdvice)
 }
 
 // ShippedPin is like OldestPin, and holds after any restore too. It fails in an outage of the vault.

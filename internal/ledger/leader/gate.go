@@ -42,6 +42,8 @@ type gate struct {
 	spend          *shippedSpend // the Machine's
 	// lateVotes are the replies with a yes that an outage has let through the gate unshipped.
 	lateVotes []lateVote
+	// versions are those of the catalog that the shard has logged, in order, from the last that is known to be shipped.
+	versions []loggedVersion
 
 	vaultCeilings, loggedCeilings []byte // as this leader last heard of them, and logged them
 	loggingCeilings               bool
@@ -67,6 +69,21 @@ type withheldOutcome struct {
 }
 
 const withheldLife = time.Minute
+
+// A loggedVersion of the catalog is in the entries up to an index.
+type loggedVersion struct{ version, index uint64 }
+
+// noteVersion follows the start of a term, and each entry that logs the catalog.
+func (g *gate) noteVersion() {
+	for len(g.versions) > 1 && (g.versions[1].index <= g.head || !g.Attached()) {
+		g.versions = g.versions[1:]
+	}
+	g.versions = append(g.versions, loggedVersion{g.CatalogVersion(), g.applied})
+}
+
+func (g *gate) hasShippedVersion(version uint64) bool {
+	return slices.ContainsFunc(g.versions, func(logged loggedVersion) bool { return logged.version >= version && logged.index <= g.head })
+}
 
 type lateVote struct {
 	pendingReply

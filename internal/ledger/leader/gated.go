@@ -27,6 +27,9 @@ func (m *Machine) Ceilings(replaced []byte) []byte {
 	return m.shard.Ceilings(replaced)
 }
 
+// Extent counts the charges of all datasets.
+func (m *Machine) Extent() uint64 { return m.spend.charges }
+
 // Shipped tells a leader that the vault has its log up to an index, with these ceilings.
 func (m *Machine) Shipped(index uint64, ceilings []byte) {
 	if l := m.leader; l != nil {

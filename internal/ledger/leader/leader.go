@@ -86,6 +86,7 @@ func newLeader(s *state.Shard, term, applied uint64, spend *shippedSpend, env En
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
 	l.linkParts()
+	l.noteVersion()
 	l.answerWatcher = func(to caller, job pb.Key) { l.replyRecord(to, job, false) }
 	l.isAwaited = func() bool { return len(l.settling) > 0 }
 	return l
@@ -259,6 +260,7 @@ func (l *leader) followCatalog() {
 	l.configuring = configure
 	l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(state.Result) {
 		l.configuring = nil
+		l.noteVersion()
 		if after == 0 {
 			l.expiries = allExpiries(l.Shard)
 		}

@@ -153,9 +153,13 @@ func (r *reader) replyToRead(to caller, read *pb.Read, reply *pb.Reply) {
 		return
 	}
 	r.gate.atGate(func(shipped bool) {
+		// A loose read asks only that its version of the catalog is shipped. On a slow vault the newest entries never are.
+		asksForVersion := read.Shipped && read.Freshness == pb.Freshness_FRESHNESS_LOOSE
 		switch {
-		case shipped:
+		case shipped || asksForVersion && r.gate.hasShippedVersion(read.CatalogVersion):
 			r.mail.post(to, reply)
+		case asksForVersion:
+			r.mail.post(to, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		case !read.Shipped:
 			r.mail.post(to, r.gate.spend.shownInOutage(read, reply))
 		}

@@ -19,7 +19,7 @@ func (c *cluster) loseToRollback(job *pb.Job) (record *pb.Record, kept []state.K
 	save := func() (states []state.Kept) {
 		for _, m := range c.members {
 			m.machine.Savepoint()
-			states = append(states, state.OpenKept(maps.Clone(m.store)))
+			states = append(states, state.OpenKept(m.machine.shard.Index(), len(c.members), maps.Clone(m.store)))
 		}
 		return states
 	}
@@ -90,7 +90,7 @@ func TestAHomeGivesARecoveredChargeToItsOtherShardsOnce(t *testing.T) {
 	c := newCluster(t, 2, immediate())
 	job := newJob("lost", 20, 40, 10)
 	_, kept := c.loseToRollback(job)
-	onlyHome := []state.Kept{state.OpenKept(kv.Memory{}), state.OpenKept(kv.Memory{})}
+	onlyHome := []state.Kept{state.OpenKept(0, 2, kv.Memory{}), state.OpenKept(1, 2, kv.Memory{})}
 	onlyHome[c.homeOf(job)] = kept[c.homeOf(job)]
 	for _, states := range [][]state.Kept{onlyHome, kept} {
 		c.recover(states)
@@ -117,7 +117,7 @@ func TestAKeptHoldIsSpentOnlyIfItsHomeCommittedIt(t *testing.T) {
 	c.run(100 * time.Millisecond)
 	c.wantBalance(20, 27, 110, 0)
 	voter.machine.Savepoint()
-	kept := state.OpenKept(maps.Clone(voter.store))
+	kept := state.OpenKept(voter.machine.shard.Index(), len(c.members), maps.Clone(voter.store))
 
 	voter.store, voter.machine = before, nil
 	voter.down = true

@@ -2,13 +2,16 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
 )
 
 // A machine that is rolled back unnoticed can make a shard lose charges whose answers
@@ -17,12 +20,42 @@ import (
 
 // Kept is the state of a replica that had committed entries which its shard has lost.
 type Kept struct {
-	Store   kv.Store
-	records *records
+	Store kv.Store
+	shard *Shard
 }
 
 // OpenKept only ever reads store.
-func OpenKept(store kv.Store) Kept { return Kept{store, openRecords(store, func([]byte) {})} }
+func OpenKept(index, shards int, store kv.Store) Kept {
+	return Kept{store, Open(index, shards, store, func([]byte) {})}
+}
+
+// CatalogVersion returns the last that the state has logged.
+func (k Kept) CatalogVersion() uint64 { return k.shard.CatalogVersion() }
+
+// Gated reports, for each of a dataset's last charges and holds as Charges yields them, whether
+// nothing could be released for it before the vault had it. See journal/salvage-with-a-vault.md.
+func (k Kept) Gated(dataset uint32, last []ledger.Charge) []bool {
+	gated := make([]bool, len(last))
+	allowance, attached := k.shard.Allowance()
+	if !attached || k.shard.shippedEdition != k.shard.edition {
+		return gated // some of them may be from before the vault, or from under another allowance
+	}
+	book, later := k.shard.Dataset(dataset).Book(), map[day.Day]privacy.Rho{}
+	for i, charge := range slices.Backward(last) {
+		claim := charge.Claim()
+		gated[i] = allowance.None() ||
+			charge.ID != "" && (claim.IsWide() || claim.Project != 0 || book.PassedCeiling(claim.Days, later))
+		for d := claim.Charged().First; d <= claim.Charged().Last && !allowance.None(); d++ {
+			later[d] = min(later[d]+claim.CostOn(d), math.MaxInt64/2)
+		}
+	}
+	return gated
+}
+
+// IsStored reports whether a home's charge has had its answer stored, which shows that its seed was released.
+func (k Kept) IsStored(charge ledger.Charge) bool {
+	return charge.ID != "" && k.record(charge).GetDraw().GetAnswerSha256() != nil
+}
 
 func (k Kept) header() *pb.Header { return pb.Decode[pb.Header](k.Store.Get([]byte{prefixHeader})) }
 
@@ -61,7 +94,7 @@ func (k Kept) Charges(dataset uint32) iter.Seq[ledger.Charge] {
 func (k Kept) Lost(charge ledger.Charge) *pb.LostCharge {
 	lost := &pb.LostCharge{Charge: charge.Append(nil)}
 	if charge.ID != "" {
-		lost.Record = k.record(pb.Key{Analyst: charge.Analyst, ID: charge.ID})
+		lost.Record = k.record(charge)
 	}
 	lost.Held = slices.ContainsFunc(k.header().GetHolds(), func(hold *pb.Hold) bool {
 		return hold.Attempt.ID() == pb.AttemptOf(charge).ID()
@@ -69,13 +102,8 @@ func (k Kept) Lost(charge ledger.Charge) *pb.LostCharge {
 	return lost
 }
 
-func (k Kept) record(key pb.Key) *pb.Record {
-	for _, encoded := range pb.Decode[pb.YoungJobs](k.Store.Get([]byte{prefixYoung})).GetRecords() {
-		if record := pb.Decode[pb.Record](encoded); record.Job.Key() == key {
-			return record
-		}
-	}
-	return pb.Decode[pb.Record](k.records.get(key))
+func (k Kept) record(charge ledger.Charge) *pb.Record {
+	return k.shard.Record(pb.Key{Analyst: charge.Analyst, ID: charge.ID})
 }
 
 // MustDecodeCharges reads what a shard has encoded.

@@ -8,7 +8,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/kv"
-	"ration/internal/ledger/client"
 )
 
 // salvage deals with a state that has committed entries which its group has lost. The state
@@ -26,7 +25,7 @@ func (n *node) salvage(ctx context.Context, group replica.GroupID, kept kv.Store
 		return err
 	}
 	n.logger.Error("charges that a rollback lost are back in the ledger; budget may have been spent twice", "group", group)
-	return n.catalog.ReportRecovery(ctx, shard, client.HashKept(kept))
+	return n.catalog.ReportRecovery(ctx, shard, n.ledger.HashKept(shard, kept))
 }
 
 // reportExposure waits for the catalog to take back what it lost, which any other change would prevent.

@@ -265,7 +265,9 @@ func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 				}
 				c.must(c.load(2, day.Range{First: lost.First, Last: lost.First + 9}, bucket.ReplaceAll))
 				lost.First += 10
-				c.eventually("the other days are named", func() bool { return slices.Equal(c.node(3).store.Status().Lost, []LostDays{{Dataset: "visits", Days: lost}}) })
+				c.eventually("the other days are named", func() bool {
+					return slices.Equal(c.node(3).store.Status().Lost, []LostDays{{Dataset: "visits", Days: lost}})
+				})
 				if err := c.scan(1, c.view(), lost); !errors.Is(err, ErrUnavailable) {
 					c.t.Errorf("a scan of the lost days gave %v", err)
 				}
