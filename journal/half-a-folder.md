@@ -50,8 +50,7 @@ One held table now holds its whole folder, and with it each later folder that ap
 
 ## New Year
 
-A span is stored once for each year, so a new year needs the spans that are still open. A folder with `--append` or `--correct` now replaces its tables of spans on that one night, and the usual guard stops it if the file lacks a stored span.
-Carrying stored spans over in the buckets would also serve an extract that has only the changes. It is not built.
+A span is stored once for each year, so a new year needs the spans that are still open. In 0.6.0 a folder with `--append` or `--correct` replaced its tables of spans on that one night. [That lost spans](years-of-spans.md), and a load now keeps its kind.
 
 ## Settings that the rows can break
 

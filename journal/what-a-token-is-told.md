@@ -38,7 +38,7 @@ The nodes and the vault keep a held load's parcels, and an acceptance copies the
 | Hold all later loads of the source behind it | One bad file would stop the feed. Nothing about privacy needs it. |
 | Drop the twin once all holds are settled | The token's next ticket would show which of its days were dismissed. |
 
-The twin's cost is that a dismissed load still counts for tokens: if it added a year of spans, their later loads must cover that year.
+The twin's cost is that a dismissed load still counts for tokens: if it added a year of spans, their later loads upload that year. [The node leaves it out](years-of-spans.md#the-node-chooses-the-days).
 
 ## What failed before
 

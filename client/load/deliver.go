@@ -120,6 +120,9 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	if o.Repeats != KeepRepeats {
 		request.FormerDays = l.rows.FormerDays()
 	}
+	if ticket.TakesNamedDays {
+		request.NamedDays = l.named
+	}
 	l.addFurtherFiles(&request)
 	if err == nil {
 		err = cmp.Or(l.checkEmptyDays(ticket), l.checkOtherDays(), l.checkUnreadOrders())
@@ -236,6 +239,8 @@ func (l *loader) describe(ctx context.Context, ticket apitypes.LoadTicket, outco
 		report.Appended = &Appended{Added: int(counts.Stored), OverLimit: int(counts.BeyondRows), Repeats: int(counts.MaybeFurther)}
 	}
 	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome, l.merged)
-	report.Report = l.sumOfFiles(report.Report)
+	if report.Report = l.sumOfFiles(report.Report); outcome.Days != nil {
+		l.skipUncovered(report, outcome.Days.Days())
+	}
 	return report, err
 }

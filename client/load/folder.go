@@ -100,8 +100,6 @@ type tableLoad struct {
 	ticket     apitypes.LoadTicket
 	commitment apitypes.CommitRequest
 	isUploaded bool // in part at least, and no commit has been sent
-	hasSpans   bool
-	opensYear  bool // it replaces spans, though the folder appends or corrects
 }
 
 func planFolder(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*folderLoad, error) {
@@ -142,7 +140,8 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 		}
 		outcome.State = NotLoaded
 		l := newLoader(cluster, dataset, filepath.Join(path, outcome.File), own)
-		l.isInFolder, f.tables = true, append(f.tables, &tableLoad{loader: l, outcome: outcome, hasSpans: declared.HasSpans()})
+		l.offerYears(stored, declared)
+		l.isInFolder, f.tables = true, append(f.tables, &tableLoad{loader: l, outcome: outcome})
 	}
 	return f, nil
 }
@@ -189,11 +188,6 @@ func (o Options) forTable(stored client.Dataset, declared *client.Table) (Option
 		return o, nil
 	}
 	o.From = o.From.NewYear(0)
-	if _, _, lasts := declared.Ends(); lasts { // and so a load covers all years that the table has
-		for _, span := range stored.LoadedTables[declared.Name] {
-			o.From, o.To = min(o.From, span.Days().First), max(o.To, span.Days().Last)
-		}
-	}
 	return o, nil
 }
 
@@ -254,28 +248,31 @@ func (t *tableLoad) note(err error) error {
 		return nil
 	}
 	t.outcome.State = Stopped
-	if t.opensYear && apitypes.HasCode(err, apitypes.CodeFewerRows) {
-		err = errors.New("a year's first load needs every span, and this file lacks some that are stored; export the whole table into the folder this once")
-	}
 	if unknown, ok := errors.AsType[*UnknownOutcome](err); ok {
 		t.outcome.State, err = Unknown, unknown.Cause
 	} else if apitypes.HasCode(err, apitypes.CodeNotInForce) {
 		t.outcome.State, err = Unknown, errors.Unwrap(err)
 	}
 	t.outcome.Error = err.Error()
+	if apitypes.HasCode(err, apitypes.CodeFewerRows) || apitypes.HasCode(err, apitypes.CodeUnsureRepeats) {
+		err = fmt.Errorf("%w\nA flag applies to all of the folder's tables. To give one to this table alone, first load its file with %s", err, t.flagsAlone())
+	}
 	return fmt.Errorf("%s: %w", t.outcome.Table, err)
+}
+
+// flagsAlone returns the flags that load the table's file by itself.
+func (t *tableLoad) flagsAlone() string {
+	if t.options.Undated {
+		return "--table " + t.outcome.Table + ", and no --from or --to"
+	}
+	return fmt.Sprintf("--table %s --from %s --to %s", t.outcome.Table, t.days.First, t.days.Last)
 }
 
 // read codes the files. The first comes alone, since in a new dataset it settles the form that the others' IDs must have.
 func (f *folderLoad) read(ctx context.Context) error {
 	var form []byte
 	read := func(t *tableLoad) (err error) {
-		if t.coded, err = t.begin(ctx); apitypes.HasCode(err, "bad_range") && t.hasSpans && (t.options.Append || t.options.Correct) {
-			// The year's first load of spans must bring them all. If the file lacks any, this stops as a load that would remove rows.
-			t.options.Append, t.options.Correct, t.options.AllowFewer, t.opensYear = false, false, false, true
-			t.coded, err = t.begin(ctx)
-		}
-		if err != nil {
+		if t.coded, err = t.begin(ctx); err != nil {
 			return err
 		}
 		if len(t.coded.IDForm) == 0 {
@@ -337,12 +334,8 @@ func (f *folderLoad) upload(ctx context.Context) error {
 	})
 }
 
-// triesFirst reports whether a table is tried before any is committed. A commit has a trial of its own, so this doubles the
-// cluster's work. That is spared for many rows on new days, which can spoil no stored ones, and stop only for what they lose.
-func (f *folderLoad) triesFirst(t *tableLoad) bool {
-	const manyRows = 250_000
-	return f.options.DryRun || t != f.tables[0] && (t.ticket.LoadedDays > 0 || t.rows.Report().Kept < manyRows)
-}
+// triesFirst reports whether a table is tried before any is committed. The first one's commit is its trial.
+func (f *folderLoad) triesFirst(t *tableLoad) bool { return f.options.DryRun || t != f.tables[0] }
 
 // commit publishes the tables in order, until one stops.
 func (f *folderLoad) commit(ctx context.Context) error {

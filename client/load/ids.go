@@ -42,7 +42,8 @@ func ticketsFor(ctx context.Context, cluster *client.Client, dataset string, req
 			request.Source = ""
 		}
 		ticket, err := cluster.BeginLoad(ctx, dataset, request)
-		if err == nil && ticket.IDsOf == "" && source != SharedIDs {
+		// A source with the shared IDs may still have keys of its own, which a file of its own keeps apart.
+		if hasKeys := !request.HasNoRows && ticket.LoadedDays > 0; err == nil && ticket.IDsOf == "" && source != SharedIDs && !hasKeys {
 			err = errors.New("it has no IDs of its own; check the name, or put its rows among those with the shared IDs")
 		}
 		if err == nil && files[source].Path != "" {
@@ -82,6 +83,11 @@ func (l *loader) readFurtherFiles(ctx context.Context, coded apitypes.LoadTicket
 		}
 		return err
 	})
+	if err == nil && len(l.options.With) > 0 {
+		if err = ingest.CheckStatedRows(l.options.Rows, l.files()...); err != nil {
+			return fmt.Errorf("%s, with the files of --with: %w", l.path, err)
+		}
+	}
 	return err
 }
 

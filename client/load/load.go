@@ -44,7 +44,7 @@ type Options struct {
 	Table string
 	// Source says whose rows these are. The load then replaces, corrects or deletes only that source's rows.
 	Source string
-	// With has further files for a load with no Source, by the name of the source whose own IDs they have.
+	// With has further files for a load with no Source, by the name of the source whose rows they have.
 	With map[string]SourceFile
 	// OnlyUnnamed lets a load with no Source replace just the spans that have none.
 	OnlyUnnamed bool
@@ -93,7 +93,7 @@ type Options struct {
 	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
 	// HeaderLine says that the lines above this one are titles, though they may look like rows.
 	HeaderLine int64
-	// Rows, if set, is how many rows the sender says that the file or folder has, on all days. With any other number, the load stops.
+	// Rows, if set, is how many rows the sender says that all of the load's files have, on all days. With any other number, the load stops.
 	Rows *int64
 	// IDForm declares the form of the dataset's IDs for this load and all later ones, as unit.id_form does
 	// in a schema. If the dataset has a form already, IDForm must list that too, as in <number>|T<digits:6>.
@@ -203,6 +203,9 @@ type Report struct {
 func File(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*Report, error) {
 	l := newLoader(cluster, dataset, path, options)
 	ticket, err := l.begin(ctx)
+	if apitypes.HasCode(err, "bad_range") {
+		ticket, err = l.beginWithMoreYears(ctx, err)
+	}
 	if err != nil {
 		return nil, l.withEarlierOutcome(ctx, err)
 	}
@@ -280,7 +283,10 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		INT96: o.INT96, Quoting: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
 		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs, HasStoredDays: len(ticket.Loaded) > 0, EarlierReadings: ticket.EarlierReadings,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, NeedsKeys: o.Correct || o.Delete, OnlyKeys: o.Delete, Final: o.Final,
-		HeaderLine: o.HeaderLine, StatedRows: o.Rows,
+		HeaderLine: o.HeaderLine, SharesKeys: o.Restore != "",
+	}
+	if len(o.With) == 0 { // or else readFurtherFiles counts them all
+		reading.StatedRows = o.Rows
 	}
 	if o.Progress != nil {
 		reading.Progress = func(done, total int64) { o.Progress(Reading, done, total) }
@@ -309,6 +315,7 @@ type loader struct {
 	path      string
 	options   Options
 	days      day.Range
+	named     *apitypes.Span // those that the command means, if days may have more
 	rows      *ingest.Days
 	further   []furtherFile
 	withIDsOf []string          // see apitypes.CommitRequest

@@ -89,6 +89,7 @@ type LoadTicket struct {
 	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
 
 	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false during an upgrade from 0.5.0."`
+	TakesNamedDays   bool `json:"takes_named_days,omitempty" doc:"A commit may have named_days. It is true for spans with a start and an end, once every node has release 0.7.0."`
 
 	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A load reports the concepts' IDs that this lacks."`
 
@@ -129,6 +130,7 @@ type CommitRequest struct {
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
 	MaxLoss        trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 	LaterTables    []LaterTable    `json:"later_tables,omitempty" doc:"Loaded days that the next loads of the same folder will change. Until loads of those days have come, no job joins them to other tables."`
+	NamedDays      *Span           `json:"named_days,omitempty" doc:"The days that the sender means. The load covers its other days only as far as the stored spans need."`
 	Follows        string          `json:"follows,omitempty" doc:"For a source's own token: the ID of the load before this one in its folder. If that is held, so is this."`
 }
 
@@ -158,6 +160,7 @@ type LoadCounts struct {
 type LoadOutcome struct {
 	Counts     LoadCounts `json:"counts"`
 	Drops      []Drop     `json:"drops,omitempty"`
+	Days       *Span      `json:"days,omitempty" doc:"With named_days: the days that the load covers."`
 	ListedDays int        `json:"listed_days" doc:"For how many of the load's days, from the first, drops is complete."`
 }
 

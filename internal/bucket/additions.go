@@ -81,7 +81,7 @@ func (d openDay) extends(before openDay) bool {
 
 // bystanders returns the owners of a run's rows if the load can neither remove any of those nor has to count them, and otherwise nil.
 func (a *applier) bystanders(e *editor) *owners {
-	if !a.addsBeside() || e.part.withRows == 0 || a.arrivals != nil { // a merge reads every day, whoever has rows there
+	if !a.addsBeside() || a.load.follows(OpensYear) || e.part.withRows == 0 || a.arrivals != nil { // a merge reads every day, whoever has rows there
 		return nil
 	}
 	o, err := e.ownersOf()

@@ -112,7 +112,7 @@ func (a *applier) apply(before *State) error {
 	}
 	// A correction may move a row to another day, so every day must know all of the load's keys.
 	if a.load.Kind.GoesByKey() && a.hasStoredRows() {
-		if err := a.eachRun(a.noteKeys); err != nil {
+		if err := a.eachRunOf(a.load.sentDays(), a.noteKeys); err != nil {
 			return err
 		}
 	}
@@ -192,11 +192,15 @@ func (a *applier) applyRuns() error {
 }
 
 func (a *applier) eachRun(visit func(run day.Run, days day.Range, sent []DayRows) error) error {
+	return a.eachRunOf(a.load.Days, visit)
+}
+
+func (a *applier) eachRunOf(wanted day.Range, visit func(run day.Run, days day.Range, sent []DayRows) error) error {
 	if a.arrivals != nil {
 		return a.eachRunOfArrivals(visit)
 	}
 	parcels := parcelReader{load: &a.load, hashes: a.state.hashes, files: a.files, open: map[Name]*parcel{}}
-	for run, days := range a.load.Days.Runs() {
+	for run, days := range wanted.Runs() {
 		sent, err := parcels.read(days)
 		if err == nil {
 			err = visit(run, days, sent)
@@ -261,7 +265,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 			tally.Unread, a.forgot = true, true
 		}
 		if a.tallies != nil && a.load.Kind == Replace {
-			tally.Unnamed = before.countUnnamed()
+			tally.Unnamed = before.countOf(0)
 		}
 		if rows.Day == Undated && a.load.follows(KeepsReserves) {
 			if err := a.storePatients(e, before, rows, numbers[i], tally); err != nil {

@@ -24,12 +24,15 @@ type chooser struct {
 
 	staying, leaving, rivals, claims, revised []row // one patient's rows
 
-	spanColumns [2]int            // the positions of a span's start and end
-	lostSpans   map[uint64]int    // how many of the load's spans with a spanHash the last year had no room for
-	resentSpans map[uint64]bool   // the spanHash of each of the load's spans without a key that equals a stored one
-	reread      map[day.Day][]int // what Load.Reread has returned
-	departed    *departures       // nil unless this is a trial
-	lastRepeat  uint64            // see weighRepeat
+	spanColumns [2]int          // the positions of a span's start and end
+	lostSpans   map[uint64]int  // how many of the load's spans with a spanHash the last year had no room for
+	resentSpans map[uint64]bool // the spanHash of each of the load's spans without a key that equals a stored one
+	// These count, by spanHash, the load's spans that repeat another feed's: in the last year, and so far in this one.
+	sharedBefore, shared map[uint64]int
+
+	reread     map[day.Day][]int // what Load.Reread has returned
+	departed   *departures       // nil unless this is a trial
+	lastRepeat uint64            // see weighRepeat
 
 	// Room that each day uses again:
 	sorter numberSorter
@@ -110,6 +113,12 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		}
 	}
 	after, stored := c.remove(before, visiting)
+	if c.load.follows(OpensYear) {
+		tally.Unsent = after.countOf(c.load.Source)
+	}
+	if c.load.follows(RepeatsWholeSpans) && sent.Day.IsNewYear() {
+		c.sharedBefore, c.shared = c.shared, map[uint64]int{}
+	}
 	if c.load.Kind.GoesByKey() {
 		tally.Displaced = int64(before.len() - after.len())
 	}
@@ -126,7 +135,7 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 			end++
 		}
 		places := c.limit.places(order[start].number, sent.Day, c.load.Table.Unit.RowsPerDay)
-		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && len(c.lostSpans) == 0 && (end-start <= places || c.load.Kind == Adopt) {
+		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && len(c.lostSpans)+len(c.sharedBefore) == 0 && (end-start <= places || c.load.Kind == Adopt) {
 			for _, one := range order[start:end] {
 				kept = append(kept, one.position)
 			}
@@ -217,6 +226,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, places int, tally *Tall
 	if c.load.Kind != AppendRepeats && taken > 0 {
 		c.leaveOutRepeats(of, free-len(claims), tally)
 	}
+	c.leaveOutSharedSpans(tally)
 	c.leaveOutLostSpans(patient, tally)
 	isCrowded := len(claims)+len(c.rivals) > free && c.load.Kind != Adopt
 	if isCrowded {
@@ -254,6 +264,7 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 			c.weighRepeat(r, tally)
 		}
 	}
+	c.noteRepeatedSpans(tally)
 	c.staying, c.rivals = slices.DeleteFunc(c.staying, row.isPaired), slices.DeleteFunc(c.rivals, row.isPaired)
 	switch {
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):

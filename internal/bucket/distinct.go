@@ -21,7 +21,7 @@ const mostKeyCopies = 1 << 22
 // FindKeyTwice returns a key that two of a load's rows have, or 0. The load must list the parcels of all buckets.
 // Keys are hashes too, so each bucket looks among those of its own range.
 func (s *State) FindKeyTwice(load Load, files Files) (uint64, error) {
-	if !load.Table.HasKey() || load.Kind.Withdraws() || load.Kind == Delete {
+	if !load.Table.HasKey() || load.Kind.Withdraws() || load.Kind == Delete || load.follows(JoinsSources) {
 		return 0, nil
 	}
 	c := newChooser(load, nil)

@@ -98,6 +98,15 @@ type Load struct {
 // Undated is the one day of each load of a table of patients. It uses none of a patient's days, and is never retired.
 const Undated = day.Undated
 
+// sentDays returns the days of the load's parcels. A load of spans may cover fewer, and the others' rows then count only by their keys.
+func (l *Load) sentDays() day.Range {
+	sent := l.Days
+	for _, parcel := range l.Parcels {
+		sent = day.Range{First: min(sent.First, parcel.Days.First), Last: max(sent.Last, parcel.Days.Last)}
+	}
+	return sent
+}
+
 // unit returns the limits on the load's patients.
 func (l *Load) unit() schema.Unit {
 	if l.Days.First == Undated {
@@ -176,6 +185,8 @@ type Tally struct {
 	MergeDrops []MergeDrop `json:"merge_drops,omitempty"`
 	// Outlasts says that a load which IsFinal has a span that is open, or ends after the load's last year.
 	Outlasts bool `json:"outlasts,omitempty"`
+	// Unsent counts the source's stored rows that a load which OpensYear neither repeats nor corrects.
+	Unsent int `json:"unsent,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.
 	Unread bool `json:"unread,omitempty"`
 }

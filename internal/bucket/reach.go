@@ -194,7 +194,8 @@ func (k *keySearch) judge(stored row, of day.Day) {
 			return
 		}
 		number, isKnown := k.state.numbers.find(sent.patient)
-		isOwn, isAnothers := stored.source() == k.load.Source, !isKnown || number != stored.rows.Patients[stored.position]
+		isOwn := stored.source() == k.load.Source && !k.load.follows(JoinsSources)
+		isAnothers := !isKnown || number != stored.rows.Patients[stored.position]
 		isCopy := of == sent.day || k.load.Table.HasSpans() // a span is in each of its years
 		switch kind := k.load.Kind; {
 		case isAnothers && !isOwn: // two senders may each number their visits from 1
@@ -264,11 +265,11 @@ func (c *chooser) mayHaveSent(source uint32) bool {
 	return source == c.load.Source || !c.load.follows(KeepsApart) && (source == 0 || c.load.Source == 0)
 }
 
-// countUnnamed counts a day's rows that were loaded without a source.
-func (d openDay) countUnnamed() (count int) {
+// countOf counts a source's rows of a day.
+func (d openDay) countOf(source uint32) (count int) {
 	for _, old := range d {
 		for position := range old.Patients {
-			if at(old.Sources, position) == 0 && !old.removed.Has(position) {
+			if at(old.Sources, position) == source && !old.removed.Has(position) {
 				count++
 			}
 		}

@@ -34,6 +34,12 @@ const (
 	Merges
 	// CarriesHistory goes with Merges. The parcels also bring the old IDs' days, and keys that say which ID a row of a table of patients came under.
 	CarriesHistory
+	// RepeatsWholeSpans leaves a span out of all years after one in which it repeats another feed's. It needs release 0.7.0.
+	RepeatsWholeSpans
+	// OpensYear says that the load keeps its source's spans, and brings that source a new year: see Tally.Unsent. It needs release 0.7.0.
+	OpensYear
+	// JoinsSources says that ReplaceAll has the rows of several senders, who may use the same keys. Only a trial reads it. It needs release 0.7.0.
+	JoinsSources
 
 	knownRules = 1<<iota - 1
 )

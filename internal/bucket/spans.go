@@ -100,6 +100,39 @@ func (c *chooser) leaveOutLostSpans(patient uint64, tally *Tally) {
 	})
 }
 
+// noteRepeatedSpans goes through the stored spans of one patient that the load repeats.
+func (c *chooser) noteRepeatedSpans(tally *Tally) {
+	for i := 0; c.shared != nil && i < len(c.staying); i++ {
+		switch span := c.staying[i]; {
+		case span.paired && span.source() != c.load.Source:
+			hash := c.spanHash(uint64(span.number()), span)
+			if c.shared[hash]++; c.sharedBefore[hash] > 0 {
+				c.sharedBefore[hash]--
+			}
+		case span.paired && c.load.follows(OpensYear):
+			tally.Unsent--
+		}
+	}
+}
+
+// leaveOutSharedSpans takes the rivals for repeats that were so in the year before, though the other feed lacks this year.
+// One feed must own all copies of a span, or a load could remove the first and leave the later ones, which no longer range would see.
+func (c *chooser) leaveOutSharedSpans(tally *Tally) {
+	if len(c.sharedBefore) == 0 {
+		return
+	}
+	c.rivals = slices.DeleteFunc(c.rivals, func(span row) bool {
+		hash := c.spanHash(uint64(span.number()), span)
+		if c.sharedBefore[hash] == 0 {
+			return false
+		}
+		c.sharedBefore[hash]--
+		c.shared[hash]++
+		tally.Repeated++
+		return true
+	})
+}
+
 // noteOverlap fills in a tally's SharedMonths from one patient's rivals.
 func (c *chooser) noteOverlap(tally *Tally) {
 	if !c.load.Table.HasSpans() || tally.SharedMonths != nil {

@@ -254,3 +254,31 @@ func TestAPartOfAHistoryTakesFewPagesOfDays(t *testing.T) {
 	}
 	l.equal(l.dataset().countPages(), 3*parts) // the first month, the last, and all between
 }
+
+func TestHeldLoadsAreSettledInOrderAfterTheDatasetHasForgottenLoads(t *testing.T) {
+	for _, hasRival := range []bool{false, true} {
+		l := newFeedLog(t)
+		l.load(0, "north", bucket.Replace, nights(0, 0))
+		propose := func(id uint64, kind bucket.Kind, accepts bool) *catalogpb.Entry {
+			delivery, version := encodeDelivery(Delivery{Source: 1, Kind: kind}), l.view.Version
+			delivery.SourceName = "north"
+			return loadEntry("health", Load{ID: id, Days: nights(0, 0)}, &catalogpb.CommitLoad{
+				Delivery: delivery, Appends: !kind.Folds(), Begun: version, History: l.dataset().History(version), Counted: version, Accepts: accepts,
+			})
+		}
+		for i, kind := range []bucket.Kind{bucket.Append, bucket.Correct} {
+			hold := &catalogpb.HoldLoad{Load: propose(uint64(1e6+i), kind, false).GetCommitLoad(), Begun: l.view.Version}
+			l.apply(&catalogpb.Entry{Change: &catalogpb.Entry_HoldLoad{HoldLoad: hold}})
+		}
+		if hasRival {
+			l.load(0, "north", bucket.Append, nights(0, 0))
+		}
+		for range 2 * recentLoads {
+			l.load(0, "south", bucket.Append, nights(1, 1))
+		}
+		l.checkpoint()
+		l.apply(propose(1e6, bucket.Append, true))
+		open := l.dataset().Held.Open()
+		l.equal([]any{len(open), l.dataset().hasForgotten, open[0].CheckAcceptable(l.dataset()) != nil}, []any{1, true, hasRival})
+	}
+}

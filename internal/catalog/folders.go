@@ -66,6 +66,7 @@ func decodeLaterTables(numbers []int32) (later LaterTables) {
 
 // after returns what is still to come after a load.
 func (l LaterTables) after(load Load) (left LaterTables) {
+	load.Days = load.SentDays() // which are those that were named
 	for _, t := range l {
 		isOwn := load.Kind == bucket.ReplaceAll || load.Source == t.source && (load.Kind == bucket.Replace || !t.replaces && !load.Kind.Withdraws())
 		if isDone := load.Kind == bucket.Retire && t.days != day.UndatedRange || isOwn && load.Table == t.table; !isDone {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -29,7 +30,8 @@ type HeldLoad struct {
 	Settled    uint64
 	IsAccepted bool
 
-	begun uint64 // the catalog's version before any of its rows were uploaded
+	begun    uint64 // the catalog's version before any of its rows were uploaded
+	hasRival bool   // a load since then may be a rival: see isRival
 }
 
 // HeldLoads are all that a dataset has ever had, in order of version.
@@ -96,14 +98,28 @@ func (h *HeldLoad) CheckAcceptable(d *Dataset) error {
 func (h *HeldLoad) undoesLater(d *Dataset) bool {
 	load := h.Load
 	load.Source = d.SourceNumber(h.SourceName)
-	if isUndone := d.UndoesLoadAfter(load, h.begun); !isUndone || d.hasForgotten && d.Loads[0].Version > h.begun {
-		return isUndone
+	return h.hasRival && d.UndoesLoadAfter(load, h.begun)
+}
+
+// isRival reports whether a held load could undo a load that was committed after it began.
+func (h *HeldLoad) isRival(d *Dataset, later Load) bool {
+	isOwn := later.Source == d.SourceNumber(h.SourceName) || later.Kind == bucket.ReplaceAll
+	if !isOwn || later.Table != h.Table || later.Kind.Withdraws() || later.Days.Intersect(h.Days).Len() == 0 || later.Appends && h.Appends {
+		return false
 	}
-	return slices.ContainsFunc(d.LoadsAfter(h.begun), func(later Load) bool {
-		earlier := d.Held.WithID(later.ID)
-		isRival := later.Table == load.Table && (later.Source == load.Source || later.Kind == bucket.ReplaceAll) && !later.Kind.Withdraws()
-		return isRival && later.Days.Intersect(load.Days).Len() > 0 && (!later.Appends || !load.Appends) && (earlier == nil || earlier.Version > h.Version)
-	})
+	earlier := d.Held.WithID(later.ID)
+	return earlier == nil || earlier.Version > h.Version
+}
+
+// noteRival marks the open held loads that could undo a load. The dataset may have forgotten that load when they are settled.
+func (d *Dataset) noteRival(load Load) {
+	for i, held := range d.Held {
+		if held.Settled == 0 && !held.hasRival && held.isRival(d, load) {
+			marked := *held
+			marked.hasRival, d.Held = true, slices.Clone(d.Held)
+			d.Held[i] = &marked
+		}
+	}
 }
 
 // A Hold is what the catalog is to keep of a load that a guard has stopped.
@@ -115,7 +131,7 @@ type Hold struct {
 
 // HoldDelivery takes the place of CommitDelivery, and decides the load just as that would.
 func (c *Catalog) HoldDelivery(ctx context.Context, actor, dataset string, load Load, trial Trial, hold Hold) (version uint64, err error) {
-	load.Delivery, trial.Tallies = Delivery{Table: load.Table, Source: load.Source, Kind: load.Kind, Rules: load.Rules}, nil
+	load.Delivery, trial.Tallies = Delivery{Table: load.Table, Source: load.Source, Kind: load.Kind, Rules: load.Rules, Received: load.Received}, nil
 	entry := deliveryEntry(dataset, load, trial)
 	entry.Change = &catalogpb.Entry_HoldLoad{HoldLoad: &catalogpb.HoldLoad{
 		Load: entry.GetCommitLoad(), Reason: &catalogpb.Outcome{Code: hold.Reason.Code, Message: hold.Reason.Message}, Request: hold.Request, Begun: hold.Begun,
@@ -150,6 +166,8 @@ func (v *draft) holdLoad(entry *catalogpb.Entry) error {
 		if err := v.checkTrial(d, change); err != nil {
 			return err
 		}
+		held.hasRival = d.ForgottenUpTo() > held.begun ||
+			slices.ContainsFunc(d.LoadsAfter(held.begun), func(later Load) bool { return held.isRival(d, later) })
 		d.Senders.noteSent(held.SourceName)
 		d.noteDecided(held.Load, change)
 		d.noteReceived(held.Load, held.SourceName)
@@ -213,6 +231,7 @@ func (d *Dataset) AsReceived() *Dataset {
 // noteReceived adds a load to AsReceived. Until a load has been held that is the dataset itself, and only a hold needs this.
 func (d *Dataset) noteReceived(load Load, source string) {
 	twin := d.AsReceived()
+	load.Days = *cmp.Or(load.Received, &load.Days)
 	twin.Loads, twin.daysAfter, twin.hasForgotten, twin.nights, twin.expected, load.Parcels = nil, nil, false, nil, nil, nil
 	if !load.Kind.Withdraws() {
 		load.Source, _ = twin.addSource(source) // a source beyond the most is not told so

@@ -115,7 +115,7 @@ func loadEntry(dataset string, load Load, change *catalogpb.CommitLoad) *catalog
 }
 
 func proposalID(dataset string, load Load) []byte {
-	return fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
+	return fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.SentDays())
 }
 
 func (v *draft) commitLoad(entry *catalogpb.Entry) error {
@@ -206,6 +206,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 		d.recordFeedDays(load, sender, tallies)
 	}
 	d.noteFolder(load)
+	d.noteRival(load)
 	d.add(load, isMeasured)
 }
 

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
@@ -27,7 +29,13 @@ type Delivery struct {
 	Counts apitypes.LoadCounts
 	// Later is empty unless the load is one of a folder's.
 	Later LaterTables
+	// These are nil unless the node chose the days of a load of spans. Sent has all that were uploaded,
+	// and Received those that it would have chosen in Dataset.AsReceived.
+	Sent, Received *day.Range
 }
+
+// SentDays returns the days of a load's ticket. With its ID, they name its proposal and its parcels.
+func (l *Load) SentDays() day.Range { return *cmp.Or(l.Sent, &l.Days) }
 
 // A Parcel names a file with one load's rows for one bucket and some days.
 type Parcel struct {
@@ -47,7 +55,7 @@ func countFields(c *apitypes.LoadCounts) [8]*int64 {
 func encodeDelivery(d Delivery) *catalogpb.Delivery {
 	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Rules: uint32(d.Rules), Seed: d.Seed[:], Restore: string(d.Restore)}
 	encoded.Order, encoded.ShortDays = flattenRanges(d.Order), flattenRanges(d.ShortDays)
-	encoded.LaterTables = d.Later.encode()
+	encoded.LaterTables, encoded.SentDays, encoded.ReceivedDays = d.Later.encode(), encodeDays(d.Sent), encodeDays(d.Received)
 	for _, count := range countFields(&d.Counts) {
 		encoded.Counts = append(encoded.Counts, *count)
 	}
@@ -68,6 +76,7 @@ func decodeDelivery(encoded *catalogpb.Delivery) Delivery {
 	}
 	d.Order, d.ShortDays = pairUpRanges(encoded.GetOrder()), pairUpRanges(encoded.GetShortDays())
 	d.Later = decodeLaterTables(encoded.GetLaterTables())
+	d.Sent, d.Received = decodeDays(encoded.GetSentDays()), decodeDays(encoded.GetReceivedDays())
 	copy(d.Seed[:], encoded.GetSeed())
 	for _, p := range encoded.GetParcels() {
 		parcel := Parcel{FirstHash: p.FirstHash, LastHash: p.LastHash, Days: day.Range{First: day.Day(p.FirstDay), Last: day.Day(p.LastDay)}, SizeBytes: p.SizeBytes}
@@ -89,4 +98,18 @@ func pairUpRanges(ends []int32) (ranges []day.Range) {
 		ranges = append(ranges, day.Range{First: day.Day(ends[0]), Last: day.Day(ends[1])})
 	}
 	return ranges
+}
+
+func encodeDays(days *day.Range) []int32 {
+	if days == nil {
+		return nil
+	}
+	return flattenRanges([]day.Range{*days})
+}
+
+func decodeDays(ends []int32) *day.Range {
+	if ranges := pairUpRanges(ends); ranges != nil {
+		return &ranges[0]
+	}
+	return nil
 }

@@ -44,7 +44,9 @@ type Options struct {
 	AllowBadValues bool
 	KeepRepeats    bool // rows that are in several of a folder's files, or under several headers, are further visits
 	NeedsKeys      bool // a row without the table's key is an error
-	OnlyKeys       bool // only the patient, the day and the key need be in the file
+	// SharesKeys says that the file has several sources' rows, so that two patients may have the same key.
+	SharesKeys bool
+	OnlyKeys   bool // only the patient, the day and the key need be in the file
 
 	// OtherHeaders are those under which the dataset's other tables have the ID. A list of patients may have any one.
 	OtherHeaders []string
@@ -79,7 +81,8 @@ const (
 type Days struct {
 	spill       *spill
 	plan        *plan
-	hasIDs      bool // some row that was read names a patient
+	hasIDs      bool  // some row that was read names a patient
+	fileRows    int64 // on all days, and with each span once
 	clamps      clampsByDay
 	crowded     []atomic.Int64 // by day: see countCrowded
 	merged      atomic.Value   // an ID with an exponent that is hardly one person's
@@ -146,7 +149,10 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	if err != nil {
 		return err
 	}
-	if err := checkStatedRows(plan.options.StatedRows, workers); err != nil {
+	for _, worker := range workers {
+		d.fileRows += worker.rows - worker.laterCopies
+	}
+	if err := CheckStatedRows(plan.options.StatedRows, d); err != nil {
 		return err
 	}
 	if err := d.gather(coders); err != nil {
@@ -193,11 +199,11 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	return d.checkSomeRowIsAlone()
 }
 
-// checkStatedRows is the only way to notice plain CSV that was cut at a row's end, or a folder that lacks a file.
-func checkStatedRows(stated *int64, workers []*visitCoder) error {
+// CheckStatedRows is the only way to notice plain CSV that was cut at a row's end, or a folder that lacks a file.
+func CheckStatedRows(stated *int64, files ...*Days) error {
 	var rows int64
-	for _, worker := range workers {
-		rows += worker.rows - worker.laterCopies
+	for _, file := range files {
+		rows += file.fileRows
 	}
 	switch {
 	case stated == nil || rows == *stated:

@@ -2,13 +2,16 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"ration/internal/bucket"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -166,5 +169,42 @@ func TestAnOMOPDraftGivesADomainThatTheRowsBearOut(t *testing.T) {
 			!strings.Contains(text, "race_concept_id: {type: concept, domain: Race,") || !strings.Contains(text, "cause_concept_id: {type: concept, nullable") {
 			t.Errorf("%d patients with a race for a gender gave %v\n%s\n%s", strays, err, text, notes)
 		}
+	}
+}
+
+func TestAnOMOPDraftBoundsWhatItsLimitsDropTogether(t *testing.T) {
+	var histories []History
+	add := func(patients, days, gap, rows int) {
+		for patient := range patients {
+			var history History
+			for n := range days * rows {
+				history.add(day.Date(2025, 1, 1+patient%10+gap*(n/rows)))
+			}
+			histories = append(histories, history)
+		}
+	}
+	add(9000, 4, 61, 1)
+	add(20, 1, 0, 17) // each of these three kinds of patient loses just under 0.5% of the rows to one limit
+	add(20, 24, 1, 1)
+	add(20, 70, 5, 3)
+	s := &survey{}
+	s.highestHash.Store(math.MaxUint64)
+	for patient, history := range histories {
+		for i, of := range history.Days {
+			s.sampled = append(s.sampled, slices.Repeat([]sampledRow{{patient: uint64(patient), start: of}}, history.Rows[i])...)
+		}
+	}
+	s.Day = "start"
+	unit, kept := fitOMOP([]*survey{s}, func(string) {}), 0
+	for _, history := range histories {
+		passes := bucket.AdmitDays(nil, unit, math.MaxUint64, day.Date(2025, 1, 1), history.Days)
+		for i, rows := range history.keptRows(nil, s.rowsPerDay, s.limits) {
+			if passes[i] {
+				kept += rows
+			}
+		}
+	}
+	if dropped := len(s.sampled) - kept; float64(dropped) > draftLoss*float64(len(s.sampled)) {
+		t.Errorf("%v and %v drop %d of %d rows", unit, s.limits, dropped, len(s.sampled))
 	}
 }

@@ -12,7 +12,8 @@ import (
 	"ration/internal/schema"
 )
 
-// A load stops if the limits drop 2% of any one table's year. So each of the three limits on events may take draftLoss of each.
+// A load stops if the limits drop 2% of any one table's year. So the limits on events may together take draftLoss of each.
+// Each limit is fitted to a part of that, and the parts shrink for a table until their sum fits.
 
 // A yearlyStrain is what one setting would take from a table's sample.
 type yearlyStrain struct {
@@ -44,16 +45,35 @@ func (y *yearlyStrain) addPatient(history History, kept func(position int) int) 
 	y.whole.addPatient(lost, all)
 }
 
-// passes reports whether no year loses more than so many times its share. A load always allows some rows.
+// freeRows are a quarter of those that a load always allows.
+const freeRows = 50
+
+// passes reports whether no year loses more than so many times its share.
 func (y *yearlyStrain) passes(shares float64) bool {
-	const freeRows = 50
 	return !slices.ContainsFunc(slices.Collect(maps.Values(y.years)), func(year *strain) bool {
 		return year.lost > shares*max(draftLoss*year.all, freeRows/y.scale)
 	})
 }
 
-func (y *yearlyStrain) isBearable() bool {
-	return y.whole.patients < fewPatients || y.whole.isBearable() && y.passes(1)
+// isBearable reports whether a limit takes at most one of so many parts of the share.
+func (y *yearlyStrain) isBearable(parts int) bool {
+	return y.whole.patients < fewPatients || y.whole.lost*float64(parts) <= draftLoss*y.whole.all && y.passes(1/float64(parts))
+}
+
+// plus returns at least what two settings take together. The other may be of another sample of the same table.
+func (y *yearlyStrain) plus(other *yearlyStrain) *yearlyStrain {
+	sum := &yearlyStrain{years: map[day.Day]*strain{}, scale: y.scale}
+	add := func(own, more *strain) *strain {
+		if more == nil || more.all == 0 {
+			return own
+		}
+		return &strain{lost: own.lost + more.lost/more.all*own.all, all: own.all, patients: own.patients + more.patients}
+	}
+	for first, year := range y.years {
+		sum.years[first] = add(year, other.years[first])
+	}
+	sum.whole = *add(&y.whole, &other.whole)
+	return sum
 }
 
 // patients yields each sampled patient's rows.
@@ -96,11 +116,11 @@ func fitOMOP(tables []*survey, note func(string)) schema.Unit {
 			s.limits.RowsPerYear = s.fitSpans()
 		}
 	}
-	unit, strains := fitOMOPDays(events)
+	unit, strains := fitEvents(events)
 	var loads []tableLoad
 	for i, s := range events {
 		const stoppingShares = 4
-		if byRows := s.fitRows(); !byRows.passes(stoppingShares) || !strains[i].passes(stoppingShares) {
+		if !strains[i].passes(stoppingShares) {
 			note(fmt.Sprintf("the limits drop much of some year of %s, since they are never widened for under %d patients. "+
 				"If the load stops there, widen them yourself, or give it --max-loss", s.Name, fewPatients))
 		}
@@ -108,6 +128,25 @@ func fitOMOP(tables []*survey, note func(string)) schema.Unit {
 	}
 	fitSlots(loads)
 	return unit
+}
+
+// fitEvents fills in the limits on some tables' rows. It returns the limit on days, and what all limits take from each table.
+func fitEvents(tables []*survey) (unit schema.Unit, strains []*yearlyStrain) {
+	const mostParts = 4 // a table has that many limits
+	parts, byRows := slices.Repeat([]int{1}, len(tables)), make([]*yearlyStrain, len(tables))
+	for isFitted := false; !isFitted; {
+		unit, strains = fitOMOPDays(tables, parts)
+		isFitted = true
+		for i, s := range tables {
+			if byRows[i] == nil {
+				byRows[i] = s.fitRows(parts[i])
+			}
+			if strains[i] = byRows[i].plus(strains[i]); !strains[i].isBearable(1) && parts[i] < mostParts {
+				parts[i], byRows[i], isFitted = parts[i]+1, nil, false
+			}
+		}
+	}
+	return unit, strains
 }
 
 // fitSpans returns the limit on a patient's spans in a year.
@@ -130,9 +169,10 @@ func (s *survey) fitSpans() int {
 }
 
 // fitRows fills in the limits on the rows of a table of events, and returns what they take together.
-func (s *survey) fitRows() *yearlyStrain {
+func (s *survey) fitRows(parts int) *yearlyStrain {
+	s.limits = schema.RowLimits{}
 	if s.Name == "death" {
-		s.rowsPerDay = climb([]int{1, 2, 4, 8, 16}, func(rows int) bool { return s.strain(rows, schema.RowLimits{RowsPerPatient: rows}).isBearable() })
+		s.rowsPerDay = climb([]int{1, 2, 4, 8, 16}, func(rows int) bool { return s.strain(rows, schema.RowLimits{RowsPerPatient: rows}).isBearable(parts) })
 		s.limits.RowsPerPatient = s.rowsPerDay
 		return s.strain(s.rowsPerDay, s.limits)
 	}
@@ -142,7 +182,7 @@ func (s *survey) fitRows() *yearlyStrain {
 			if rung < roomy {
 				return try(rung/2).whole.patients < fewPatients
 			}
-			return try(rung).isBearable()
+			return try(rung).isBearable(parts)
 		})
 	}
 	perDay := []int{8, 16, 32, 64, 128, 256, 512, schema.MaxRowsPerDay}
@@ -206,7 +246,7 @@ var omopDayLimits = []schema.Unit{
 }
 
 // fitOMOPDays returns the limit on a patient's days in all tables, and what it takes from each.
-func fitOMOPDays(tables []*survey) (unit schema.Unit, strains []*yearlyStrain) {
+func fitOMOPDays(tables []*survey, parts []int) (unit schema.Unit, strains []*yearlyStrain) {
 	highest, begins := uint64(math.MaxUint64), day.Day(math.MaxInt32)
 	for _, s := range tables {
 		highest = min(highest, s.highestHash.Load())
@@ -231,8 +271,9 @@ func fitOMOPDays(tables []*survey) (unit schema.Unit, strains []*yearlyStrain) {
 				passes[patient] = passing
 			}
 		}
+		isBearable := true
 		strains = nil
-		for _, s := range tables {
+		for table, s := range tables {
 			total := newYearlyStrain(highest)
 			for patient, history := range s.histories() {
 				if patient > highest {
@@ -246,9 +287,9 @@ func fitOMOPDays(tables []*survey) (unit schema.Unit, strains []*yearlyStrain) {
 					return history.Rows[i]
 				})
 			}
-			strains = append(strains, total)
+			strains, isBearable = append(strains, total), isBearable && total.isBearable(parts[table])
 		}
-		if !slices.ContainsFunc(strains, func(total *yearlyStrain) bool { return !total.isBearable() }) {
+		if isBearable {
 			break
 		}
 	}

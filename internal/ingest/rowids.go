@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
@@ -104,6 +105,9 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 		var keyed int
 		for row, key := range keys {
 			if key != 0 && !d.isLaterCopy(rows, row, of) {
+				if d.plan.options.SharesKeys {
+					key ^= bits.RotateLeft64(rows.Patients[row], 32) // a key and an ID with the same text have the same hash
+				}
 				keys[keyed], lines[keyed], keyed = key, lines[row], keyed+1
 			}
 		}
@@ -111,8 +115,12 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 	}, func(sorted []entry) error {
 		for same := range byPatient(sorted) {
 			if file := d.plan.visits.file; len(same) > 1 {
-				return fmt.Errorf("%s and %s have the same %s, and a key names one row; keep only the newer row, or export a key that differs between all rows",
-					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), cmp.Or(d.plan.schema.DescribeKey(), d.plan.visits.key))
+				advice := "export a key that differs between all rows"
+				if d.plan.options.SharesKeys {
+					advice = "if they are two sources' rows, give one source's as --with SOURCE=FILE"
+				}
+				return fmt.Errorf("%s and %s have the same %s, and a key names one row; keep only the newer row, or %s",
+					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), cmp.Or(d.plan.schema.DescribeKey(), d.plan.visits.key), advice)
 			}
 		}
 		return nil

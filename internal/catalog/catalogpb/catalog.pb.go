@@ -3422,7 +3422,10 @@ type Delivery struct {
 	Order     []int32 `protobuf:"zigzag32,10,rep,packed,name=order,proto3" json:"order,omitempty"`
 	ShortDays []int32 `protobuf:"zigzag32,11,rep,packed,name=short_days,json=shortDays,proto3" json:"short_days,omitempty"`
 	// See catalog.LaterTables. It has each one's table, first day, last day, and 1 if it replaces, in turn.
-	LaterTables   []int32 `protobuf:"zigzag32,40,rep,packed,name=later_tables,json=laterTables,proto3" json:"later_tables,omitempty"`
+	LaterTables []int32 `protobuf:"zigzag32,40,rep,packed,name=later_tables,json=laterTables,proto3" json:"later_tables,omitempty"`
+	// See catalog.Delivery. Each has a first and a last day, or is empty, as it is until every node has release 7.
+	SentDays      []int32 `protobuf:"zigzag32,50,rep,packed,name=sent_days,json=sentDays,proto3" json:"sent_days,omitempty"`
+	ReceivedDays  []int32 `protobuf:"zigzag32,51,rep,packed,name=received_days,json=receivedDays,proto3" json:"received_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3537,6 +3540,20 @@ func (x *Delivery) GetShortDays() []int32 {
 func (x *Delivery) GetLaterTables() []int32 {
 	if x != nil {
 		return x.LaterTables
+	}
+	return nil
+}
+
+func (x *Delivery) GetSentDays() []int32 {
+	if x != nil {
+		return x.SentDays
+	}
+	return nil
+}
+
+func (x *Delivery) GetReceivedDays() []int32 {
+	if x != nil {
+		return x.ReceivedDays
 	}
 	return nil
 }
@@ -5289,7 +5306,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vmost_listed\x18\x03 \x01(\rR\n" +
 	"mostListed\x12\x16\n" +
 	"\x06merged\x18\x04 \x03(\x06R\x06merged\x12\x14\n" +
-	"\x05drops\x18\x05 \x03(\x12R\x05drops\"\xd3\x02\n" +
+	"\x05drops\x18\x05 \x03(\x12R\x05drops\"\x95\x03\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
@@ -5305,7 +5322,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	" \x03(\x11R\x05order\x12\x1d\n" +
 	"\n" +
 	"short_days\x18\v \x03(\x11R\tshortDays\x12!\n" +
-	"\flater_tables\x18( \x03(\x11R\vlaterTables\"\xbf\x01\n" +
+	"\flater_tables\x18( \x03(\x11R\vlaterTables\x12\x1b\n" +
+	"\tsent_days\x182 \x03(\x11R\bsentDays\x12#\n" +
+	"\rreceived_days\x183 \x03(\x11R\freceivedDays\"\xbf\x01\n" +
 	"\rExpectSources\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\rR\x05table\x12\x18\n" +

@@ -50,7 +50,7 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadHeld, `this load was stopped, and held as number %d: see "ration source held %s"`, held.Version, dataset.Schema.Name)
 	case reply.Outcome == nil && !reply.IsAnothers: // an earlier copy of the request has committed it
 		reply.Outcome = new(apitypes.LoadOutcome)
-		if load := dataset.LoadOf(t.loadID(), t.Days.First); load != nil {
+		if load := dataset.LoadOf(t.loadID(), c.namedDays().First); load != nil {
 			reply.Outcome.Counts = load.Counts
 		}
 	}
@@ -204,7 +204,7 @@ func (c *candidate) checkPlace(view *catalog.View, dataset *catalog.Dataset) err
 			return explain(err)
 		}
 	}
-	if err := cmp.Or(view.CheckNewDays(dataset, c.Days), c.check(dataset), c.checkYears(dataset)); err != nil {
+	if err := cmp.Or(view.CheckNewDays(dataset, c.Days), c.check(dataset), c.checkYears(view, dataset)); err != nil {
 		return stop(apitypes.CodeLoadConflict, "%v", err)
 	}
 	return cmp.Or(c.checkIDs(dataset), c.checkOrder(dataset), c.checkUnnamedInUpgrade(view, dataset))

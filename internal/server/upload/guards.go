@@ -28,6 +28,8 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case len(r.FormerDays) > len(dataset.RevisionsUpTo(c.Begun)):
 		return stop(apitypes.CodeUnsureRepeats, "give former_days at most once for each of the ticket's earlier_readings")
+	case c.namedDays().Len() == 0:
+		return stop(apitypes.CodeBadLosses, "named_days must have some of the load's days")
 	case len(r.Clamps) != c.Days.Len():
 		return stop(apitypes.CodeBadLosses, "give clamps for each of the load's days")
 	}
@@ -44,7 +46,7 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 	// A commit that was long on its way must not undo a load that was confirmed meanwhile. A held load has a rule of its own.
 	load := c.load
-	load.Source = dataset.SourceNumber(c.Source)
+	load.Source, load.Days = dataset.SourceNumber(c.Source), c.Days
 	if c.accepts == 0 && dataset.UndoesLoadAfter(load, c.Begun) {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
@@ -79,7 +81,7 @@ func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFurtherSender(), t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkUnnamed(), t.checkLosses(), t.checkOwnLosses(), t.checkHeldBefore(), t.checkFolder())
+	return cmp.Or(t.checkFurtherSender(), t.checkFinal(), t.checkSharedSpans(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkWholeTable(), t.checkUnnamed(), t.checkLosses(), t.checkOwnLosses(), t.checkHeldBefore(), t.checkFolder())
 }
 
 // checkReplaced refuses a load that would take away stored rows by mistake.
@@ -181,7 +183,7 @@ func (t *trial) checkReach() error {
 // checkRepeats refuses a load if nothing can tell whether some of its rows are stored already.
 func (t *trial) checkRepeats() error {
 	if t.replacesOnlyUnnamed() && (t.load.Counts.Repeated > 0 || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.unsure > 0 })) {
-		return stop(apitypes.CodeUnsureRepeats, "some of the file's rows may repeat or correct a source's, which would stay; take that source's rows out of the file, or give --repeats keep if both are to count")
+		return stop(apitypes.CodeUnsureRepeats, "some of the file's rows may repeat or correct a source's, which would stay; keep only the spans that were first loaded without --source, or give --repeats keep if both are to count")
 	}
 	if t.Kind != bucket.Append {
 		return nil
@@ -201,7 +203,7 @@ func (t *trial) checkRepeats() error {
 		return stop(apitypes.CodeUnsureRepeats, "a row of the file that starts on %s shares days with a stored row of the same patient, and with no key it could be a correction of that row or a further one. "+
 			"If the file corrects rows, load their whole years without --append. If all of its rows are further ones, give --repeats keep", t.quoteDay(t.overlapping[0].First))
 	}
-	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.request.SkipRepeats {
+	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.skipsRepeats() {
 		return stop(apitypes.CodeUnsureRepeats, "beside %d new rows, the file has %d that equal stored ones in patient, day and every declared column of this file; "+
 			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits. "+
 			"If some of the new rows correct stored ones, load their whole days without --append instead", counts.Stored, counts.MaybeFurther)

@@ -37,7 +37,9 @@ func (s *Service) hold(ctx context.Context, view *catalog.View, c *candidate, wh
 	}
 	dataset := view.DatasetByID(c.Dataset)
 	hold := catalog.Hold{Reason: &catalog.Error{Code: why.Code, Message: why.Message}, Request: request, Begun: c.Begun}
-	return s.catalog.HoldDelivery(ctx, c.user.Name, dataset.Schema.Name, c.load, c.forCatalog(dataset, view.Version), hold)
+	load := c.load
+	load.Days = c.Days // its acceptance chooses among them again
+	return s.catalog.HoldDelivery(ctx, c.user.Name, dataset.Schema.Name, load, c.forCatalog(dataset, view.Version), hold)
 }
 
 // checkHeldBefore keeps a change to a source's rows from passing a held load of the same days. It could create those days with only its own few rows.

@@ -32,6 +32,20 @@ func (c *candidate) mayRepeatChoice(dataset *catalog.Dataset) bool {
 	return true
 }
 
+// joinsSources reports whether a load has the rows of several senders. A key is unique only among one sender's rows.
+func (c *candidate) joinsSources(dataset *catalog.Dataset) bool {
+	if c.Kind != bucket.ReplaceAll || c.Days == day.UndatedRange || c.request.Restore == "" && c.request.WithIDsOf == nil {
+		return false
+	}
+	senders := 0
+	for source := range uint32(len(dataset.Sources) + 1) {
+		if dataset.HasFed(int(c.Table), source, dataset.UnretiredDays()) {
+			senders++
+		}
+	}
+	return senders > 1
+}
+
 // mayRepeatAnothers reports whether a load may have repeated another feed's rows, which the totals of both then count.
 // Only rows with no source are compared with a source's.
 func mayRepeatAnothers(dataset *catalog.Dataset, load *catalog.Load) bool {

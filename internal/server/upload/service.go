@@ -83,7 +83,7 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 	if err != nil {
 		return reply, err
 	}
-	t, err := newTicket(dataset, request, view.Version, revision)
+	t, err := newTicket(view, dataset, request, revision)
 	if err != nil {
 		return reply, err
 	}
@@ -103,6 +103,7 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 		Loaded: dataset.Loaded(), Revision: showRevision(view, user, dataset, t.Revision), SeesCounts: !isToken(user), IsUpgraded: true,
 	}
 	reply.TakesLaterTables = view.Allows(catalog.Release060)
+	reply.TakesNamedDays = view.Allows(catalog.Release070) && hasLastingSpans(reply.Schema)
 	reply.EarlierReadings, reply.Vocabulary = t.earlierReadings(dataset), dataset.SchemaAt(t.Revision).Vocabulary
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
 		reply.LoadedDays += run.Len()

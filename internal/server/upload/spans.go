@@ -10,35 +10,139 @@ import (
 	"ration/internal/schema"
 )
 
+// A span has a copy in each of its years, so a load of spans covers more days than its command names. The loader sends
+// every day that might be needed, and the node chooses among them. journal/years-of-spans.md has the argument.
+
+// neededDays returns the days that a load of lasting spans must cover if its command names some.
+func (t ticket) neededDays(dataset *catalog.Dataset, named day.Range) day.Range {
+	own, needed := t.ownDays(dataset), named
+	if own.Len() > 0 { // or else the copies of one span could be at odds with each other
+		needed = day.Range{First: min(named.First, own.First), Last: max(named.Last, own.Last)}
+	}
+	all := dataset.TableDays(int(t.Table), dataset.UnretiredDays())
+	if len(all) > 0 && (t.replaces() || own.Len() == 0) { // or else no job could start in the table's earlier years
+		needed.First = min(needed.First, all[0].First)
+	}
+	if len(all) > 0 && t.replaces() && t.Source == "" {
+		needed.Last = max(needed.Last, all[len(all)-1].Last)
+	}
+	return needed
+}
+
+// ownDays returns the range from the first day that the load's source has loaded in its table to the last.
+func (t ticket) ownDays(dataset *catalog.Dataset) day.Range {
+	own, source := day.Range{First: 1}, dataset.SourceNumber(t.Source)
+	for of := range dataset.FeedDays(int(t.Table), source, dataset.UnretiredDays()) {
+		if !dataset.HasArrived(int(t.Table), source, of) {
+			continue
+		}
+		if own.Len() == 0 {
+			own.First = of
+		}
+		own.Last = of
+	}
+	return own
+}
+
+func (t ticket) replaces() bool { return t.Kind == bucket.Replace || t.Kind == bucket.ReplaceAll }
+
+// opensYear reports whether a load that keeps its source's stored spans brings that source a new year.
+func (t ticket) opensYear(dataset *catalog.Dataset, days day.Range) bool {
+	hasRows := dataset.MayHaveRows(int(t.Table), dataset.SourceNumber(t.Source))
+	return !t.replaces() && hasRows && t.addsYear(dataset, days)
+}
+
+func (t ticket) addsYear(dataset *catalog.Dataset, days day.Range) bool {
+	return t.ownDays(dataset).NewYears() < days.NewYears()
+}
+
+// coverYears chooses the days of a load of lasting spans, and its rules.
+func (c *candidate) coverYears(view *catalog.View, dataset *catalog.Dataset) {
+	c.load.Days, c.load.Sent, c.load.Received = c.Days, nil, nil
+	if !hasLastingSpans(c.table(dataset)) || c.Kind.Withdraws() || !view.Allows(catalog.Release070) {
+		return
+	}
+	if c.request.NamedDays != nil {
+		c.load.Days, c.load.Sent = c.neededDays(dataset, c.namedDays()).Intersect(c.Days), &c.Days
+		c.load.Received = new(c.neededDays(dataset.AsReceived(), c.namedDays()).Intersect(c.Days))
+	}
+	if c.load.Rules |= bucket.RepeatsWholeSpans; c.opensYear(dataset, c.load.Days) {
+		c.load.Rules |= bucket.OpensYear
+	}
+}
+
+// namedDays returns the days that the load covers whatever is stored.
+func (c *candidate) namedDays() day.Range {
+	if c.request.NamedDays == nil {
+		return c.Days
+	}
+	named := c.request.NamedDays.Days()
+	if named.First = named.First.NewYear(0); c.request.Final { // its spans were checked against the last of the days
+		named.Last = c.Days.Last
+	}
+	return named.Intersect(c.Days)
+}
+
 // checkYears refuses a load of spans that would leave the copies of one span, in its several years, at odds with each other,
 // or that would remove spans of days outside its range.
-func (t ticket) checkYears(dataset *catalog.Dataset) error {
-	table, source := t.table(dataset), dataset.SourceNumber(t.Source)
+func (t ticket) checkYears(view *catalog.View, dataset *catalog.Dataset) error {
+	table := t.table(dataset)
 	if !table.HasSpans() {
 		return nil
 	}
-	replaces := t.Kind == bucket.Replace || t.Kind == bucket.ReplaceAll
-	if last := t.lastReplacedDay(dataset); replaces && last > t.Days.Last {
+	if last := t.lastReplacedDay(dataset); t.replaces() && last > t.Days.Last {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year, so this load would also replace those that were loaded "+
 			"for the days up to %s; give --to %[2]s with a file that has them too, or --append to keep them", table.Name, last)
 	}
-	if _, _, lasts := table.Ends(); !lasts { // then each row has one copy
+	if !hasLastingSpans(table) { // then each row has one copy
 		return nil
 	}
-	unretired := dataset.UnretiredDays()
-	for _, loaded := range dataset.TableDays(int(t.Table), unretired) {
-		if loaded.Intersect(t.Days).NewYears() < loaded.NewYears() {
-			return apitypes.Errorf(http.StatusBadRequest, "bad_range", "a span can reach into any year, so a load of %s must cover all of its loaded years: "+
-				"have --from and --to include the days from %s to %s", table.Name, (loaded.First - 1).NewYear(1), loaded.Last)
-		}
+	if needed := t.neededDays(dataset, t.Days); needed.NewYears() > t.Days.NewYears() {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "a span can reach into any year, so a load of %s must cover all of its loaded years: "+
+			"have --from and --to include the days from %s to %s", table.Name, (needed.First - 1).NewYear(1), needed.Last)
 	}
-	years := 0
-	for of := range dataset.FeedDays(int(t.Table), source, unretired) {
-		years += day.Range{First: of, Last: of}.NewYears()
-	}
-	if !replaces && dataset.MayHaveRows(int(t.Table), source) && years < t.Days.NewYears() {
+	// checkWholeTable needs stored spans that the file can be compared with.
+	isChecked := t.Kind != bucket.AppendRepeats && t.Kind != bucket.Delete && t.ownDays(dataset).NewYears() > 0 && view.Allows(catalog.Release070)
+	if !isChecked && t.opensYear(dataset, t.Days) {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "stored spans may reach into a year that %s doesn't have yet, "+
-			"so load that year from a file with all spans, and without --append or --correct", table.Name)
+			"so load that year from a file with all spans, with --table %[1]s and without --append or --correct", table.Name)
+	}
+	return nil
+}
+
+// checkWholeTable refuses to open a year from a file that lacks some of its source's spans. They would be missing from that year.
+func (t *trial) checkWholeTable() error {
+	if t.unsent > 0 {
+		return stop(apitypes.CodeFewerRows, "a year's first load needs every span, and this file lacks some that are stored; export the whole table this once")
+	}
+	return nil
+}
+
+// skipsRepeats reports whether appended rows that equal stored ones are known to be those rows again.
+func (t *trial) skipsRepeats() bool {
+	return t.request.SkipRepeats || t.load.Rules&bucket.OpensYear != 0
+}
+
+// checkSharedSpans refuses to remove spans with no source that a source has sent too. It has no copy of its own.
+// In a load that adds a year, --allow-fewer is not enough: release 0.6.0 gave the source that year's copies, which would stay.
+func (t *trial) checkSharedSpans() error {
+	if !t.replacesOnlyUnnamed() || t.load.Rules&bucket.KeepsApart != 0 {
+		return nil
+	}
+	if t.request.AllowFewer && (!hasLastingSpans(t.table(t.dataset)) || !t.addsYear(t.dataset, t.Days)) {
+		return nil
+	}
+	for i, tally := range t.days {
+		of := t.Days.First + day.Day(i)
+		for source := 0; tally.removed > 0 && source < len(t.dataset.Sources); source++ {
+			for _, own := range t.dataset.FeedDays(t.load.Table, uint32(source+1), day.Range{First: of, Last: of}) {
+				if own.Unnamed > 0 {
+					return stop(apitypes.CodeFewerRows, "the file lacks %d of the spans that have no source on %s. Some of those are stored for %s too, which would lose them; "+
+						"keep them in the file. Or to hand them over, give --allow-fewer --beside-unnamed, and then load the whole table of %[3]s again",
+						tally.removed, of, t.dataset.Sources[source])
+				}
+			}
+		}
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func (t *trial) checkStrangers() error {
 				"give --allow-fewer if it is to replace those rows. "+apart, tally.unlike, tally.replaced, t.quoteDay(t.Days.First+day.Day(i)))
 		}
 	}
-	if repeated := t.load.Counts.Repeated; t.Kind == bucket.Append && !t.request.SkipRepeats && t.addsRows && repeated > trim.FreeRows && t.telling < fewRows {
+	if repeated := t.load.Counts.Repeated; t.Kind == bucket.Append && !t.skipsRepeats() && t.addsRows && repeated > trim.FreeRows && t.telling < fewRows {
 		return stop(apitypes.CodeUnsureRepeats, "beside %d new rows, the file has %d that equal stored ones, but their values are all alike, so other people's would too; "+
 			"give --repeats skip if it overlaps an earlier file. "+apart, t.load.Counts.Stored, repeated)
 	}

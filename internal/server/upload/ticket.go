@@ -39,7 +39,7 @@ const ticketFormat = 3
 
 var errUnknownLoad = apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, "this is not the ID of a load of this dataset; begin one first")
 
-func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun, revision uint64) (t ticket, err error) {
+func newTicket(view *catalog.View, dataset *catalog.Dataset, request apitypes.LoadRequest, revision uint64) (t ticket, err error) {
 	table, err := FindTable(dataset.Schema, request.Table)
 	switch {
 	case err != nil:
@@ -55,7 +55,7 @@ func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun, re
 	case !request.SendsAllRows || request.IDRules < dataset.Schema.Unit.IDRules:
 		return t, apitypes.Errorf(http.StatusBadRequest, "old_loader", "this loader is of an earlier release: use the ration command of this cluster's version")
 	}
-	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: begun, Revision: revision}
+	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: view.Version, Revision: revision}
 	t.Source = request.Source
 	rand.Read(t.Nonce[:])
 	t.Table = uint16(table.Position)
@@ -65,7 +65,7 @@ func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun, re
 	if err := t.check(dataset); err != nil {
 		return t, err
 	}
-	return t, cmp.Or(t.checkAhead(dataset), t.checkYears(dataset))
+	return t, cmp.Or(t.checkAhead(dataset), t.checkYears(view, dataset))
 }
 
 // FindTable returns the named table. A dataset of one table needs no name.

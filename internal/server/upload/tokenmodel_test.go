@@ -185,6 +185,9 @@ func (w *world) begin(token *client.Client, options load.Options, random *rand.R
 		return err.Error()
 	}
 	l.id, l.commit = ticket.ID, apitypes.CommitRequest{Clamps: make([]trim.Clamps, l.days.Len()), IDForm: ticket.IDForm}
+	if named := l.days.Last - day.Day(random.IntN(l.days.Len())); ticket.TakesNamedDays {
+		l.commit.NamedDays = &apitypes.Span{From: named, To: named}
+	}
 	err = w.upload(&l)
 	w.begun = append(w.begun, l)
 	ticket.ID, ticket.HashKey = fmt.Sprint(len(ticket.ID)), nil

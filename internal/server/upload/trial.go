@@ -42,6 +42,9 @@ func (c *candidate) prepares() bool {
 // A trial is what a candidate would do to a dataset, as the holders of the rows report it.
 type trial struct {
 	*candidate
+	// Days are those that the load covers. The ticket may have more.
+	Days day.Range
+
 	dataset  *catalog.Dataset
 	byBucket []segmentstore.Trial
 	days     []dayTally
@@ -54,6 +57,7 @@ type trial struct {
 	overlapping   []day.Range
 	crowdedOut    int64
 	telling       int
+	unsent        int
 	wasUnrecorded bool
 	outlasts      bool
 	addsRows      bool
@@ -92,6 +96,10 @@ func (c *candidate) follow(view *catalog.View) {
 	if view.Allows(catalog.Release060) {
 		c.load.Rules |= bucket.RulesOf060
 	}
+	if view.Allows(catalog.Release070) && c.joinsSources(dataset) {
+		c.load.Rules |= bucket.JoinsSources
+	}
+	c.coverYears(view, dataset)
 }
 
 func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
@@ -122,11 +130,12 @@ func (s *Service) tryReadable(ctx context.Context, dataset *catalog.Dataset, c *
 
 func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *candidate) (_ *trial, err error) {
 	c.load.Counts = apitypes.LoadCounts{}
-	t := &trial{candidate: c, dataset: dataset, days: make([]dayTally, c.Days.Len()), tallies: make([]trim.Tally, c.Days.Len())}
+	days := c.load.Days
+	t := &trial{candidate: c, Days: days, dataset: dataset, days: make([]dayTally, days.Len()), tallies: make([]trim.Tally, days.Len())}
 	if t.byBucket, err = s.store.Try(ctx, dataset, c.load); err != nil {
 		return nil, err
 	}
-	for i, clamps := range c.request.Clamps {
+	for i, clamps := range c.request.Clamps[days.First-c.Days.First:][:days.Len()] {
 		if c.Kind != bucket.Delete {
 			t.tallies[i] = trim.Tally{Clamped: clamps.Rows, Cuts: clamps.Cuts}
 		}
@@ -163,7 +172,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
 	sum.unmatched, t.overlapping = sum.unmatched+tally.Unmatched, append(t.overlapping, tally.SharedMonths...)
-	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
+	t.crowdedOut, t.telling, t.unsent = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling, t.unsent+tally.Unsent
 
 	counts := &t.load.Counts
 	counts.Stored += tally.Stored
@@ -201,6 +210,10 @@ func (t *trial) outcome() *apitypes.LoadOutcome {
 				outcome.Drops, listedBytes = append(outcome.Drops, drop), listedBytes+drop.SizeBytes()
 			}
 		}
+	}
+	if t.load.Sent != nil {
+		outcome.Days = &apitypes.Span{From: t.Days.First, To: t.Days.Last}
+		outcome.ListedDays += int(t.Days.First - t.load.Sent.First)
 	}
 	return outcome
 }

@@ -46,7 +46,7 @@ func (t *trial) lackedUnnamed() (lacked int64) {
 	meets, own := false, maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days))
 	for i, tally := range t.days {
 		stored, repeated := own[t.Days.First+day.Day(i)], t.tallies[i].Repeated
-		left := int64(tally.unnamed) - repeated
+		left := max(0, int64(tally.unnamed)-repeated) // a span is a repeat also in a year that has no copy yet
 		// On a day that was taken from the source, it is known how many of the rows are its own. The rest may be other senders'.
 		// That count has the source's rows of erased patients, until a later load has counted those among its own.
 		erased := max(0, int64(tally.erased)-stored.Total.Stored())

@@ -177,7 +177,7 @@ func parcelsWithin(load *catalog.Load, hashes bucket.Range) []catalog.Parcel {
 }
 
 func parcelFileOf(dataset uint32, load *catalog.Load, parcel catalog.Parcel) liveFile {
-	return liveFile{key: key{parcel.Name, load.ID, dataset, parcelFile}, days: load.Days, sizeBytes: parcel.SizeBytes}
+	return liveFile{key: key{parcel.Name, load.ID, dataset, parcelFile}, days: load.SentDays(), sizeBytes: parcel.SizeBytes}
 }
 
 // checkpointsOf returns a dataset's one or two checkpoints, the newest first.

@@ -161,7 +161,7 @@ func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, b buc
 func (s *Store) Discard(dataset *catalog.Dataset, load catalog.Load) {
 	nodes := slices.Collect(maps.Keys(s.view().Peers()))
 	s.askEach(s.ctx, nodes, &fileRequest{Verb: segmentstorepb.FileRequest_DISCARD, Dataset: dataset.ID, Load: load.ID})
-	_ = s.discardFromVault(liveFile{key: key{dataset: dataset.ID, owner: load.ID, kind: parcelFile}, days: load.Days}) // or else the cleaner does, after the lease
+	_ = s.discardFromVault(liveFile{key: key{dataset: dataset.ID, owner: load.ID, kind: parcelFile}, days: load.SentDays()}) // or else the cleaner does, after the lease
 }
 
 func (s *Store) endLease(dataset uint32, load uint64) {

@@ -87,7 +87,7 @@ func (c *VaultCleaner) useless(ctx context.Context, dataset *catalog.Dataset, na
 	}
 	for file, names := range parcels {
 		load := catalog.Load{ID: file.owner, Days: file.days}
-		isCommitted := slices.ContainsFunc(dataset.Loads, func(other catalog.Load) bool { return other.ID == load.ID && other.Days == load.Days })
+		isCommitted := slices.ContainsFunc(dataset.Loads, func(other catalog.Load) bool { return other.ID == load.ID && other.SentDays() == load.Days })
 		held := dataset.Held.WithID(load.ID) // whose own proposal is decided, so no refusal could keep it from being accepted
 		if isCommitted || held != nil && !held.KeepsRows(dataset) || held == nil && c.isAbandoned(names, earlier) && c.refuse(ctx, dataset, load) {
 			garbage = append(garbage, names...)

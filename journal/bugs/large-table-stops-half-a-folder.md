@@ -1,0 +1,13 @@
+# A large table stopped after the others were committed
+
+**Found by** a tester of folder loads, in 0.6.0.
+
+**How it showed.** A folder replaced its table of patients, and then stopped at a table of 250,000 rows, one of whose keys was stored on an earlier day. Running it again could not finish it.
+
+**Cause.** A large table on new days was not tried first, on the ground that it could stop only for what it loses. But keys are searched for on all days.
+
+**Fix.** Every table is tried before the first is committed.
+
+**Cost.** The nodes apply a large table twice, once for the trial and once for the commit.
+
+**Test.** `TestALargeTableIsTriedBeforeAnyCommit`.
