@@ -17,6 +17,26 @@ One opt-out ended every shared table and every reuse, and no day could buy its t
 - **The note follows from public facts:** that an erasure lies between the charge and the job. It is on every day, whoever had rows there.
 - **A reused answer gets its note when it is read,** from its record's version of the catalog, so a retry has the same bytes. Its receipt is that of an excerpt, which names both answers' hashes. No verifier changes.
 
+### What release 0.7.0 changed
+
+That was the default, so a new job counted erased patients though nobody had chosen it. Testers also brought ended totals back, and made a total outlive 30% of the patients.
+
+- **Until a steward chooses, an erasure suspends earlier totals.** The catalog sends the shards the last erasure as their horizon, and keeps its own. So nothing is lost if the choice is `keep`.
+  Ending them by default would throw away budget that can't be regained. Demand buys nothing meanwhile, since each night's erasure would suspend that too.
+  Release 0.6.0 stored its default just as it did a choice of `keep`, so that now counts as no choice.
+- **`end` moves the horizon,** at once and at each erasure.
+- **The 1% is of a lower bound.** The noisy count has everybody who ever had a row, so the catalog takes away all who may have gone.
+
+| Who may have gone | What is taken away | Why that shows no row |
+|---|---|---|
+| Erased and merged patients | The lengths of all lists | They were outside the guarantee already. |
+| Those whose only rows were retired, deleted or replaced | The whole noisy count at the next erasure | It follows from the load's flags and days. |
+| Those whom the noise invented | Three deviations in each bucket | The variance is public. |
+
+The second row is crude: after a retirement, only newcomers count, so `keep` is then little better than `end`. Both finer ways leak.
+The number of removed rows would let one patient decide when totals end. A fresh count of patients has nothing to pay for it, since the reserve for shapes is given out.
+A load of release 0.6.0 did not record `--allow-fewer`, so its removals are not taken away.
+
 ## After a load of another table
 
 A shard filed each draw under its question and the newest load of its days. It now uses the newest load of those days *in the tables that the plan reads*. Two jobs with one fingerprint and one such version have the same rows.

@@ -131,6 +131,9 @@ func printConsequences(w io.Writer, dataset string, outcome *client.ErasureOutco
 		fmt.Fprintf(w, "This ends all %s. To keep them through later erasures of few patients: ration dataset shared-tables %s --after-erasure keep\n", totals, dataset)
 	case outcome.Totals == apitypes.AllTotalsEnd:
 		fmt.Fprintf(w, "This ends all %s, since it names more patients and pairs than they may outlive: %d, against %d.\n", totals, outcome.Listed, *outcome.MostListed)
+	case outcome.Totals == apitypes.TotalsSuspended:
+		fmt.Fprintf(w, "This suspends earlier %s, so jobs pay instead. Choose whether they may count these patients, with a note, or end for good: "+
+			"ration dataset shared-tables %s --after-erasure keep|end\n", totals, dataset)
 	case outcome.Totals == apitypes.OlderTotalsEnd:
 		fmt.Fprintf(w, "This ends the %s that were paid for before %s, since the lists from then on name more patients and pairs than the limit of %d. Later ones stay in use.\n",
 			totals, outcome.EndedBefore.Format(time.RFC3339), *outcome.MostListed)

@@ -86,8 +86,11 @@ func printSharedTables(w io.Writer, list client.SharedTables) {
 		printTable(w, []string{"Shared table", "Origin", "Rho a day", "Days", "Spent in all", "Jobs answered"}, rows)
 	}
 	fmt.Fprintf(w, "Shared tables may spend %d%% of each day's cap.\n", list.Percent)
-	if list.AfterErasure == apitypes.EndTotals {
+	switch list.AfterErasure {
+	case apitypes.EndTotals:
 		fmt.Fprintln(w, "Every erasure or merge ends them. To change that, give --after-erasure keep.")
+	case apitypes.SuspendTotals:
+		fmt.Fprintln(w, "An erasure or merge suspends them, until you give --after-erasure keep or end.")
 	}
 	if len(list.Forbidden) > 0 {
 		fmt.Fprintf(w, "Demand may choose none with %s.\n", strings.Join(list.Forbidden, ", "))

@@ -19,7 +19,7 @@ type FreeOffer struct {
 type SharedTables struct {
 	Percent      uint32        `json:"percent" doc:"The most of each day's cap that they may spend."`
 	Forbidden    []string      `json:"forbidden" doc:"Demand chooses none with these columns."`
-	AfterErasure string        `json:"after_erasure" enum:"keep,end" doc:"What becomes of shared tables and reusable answers when patients are erased or merged."`
+	AfterErasure string        `json:"after_erasure" enum:"suspend,keep,end" doc:"What becomes of shared tables and reusable answers when patients are erased or merged. It is suspend until a steward chooses."`
 	SharedTables []SharedTable `json:"shared_tables" doc:"Those that are ordered, the most wanted first, and then those that only earlier days have."`
 }
 
@@ -48,8 +48,9 @@ type SharingChange struct {
 
 // The values of AfterErasure.
 const (
-	KeepTotals = "keep"
-	EndTotals  = "end"
+	SuspendTotals = "suspend" // which can't be chosen
+	KeepTotals    = "keep"
+	EndTotals     = "end"
 )
 
 // Declaration orders a shared table for every day.

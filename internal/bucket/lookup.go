@@ -25,7 +25,7 @@ type Lookup struct {
 // Findings answer a Lookup.
 type Findings struct {
 	Erased []uint64
-	// NoisyPatients estimates how many patients have rows. It follows only from noisy counts that are paid for, and may be negative.
+	// NoisyPatients is a low estimate of how many patients ever had rows. It follows only from noisy counts that are paid for, and may be negative.
 	NoisyPatients int
 	// Rows is secret. It is incomplete if HasTooManyRows is set.
 	Rows           Transfer

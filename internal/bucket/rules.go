@@ -40,6 +40,8 @@ const (
 	OpensYear
 	// JoinsSources says that ReplaceAll has the rows of several senders, who may use the same keys. Only a trial reads it. It needs release 0.7.0.
 	JoinsSources
+	// AllowsFewer records that the load was allowed to remove rows. Only the catalog reads it.
+	AllowsFewer
 
 	knownRules = 1<<iota - 1
 )

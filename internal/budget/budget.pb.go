@@ -347,10 +347,12 @@ type Sharing struct {
 	HasOrdered bool `protobuf:"varint,5,opt,name=has_ordered,json=hasOrdered,proto3" json:"has_ordered,omitempty"`
 	// What those who asked for the chosen ones justify, the furthest reach first. Releases before 0.5.0 chose without any.
 	Warrants []*Warrant `protobuf:"bytes,6,rep,name=warrants,proto3" json:"warrants,omitempty"`
-	// Shared tables and paid answers stay in use after erasures and merges of few patients. It is set only once every node has release 0.6.0.
+	// Erasures and merges of few patients don't end shared tables and paid answers for good. It is set only once every node has release 0.6.0.
 	SurvivesErasures bool `protobuf:"varint,7,opt,name=survives_erasures,json=survivesErasures,proto3" json:"survives_erasures,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A steward has chosen that those stay in use. Otherwise they are suspended. It is set only once every node has release 0.7.0.
+	KeepsTotals   bool `protobuf:"varint,12,opt,name=keeps_totals,json=keepsTotals,proto3" json:"keeps_totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sharing) Reset() {
@@ -428,6 +430,13 @@ func (x *Sharing) GetWarrants() []*Warrant {
 func (x *Sharing) GetSurvivesErasures() bool {
 	if x != nil {
 		return x.SurvivesErasures
+	}
+	return false
+}
+
+func (x *Sharing) GetKeepsTotals() bool {
+	if x != nil {
+		return x.KeepsTotals
 	}
 	return false
 }
@@ -2219,7 +2228,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xa3\x02\n" +
+	"\x0e_default_limit\"\xc6\x02\n" +
 	"\aSharing\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x120\n" +
 	"\bdeclared\x18\x02 \x03(\v2\x14.ration.budget.OrderR\bdeclared\x12,\n" +
@@ -2228,7 +2237,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\vhas_ordered\x18\x05 \x01(\bR\n" +
 	"hasOrdered\x122\n" +
 	"\bwarrants\x18\x06 \x03(\v2\x16.ration.budget.WarrantR\bwarrants\x12+\n" +
-	"\x11survives_erasures\x18\a \x01(\bR\x10survivesErasures\"1\n" +
+	"\x11survives_erasures\x18\a \x01(\bR\x10survivesErasures\x12!\n" +
+	"\fkeeps_totals\x18\f \x01(\bR\vkeepsTotals\"1\n" +
 	"\aWarrant\x12\x12\n" +
 	"\x04days\x18\x01 \x01(\rR\x04days\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\"\x8d\x01\n" +

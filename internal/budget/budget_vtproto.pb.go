@@ -178,6 +178,16 @@ func (m *Sharing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsTotals {
+		i--
+		if m.KeepsTotals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SurvivesErasures {
 		i--
 		if m.SurvivesErasures {
@@ -2418,6 +2428,9 @@ func (m *Sharing) SizeVT() (n int) {
 	if m.SurvivesErasures {
 		n += 2
 	}
+	if m.KeepsTotals {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3888,6 +3901,26 @@ func (m *Sharing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SurvivesErasures = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsTotals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsTotals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

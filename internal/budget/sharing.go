@@ -91,7 +91,8 @@ func (r *run) notePurchase(i int, cost, dayCap privacy.Rho) {
 	r.unlocked[i] = min(dayCap, r.unlocked[i]+cost)
 }
 
-// OldestTotals returns the oldest version of the data whose shared tables and answers are still in use, given the fields of a catalog.Erasures.
+// OldestTotals returns the oldest version of the data whose shared tables and answers are still in use, given the last erasure and catalog.Dataset.OldestTotals.
+// Earlier releases sent the shards a horizon that ignored the steward's choice.
 func (s *Settings) OldestTotals(lastErasure, horizon uint64) uint64 {
 	if s.GetSharing().GetSurvivesErasures() {
 		return horizon

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"ration/internal/bucket"
+	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 )
 
-// Shared tables and paid answers count the patients as they were at their charge. They may stay in use after
-// erasures and merges, until those have named too many patients. journal/paid-totals.md has the argument.
+// Shared tables and paid answers count the patients as they were at their charge. An erasure or a merge suspends them.
+// A steward may keep them in use, until such lists have named too many patients. journal/paid-totals.md has the argument.
 
 // MostListedPercent is the part of a dataset's patients whom later lists may name before a paid total ends.
 const MostListedPercent = 1
@@ -24,6 +25,13 @@ type Erasures struct {
 	Horizon uint64
 	// spared has, in order, each that ended no total merely by taking place. Older Views share it.
 	spared []sparingErasure
+	// keptFrom is the version at which a steward first chose to keep totals, or 0.
+	keptFrom uint64
+
+	// The noisy count has everybody who ever had a row. These say how many of them may have gone:
+	// the count of which writtenOff is 1%, and listedSince more. With mayHaveLeft, so may all that the next erasure counts.
+	writtenOff, listedSince int
+	mayHaveLeft             bool
 }
 
 type sparingErasure struct {
@@ -34,9 +42,9 @@ type sparingErasure struct {
 
 // A Listing is what the catalog learns of one erasure. It names no erased patient.
 type Listing struct {
-	// SparesTotals is false if all earlier totals end. The two numbers are then 0.
+	// SparesTotals is false if all earlier totals end. Before release 0.7.0 the two numbers were then 0.
 	SparesTotals bool
-	// Listed counts the IDs and pairs that no earlier list had. A total ends once those since its charge are above MostListed.
+	// Listed counts the IDs and pairs that no earlier list had. MostListed is 1% of a noisy count of all who ever had a row.
 	Listed, MostListed int
 	// These are secret.
 	Merged []Pair
@@ -71,6 +79,11 @@ func decodeListing(encoded *catalogpb.Listing) Listing {
 
 // With returns the Erasures after one more.
 func (e Erasures) With(l Listing, version uint64, at time.Time) Erasures {
+	isCounted := l.SparesTotals || l.Listed > 0 || l.MostListed > 0
+	if e.mayHaveLeft && isCounted {
+		e.writtenOff, e.listedSince, e.mayHaveLeft = l.MostListed, 0, false
+	}
+	e.listedSince, e.mayHaveLeft = e.listedSince+l.Listed, e.mayHaveLeft || !isCounted
 	if e.Last = version; !l.SparesTotals {
 		e.Horizon = version
 		return e
@@ -78,12 +91,36 @@ func (e Erasures) With(l Listing, version uint64, at time.Time) Erasures {
 	e.spared = append(slices.Clip(e.spared), sparingErasure{version, l.Listed, at.UnixMilli()})
 	listed := 0
 	for _, one := range slices.Backward(e.sparedAfter(e.Horizon)) {
-		if listed += one.listed; listed > l.MostListed {
+		if listed += one.listed; listed > e.MostListed(l) {
 			e.Horizon = one.version
 			break
 		}
 	}
 	return e
+}
+
+// MostListed returns 1% of a lower bound on the patients who are left after the last erasure, given its Listing.
+// A total ends once the lists since its charge have named more.
+func (e Erasures) MostListed(last Listing) int {
+	return max(0, last.MostListed-e.writtenOff-e.listedSince*MostListedPercent/100)
+}
+
+// noteDepartures is for a load that may leave any number of patients without a row.
+func (e *Erasures) noteDepartures() { e.Horizon, e.mayHaveLeft = e.Last, true }
+
+// mayRemovePatients goes by a load's flags and days, and by no row.
+func (d *Dataset) mayRemovePatients(load Load) bool {
+	removes := load.Kind == bucket.Delete || load.Rules&bucket.AllowsFewer != 0 && load.Kind.Folds()
+	return load.Retires() || removes && !load.IsUndated() && len(d.TableDays(load.Table, load.Days)) > 0
+}
+
+// followChoice applies the steward's choice about paid totals, after it or the erasures have changed.
+func (d *Dataset) followChoice(version uint64) {
+	if !d.Settings.GetSharing().GetSurvivesErasures() {
+		d.Erasures.Horizon = d.Erasures.Last
+	} else if d.KeepsTotals() {
+		d.Erasures.keptFrom = cmp.Or(d.Erasures.keptFrom, version)
+	}
 }
 
 func (e Erasures) sparedAfter(version uint64) []sparingErasure {
@@ -113,10 +150,41 @@ func (e Erasures) HaveOutdated(read, now uint64) bool {
 	return len(later) > 0 && later[0].version <= now
 }
 
+// RightUntil returns the time of the first erasure that a total of one version has outlived, for a job of another.
+// It is zero if there is none, or if no steward had yet chosen to keep totals.
+func (e Erasures) RightUntil(read, now uint64) (at time.Time) {
+	if later := e.sparedAfter(read); len(later) > 0 && e.keptFrom != 0 && e.keptFrom <= now {
+		at = time.UnixMilli(later[0].unixMillis).UTC()
+	}
+	return at
+}
+
+// KeepsTotals reports whether a steward has chosen that paid totals stay in use after small erasures.
+func (d *Dataset) KeepsTotals() bool {
+	return d.Settings.GetSharing().GetSurvivesErasures() && d.Settings.Sharing.KeepsTotals
+}
+
+// SuspendsTotals reports whether some paid totals may be out of use only because no steward has chosen yet.
+func (d *Dataset) SuspendsTotals() bool { return d.OldestTotals() > d.Erasures.Horizon }
+
+// OldestTotals returns the oldest version of the data whose shared tables and answers are in use.
+func (d *Dataset) OldestTotals() uint64 {
+	if d.KeepsTotals() {
+		return d.Erasures.Horizon
+	}
+	return d.Erasures.Last
+}
+
+// Orders returns the shared tables to buy. Demand buys none while totals are suspended, since those may come back.
+func (d *Dataset) Orders() []*budget.Order {
+	if d.SuspendsTotals() {
+		return d.Settings.GetSharing().GetDeclared()
+	}
+	return d.Settings.Orders()
+}
+
 // HasErasedSince reports whether patients were erased or merged after a version.
 func (d *Dataset) HasErasedSince(version uint64) bool { return d.Erasures.Last > version }
 
 // HasEndedTotals reports whether erasures have put out of use a shared table or an answer that read the data of a version.
-func (d *Dataset) HasEndedTotals(read uint64) bool {
-	return read < d.Settings.OldestTotals(d.Erasures.Last, d.Erasures.Horizon)
-}
+func (d *Dataset) HasEndedTotals(read uint64) bool { return read < d.OldestTotals() }

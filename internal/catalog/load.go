@@ -200,6 +200,9 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 	if load.bound = d.NewestLossBound(); isMeasured || change.Listing != nil && change.MaxLoss != 0 {
 		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)
 	}
+	if d.mayRemovePatients(load) {
+		d.Erasures.noteDepartures()
+	}
 	if load.Kind.Withdraws() {
 		d.noteWithdrawal(load, decodeListing(change.Listing))
 	} else {

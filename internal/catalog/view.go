@@ -360,6 +360,7 @@ func (d *Dataset) configure(version uint64, change *catalogpb.Configure) error {
 	if err := proto.Unmarshal(change.Settings, d.Settings); err != nil {
 		return refuse(CodeInvalid, "the settings are unreadable: %v", err)
 	}
+	d.followChoice(version)
 	return nil
 }
 

@@ -22,6 +22,7 @@ func (d *Dataset) noteWithdrawal(load Load, listing Listing) {
 		d.Withdrawn, d.Erasures = load.Version, d.Erasures.With(listing, load.Version, time.UnixMilli(load.unixMillis))
 		d.Aliases = d.Aliases.With(listing.Merged, load.Version, load.Rules&bucket.CarriesHistory != 0)
 		d.recordDrops(listing.Drops)
+		d.followChoice(load.Version)
 	case bucket.Retire:
 		d.Withdrawn, d.Retired = load.Version, &load.Days.Last
 	case bucket.TakeCensus:

@@ -147,6 +147,8 @@ func TestAMergeKeepsTheKeptIDsRowOfPatientsAndMovesSpans(t *testing.T) {
 	}
 	p.load("patients", "patient_id,sex\n2,M\n", "--delete")
 	p.load("patients", "patient_id,sex\n5,M\n", "--correct")
+	p.expect(visitsBySex, `[["F",4],["M",0]]`)
+	p.load("patients", "patient_id,sex\n6,M\n", "--correct")
 	p.expect(visitsBySex, `[["F",3],["M",1]]`)
 	p.audit()
 }

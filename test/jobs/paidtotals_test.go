@@ -51,17 +51,22 @@ func TestPaidTotalsOutliveErasuresOfUpToAHundredthOfThePatients(t *testing.T) {
 	jobs := []*client.Job{c.asks(patients, "[[1050]] paid"), c.asks(patients, "[[1050]] free"), c.asks(top, "[[A 1050] [B 0] [<nil> 0]] paid")}
 	unnoted := c.stored(jobs[1].ID)
 
+	c.prints("This suspends earlier shared tables", erase(1, 4)...)
+	c.prints("a steward must choose", "status")
+	for _, sql := range []string{patients, top + " ORDER BY 2 DESC LIMIT 1", countByCode} {
+		if quote, err := c.Admin.Quote(t.Context(), c.request(sql, last(1, quarter), "1")); err != nil || quote.Reused || quote.FromSharedTables {
+			t.Errorf("%s is free while totals are suspended: %+v, %v", sql, quote, err)
+		}
+	}
+	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "keep")
 	c.prints("stay in use, with a note. Patients and pairs that the oldest will have outlived: 4 of at most 10", erase(1, 4)...)
 	c.prints("outlived: 6 of", erase(1, 6)...)
 	jobs = append(jobs, c.asks(patients, "[[1050]] free, with the note"), c.asks(countByCode, "[[A 1050] [B 0] [<nil> 0]] free, with the note"),
 		c.asks(top+" ORDER BY 2 DESC LIMIT 1", "[[A 1050]] free, with the note"), c.asks(visitsAndPatients+" WHERE code = 'A'", "[[1044 1044]] paid"))
 	noted := c.stored(jobs[3].ID)
-
-	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "end")
-	c.prints("This ends all shared tables and reusable answers. To keep", append(erase(7, 7), "--dry-run")...)
-	c.asks(top, "[[A 1044] [B 0] [<nil> 0]] paid")
-	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "keep")
-	c.asks(top, "[[A 1044] [B 0] [<nil> 0]] free")
+	if !bytes.Contains(noted, []byte("It is right as of 2")) {
+		t.Errorf("%s doesn't say when it was right", noted)
+	}
 
 	c.prints("outlived: 10 of", c.merge(numbered(101, 104, "$old,$new"))...)
 	c.Stop(1)
@@ -81,6 +86,38 @@ func TestPaidTotalsOutliveErasuresOfUpToAHundredthOfThePatients(t *testing.T) {
 		t.Errorf("retries got %s and %s", c.stored(jobs[1].ID), c.stored(jobs[3].ID))
 	}
 	c.passesAudit(jobs...)
+}
+
+func TestPaidTotalsThatCountErasedPatientsEndForGood(t *testing.T) {
+	const patients = "SELECT COUNT(DISTINCT id) FROM clinic"
+	choose := func(choice string) []string {
+		return []string{"dataset", "shared-tables", "clinic", "--after-erasure", choice}
+	}
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	erase := func(first, last int) []string {
+		return []string{"erase", "clinic", "--patients", c.file("id\n" + numbered(first, last, "$old"))}
+	}
+	c.Run("dataset", "create", c.file(schemaOf("immediate", firstColumns)))
+	c.Run(c.load("id,date,code\n"+numbered(1, 20, "$old,2024-03-30,A")+numbered(21, 1050, "$old,2024-03-29,A"), last(2, quarter))...)
+	c.asks(patients, "[[20]] paid")
+	c.Run(erase(1, 1)...)
+	c.asks(patients, "[[19]] paid")
+
+	c.Run(choose("keep")...)
+	c.Run(erase(2, 2)...)
+	c.asks(patients, "[[19]] free, with the note")
+	c.Run(choose("end")...)
+	c.prints("This ends all shared tables and reusable answers. To keep", append(erase(7, 7), "--dry-run")...)
+	c.Run(choose("keep")...)
+	c.asks(patients, "[[18]] paid")
+
+	c.Run(erase(3, 3)...)
+	c.asks(patients, "[[18]] free, with the note")
+	c.Run("dataset", "retire", "clinic", "--through", "2024-03-29", "--yes")
+	c.asks(patients, "[[17]] paid")
+	c.prints("than they may outlive: 1, against 0", erase(4, 4)...)
+	c.asks(patients, "[[16]] paid")
 }
 
 func TestReuseEndsOnlyWithALoadOfATableThatIsRead(t *testing.T) {

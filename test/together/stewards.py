@@ -32,6 +32,7 @@ class Dataset:
         self.days_of = {p: random.sample(every_day, DAYS_OF_A_PATIENT) for p in range(1, PATIENTS + 1)}
         session.cluster.must("dataset", "create", self.schema_file(session, self.facilities))
         session.cluster.must("source", "declare", name, "--all", "--ids", "shared")
+        session.cluster.must("dataset", "shared-tables", name, "--after-erasure", "keep")
         rho = "300" if name == "wide" else "0.02"
         session.cluster.must(
             "dataset", "shared-tables", name, "--declare", "count by facility, kind", "--rho", rho

@@ -146,10 +146,10 @@ func (c Counter) noisyCounts(l *Ladder) (counts Census, variances [Top + 1]float
 	return counts, variances
 }
 
-// NoisyPatients returns the noisy count of all who have a class. It may be shown wherever a shape may.
+// NoisyPatients returns the noisy count of all who have a class, less three times its noise's deviation. It may be shown wherever a shape may.
 func (c Counter) NoisyPatients(l *Ladder) int {
-	counts, _ := c.noisyCounts(l)
-	return counts[None+1]
+	counts, variances := c.noisyCounts(l)
+	return counts[None+1] - int(3*math.Sqrt(variances[None+1]))
 }
 
 // orAbove returns the number of patients in each class or above.

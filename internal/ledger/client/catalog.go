@@ -129,7 +129,7 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 			change.Changes = dayChanges(view, dataset, after)
 		}
 		if erasures := dataset.Erasures; erasures.Last != 0 && view.Allows(catalog.Release060) {
-			change.Erasures = &pb.Erasures{Last: erasures.Last, Horizon: erasures.Horizon}
+			change.Erasures = &pb.Erasures{Last: erasures.Last, Horizon: dataset.OldestTotals()}
 		}
 		if dataset.HasPaidForShapes() {
 			change.ShapesPayment = &pb.ShapesPayment{Version: dataset.ShapesFrom, PartsPerMillion: dataset.ShapesFee()}

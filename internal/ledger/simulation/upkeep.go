@@ -15,7 +15,7 @@ import (
 // RunWithUpkeep plays a seed in which the steward erases patients, and half of the questions read a table that no load changes.
 func RunWithUpkeep(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
-		w.release, w.sharing, w.upkeep = catalog.ThisRelease, &budget.Sharing{SurvivesErasures: w.chance(0.8)}, &upkeep{world: w}
+		w.release, w.sharing, w.upkeep = catalog.ThisRelease, &budget.Sharing{SurvivesErasures: w.chance(0.8), KeepsTotals: true}, &upkeep{world: w}
 		pick(w.random, w.withoutVault, w.withVault)()
 	})
 }

@@ -29,6 +29,10 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			status.Warnings = append(status.Warnings, fmt.Sprintf("a folder's load into %s has not reached %s, so joins and waiting jobs on those days are held up: "+
 				`if it has stopped, it must be run again; see "ration source held %[1]s"`, dataset.Schema.Name, strings.Join(left, ", ")))
 		}
+		if dataset.SuspendsTotals() {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("an erasure or merge has suspended the earlier shared tables and reusable answers of %s, so jobs pay instead: "+
+				`a steward must choose, with "ration dataset shared-tables %[1]s --after-erasure keep" or "end"`, dataset.Schema.Name))
+		}
 		for _, expected := range dataset.Expectations() {
 			if late := dataset.Late(expected, time.Now()); late.Days > 0 {
 				status.Warnings = append(status.Warnings, fmt.Sprintf("a source of %s is late: %s", dataset.Schema.Name, late))

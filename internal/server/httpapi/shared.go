@@ -44,7 +44,7 @@ func (h *policyRoutes) changeSharing(c *call, change apitypes.SharingChange) (ap
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	if change.AfterErasure == apitypes.KeepTotals && !h.catalog.View().Allows(catalog.Release060) {
+	if change.AfterErasure == apitypes.KeepTotals && !h.catalog.View().Allows(catalog.Release070) {
 		return apitypes.SharedTables{}, upload.ErrUpgrading
 	}
 	before, declared := dataset, dataset.Schema
@@ -74,7 +74,8 @@ func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change api
 	switch change.AfterErasure {
 	case "":
 	case apitypes.KeepTotals, apitypes.EndTotals:
-		sharing.SurvivesErasures = change.AfterErasure == apitypes.KeepTotals
+		sharing.KeepsTotals = change.AfterErasure == apitypes.KeepTotals
+		sharing.SurvivesErasures = sharing.KeepsTotals
 	default:
 		return fmt.Errorf("after an erasure, totals either keep or end, and not %.80q", change.AfterErasure)
 	}

@@ -4,20 +4,30 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"math"
 	"slices"
+	"time"
 
 	"ration/internal/canonical"
 	"ration/internal/ledger/client"
 )
 
 // erasureNote is on each free answer that rests on a charge from before an erasure or a merge. It says "1%" for catalog.MostListedPercent.
-const erasureNote = "Some patients were erased or merged after this answer's totals were paid for, and it still counts them as they were. They are at most about 1% of the dataset's patients."
+// The jobs of release 0.6.0 have no time.
+func erasureNote(rightUntil time.Time) string {
+	const note = "Some patients were erased or merged after this answer's totals were paid for, and it still counts them as they were. " +
+		"They are at most about 1% of the dataset's patients."
+	if rightUntil.IsZero() {
+		return note
+	}
+	return note + " It is right as of " + rightUntil.Format(time.RFC3339) + "."
+}
 
 // notesOfFree returns the notes of an answer that is worked out from released ones, of which the oldest read the data of a version.
 func (p prepared) notesOfFree(origin string, oldest uint64) []string {
 	notes := append(dataNotes(p.dataset, p.Plan), origin)
 	if p.dataset.HasErasedSince(oldest) {
-		notes = append(notes, erasureNote)
+		notes = append(notes, erasureNote(p.dataset.Erasures.RightUntil(oldest, math.MaxUint64)))
 	}
 	return notes
 }
@@ -31,10 +41,12 @@ func (s *Service) withErasureNote(ctx context.Context, stored job, given client.
 	if s.planner.awaitCatalog(ctx, stored.CatalogVersion) != nil {
 		return stored, given, client.ErrFinishing
 	}
-	if !s.Catalog.View().DatasetByID(stored.Dataset).Erasures.HaveOutdated(stored.Draw.Data.Version, stored.CatalogVersion) {
+	erasures, read := s.Catalog.View().DatasetByID(stored.Dataset).Erasures, stored.Draw.Data.Version
+	if !erasures.HaveOutdated(read, stored.CatalogVersion) {
 		return stored, given, nil
 	}
-	noted, draw, text := *stored.Job, *stored.Draw, withNote(given.JSON, erasureNote)
+	note := erasureNote(erasures.RightUntil(read, stored.CatalogVersion))
+	noted, draw, text := *stored.Job, *stored.Draw, withNote(given.JSON, note)
 	noted.Draw, draw.Whole = &draw, &client.StoredAnswer{SHA256: given.SHA256}
 	return job{Job: &noted}, client.Answer{JSON: text, SHA256: sha256.Sum256(text)}, nil
 }

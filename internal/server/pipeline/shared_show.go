@@ -55,8 +55,11 @@ func forAnalysts(all []apitypes.SharedTable, settings *budget.Settings) []apityp
 func (st *sharedTables) describeTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
 	sharing, days := dataset.Settings.GetSharing(), dataset.LoadedDays()
 	list := apitypes.SharedTables{Percent: sharing.GetPercent(), Forbidden: append([]string{}, sharing.GetForbidden()...), SharedTables: []apitypes.SharedTable{}}
-	if list.AfterErasure = apitypes.EndTotals; sharing.GetSurvivesErasures() {
+	switch list.AfterErasure = apitypes.EndTotals; {
+	case dataset.KeepsTotals():
 		list.AfterErasure = apitypes.KeepTotals
+	case sharing.GetSurvivesErasures():
+		list.AfterErasure = apitypes.SuspendTotals
 	}
 	if !sharing.GetHasOrdered() {
 		return list, nil

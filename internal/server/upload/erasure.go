@@ -175,18 +175,22 @@ func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased f
 
 // planTotals works out what becomes of the dataset's shared tables and reusable answers.
 func (e *erasure) planTotals(dataset *catalog.Dataset, merged []catalog.Pair, noisyPatients int) {
-	if e.listing = (&catalog.Listing{Merged: merged}); !dataset.Settings.GetSharing().GetSurvivesErasures() {
+	e.listing = &catalog.Listing{
+		SparesTotals: dataset.Settings.GetSharing().GetSurvivesErasures(), Merged: merged,
+		Listed: e.outcome.Erased + e.outcome.Merged, MostListed: max(0, noisyPatients) * catalog.MostListedPercent / 100,
+	}
+	if !e.listing.SparesTotals {
 		return
 	}
-	e.listing.SparesTotals, e.listing.Listed = true, e.outcome.Erased+e.outcome.Merged
-	e.listing.MostListed = max(0, noisyPatients) * catalog.MostListedPercent / 100
 	after := dataset.Erasures.With(*e.listing, math.MaxInt64, time.Time{})
-	e.outcome.Listed, e.outcome.MostListed = after.Listed(), &e.listing.MostListed
-	switch after.Horizon {
-	case dataset.Erasures.Horizon:
-		e.outcome.Totals = apitypes.TotalsStay
-	case after.Last:
+	e.outcome.Listed, e.outcome.MostListed = after.Listed(), new(after.MostListed(*e.listing))
+	switch {
+	case after.Horizon == after.Last:
 		e.outcome.Listed = e.listing.Listed
+	case !dataset.KeepsTotals():
+		e.outcome.Totals = apitypes.TotalsSuspended
+	case after.Horizon == dataset.Erasures.Horizon:
+		e.outcome.Totals = apitypes.TotalsStay
 	default:
 		e.outcome.Totals, e.outcome.EndedBefore = apitypes.OlderTotalsEnd, after.HorizonTime()
 	}

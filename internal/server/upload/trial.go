@@ -90,6 +90,9 @@ func (c *candidate) follow(view *catalog.View) {
 	if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
 		c.load.Rules |= bucket.SparesReserves
 	}
+	if (c.request.AllowFewer || bucket.Restore(c.request.Restore) == bucket.RestoreSome) && view.Allows(catalog.Release070) {
+		c.load.Rules |= bucket.AllowsFewer
+	}
 	if c.request.Final {
 		c.load.Rules |= bucket.IsFinal
 	}
