@@ -11,7 +11,7 @@ Release 0.6.0 copied the first store's files twice, changed its label, and gave 
 
 | Step | Who is the vault | If a new store fails | If the first is lost |
 |---|---|---|---|
-| 1. The files are copied. | The first store | Jobs run. The operator replaces it. | As for any vault of one |
+| 1. The files are copied. | The first store | Jobs run, even if both fail. The operator replaces it. | As for any vault of one |
 | 2. The first store's label changes, and its records become cells. | Nobody, for a few round trips | The other goes on to step 3. | As for any vault of one |
 | 3. A new store has all cells, and counts. It is still `joining`. | Any two | The other two serve. | The records are safe, and the nodes write all files again. |
 | 4. It has been compared with a store that is not joining. | Any two | The same | Nothing is lost. |
@@ -21,6 +21,9 @@ The label therefore changed later than `LeaseTime` before the file was there. St
 This needs only that clocks run at about the same rate. A node reads the label every second anyway, so a write makes no extra call, except in a cluster of over 40 nodes.
 
 **One new store may count without the other.** All three cells start as the same copy, so a store that gets it late is only a slow acceptor. A store is given the copy only while the first store's cell is untouched. Otherwise it is revived from both others, like any lost store.
+
+**In step 1, the first store needs no witness.** Its label alone could be from a backup, so a process used to need a new store's word that the growth was unfinished. If both had failed, no node could start and nothing could be restored.
+The leader now leaves a note in the first store before it copies. Only a backup from during the copying has both the old label and that note. Nodes catch such a backup as they catch any old vault of one, and a restore needs `--without-store`.
 
 ## Options
 
@@ -32,3 +35,9 @@ This needs only that clocks run at about the same rate. A node reads the label e
 | Turn back to one store if both new ones fail in step 2 | It only moves the point from which two failures are fatal by a few round trips. Once a label may have reached a new store, nobody can tell that the two have not gone on without the first. |
 
 So the loss of *both* new stores from step 2 on is the loss of two of three, as at any later time.
+
+## The simulation
+
+`TestAnyOneOfThreeSoundStoresCanBeLost` runs real `Vault`s on simulated stores and a simulated clock. Two processes write files and records while a vault grows, and then through six faults: a store is down, emptied, rolled back or replaced, and processes die.
+One call in a hundred fails, one is slow, one write lands up to 15 seconds after it has failed, and one lands twice. Whenever both processes call all stores sound, each two stores must have every confirmed file and record.
+A seed fixes the events, but not the order of goroutines that wake together, so a failure may need a few runs to repeat.

@@ -44,11 +44,11 @@ And a new group is founded only when all three have its claim, so any two that a
 have if the site and B had been lost at the moment of C's backup, and then a restore must succeed. Only a person knows that a backup was put back, or [a surviving node](shipping.md#why-no-restore-or-rollback-gives-budget-back), which still refuses.
 The second case then needs the store that was given up to be still working for old machines that still run. The model keeps both, and expects them to fail.
 
-**Erasure.** A deletion may miss a store, and a backup may bring a file back. A catch-up deletes what both others lack, and a tidying follows it. An erasure's listing fails unless all three stores answer and none is behind, and each node first waits for its third writes that are still on their way.
+**Erasure.** A deletion may miss a store, and a backup may bring a file back. A revival deletes what both others lack, and a tidying follows each catch-up. An erasure's listing fails unless all three stores answer and none is behind, and each node first waits for its third writes that are still on their way.
 Whoever copies a file between stores looks afterwards whether the source still has it, and otherwise deletes the copy.
 
 **Growth.** The first store stays the whole vault while its files are copied. Its label then changes, which stops every process, and each record becomes a cell by a swap, which fences any that has not noticed.
-The other two get those cells before their labels let them count. A command that finds this half done finishes it.
+The other two get those cells before their labels let them count. A command that finds this half done finishes it. Release 0.7.0 [changed the details](growing-a-vault.md).
 
 ## Options
 
@@ -67,7 +67,7 @@ The other two get those cells before their labels let them count. A command that
 
 `vaultmodel` searches a register with an old leader, a restore and a reader, while one store is emptied or rolled back. Its largest case has 8.7 million states. It catches eleven planted mistakes,
 among them a restore that reads all three stores and writes to two, a ballot that outlives a failed swap, a revival from one store, and a revival that copies an outvoted proposal. The first design had that last one.
-`TestThreeStoreSeeds` runs the real register under the real ledger. The labels and the copying of files are in neither, and are tested only on real stores.
+`TestThreeStoreSeeds` runs the real register under the real ledger. The labels and the copying of files have [a simulation of their own](growing-a-vault.md#the-simulation).
 
 ## Measurements
 

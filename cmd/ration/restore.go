@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 	yes := command.Flags().Bool("yes", false, "carry the restore out")
 	wait := command.Flags().Duration("wait", defaultRestoreWait, "how long to wait for the nodes")
 	withoutStore := addWithoutStoreFlag(command)
+	lostAt := command.Flags().Time("lost-at", time.Time{}, []string{time.RFC3339},
+		"a `time` at which the cluster still ran, such as 2026-01-31T09:00:00Z: refuse a vault that is older, as a backup of a store is")
 	command.MarkFlagsOneRequired("all", "catalog", "shard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		restorer, err := node.OpenRestorer(*dir)
@@ -79,7 +82,7 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 		})
 		view, plans, err := planRestore(command, restorer, groups)
 		if err == nil {
-			err = node.CheckVaultIsCurrent(command.Context(), *dir, restorer, view)
+			err = cmp.Or(restore.CheckAges(plans, *lostAt), node.CheckVaultIsCurrent(command.Context(), *dir, restorer, view))
 		}
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -133,29 +134,35 @@ func changeVault(ctx context.Context, cluster *client.Client, dir string, config
 	if status.Cluster != folder.ClusterID() {
 		return none, fmt.Errorf("%s is the folder of another cluster than the one at RATION_URL", dir)
 	}
-	// The nodes need a new store's keys to try it. Its URL must wait, because a node runs no jobs while it names a vault that is not attached.
 	var present []string
 	if status.Vault != nil {
 		present = status.Vault.URLs()
 	}
 	config = config.InOrderOf(present)
-	var newKeys vault.Slots
+	var offered vault.Slots // the nodes need a new store's keys to try it
 	for store, place := range config.Places() {
-		if present == nil || addsStores && !slices.Contains(present, place.URL) && (&catalog.Vault{URLs: present}).CheckStores(config.URLs()) == nil {
-			newKeys[store].Keys = place.Keys
+		if !slices.Contains(present, place.URL) && place.Keys != (vault.Keys{}) {
+			offered[store] = place
 		}
 	}
-	if err := folder.UpdateVault(vault.Config{}.With(newKeys)); err != nil {
+	offer := vault.Config{}.With(offered)
+	if err := folder.OfferVaultKeys(offer); err != nil {
 		return none, err
 	}
 	changed, err := order()
-	if err != nil {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status < http.StatusInternalServerError {
+		return none, errors.Join(err, folder.OfferVaultKeys(vault.Config{}))
+	} else if err != nil { // the change may yet be made
 		return none, err
 	}
 	if addsStores { // the environment may have only the new store's keys
-		config = vault.Config{}.At(config.URLs()...)
+		config = offer.At(config.URLs()...)
 	}
-	return changed, folder.UpdateVault(config)
+	config.AsOf = changed.AsOf
+	if err := folder.UpdateVault(config); err != nil {
+		return none, err
+	}
+	return changed, folder.OfferVaultKeys(vault.Config{})
 }
 
 func newStoresCommand() *cobra.Command {

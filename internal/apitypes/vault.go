@@ -26,6 +26,7 @@ type Rebuild struct {
 type Vault struct {
 	URL    string   `json:"url" doc:"That of its only store, or of the first of three."`
 	Stores []string `json:"stores,omitempty" doc:"The URLs of all its stores, if it has three."`
+	AsOf   uint64   `json:"as_of,omitempty" doc:"In the reply to a change, the catalog's version that last replaced or added a store."`
 	VaultAllowance
 }
 

@@ -112,6 +112,15 @@ func (f *Folder) UpdateVault(changes vault.Config) error {
 	return err
 }
 
+// OfferVaultKeys is node.OfferVaultKeys for every node's configuration in the folder.
+func (f *Folder) OfferVaultKeys(offer vault.Config) error {
+	ids, err := f.nodes()
+	for _, id := range ids {
+		err = errors.Join(err, node.OfferVaultKeys(f.ConfigDir(id), offer))
+	}
+	return err
+}
+
 // Vault returns what the nodes' configuration says of the vault, which is nothing if there is none.
 func (f *Folder) Vault() (vault.Config, error) {
 	ids, err := f.nodes()

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -108,6 +109,7 @@ func (t *trio) catchUp(ctx context.Context, nodes Care) (hasWorked bool, err err
 	} else if now.isHalfGrown() {
 		return true, t.shareRecords(ctx)
 	}
+	err = t.noteMounts(ctx)
 	for store, m := range t.members {
 		now := t.now()
 		others := now.usableBeside(t.members, store)
@@ -138,6 +140,37 @@ func (t *trio) catchUp(ctx context.Context, nodes Care) (hasWorked bool, err err
 
 func (s *standing) usableBeside(members [register.Stores]*member, store int) []*member {
 	return slices.DeleteFunc(members[:], func(m *member) bool { return m.index == store || s.unusable(m.index) != nil })
+}
+
+// noteMounts puts in the labels where a store's storage is mounted, if they name a folder above that. The store was then labelled
+// before it had storage of its own, or from another machine, and its bare mount point would pass for the store, emptied.
+func (t *trio) noteMounts(ctx context.Context) error {
+	for store, m := range t.members {
+		now := t.now()
+		if now.lacksMajority() != nil || now.unusable(store) != nil {
+			continue
+		}
+		mount, err := m.mountInTime(ctx)
+		if err != nil {
+			continue // its label will show that it is down
+		}
+		isAbove := func(label storeLabel) bool {
+			noted := label.Mounts[store]
+			return noted != "" && noted != mount && strings.HasPrefix(mount, strings.TrimSuffix(noted, "/")+"/")
+		}
+		if !slices.ContainsFunc(now.labels(), isAbove) {
+			continue
+		}
+		_, err = t.editLabels(Thorough(ctx), now.born, func(label *storeLabel) {
+			if isAbove(*label) {
+				label.Mounts[store] = mount
+			}
+		})
+		if t.refresh(0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isEmptied tells an empty store from the mount point of storage that is away, by another store's label.

@@ -138,12 +138,9 @@ func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (
 	defer close(over)
 	defer func(began time.Time) { o.lastRound = time.Since(began) }(time.Now())
 	if manner.Leads {
-		how.ended = func(errs [register.Stores]error) {
-			now := o.trio.now()
-			for store, err := range errs {
-				if err != nil && now.unreachable(store) != nil {
-					o.trio.missed[store].Add(1)
-				}
+		how.ended = func(store int, err error) {
+			if now := o.trio.now(); err != nil && now.unreachable(store) != nil {
+				o.trio.missed[store].Add(1)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -55,13 +56,13 @@ const (
 type fanOut struct {
 	// patience is the wait for the third store, after two have succeeded.
 	patience time.Duration
-	// writesFile includes a store that is catching up, though its reply does not count.
+	// writesFile includes a store that is catching up, though its reply does not count. The calls run on even if the wait fails.
 	writesFile bool
 	// abandons ends the third call when the wait does. Otherwise it runs on.
 	abandons  bool
 	sizeBytes int
-	// ended, if set, gets the error of each store once all calls have ended.
-	ended func([register.Stores]error)
+	// ended, if set, gets each store's error once its call has ended, or has been left out.
+	ended func(store int, err error)
 }
 
 type outcome[T any] struct {
@@ -77,43 +78,50 @@ func callAll[T any](ctx context.Context, t *trio, how fanOut, call func(context.
 	if err := t.checkReady(ctx); err != nil {
 		return nil, err
 	}
-	calling, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	return callEach(ctx, t, how, call)
+}
+
+// callEach is callAll for a trio that is ready.
+func callEach[T any](ctx context.Context, t *trio, how fanOut, call func(context.Context, *member) (T, error)) ([]outcome[T], error) {
 	waiting, endWait := context.WithCancel(ctx)
+	defer endWait()
 	outcomes, began := make(chan outcome[T], 2*register.Stores), time.Now()
-	var errs [register.Stores]error
-	var calls sync.WaitGroup
+	callOne := func(calling context.Context, m *member) error {
+		// A store that returns is called after all, since another may just have fallen silent.
+		if err := t.admit(calling, m.index, how.writesFile); err != nil {
+			if outcomes <- (outcome[T]{store: m.index, err: err}); !t.awaitReturn(waiting, m.index) {
+				return err
+			}
+		}
+		value, err := call(calling, m)
+		now := t.now()
+		outcomes <- outcome[T]{m.index, value, cmp.Or(err, now.unusable(m.index))}
+		return err
+	}
+	var cancels [register.Stores]func()
+	var ends [register.Stores]context.Context
 	for store, m := range t.members {
-		calls.Go(func() {
-			// A store that returns is called after all, since another may just have fallen silent.
-			if errs[store] = t.admit(calling, store, how.writesFile); errs[store] != nil {
-				if outcomes <- (outcome[T]{store: store, err: errs[store]}); !t.awaitReturn(waiting, store) {
-					return
-				}
+		calling, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		ended, end := context.WithCancel(context.Background())
+		cancels[store], ends[store] = cancel, ended
+		go func() {
+			defer end()
+			defer cancel()
+			if err := callOne(calling, m); how.ended != nil {
+				how.ended(store, err)
 			}
-			o := outcome[T]{store: store}
-			o.value, o.err = call(calling, m)
-			if errs[store] = o.err; o.err == nil {
-				now := t.now()
-				o.err = now.unusable(store)
-			}
-			outcomes <- o
-		})
+		}()
 	}
 	come, err := gather(ctx, t.roster, how.patience, outcomes)
-	endWait()
-	release := func() {}
-	if err != nil || how.abandons {
-		cancel()
-	} else if last := unheard(slices.DeleteFunc(slices.Clone(come), outcome[T].hasFailed)); last >= 0 {
-		release = t.stragglers[last].add(began, how.sizeBytes, cancel)
-	}
-	go func() {
-		calls.Wait()
-		if cancel(); how.ended != nil {
-			how.ended(errs)
+	for store, cancel := range cancels {
+		switch {
+		case slices.ContainsFunc(come, func(o outcome[T]) bool { return o.store == store && o.err == nil }):
+		case how.abandons || err != nil && !how.writesFile:
+			cancel()
+		default:
+			context.AfterFunc(ends[store], t.stragglers[store].add(began, how.sizeBytes, cancel))
 		}
-		release()
-	}()
+	}
 	return come, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -46,6 +47,7 @@ func (t *trio) found(ctx context.Context, id string) error {
 		return nil
 	}
 	var tags [register.Stores]Tag
+	var leftovers [register.Stores][]string
 	label := storeLabel{Vault: cmp.Or(id, rand.Text()), Born: max(time.Now().UnixNano(), t.now().born+1), Life: foundingLife}
 	err := t.eachStore(func(m *member) (err error) {
 		if id == "" {
@@ -60,7 +62,11 @@ func (t *trio) found(ctx context.Context, id string) error {
 			return err
 		}
 		label.Lives[m.index], label.Mounts[m.index] = foundingLife, m.mountPoint()
-		if names, err := listAll(ctx, m.plain, recordsFolder); err != nil || len(names) > 0 {
+		if leftovers[m.index], err = listAll(ctx, m.plain, recordsFolder); err != nil || len(leftovers[m.index]) == 0 {
+			return err
+		}
+		// Writes that were under way, and swaps in MinIO, put files back in a store that is being emptied. They bring no label or ring.
+		if hasRing, err := m.has(ctx, ringName); err != nil || hasRing || id == "" || tags[m.index] != Absent {
 			return cmp.Or(err, errHoldsRecords)
 		}
 		return nil
@@ -71,6 +77,11 @@ func (t *trio) found(ctx context.Context, id string) error {
 	return t.eachStore(func(m *member) error {
 		if id != "" {
 			if err := m.common.Put(ctx, unfilledName, nil); err != nil {
+				return err
+			}
+		}
+		for _, name := range slices.DeleteFunc(leftovers[m.index], func(name string) bool { return !isRegister(name) }) {
+			if err := m.plain.Delete(ctx, name); err != nil {
 				return err
 			}
 		}
@@ -116,7 +127,7 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 		}
 	}
 	if first := kept.seen[0]; first.err == nil && first.label.isAlone && !now.hasGrown {
-		model = storeLabel{Vault: first.label.Vault, Born: cmp.Or(now.born, time.Now().UnixNano()), Joins: true}
+		model = storeLabel{Vault: first.label.Vault, Born: cmp.Or(now.born, first.growsTo, time.Now().UnixNano()), Joins: true}
 	} else if err := kept.lacksMajority(); err != nil {
 		return err
 	}
@@ -130,6 +141,9 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 		// A new store that has a label may be a copy of the one that it replaces, and the two must never both count.
 		if errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) || isLeftOver(now.seen[m.index].label, fault) || fault == nil && isNew(m.index) {
 			return errIfSame(m.enrol(ctx, model, isNew(m.index)))
+		}
+		if now.isAlone() && m.index > 0 && !isNew(m.index) { // so that both can be replaced, one after the other
+			return nil
 		}
 		return fault
 	})
@@ -146,8 +160,16 @@ func (t *trio) grow(ctx context.Context) error {
 	return t.shareRecords(ctx)
 }
 
+// growingName, in the first store, has the Born of the labels that it is being copied to. No backup from before the growth has it.
+const growingName = probesFolder + "growing"
+
 // endSoleStore changes the first store's label, once the others have nearly all its files.
 func (t *trio) endSoleStore(ctx context.Context) error {
+	if now := t.now(); now.born > now.seen[0].growsTo {
+		if err := t.members[0].common.Put(ctx, growingName, strconv.AppendInt(nil, now.born, 10)); err != nil {
+			return err
+		}
+	}
 	ctx, stop := t.whileInReach(ctx, t.members[:])
 	defer stop()
 	for range 2 { // the second round is short, and leaves few files that only the first store has

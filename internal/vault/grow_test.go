@@ -91,3 +91,34 @@ func TestGrowthGoesOnWithoutANewStoreThatFails(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstStoreServesAndRestoresIfBothNewOnesFailWhileTheyAreFilled(t *testing.T) {
+	f, _ := growingFolders(t)
+	ctx, putBack := t.Context(), f.backUp(0)
+	f.takeDown(1)
+	f.takeDown(2)
+	_, _ = f.CatchUp(ctx, f.care()) // which names them
+	f.Vault = f.open()
+	f.write("two")
+	_, _, err := f.Get(Unanimous(ctx, 0), testRecord)
+	if _, needsWord := errors.AsType[NeededStoreError](err); !needsWord {
+		t.Errorf("a restore that gives no store up got %v", err)
+	}
+	_, _, err = f.Get(Unanimous(ctx, 2), testRecord)
+	expect(t, "a restore that does", err, nil)
+	for _, store := range []int{1, 2} {
+		isNew := func(each int) bool { return each == store }
+		f.paths[store] = t.TempDir()
+		f.Vault = f.open()
+		expect(t, "replacing one", errors.Join(f.Enrol(ctx, isNew), f.TryAll(ctx, isNew)), nil)
+	}
+	f.catchUp()
+	f.expectWhole("one", "two")
+
+	f.takeDown(1)
+	f.takeDown(2)
+	putBack()
+	if _, err := f.open().Check(ctx); err == nil {
+		t.Error("a backup from before the growth passes for the vault")
+	}
+}

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/vault/register"
 )
 
 // An inspection is told of each store that lacks a sound copy of a file which another has. If it is nil, the copy is put back.
@@ -12,6 +16,7 @@ type inspection func(store int, name string)
 type inspectionKey struct{}
 
 // Scrubbing returns a Thorough context in which Get reads each store's copy, and replaces one that is missing or damaged.
+// It succeeds only if two of three stores then have the file.
 func Scrubbing(ctx context.Context) context.Context { return Inspecting(ctx, nil) }
 
 // Inspecting is Scrubbing, but only reports such a copy. It does so from the goroutine that called Get.
@@ -41,15 +46,55 @@ func (t *trio) inspect(ctx context.Context, name string, lacks inspection) ([]by
 		}
 		return nil, whyUnread(outcomes)
 	}
-	data := outcomes[sound].value.data
+	data, copies := outcomes[sound].value.data, 0
 	for _, o := range outcomes {
 		switch {
+		case o.err != nil:
 		case o.value.loss == nil:
+			copies++
 		case lacks != nil:
 			lacks(o.store, name)
 		case t.copyFile(ctx, name, data, t.members[outcomes[sound].store], t.members[o.store]) != nil:
 			t.missed[o.store].Add(1)
+		default:
+			copies++
 		}
 	}
+	if lacks == nil && copies < register.Majority {
+		return nil, errOneCopy
+	}
 	return data, nil
+}
+
+var errOneCopy = errors.New("only one of the vault's stores has a file, and no other takes it")
+
+// Mend reads every copy of each log and answer in three stores, and replaces those that are missing or damaged.
+// It goes by names, after the one that it is given, and returns how far it got.
+func (v *Vault) Mend(ctx context.Context, after string) (string, error) {
+	if _, err := v.checked(ctx); err != nil || !v.usesThree() {
+		return after, err
+	}
+	for _, prefix := range []string{answersFolder, recordsFolder} { // in order
+		names, err := listAll(ctx, Patient(v), prefix)
+		if err != nil {
+			return after, err
+		}
+		names = slices.DeleteFunc(names, func(name string) bool { return name <= after || !isCopied(name) })
+		for batch := range slices.Chunk(names, parallelCopies) {
+			var reads errgroup.Group
+			for _, name := range batch {
+				reads.Go(func() error {
+					ctx, cancel := context.WithTimeout(Scrubbing(ctx), copyTimeout)
+					defer cancel()
+					_, _, err := Patient(v).Get(ctx, name)
+					return unlessLost(err)
+				})
+			}
+			if err := reads.Wait(); err != nil {
+				return after, err
+			}
+			after = batch[len(batch)-1]
+		}
+	}
+	return after, nil
 }

@@ -125,3 +125,14 @@ func (m *member) mountPoint() string {
 	}
 	return path
 }
+
+// mountInTime is mountPoint for a store that is there, and gives up on storage that hangs.
+func (m *member) mountInTime(ctx context.Context) (string, error) {
+	store, isFolder := m.plain.(*folder)
+	if !isFolder {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, labelTimeout)
+	defer cancel()
+	return inFolder(ctx, store, func(openRoot) (string, error) { return m.mountPoint(), nil })
+}

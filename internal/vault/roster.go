@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -38,10 +39,12 @@ type member struct {
 // A sighting is one reading of a store's label.
 type sighting struct {
 	label storeLabel
-	err   error
-	began time.Time
-	took  time.Duration
-	since time.Time // when the readings began to fail, if this one has
+	// growsTo is from growingName, in a first store that is still alone.
+	growsTo int64
+	err     error
+	began   time.Time
+	took    time.Duration
+	since   time.Time // when the readings began to fail, if this one has
 }
 
 // A roster is what one process knows of which stores are in reach, and which of them are believed. It is safe for concurrent use.
@@ -63,6 +66,7 @@ type standing struct {
 	// lives has the highest that any label has demanded, or one more than a life in which this process has found the store old.
 	lives [register.Stores]uint64
 	// hasGrown says that some label has shown a vault of three, and isJoined that one has shown a store that joins a vault of one.
+	// If both others have failed, the first store's growingName stands for that.
 	hasGrown, isJoined bool
 	grownAt            time.Time // when hasGrown was set
 }
@@ -113,7 +117,11 @@ func (s *standing) lacksMajority() error {
 	return nil
 }
 
-// isAlone reports whether the first store is still the whole vault. That store's word is not enough, since it may have been rolled back.
+func (s *standing) hasFailed(store int) bool {
+	return s.seen[store].err != nil && s.seen[store].err != errUnread
+}
+
+// isAlone reports whether the first store is still the whole vault. Its label is not enough, since it may have been rolled back.
 func (s *standing) isAlone() bool {
 	return s.unreachable(0) == nil && s.seen[0].label.isAlone && s.isJoined && !s.hasGrown
 }
@@ -178,7 +186,10 @@ func (r *roster) look(ctx context.Context, m *member) sighting {
 	seen := sighting{began: time.Now()}
 	reading, cancel := context.WithTimeout(ctx, labelTimeout)
 	defer cancel()
-	seen.label, _, seen.err = m.readLabel(reading)
+	if seen.label, _, seen.err = m.readLabel(reading); seen.label.isAlone {
+		note, _, _ := m.common.Get(reading, growingName) // without it, the other stores must speak
+		seen.growsTo, _ = strconv.ParseInt(string(note), 10, 64)
+	}
 	if seen.took = time.Since(seen.began); ctx.Err() == nil {
 		r.note(m.index, seen)
 	}
@@ -210,6 +221,7 @@ func (r *roster) note(store int, seen sighting) {
 		r.hasGrown, r.isJoined = r.hasGrown || seen.label.Life > 0, r.isJoined || seen.label.Joins
 	}
 	r.seen[store] = seen
+	r.isJoined = r.isJoined || r.seen[0].growsTo != 0 && r.hasFailed(1) && r.hasFailed(2)
 	close(r.changed)
 	r.changed = make(chan struct{})
 }

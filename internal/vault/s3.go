@@ -31,6 +31,8 @@ type s3Store struct {
 	written sync.Map
 	// keepsVersions says that the last write got a version's ID, and saidVersioned that this store has written versionedName.
 	keepsVersions, saidVersioned atomic.Bool
+	hasHidden                    *atomic.Bool // the transport's
+	lacksParts                   atomic.Bool  // the store takes no file in parts
 }
 
 func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
@@ -59,12 +61,25 @@ func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3Store{client: client, name: place.Host, encryption: encryption, partBytes: defaultPartBytes, prefix: strings.TrimPrefix(strings.Trim(place.Path, "/")+"/", "/")}, nil
+	return &s3Store{
+		client: client, name: place.Host, prefix: strings.TrimPrefix(strings.Trim(place.Path, "/")+"/", "/"),
+		encryption: encryption, partBytes: defaultPartBytes, hasHidden: transport.hasHidden,
+	}, nil
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	if len(data) > s.partBytes {
-		return s.putInParts(ctx, name, data)
+	if isLarge := len(data) > s.partBytes; isLarge || isGuarded(ctx) && len(data) > 0 && !s.lacksParts.Load() {
+		err := errDraftGone
+		for errors.Is(err, errDraftGone) {
+			err = s.putInParts(ctx, name, data)
+		}
+		if isLarge || !errors.Is(err, errNoParts) {
+			return err
+		}
+		s.lacksParts.Store(true)
+	}
+	if err := passGuard(ctx); err != nil {
+		return err
 	}
 	_, err := s.put(ctx, name, data, minio.PutObjectOptions{})
 	return err
@@ -175,7 +190,14 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := s.abortUploadOf(ctx, name); err != nil {
 		return err
 	}
+	return s.remove(ctx, name)
+}
+
+func (s *s3Store) remove(ctx context.Context, name string) error {
 	err := translate(s.client.RemoveObject(ctx, s.name, s.prefix+name, minio.RemoveObjectOptions{}))
+	if s.hasHidden.Load() {
+		s.sayVersioned(ctx, name)
+	}
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}
@@ -200,6 +222,8 @@ func translate(err error) error {
 		return ErrNotFound
 	case minio.PreconditionFailed:
 		return ErrChanged
+	case minio.NoSuchUpload:
+		return errDraftGone
 	case "ConditionalRequestConflict":
 		return errConflict
 	}

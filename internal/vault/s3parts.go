@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -16,24 +17,32 @@ import (
 
 // S3 takes at most 5 GiB in one request. It keeps the parts of an unfinished upload for good, and not every store
 // can list those. So each upload has a draft, which holds its ID, and whose deletion aborts it.
+// A Guarded file goes this way at any size, since nothing else can stop a request that has yet to arrive.
 
 const (
 	defaultPartBytes = 1 << 30
 	abortTimeout     = 10 * time.Second
 )
 
-func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) error {
+var errNoParts = errors.New("the vault's S3 bucket takes no file in parts")
+
+// putInParts fails with errDraftGone if somebody deletes its draft.
+func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) (err error) {
 	upload, err := s.client.NewMultipartUpload(ctx, s.name, s.prefix+name, minio.PutObjectOptions{ServerSideEncryption: s.encryption})
-	if err != nil {
+	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed {
+		return errNoParts
+	} else if err != nil {
 		return translate(err)
 	}
 	draft := Drafts + rand.Text() + "/" + name
-	defer func() {
+	defer func() { // if this fails, the draft stays, as after a crash
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
-		_ = s.Delete(ctx, draft) // or else it stays, as after a crash
+		if err == nil || s.abort(ctx, name, upload) == nil {
+			_ = s.remove(ctx, draft)
+		}
 	}()
-	if err := s.Put(ctx, draft, []byte(upload)); err != nil {
+	if _, err := s.put(ctx, draft, []byte(upload), minio.PutObjectOptions{}); err != nil {
 		return err
 	}
 	if err := passGuard(ctx); err != nil {
@@ -49,7 +58,10 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) erro
 		}
 		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
 	}
-	_, err = s.client.CompleteMultipartUpload(ctx, s.name, s.prefix+name, upload, parts, minio.PutObjectOptions{})
+	info, err := s.client.CompleteMultipartUpload(ctx, s.name, s.prefix+name, upload, parts, minio.PutObjectOptions{})
+	if err == nil {
+		s.noteVersion(ctx, name, info.VersionID)
+	}
 	return translate(err)
 }
 
@@ -66,8 +78,12 @@ func (s *s3Store) abortUploadOf(ctx context.Context, draft string) error {
 	} else if err != nil {
 		return err
 	}
-	if err = s.client.AbortMultipartUpload(ctx, s.name, s.prefix+name, string(upload)); minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
-		return nil
+	return s.abort(ctx, name, string(upload))
+}
+
+func (s *s3Store) abort(ctx context.Context, name, upload string) error {
+	if err := translate(s.client.AbortMultipartUpload(ctx, s.name, s.prefix+name, upload)); !errors.Is(err, errDraftGone) {
+		return err
 	}
-	return translate(err)
+	return nil
 }

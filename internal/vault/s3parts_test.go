@@ -2,11 +2,14 @@ package vault
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -74,4 +77,40 @@ func TestEachWriteAsksForTheEncryptionThatItsURLNames(t *testing.T) {
 		_, err := NewConfig("s3://bucket?" + settings)
 		expect(t, settings, err, errEncryption)
 	}
+}
+
+func TestAGuardedWriteThatIsPausedOnItsWayToS3LeavesNothing(t *testing.T) {
+	t.Parallel()
+	errFenced, isFenced := errors.New("fenced"), new(atomic.Bool)
+	var vault *Vault
+	vault = behind(t, "&region=us-east-1", func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, Drafts) && strings.Contains(r.URL.Path, "segments/") && !isFenced.Swap(true) {
+			for draft, err := range vault.List(t.Context(), Drafts) { // as an erasure does
+				if err = cmp.Or(err, vault.Delete(t.Context(), draft)); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		return false
+	})
+	must(vault.Claim(t.Context()))
+	guarded := Guarded(t.Context(), func() error {
+		if isFenced.Load() {
+			return errFenced
+		}
+		return nil
+	})
+	expect(t, "writing", vault.Put(guarded, "segments/1/erased", []byte("rows")), errFenced)
+	if names := append(namesIn(t, vault, "segments/"), namesIn(t, vault, Drafts)...); len(names) > 0 {
+		t.Errorf("the bucket has %v", names)
+	}
+}
+
+func TestAGuardedWriteReachesAStoreThatTakesNoParts(t *testing.T) {
+	t.Parallel()
+	vault := behind(t, "&region=us-east-1", func(w http.ResponseWriter, r *http.Request) bool {
+		return r.Method == http.MethodPost && failWith(w, http.StatusNotImplemented, "NotImplemented")
+	})
+	must(vault.Claim(t.Context()))
+	expect(t, "writing", vault.Put(Guarded(t.Context(), func() error { return nil }), "segments/1/a", []byte("rows")), nil)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -13,7 +14,11 @@ const wholeWriteBytes = 64 << 10
 
 // s3Transport sends a small file together with its headers. MinIO locks a file once it has the headers of a conditional write. If the
 // machine then died before it sent the body, its shard's next leader could not read the record until MinIO gave up on the connection.
-type s3Transport struct{ *http.Transport }
+type s3Transport struct {
+	*http.Transport
+	// hasHidden says that a deletion has only added a version, which the library does not report.
+	hasHidden *atomic.Bool
+}
 
 func newS3Transport(isSecure bool) (s3Transport, error) {
 	transport, err := minio.DefaultTransport(isSecure)
@@ -22,7 +27,7 @@ func newS3Transport(isSecure bool) (s3Transport, error) {
 	}
 	transport.MaxIdleConnsPerHost = 2 * mostCallsOfNode // or a record's write could find no open connection during a load
 	transport.WriteBufferSize = wholeWriteBytes
-	return s3Transport{transport}, nil
+	return s3Transport{transport, new(atomic.Bool)}, nil
 }
 
 // RoundTrip passes on no success but S3's own.
@@ -34,6 +39,9 @@ func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := checkReply(request, reply); err != nil {
 		_ = reply.Body.Close()
 		return nil, err
+	}
+	if request.Method == http.MethodDelete && reply.Header.Get("X-Amz-Delete-Marker") == "true" && isVersion(reply.Header.Get("X-Amz-Version-Id")) {
+		t.hasHidden.Store(true)
 	}
 	return reply, nil
 }

@@ -39,6 +39,7 @@ type Store interface {
 	Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error)
 	Get(ctx context.Context, name string) ([]byte, Tag, error)
 	// List yields the names that start with prefix, in any order. An error ends it.
+	// Neither it nor Get shows that a file is safely stored: see Confirmed and Scrubbing.
 	List(ctx context.Context, prefix string) iter.Seq2[string, error]
 	// Stamps is List with each file's Stamp, for a prefix that is not empty. What it shows may not be durable yet.
 	Stamps(ctx context.Context, prefix string) (map[string]Stamp, error)

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +23,7 @@ type trio struct {
 	files, common cipherBox // see boxFor
 	registers     registers
 	stragglers    [register.Stores]stragglers
+	orders        [register.Stores]writeOrder
 	// missed counts the writes of this process that each store has missed, and that the labels do not yet ask it to catch up on.
 	missed [register.Stores]atomic.Int64
 }
@@ -55,27 +55,38 @@ func (t *trio) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return t.write(ctx, name, len(file), func(ctx context.Context, store Store) error { return store.Put(ctx, name, file) })
+	return t.write(ctx, Put, name, len(file), func(ctx context.Context, store Store) error { return store.Put(ctx, name, file) })
 }
 
 func (t *trio) Delete(ctx context.Context, name string) error {
-	return t.write(ctx, name, 0, func(ctx context.Context, store Store) error { return store.Delete(ctx, name) })
+	return t.write(ctx, Delete, name, 0, func(ctx context.Context, store Store) error { return store.Delete(ctx, name) })
 }
 
 // writeTries lets a write pass a failure, which would otherwise cost a comparison of the whole vault.
 const writeTries = 3
 
-func (t *trio) write(ctx context.Context, name string, sizeBytes int, write func(context.Context, Store) error) error {
-	if err := checkWritable(name); err != nil {
+// write reaches each store, or has it catch up. That also holds if the write fails, since others may come to see the file.
+func (t *trio) write(ctx context.Context, operation Operation, name string, sizeBytes int, write func(context.Context, Store) error) error {
+	if err := cmp.Or(checkWritable(name), ctx.Err()); err != nil {
 		return err
 	}
-	noteMisses := func(errs [register.Stores]error) {
-		failed := slices.IndexFunc(errs[:], func(err error) bool { return err != nil })
-		if failed >= 0 && errors.Join(errs[failed+1:]...) == nil && !strings.HasPrefix(name, probesFolder) { // or else the write was not confirmed
-			t.missed[failed].Add(1)
-		}
+	if err := t.checkReady(ctx); err != nil {
+		return err
 	}
-	_, err := callAll(ctx, t, fanOut{writesFile: true, sizeBytes: sizeBytes, ended: noteMisses}, func(ctx context.Context, m *member) (any, error) {
+	var turns [register.Stores]*pendingWrite
+	for store := range turns {
+		turns[store] = t.orders[store].begin(operation, name)
+	}
+	ended := func(store int, err error) {
+		if err != nil && isCopied(name) {
+			t.missed[store].Add(1)
+		}
+		t.orders[store].end(name, turns[store])
+	}
+	_, err := callEach(ctx, t, fanOut{writesFile: true, sizeBytes: sizeBytes, ended: ended}, func(ctx context.Context, m *member) (any, error) {
+		if err := turns[m.index].awaitTurn(ctx); err != nil {
+			return nil, err
+		}
 		return nil, repeat(ctx, writeTries, func() error { return t.watchFor(write(ctx, m.plain)) })
 	})
 	return err
@@ -187,9 +198,29 @@ func (t *trio) List(ctx context.Context, prefix string) iter.Seq2[string, error]
 		for _, listing := range listings {
 			names = append(names, listing.value...)
 		}
-		slices.Sort(names)
+		if slices.Sort(names); ctx.Value(confirmedKey{}) != nil {
+			names = repeated(names)
+		}
 		return slices.Compact(names), err
 	})
+}
+
+type confirmedKey struct{}
+
+// Confirmed returns a context whose listings have only the files that two of three stores show. Whoever would leave out a write,
+// because the vault has that file already, must list in it. Other listings also have files that reached one store as their writer died.
+func Confirmed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, confirmedKey{}, true)
+}
+
+// repeated returns those of some sorted names that equal the one before them.
+func repeated(names []string) (kept []string) {
+	for i := 1; i < len(names); i++ {
+		if names[i] == names[i-1] {
+			kept = append(kept, names[i])
+		}
+	}
+	return kept
 }
 
 // Stamps shows no change in a file unless the stores differ on it. One that is behind may lack it.

@@ -428,20 +428,48 @@ func TestNoCallWaitsForASilentBucket(t *testing.T) {
 	}
 }
 
-func TestKnownAFileWhoseWriterDiedStaysOnOneStore(t *testing.T) {
+func TestAFileWhoseWriterDiedIsNotTakenForStoredAndIsCopied(t *testing.T) {
+	const name = "answers/1/half"
+	for way, mend := range map[string]func(*folders) error{
+		"a comparison": func(f *folders) error {
+			f.Compare()
+			f.catchUp()
+			return nil
+		},
+		"a reading that must confirm it": func(f *folders) error {
+			_, _, err := f.Get(Scrubbing(f.t.Context()), name)
+			return err
+		},
+		"a rebuild": func(f *folders) error {
+			plant(f.t, f.paths[1], name) // which no listing tells from a sound copy
+			_, err := f.Mend(f.t.Context(), "")
+			return err
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			f := foundFolders(t)
+			expect(t, "writing", f.three.copyFile(t.Context(), name, nil, f.three.members[0], f.three.members[0]), nil)
+			if names := must(listAll(Confirmed(Thorough(t.Context())), f, answersFolder)); len(names) > 0 {
+				t.Errorf("%v pass for stored", names)
+			}
+			expect(t, "mending", mend(f), nil)
+			_, _, err := f.Get(Inspecting(t.Context(), func(store int, _ string) { t.Errorf("store %d lacks it", store+1) }), name)
+			expect(t, "inspecting", err, nil)
+		})
+	}
+}
+
+func TestARebuildPassesOverRecordsThatReappearedInEmptiedStores(t *testing.T) {
 	f := foundFolders(t)
-	f.write("half")
+	f.write("one")
 	f.awaitWrites()
-	for _, m := range f.three.members[1:] {
-		expect(t, "taking back a copy", m.plain.Delete(t.Context(), "segments/1/half"), nil)
+	rebuilder := f.open()
+	rebuilder.id = f.three.now().seen[2].label.Vault
+	for _, path := range f.paths {
+		expect(t, "emptying", errors.Join(os.Remove(filepath.Join(path, labelName)), os.Remove(filepath.Join(path, ringName))), nil)
 	}
-	f.Vault = f.open()
-	f.catchUp()
-	var lacking int
-	_, _, err := f.Get(Inspecting(t.Context(), func(int, string) { lacking++ }), "segments/1/half")
-	if expect(t, "inspecting", err, nil); lacking != 2 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	f.expectConditions(Sound, Sound, Sound)
-	t.Skip("KNOWN BUG: only the scrub copies a file that its writer got to one store before it died")
+	must(rebuilder.Claim(t.Context()))
+	f.Vault = rebuilder
+	_, _, err := f.Get(t.Context(), testRecord)
+	expect(t, "reading", err, ErrNotFound)
 }

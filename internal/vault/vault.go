@@ -57,25 +57,33 @@ type Vault struct {
 }
 
 // Open returns the vault of the cluster whose keys are given. It reads and writes nothing.
-func Open(config Config, keyring *Keyring) (_ *Vault, err error) {
-	v, first := &Vault{id: config.ID, keyring: keyring}, firstKey(keyring.first)
+func Open(config Config, keyring *Keyring) (*Vault, error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
-	var members [register.Stores]*member
+	var stores []Store
 	for index, place := range config.Places() {
 		store, err := openStore(place, index)
 		if err != nil {
 			return nil, err
 		}
+		stores = append(stores, store)
+	}
+	return newVault(stores, config.ID, keyring), nil
+}
+
+func newVault(stores []Store, id string, keyring *Keyring) *Vault {
+	v, first := &Vault{id: id, keyring: keyring}, firstKey(keyring.first)
+	var members [register.Stores]*member
+	for index, store := range stores {
 		v.stores = append(v.stores, encrypted{store, first})
-		members[index] = &member{index, store, v.stores[index], config.ID}
+		members[index] = &member{index, store, v.stores[index], id}
 	}
 	if len(v.stores) == register.Stores {
 		v.three = &trio{roster: newRoster(members), keyring: keyring, files: encrypted{keys: v}, common: encrypted{keys: first}}
 	}
 	v.Store, v.alone = Finder(v.checked), &soleStore{Store: encrypted{v.stores[0].Store, v}, check: v.confirmAlone}
-	return v, nil
+	return v
 }
 
 func (v *Vault) usesThree() bool {
@@ -204,8 +212,8 @@ func (v *Vault) checkThree(ctx context.Context) (id string, _ error) {
 	return now.soundLabel().Vault, nil
 }
 
-// TryAll fails unless every store has this vault's label, and passes a Probe.
-func (v *Vault) TryAll(ctx context.Context) error {
+// TryAll fails unless every store has this vault's label, and passes a Probe. While the first is the whole vault, only the new ones must.
+func (v *Vault) TryAll(ctx context.Context, isNew func(store int) bool) error {
 	if _, err := v.Check(ctx); err != nil {
 		return err
 	}
@@ -213,6 +221,9 @@ func (v *Vault) TryAll(ctx context.Context) error {
 		return Probe(ctx, v)
 	}
 	return v.three.eachStore(func(m *member) error {
+		if !v.usesThree() && m.index > 0 && !isNew(m.index) {
+			return nil
+		}
 		if seen := v.three.look(ctx, m); seen.err != nil {
 			return seen.err
 		}
@@ -253,6 +264,34 @@ func (v *Vault) Publish(ctx context.Context) error {
 		return nil
 	}
 	return v.three.publish(ctx)
+}
+
+// Compare has each of three stores count as behind until it has the others' files. It is for when a writer may have died.
+func (v *Vault) Compare() {
+	for store := range v.Stores() {
+		v.three.missed[store].Add(1)
+	}
+}
+
+// Settle returns nil once each write of this process has reached all stores, or the labels say who lacks it.
+// Nothing may begin a write meanwhile, or call Publish.
+func (v *Vault) Settle(ctx context.Context) error {
+	for store := range v.Stores() {
+		for !v.three.orders[store].isIdle() {
+			select {
+			case <-time.After(leastLabelInterval):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	err := v.Publish(ctx)
+	for store := range v.Stores() {
+		if v.three.missed[store].Load() > 0 {
+			return cmp.Or(err, ErrStoreBehind)
+		}
+	}
+	return nil
 }
 
 // CatchUp brings the stores that are behind or lost up to date, and grows a vault of one.
@@ -304,6 +343,10 @@ func (v *Vault) checked(ctx context.Context) (_ Store, err error) {
 		return v.three, err
 	case v.three != nil && careOf(ctx) == everywhere: // the other two are being given copies
 		return nil, ErrStoreBehind
+	case v.three != nil && isNeeded(ctx, 1) && isNeeded(ctx, 2): // only they can tell that the first is no backup
+		if now := v.three.now(); now.hasFailed(1) && now.hasFailed(2) {
+			return nil, cmp.Or[error](err, NeededStoreError{2, now.unreachable(1)})
+		}
 	}
 	return v.alone, err
 }

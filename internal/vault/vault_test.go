@@ -286,6 +286,20 @@ func TestAFileIsNotDeletedWhileABucketHasAVersionOfIt(t *testing.T) {
 	check("once the versions have expired", nil, ErrOldVersions)
 }
 
+func TestVersionsThatNoWriteHasShownAndNoNodeMayListHoldUpAnErasure(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	vault := behind(t, "&region=us-east-1", func(w http.ResponseWriter, r *http.Request) bool {
+		mayNot := r.URL.Query().Has("versions") || r.URL.Query().Has("versioning") && r.Method == http.MethodGet
+		return mayNot && failWith(w, http.StatusForbidden, "AccessDenied")
+	})
+	bucket := vault.stores[0].Store.(*s3Store).client
+	must(vault.Claim(ctx))
+	expect(t, "deleting under versioning", errors.Join(vault.Put(ctx, "segments/1/a", nil), bucket.EnableVersioning(ctx, vaulttest.Bucket),
+		vault.Delete(ctx, "segments/1/a"), bucket.SuspendVersioning(ctx, vaulttest.Bucket)), nil)
+	expect(t, "confirming", vault.ConfirmDeleted(ctx, "segments/1/"), ErrOldVersions)
+}
+
 func TestABucketThatKeepsVersionsIsRefused(t *testing.T) {
 	t.Parallel()
 	config := Config{URL: vaulttest.URL(vaulttest.MinIO(t), ""), Keys: testKeys}

@@ -13,7 +13,8 @@ import (
 
 // Claim refuses a bucket with versioning, but its owner can turn that on later. A deletion then only hides a file, and so
 // it does for good for the files that were written meanwhile. Only a listing of versions shows those, and that takes a
-// right which the nodes need not have. So a store that gets a version's ID leaves a file to say that the listing is needed.
+// right which the nodes need not have. So a store that gets a version's ID, for a write or a deletion,
+// leaves a file to say that the listing is needed.
 
 // versionedName is that file. It is empty, and is never deleted.
 const versionedName = "versioned"
@@ -23,12 +24,20 @@ var ErrOldVersions = errors.New("the vault's bucket keeps old versions of delete
 
 var errNoncurrent = fmt.Errorf("%w: an operator must suspend its versioning, and delete its noncurrent versions", ErrOldVersions)
 
+func isVersion(id string) bool { return id != "" && id != "null" }
+
 // noteVersion takes the ID, if any, of the version that a write has made.
 func (s *s3Store) noteVersion(ctx context.Context, name, id string) {
-	isKept := id != "" && id != "null"
-	s.keepsVersions.Store(isKept)
-	if isKept && name != versionedName && !strings.HasPrefix(name, probesFolder) && !s.saidVersioned.Load() {
-		s.saidVersioned.Store(s.Put(ctx, versionedName, nil) == nil) // or else the next write tries again
+	if s.keepsVersions.Store(isVersion(id)); isVersion(id) {
+		s.sayVersioned(ctx, name)
+	}
+}
+
+// sayVersioned follows a write or a deletion that has left a version of a file. If it fails, the next one tries again.
+func (s *s3Store) sayVersioned(ctx context.Context, name string) {
+	if name != versionedName && !strings.HasPrefix(name, probesFolder) && !s.saidVersioned.Load() {
+		_, err := s.put(ctx, versionedName, nil, minio.PutObjectOptions{})
+		s.saidVersioned.Store(err == nil)
 	}
 }
 
@@ -66,11 +75,9 @@ func (v *Vault) confirmDeletedIn(ctx context.Context, bucket *s3Store, prefix st
 	if bucket.keepsVersions.Load() {
 		return errNoncurrent
 	}
-	switch _, _, err := bucket.Get(ctx, versionedName); {
-	case errors.Is(err, ErrNotFound):
-		return nil
-	case err != nil:
-		return err
+	setting, _ := bucket.client.GetBucketVersioning(ctx, bucket.name) // which takes a right too
+	if _, _, err := bucket.Get(ctx, versionedName); err != nil && !setting.Suspended() {
+		return unlessLost(err)
 	}
 	return fmt.Errorf("%w, or has done so: the nodes need the right to list its versions, to see that none is left (%w)", ErrOldVersions, unlisted)
 }

@@ -1,16 +1,22 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/internal/privacy"
+	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
+	"ration/internal/vault/vaulttest"
 )
 
 // stores are the folders of a vault of three.
@@ -135,6 +141,8 @@ func TestARestoreWaitsForAStoreThatMayAloneHaveTheLatestCharges(t *testing.T) {
 	command := []string{"restore", "--config", cluster.ConfigDir(1), "--all", "--yes"}
 	refused(t, cluster, "--without-store 2", command...)
 	refused(t, cluster, "store 2", append(command, "--without-store", "3")...)
+	lostAt := time.Now().Add(3 * time.Minute).Format(time.RFC3339) // as if the cluster had run for that long after the backup
+	refused(t, cluster, "before --lost-at", append(command, "--without-store", "2", "--lost-at", lostAt)...)
 
 	mountSecond()
 	refused(t, cluster, "--without-store 3", command...) // which the second store shows to be old
@@ -194,6 +202,61 @@ func TestAVaultGrowsAndReplacesAStoreAndAnErasureWaitsForAllThree(t *testing.T) 
 	w.answerSome(cluster)
 	w.checkOldIDs(cluster.Admin)
 	w.checkCaps(cluster, 0)
+}
+
+func TestAFileInOneStoreIsCopiedAfterACrashAndByARebuild(t *testing.T) {
+	t.Parallel()
+	s := newStores(t)
+	cluster, w := start(t, clustertest.Options{Vault: strings.Join(s.urls(), " ")})
+	w.answerSome(cluster)
+	drill := []string{"vault", "drill", "--config", cluster.ConfigDir(1)}
+	var pack string
+	await(t, func() error {
+		if packs, _ := filepath.Glob(s[0] + "/answers/*/*/*"); len(packs) > 0 { // the pattern is well formed
+			pack = strings.TrimPrefix(packs[0], s[0])
+			return nil
+		}
+		return fs.ErrNotExist
+	})
+	each(nodes, cluster.Kill)
+	must(t, errors.Join(os.RemoveAll(s[1]+pack), os.RemoveAll(s[2]+pack)))
+	each(nodes, cluster.Restart)
+	cluster.AwaitHealthy()
+	cluster.Run(drill...)
+
+	must(t, errors.Join(os.WriteFile(s[1]+pack, nil, 0o600), os.WriteFile(s[2]+pack, nil, 0o600)))
+	cluster.Run("vault", "rebuild", "--lost")
+	cluster.AwaitHealthy()
+	cluster.Run(drill...)
+}
+
+func TestOnlyAChangeOfStoresThatSucceedsReachesTheClustersFolder(t *testing.T) {
+	t.Parallel()
+	s := newStores(t)
+	cluster, _ := start(t, clustertest.Options{Vault: strings.Join(s.urls(), " ")})
+	kept := t.TempDir() // which no node writes to
+	secrets, err := os.ReadFile(filepath.Join(cluster.Dir, "secrets.json"))
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(kept, "secrets.json"), secrets, 0o600),
+		os.CopyFS(filepath.Join(kept, "config"), os.DirFS(filepath.Join(cluster.Dir, "config")))))
+	dir := filepath.Join(kept, "config", "node1")
+	before, err := node.ReadVaultConfig(dir)
+	must(t, err)
+	command := []string{"vault", "stores", "--dir", kept, s.urls()[0], s.urls()[1]}
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	attempt := cluster.Command(append(command, vaulttest.URL(server.Listener.Addr().String(), "v"))...)
+	attempt.Env = append(attempt.Env, vaulttest.Environment...)
+	if output, err := attempt.CombinedOutput(); !strings.Contains(string(output), "were not changed") {
+		t.Fatalf("%s, %v", output, err)
+	}
+	_, offer := os.Stat(filepath.Join(dir, node.VaultOfferFile))
+	if after, err := node.ReadVaultConfig(dir); after != before || offer == nil {
+		t.Errorf("a refused change has left %+v, or its offer: %v", after, err)
+	}
+	cluster.Run(append(command, "file://"+t.TempDir())...)
+	if after, err := node.ReadVaultConfig(dir); after.AsOf == 0 { // or a node would take the URLs in it for old ones
+		t.Errorf("the file has %+v, %v", after, err)
+	}
 }
 
 func filesUnder(t *testing.T, store, folder string) (names []string) {

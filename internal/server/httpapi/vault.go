@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -71,5 +72,7 @@ func (h *clusterRoutes) vaultInForce(c *call, failure error) (described apitypes
 	if failure != nil || vault == nil {
 		return described, failure
 	}
-	return apitypes.DescribeVault(vault.URLs, vault.Allowance.String()), h.cluster.AwaitVault(c.context())
+	described = apitypes.DescribeVault(vault.URLs, vault.Allowance.String())
+	described.AsOf = slices.Max(vault.Replaced[:])
+	return described, h.cluster.AwaitVault(c.context())
 }

@@ -25,6 +25,8 @@ type vaultOffer struct {
 
 func offerOf(urls []string, id string) vaultOffer { return vaultOffer{urls[0], id, urls[1:]} }
 
+func (o vaultOffer) urls() []string { return append([]string{o.URL}, o.OtherURLs...) }
+
 // AttachVault probes and labels one store or three, and records them as the cluster's vault if every node that
 // is up finds them there. It changes nothing if that vault is attached already.
 func (n *node) AttachVault(ctx context.Context, actor string, urls []string, allowance catalog.Allowance) error {
@@ -124,7 +126,7 @@ func CheckVaultPlace(config vault.Config, present []string, nodeFolders ...strin
 // openOffered opens a vault that is not attached yet, with this node's keys.
 func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
 	config, err := ReadVaultConfig(n.vault.dir)
-	urls := append([]string{offer.URL}, offer.OtherURLs...)
+	urls := offer.urls()
 	if attached := n.vault.attached(); attached != nil && len(urls) > 1 { // this node may know a store that stays by another URL
 		for store, url := range attached.URLs {
 			if urls[store] == url {
@@ -136,7 +138,7 @@ func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
 	if n.vault.attached() != nil {
 		present = n.vault.current().config.URLs()
 	}
-	config = config.At(urls...)
+	config = withOfferedKeys(n.vault.dir, config.At(urls...))
 	config.ID = offer.ID
 	if err := errors.Join(err, CheckVaultPlace(config, present, n.config.DataDir, n.vault.dir)); err != nil {
 		return nil, err
@@ -194,7 +196,8 @@ func (n *node) serveVaultOffer(ctx context.Context, _ transport.NodeID, request 
 	}
 	store, err := n.openOffered(offer)
 	if err == nil {
-		err = store.TryAll(ctx)
+		attached := n.vault.attached()
+		err = store.TryAll(ctx, func(store int) bool { return attached == nil || !slices.Contains(attached.URLs, offer.urls()[store]) })
 	}
 	return nil, err
 }

@@ -8,6 +8,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
+	"ration/internal/vault"
 )
 
 func TestAVaultIsNotCalledBadWhileANodeIsOnlyStarting(t *testing.T) {
@@ -18,5 +19,18 @@ func TestAVaultIsNotCalledBadWhileANodeIsOnlyStarting(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 		n.transport.Serve(transport.Vault, func(context.Context, transport.NodeID, []byte) ([]byte, error) { return nil, errors.New("no keys") })
+	}
+}
+
+func TestANewStoreNeitherLiesInANodesFolderNorHoldsOne(t *testing.T) {
+	top := t.TempDir()
+	for path, isFine := range map[string]bool{"": false, "/node": false, "/node/vault": false, "/node2": true} {
+		config := vault.Config{URL: "file://" + top + path}
+		if err := CheckVaultPlace(config, nil, top+"/node"); (err == nil) != isFine {
+			t.Errorf("%q: %v", path, err)
+		}
+		if err := CheckVaultPlace(config, config.URLs(), top+"/node"); err != nil {
+			t.Errorf("%q, which the vault has already: %v", path, err)
+		}
 	}
 }

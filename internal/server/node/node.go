@@ -197,6 +197,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer func() { err = cmp.Or(err, n.catalog.Close()) }()
 	n.vault.catalog.Store(n.catalog)
+	n.vault.resume()
+	defer n.vault.settle()
 	n.transport.SetPeers(n.peers(n.catalog.View()))
 	n.catalog.CatchUp(ctx)
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {

@@ -39,8 +39,10 @@ const (
 )
 
 // ReadVaultConfig reads a configuration folder's VaultFile, which need not exist.
-func ReadVaultConfig(dir string) (config vault.Config, err error) {
-	path := filepath.Join(dir, VaultFile)
+func ReadVaultConfig(dir string) (vault.Config, error) { return readVaultFile(dir, VaultFile) }
+
+func readVaultFile(dir, name string) (config vault.Config, err error) {
+	path := filepath.Join(dir, name)
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return config, err
@@ -60,11 +62,15 @@ func UpdateVaultConfig(dir string, changes vault.Config) error {
 	if err != nil || config == old {
 		return err
 	}
+	return writeVaultFile(dir, VaultFile, config)
+}
+
+func writeVaultFile(dir, name string, config vault.Config) error {
 	text, err := yaml.Marshal(config)
 	if err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteFile(filepath.Join(dir, VaultFile), text), durable.SyncFolder(vfs.Default, dir))
+	return errors.Join(durable.WriteFile(filepath.Join(dir, name), text), durable.SyncFolder(vfs.Default, dir))
 }
 
 // OpenVault opens the vault that a node's configuration folder names, or returns vault.ErrNone.
@@ -200,7 +206,7 @@ func (l *vaultLink) reopen() *openedVault {
 	opened := new(openedVault)
 	opened.config, opened.err = ReadVaultConfig(l.dir)
 	if attached := l.attached(); attached != nil {
-		opened.config = newsOf(attached, opened.config).Over(opened.config)
+		opened.config = withOfferedKeys(l.dir, newsOf(attached, opened.config)).Over(opened.config)
 		opened.config.ID = attached.ID
 	}
 	switch old := l.opened.Load(); {
@@ -211,6 +217,9 @@ func (l *vaultLink) reopen() *openedVault {
 		return old
 	default:
 		opened.vault, opened.err = vault.Open(opened.config, l.keyring)
+		if opened.err == nil && old != nil && old.err != vault.ErrNone && old.config.ID != "" { // what that one's writes miss, nobody will publish
+			opened.vault.Compare()
+		}
 	}
 	l.opened.Store(opened)
 	return opened
@@ -218,9 +227,11 @@ func (l *vaultLink) reopen() *openedVault {
 
 // newsOf returns the catalog's URL for each store that a VaultFile lacks, or that has been replaced since the file was written.
 func newsOf(attached *catalog.Vault, file vault.Config) vault.Config {
+	// Release 0.6.0 left AsOf out of the cluster's folder. But if two stores came at once, they replaced none.
+	hasOnlyGrown := attached.Replaced[1] == attached.Replaced[2]
 	var news vault.Slots
 	for store, url := range attached.URLs {
-		if file.Slots()[store].URL == "" || attached.Replaced[store] > file.AsOf {
+		if file.Slots()[store].URL == "" || attached.Replaced[store] > file.AsOf && (store == 0 || !hasOnlyGrown) {
 			news[store].URL = url
 		}
 	}
@@ -239,7 +250,7 @@ func (n *node) watchVault(ctx context.Context) {
 		}
 		config, err := ReadVaultConfig(n.vault.dir)
 		if err == nil {
-			err = UpdateVaultConfig(n.vault.dir, newsOf(view.Vault, config))
+			err = UpdateVaultConfig(n.vault.dir, withOfferedKeys(n.vault.dir, newsOf(view.Vault, config)))
 		}
 		if err != nil {
 			n.logger.Warn("cannot note the vault in the configuration, where a restore looks for it", "error", err)

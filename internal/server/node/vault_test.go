@@ -6,9 +6,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/pki"
 	"ration/internal/vault"
 )
@@ -23,5 +25,13 @@ func TestARestoreThatFindsNoVaultNamesTheVaultFile(t *testing.T) {
 	}
 	if _, err := OpenRestorer(dir); !errors.Is(err, vault.ErrNone) || !strings.Contains(err.Error(), filepath.Join(dir, VaultFile)) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAVaultFileKeepsItsOwnURLsOfStoresThatWereOnlyAdded(t *testing.T) {
+	grown := &catalog.Vault{URLs: []string{"file:///a", "file:///b", "file:///c"}, Replaced: [3]uint64{0, 7, 7}}
+	file := vault.Config{}.At("file:///mnt/a", "file:///mnt/b", "file:///mnt/c")
+	if urls := newsOf(grown, file).Over(file).URLs(); !slices.Equal(urls, file.URLs()) {
+		t.Errorf("the file now has %v", urls)
 	}
 }

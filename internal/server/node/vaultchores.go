@@ -88,16 +88,24 @@ func (n *node) backfiller(ctx context.Context) chore {
 	var logs logCheck
 	var vocabularies *vocabularystore.VaultKeeper
 	var started uint64
+	var mended string // the last of the logs and answers that were read in each store
 	return func(view *catalog.View) error {
 		if !view.Vault.Backfilling {
 			return nil
 		}
 		if started != view.Vault.BackfillStarted {
 			answers, rows, logs, started = n.answers.NewBackfill(), vault.Stretch{}, newLogCheck(), view.Vault.BackfillStarted
-			vocabularies = n.vocabularies.NewVaultKeeper()
+			vocabularies, mended = n.vocabularies.NewVaultKeeper(), ""
 		}
 		if !rows.IsLast && started != view.Vault.Attached {
-			var err error
+			opened := n.vault.current()
+			err := opened.err
+			if err == nil {
+				mended, err = opened.vault.Mend(ctx, mended)
+			}
+			if err != nil {
+				return err
+			}
 			if rows, err = n.segments.NewVaultScrub().Read(vault.Scrubbing(ctx), rows.Next, math.MaxInt64); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"ration/internal/catalog"
 	"ration/internal/server/restore"
@@ -24,7 +25,10 @@ func (l *fencedLink) Put(ctx context.Context, name string, data []byte) error {
 	if err := l.checkEpoch(ctx); err != nil {
 		return err
 	}
-	return l.Link.Put(vault.Guarded(ctx, func() error { return l.checkEpoch(ctx) }), name, data)
+	if lasting := context.WithoutCancel(ctx); strings.HasPrefix(name, "segments/") { // a write to a third store outlasts its caller
+		ctx = vault.Guarded(ctx, func() error { return l.checkEpoch(lasting) })
+	}
+	return l.Link.Put(ctx, name, data)
 }
 
 func (l *fencedLink) Delete(ctx context.Context, name string) error {

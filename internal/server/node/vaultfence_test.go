@@ -76,17 +76,3 @@ func TestAWriteToAFolderThatIsPausedOnItsWayLeavesNothingAfterARestore(t *testin
 		}
 	}
 }
-
-// Like S3, a Memory has no draft for a small file.
-func TestKnownAWriteThatIsPausedOnItsWayOutlivesARestore(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		store := vault.NewMemory()
-		_ = oldMachine(store, func() { restoreElsewhere(t, store) }).Put(t.Context(), "segments/erased", nil) // only the file matters
-		_, _, err = store.Get(t.Context(), "segments/erased")
-	})
-	if err != nil {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: an old machine's file of rows lands in the vault after a restore")
-}

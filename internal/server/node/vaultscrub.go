@@ -55,20 +55,20 @@ func (n *node) scrubRows(ctx context.Context, after string, mostBytes int64) (va
 	return read, err
 }
 
-// rowLister has segmentTidier put back the files that are missing or damaged, and delete those that the machines from before a restore have put back.
+// rowLister has segmentTidier put back the files that are missing or damaged, and delete those that arrived after their deletion.
 func (n *node) rowLister() lister {
 	const pausesPerListing = 20
 	watch, listedAt := n.segments.NewVaultWatch(), time.Now()
 	return func(ctx context.Context, view *catalog.View, lastListing time.Duration) error {
-		if view.Vault.Backfilling || time.Since(listedAt) < max(vault.ScrubInterval, pausesPerListing*lastListing) {
+		if time.Since(listedAt) < max(vault.ScrubInterval, pausesPerListing*lastListing) {
 			return nil
 		}
 		lacks, err := watch.LacksFiles(vault.Scrubbing(ctx))
-		if watch.FoundStray && view.Restored != 0 {
+		if watch.FoundStray {
 			n.vault.hasStrayRows.Store(true)
 		}
 		watch.FoundStray, listedAt = false, time.Now()
-		if err == nil {
+		if err == nil && !view.Vault.Backfilling {
 			n.vault.lacksRows.Store(lacks)
 		}
 		return err

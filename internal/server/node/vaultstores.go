@@ -19,7 +19,9 @@ type storeTender struct {
 	backfill     func(context.Context) error
 	self         transport.NodeID
 	logger       *slog.Logger
-	logged       []vault.StoreState // only publish uses it
+	// Only publish uses these.
+	logged []vault.StoreState
+	peers  int
 }
 
 // The catalog's leader stores a new ring of keys. If it has not after ringPatience, the others try one after another.
@@ -36,6 +38,11 @@ func (t *storeTender) publish(ctx context.Context) {
 	} else {
 		t.link.keyring.Defer(ringPatience + time.Duration(t.self)*ringSpacing)
 	}
+	peers := len(t.view().Peers())
+	if peers < t.peers && t.leadsCatalog() { // the node that has left may have died in a write
+		opened.vault.Compare()
+	}
+	t.peers = peers
 	states := opened.vault.Stores()
 	for store, state := range states {
 		if store < len(t.logged) && state.Condition != t.logged[store].Condition {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"ration/internal/cluster/replica"
 	"ration/internal/shipping"
@@ -45,7 +46,24 @@ func withStoreAdvice(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w. It may alone have the latest charges, so bring it back if you can. If its files are gone for good or out of date, "+
-		"and no backup of either other store was put back, switch any old machines off and give --without-store %d", err, needed.Number)
+		"and no backup of either other store was put back, switch any old machines off and give --without-store %d, "+
+		"with --lost-at and the time at which the cluster was lost", err, needed.Number)
+}
+
+// oldestRecord is twice the time in which a leader that reaches the vault renews its record.
+const oldestRecord = 2 * time.Minute
+
+// CheckAges fails if some group's record is from well before a time at which its leader still ran. Two of three
+// stores can agree on an old record, if one was away and the other was rolled back. Only its time shows that.
+func CheckAges(plans []Plan, lostAt time.Time) error {
+	for _, plan := range plans {
+		if !lostAt.IsZero() && lostAt.Sub(plan.ShippedAt) > oldestRecord {
+			return fmt.Errorf("nothing was changed: the vault has %s as of %s before --lost-at. Unless that was down or cut off from the vault "+
+				"for so long, a store was put back from a backup, and a restore would give spent budget back",
+				plan.Group, lostAt.Sub(plan.ShippedAt).Round(time.Second))
+		}
+	}
+	return nil
 }
 
 // ForOrder returns the context in which an order that a record has is claimed or given again.

@@ -31,7 +31,7 @@ func (s *Store) CopyToVault(ctx context.Context, keys []Key) (unfound []Key, err
 	readers.SetLimit(parallelPacks / 2) // the rest are for clients
 	for i, key := range left {
 		readers.Go(func() error {
-			if _, err := s.getFromVault(ctx, fullKeys[key]); !vault.IsLost(err) {
+			if _, err := s.getFromVault(vault.Scrubbing(ctx), fullKeys[key]); !vault.IsLost(err) {
 				return err
 			}
 			unfound[i] = fullKeys[key]

@@ -227,7 +227,7 @@ func (f *fetcher) learnUnlessLost(ctx context.Context, dataset *catalog.Dataset,
 
 // copyAbsent copies from the nodes those of some files, all under one prefix, that the vault lacks.
 func (f *fetcher) copyAbsent(ctx context.Context, dataset *catalog.Dataset, prefix string, files map[bucketID][]liveFile) error {
-	present, err := f.vaultFiles.listVault(ctx, prefix)
+	present, err := f.vaultFiles.listVault(vault.Confirmed(ctx), prefix)
 	var isUnfound atomic.Bool // which must not keep the other files out of the vault
 	for b, files := range files {
 		if err != nil {
@@ -235,6 +235,10 @@ func (f *fetcher) copyAbsent(ctx context.Context, dataset *catalog.Dataset, pref
 		}
 		absent := those(files, func(file liveFile) bool { return !present[file.vaultName()] || f.vaultFiles.isDamagedInVault(file) })
 		err = forEachFile(ctx, absent, func(ctx context.Context, file liveFile) error {
+			defer f.localDisk.localFiles.beginTask()() // which an erasure waits for
+			if now := f.view().DatasetByID(dataset.ID); now == nil || isPurgedSince(dataset, now) {
+				return errPurgedMeanwhile
+			}
 			data, err := f.download(ctx, dataset, b, file)
 			if err != nil {
 				isUnfound.Store(true)
@@ -250,6 +254,13 @@ func (f *fetcher) copyAbsent(ctx context.Context, dataset *catalog.Dataset, pref
 		return errNoCopy
 	}
 	return err
+}
+
+var errPurgedMeanwhile = errors.New("rows were erased while the vault was being filled")
+
+// isPurgedSince reports whether the files that were live in a dataset may have rows that must now be nowhere.
+func isPurgedSince(then, now *catalog.Dataset) bool {
+	return now.IsDeleted() || then.Storage.Oldest.Version < now.Withdrawn && now.Withdrawn <= now.Storage.Oldest.Version
 }
 
 func readFromVault(ctx context.Context, store vault.Store, file liveFile) ([]byte, error) {

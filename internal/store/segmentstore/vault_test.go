@@ -154,6 +154,7 @@ func TestAListingFindsAFileThatWasOverwrittenOrHasComeBack(t *testing.T) {
 			}
 			return false, nil
 		})
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
 		must(watch.LacksFiles(s.ctx))
 		if watch.FoundStray = false; must(watch.LacksFiles(s.ctx)) || watch.FoundStray {
 			c.t.Error("a sound vault has raised an alarm")
@@ -168,8 +169,11 @@ func TestAListingFindsAFileThatWasOverwrittenOrHasComeBack(t *testing.T) {
 			}
 		}
 		c.must(c.vault.Put(s.ctx, "segments/1/checkpoint_1/"+strings.Repeat("ab", 32), []byte("erased rows")))
-		if must(watch.LacksFiles(s.ctx)); !watch.FoundStray {
-			c.t.Error("a file has come back unseen")
+		for range 2 { // it may have been deleted in between, and have reached a slow store again
+			watch.FoundStray = false
+			if must(watch.LacksFiles(s.ctx)); !watch.FoundStray {
+				c.t.Error("a file has come back unseen")
+			}
 		}
 	})
 }
@@ -222,6 +226,48 @@ func TestAStrayFileInTheVaultHoldsUpNoErasure(t *testing.T) {
 		c.settle()
 		c.must(s.NewVaultCleaner().Clean(s.ctx))
 		c.expectPurged(true, "beside a stray file")
+	})
+}
+
+// heldVault holds each write up until a channel is closed.
+type heldVault struct {
+	vault.Link
+	begun, mayEnd chan struct{}
+}
+
+func (v heldVault) Put(_ context.Context, name string, data []byte) error {
+	select {
+	case v.begun <- struct{}{}:
+		<-v.mayEnd
+	default:
+	}
+	return v.Link.Put(context.Background(), name, data)
+}
+
+func TestAnErasureWaitsForAFileThatIsBeingCopiedToTheVault(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.attachVault()
+		s := c.node(1).store
+		c.must(c.node(1).Await(s.ctx, c.view().Version))
+		held := heldVault{c.vault, make(chan struct{}), make(chan struct{})}
+		filler := s.fetcher
+		filler.common = &common{config: s.config, ctx: s.ctx, limits: s.limits}
+		filler.config.Vault = held
+		go func() {
+			time.Sleep(time.Second)
+			_ = filler.FillVault(s.ctx)
+		}()
+		<-held.begun
+		c.must(c.load(1, allDays, bucket.Erase))
+		c.eventually("the erasure was merged", func() bool { return c.dataset().Storage.Oldest.Version >= c.dataset().Withdrawn })
+		time.Sleep(time.Minute)
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
+		c.expectPurged(false, "while old rows are on their way to the vault")
+		close(held.mayEnd)
+		c.settle()
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
+		c.expectPurged(true, "at last")
 	})
 }
 

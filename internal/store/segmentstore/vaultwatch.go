@@ -14,7 +14,7 @@ import (
 type VaultWatch struct {
 	store *Store
 	last  map[uint32]map[string]vault.Stamp // by dataset
-	// FoundStray is set when a listing has a new file that is not live. Only the caller resets it.
+	// FoundStray is set when a listing has a file that is no longer live. Only the caller resets it.
 	FoundStray bool
 }
 
@@ -41,8 +41,8 @@ func (w *VaultWatch) examine(ctx context.Context, dataset *catalog.Dataset) (lac
 			suspects = append(suspects, file)
 		}
 	}
-	for name, stamp := range strays {
-		w.FoundStray = w.FoundStray || stamp != last[name] && !isUnderWay(dataset, name)
+	for name := range strays {
+		w.FoundStray = w.FoundStray || hashText.MatchString(name) && !isUnderWay(dataset, name)
 	}
 	if err := forEachFile(ctx, suspects, s.checkInVault); err != nil {
 		return nil, err

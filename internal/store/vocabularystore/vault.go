@@ -79,7 +79,7 @@ func (s *Store) fillVault(ctx context.Context, vocabularies ...*schema.Vocabular
 	if s.config.Catalog.View().Vault == nil || len(vocabularies) == 0 {
 		return nil
 	}
-	present, err := s.listVault(ctx)
+	present, err := s.listVault(vault.Confirmed(ctx))
 	for name := range piecesOf(vocabularies) {
 		if err == nil && !present[name] {
 			err = s.putInVault(ctx, name)
