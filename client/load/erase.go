@@ -46,12 +46,32 @@ type EraseOptions struct {
 
 // Erase removes for good the patients whom a CSV or Parquet file lists under the unit's column, and keeps them out of later loads.
 // With Pairs, path may be empty. No ID leaves this machine. Client.Erasure says when the last copy is gone.
-func Erase(ctx context.Context, cluster *client.Client, dataset, path string, options EraseOptions) (status client.Erasure, _ error) {
+// If the pairs can't be merged, the patients are still erased, and the error says so.
+func Erase(ctx context.Context, cluster *client.Client, dataset, path string, options EraseOptions) (client.Erasure, error) {
 	l, err := beginLists(ctx, cluster, dataset, options)
 	if err == nil && path != "" {
 		err = l.readPatients(ctx, path)
 	}
-	if err == nil && options.Pairs != "" {
+	if err != nil {
+		return client.Erasure{}, err
+	}
+	alone := *l
+	alone.options.Pairs = ""
+	status, err := l.send(ctx)
+	if err == nil || len(l.request.Patients) == 0 || options.Pairs == "" || options.DryRun {
+		return status, err
+	}
+	status, eraseErr := alone.send(ctx)
+	if eraseErr != nil {
+		return status, fmt.Errorf("%w; erasing the patients alone failed too: %w", err, eraseErr)
+	}
+	return status, fmt.Errorf("the patients are erased, but the merge has failed: %w", err)
+}
+
+// send reads any pairs, and makes the request.
+func (l *lists) send(ctx context.Context) (status client.Erasure, err error) {
+	cluster, dataset, options := l.cluster, l.dataset, l.options
+	if options.Pairs != "" {
 		err = l.readPairs(ctx)
 	}
 	switch {

@@ -71,3 +71,15 @@ func TestARowUnderTheOtherIDsKeyIsFoundOnAnyDay(t *testing.T) {
 	c.check(send(load.Options{AllowFewer: true}, -60, 0, moved))
 	c.check(send(load.Options{}, 1, 1, fmt.Sprintf("1,%s,2,1", first+1))) // another visit, which has the same number
 }
+
+func TestPatientsAreErasedThoughTheirNightsPairsAreRefused(t *testing.T) {
+	t.Parallel()
+	c := newClinics(t, "protect: day")
+	c.check(c.loadAs(load.Options{}, "1,2020-12-01,1,A", "2,2020-12-01,2,B", "3,2020-12-01,3,C"))
+	c.header = "from,into"
+	for patient, pairs := range map[string][]string{"1": {"3,4", "4,3", ""}, "2": {"3,", ""}} {
+		_, err := load.Erase(t.Context(), c.client, "visits", c.list(patient), load.EraseOptions{Pairs: c.write(pairs)})
+		c.says("the patients are erased", err)
+	}
+	c.expect("[[3]]")
+}
