@@ -95,5 +95,4 @@ A merge also reads every segment three times: for the lookup, the append and the
 
 ## What is left
 
-- An erasure deletes the rows of held loads, and now does so every night. The command says so first.
 - A merge can't be undone, and the catalog keeps its hashes for good.

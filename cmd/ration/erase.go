@@ -141,7 +141,7 @@ func printConsequences(w io.Writer, dataset string, outcome *client.ErasureOutco
 		fmt.Fprintf(w, "Earlier %s stay in use, with a note. Patients and pairs that the oldest will have outlived: %d of at most %d.\n", totals, outcome.Listed, *outcome.MostListed)
 	}
 	if outcome.HeldLoads > 0 {
-		fmt.Fprintf(w, "This deletes the rows of %s, which must then be sent again: see \"ration source held %s\".\n", counted(int64(outcome.HeldLoads), "held load"), dataset)
+		fmt.Fprintf(w, "This deletes the rows of %s that could never be accepted: see \"ration source held %s\".\n", counted(int64(outcome.HeldLoads), "held load"), dataset)
 	}
 }
 

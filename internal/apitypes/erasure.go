@@ -56,7 +56,7 @@ type ErasureOutcome struct {
 	AlreadyMerged   int `json:"already_merged"`
 	MergedAndErased int `json:"merged_and_erased" doc:"The merged people who are erased under all of their IDs, since one of those is."`
 
-	HeldLoads int `json:"held_loads" doc:"The held loads whose rows are deleted, and which their sources must send again."`
+	HeldLoads int `json:"held_loads" doc:"The held loads whose rows are deleted, since they could never be accepted. The others are rewritten."`
 
 	Rows []MovedRows `json:"rows,omitempty" doc:"One for each table, if some pair is new."`
 

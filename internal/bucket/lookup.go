@@ -45,7 +45,7 @@ func (s *State) LookUp(dataset *schema.Dataset, asked Lookup, files Files) (foun
 		return found, nil
 	}
 	if s.erased.isPartial || s.LostDays() != nil {
-		return found, fmt.Errorf(`%w, so nobody was merged or erased; first restore the days that "ration status" names, or erase without merging`, ErrLostDays)
+		return found, fmt.Errorf(`%w, so nobody was merged; first restore the days that "ration status" names, or erase without merging`, ErrLostDays)
 	}
 	found.Rows, found.HasTooManyRows, err = s.rowsOf(asked, files)
 	return found, err

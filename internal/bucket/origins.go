@@ -10,14 +10,14 @@ import (
 // That is the kept ID's hash, or the number of the pair that merged an old ID. The larger key wins.
 // journal/one-history.md has the rules.
 
-// isOldIDsKey reports whether a key is the number of a pair.
-func isOldIDsKey(key uint64) bool { return key != 0 && key < 1<<32 }
+// IsOldIDsKey reports whether a key is the number of a pair.
+func IsOldIDsKey(key uint64) bool { return key != 0 && key < 1<<32 }
 
 // NumberOldIDs gives the rows that came under a leaving patient's own ID the key that they have from now on.
 func (t Transfer) NumberOldIDs(keyOf func(patient uint64) uint64) {
 	for place, rows := range t {
 		for i := 0; i < len(rows.Keys) && place.day == Undated; i++ {
-			if !isOldIDsKey(rows.Keys[i]) {
+			if !IsOldIDsKey(rows.Keys[i]) {
 				rows.Keys[i] = keyOf(rows.Patients[i])
 			}
 		}
@@ -35,8 +35,8 @@ type contest struct {
 
 func (a *applier) newContest(sent DayRows, stored openDay) *contest {
 	c := &contest{load: a.load, sent: sent, positions: map[uint32]int{}}
-	hasOldID := func(one chunk) bool { return slices.ContainsFunc(one.Keys, isOldIDsKey) }
-	if !slices.ContainsFunc(sent.Keys, isOldIDsKey) && !slices.ContainsFunc(stored, hasOldID) {
+	hasOldID := func(one chunk) bool { return slices.ContainsFunc(one.Keys, IsOldIDsKey) }
+	if !slices.ContainsFunc(sent.Keys, IsOldIDsKey) && !slices.ContainsFunc(stored, hasOldID) {
 		return c
 	}
 	for position, key := range sent.Keys {
@@ -63,7 +63,7 @@ func (c *contest) settle(stored openDay) openDay {
 		isOwn := at(rows.Sources, i) == c.load.Source || c.load.Kind == ReplaceAll
 		switch kind := c.load.Kind; {
 		case !isSent || !isOwn || key == sentKey || key == 0:
-		case kind == Delete && isOldIDsKey(sentKey): // a sender may delete the record that it has merged away
+		case kind == Delete && IsOldIDsKey(sentKey): // a sender may delete the record that it has merged away
 		case kind == Replace || kind == ReplaceAll || kind.GoesByKey() && sentKey > key:
 			rows.Keys[i] = sentKey
 		case sentKey > key:

@@ -163,6 +163,48 @@ func toValues(codes []uint32, null uint32) bool {
 	return beyond >= 0
 }
 
+// JoinParcels undoes EncodeParcel for the parcels of several buckets. It returns some patients' rows on each of some days.
+func JoinParcels(table *schema.Schema, files [][]byte, days day.Range, isWanted func(patient uint64) bool) ([]DayRows, error) {
+	joined := make([]DayRows, days.Len())
+	for _, file := range files {
+		p, err := openParcel(table, file)
+		if err != nil {
+			return nil, err
+		}
+		err = p.eachDay(days, func(rows DayRows) error {
+			var wanted []int32
+			for row, patient := range rows.Patients {
+				if isWanted(patient) {
+					wanted = append(wanted, int32(row))
+				}
+			}
+			into := &joined[rows.Day-days.First]
+			into.Day = rows.Day
+			into.addAt(rows, wanted)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for i := range joined {
+		joined[i].restoreCodes(table)
+	}
+	return joined, nil
+}
+
+// restoreCodes undoes toValues. It also fills the columns that addAt has left out, since they have only NULL.
+func (r *DayRows) restoreCodes(table *schema.Schema) {
+	values := r.Codes
+	r.Codes = make([][]uint32, len(table.Columns))
+	for c, null := range nullCodes(table) {
+		r.Codes[c] = make([]uint32, len(r.Patients))
+		for row := range r.Patients {
+			r.Codes[c][row] = min(at(at(values, c), row)-1, null)
+		}
+	}
+}
+
 // A parcelReader gives a load's rows one run at a time, in order. It holds only the parcels that reach past that run.
 type parcelReader struct {
 	load   *Load

@@ -25,6 +25,8 @@ type Trial struct {
 	IDsOf   string
 	MaxLoss trim.Bound // if not 0, it replaces the dataset's bound
 	Listing *Listing   // only for an erasure, once every node has release 0.6.0
+	// HeldCopies are only for an erasure or a retirement, once every node has release 0.7.0. Other held loads lose their rows.
+	HeldCopies []HeldCopy
 }
 
 // CommitDelivery changes all of a load's days at once, and returns the load's version. If the load was decided
@@ -39,7 +41,7 @@ func deliveryEntry(dataset string, load Load, trial Trial) *catalogpb.Entry {
 	return loadEntry(dataset, load, &catalogpb.CommitLoad{
 		Delivery: delivery, Appends: !load.Kind.Folds(), Resumes: load.Resumes, Begun: trial.Version, History: trial.History,
 		Counted: trial.Counted, IdForm: trial.IDForm, IdsOf: trial.IDsOf, Tallies: encodeTallies(trial.Tallies), MaxLoss: uint32(trial.MaxLoss),
-		Listing: encodeListing(trial.Listing),
+		Listing: encodeListing(trial.Listing), HeldCopies: encodeHeldCopies(trial.HeldCopies),
 	})
 }
 

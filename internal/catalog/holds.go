@@ -31,6 +31,7 @@ type HeldLoad struct {
 	IsAccepted bool
 
 	begun    uint64 // the catalog's version before any of its rows were uploaded
+	copiedAt uint64 // that of the last withdrawal which it has outlived: see HeldCopy
 	hasRival bool   // a load since then may be a rival: see isRival
 }
 
@@ -76,9 +77,9 @@ func (h HeldLoads) settling(held *HeldLoad, version uint64, isAccepted bool) Hel
 }
 
 // KeepsRows reports whether the nodes and the vault must keep a held load's parcels. Once false, it stays false.
-// An erasure or a retirement ends it, since the parcels may have the withdrawn rows.
+// An erasure or a retirement that makes no HeldCopy ends it, since the parcels may have the withdrawn rows.
 func (h *HeldLoad) KeepsRows(d *Dataset) bool {
-	return h != nil && h.Settled == 0 && d.Withdrawn <= h.begun && !d.IsDeleted()
+	return h != nil && h.Settled == 0 && d.Withdrawn <= max(h.begun, h.copiedAt) && !d.IsDeleted()
 }
 
 // CheckAcceptable returns the reason why a held load can never be committed, or nil.

@@ -204,6 +204,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 		d.Erasures.noteDepartures()
 	}
 	if load.Kind.Withdraws() {
+		d.replaceHeld(change.HeldCopies, load.Version)
 		d.noteWithdrawal(load, decodeListing(change.Listing))
 	} else {
 		d.recordFeedDays(load, sender, tallies)

@@ -48,8 +48,8 @@ func TestMergedIDsAreOnePatientInEveryBucketAndStayErased(t *testing.T) {
 	before := c.expect(visitsAndPatients, quarter, "[[148 148]]")
 	answer := c.stored(before.ID)
 
-	c.fails("line 4: nobody was merged or erased, since pair 3 closes a circle", c.merge("1,2\n2,3\n3,1\n")...)
-	c.fails("line 3: nobody was merged or erased, since pair 2 merges an ID that", c.merge("1,2\n1,3\n")...)
+	c.fails("line 4: nobody was merged, since pair 3 closes a circle", c.merge("1,2\n2,3\n3,1\n")...)
+	c.fails("line 3: nobody was merged, since pair 2 merges an ID that", c.merge("1,2\n1,3\n")...)
 	c.fails("line 2 has no into", c.merge("1,\n")...)
 	c.prints("nothing has changed", c.merge("")...)
 	night := c.merge(numbered(1, 60, "$old,$new"), "--erase", c.file("id\n3\n"))

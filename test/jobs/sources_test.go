@@ -82,9 +82,13 @@ func TestAHeldLoadIsShownToStewardsAndOutlastsARestart(t *testing.T) {
 		t.Errorf("got %s", said)
 	}
 
-	send("", both)
-	c.Run("erase", "clinic", "--patients", c.file("id\nP01\n"), "--wait") // which deletes the held load's rows
-	if said := shown(); !strings.Contains(said, "north must send the file again") {
-		t.Errorf("got %s", said)
-	}
+	send("P01,2024-01-01,A\nP04,2024-01-02,B\n", both)
+	c.Run("erase", "clinic", "--patients", c.file("id\nP01\n"), "--wait") // which needs the held load's old files to go
+	c.Stop(1)
+	c.Restart(1)
+	c.AwaitServing(1)
+	held, err = c.Admin.HeldLoads(t.Context(), "clinic")
+	clustertest.Must(t, err)
+	c.Run("source", "accept", "clinic", fmt.Sprint(held[0].Number))
+	c.expect(countByCode, both, "[[A 0] [B 1] [<nil> 0]]")
 }

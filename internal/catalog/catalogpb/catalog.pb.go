@@ -3150,7 +3150,9 @@ type CommitLoad struct {
 	// The load was held, and a steward has accepted it.
 	Accepts bool `protobuf:"varint,141,opt,name=accepts,proto3" json:"accepts,omitempty"`
 	// Only an erasure has one, and only once every node has release 6.
-	Listing       *Listing `protobuf:"bytes,170,opt,name=listing,proto3" json:"listing,omitempty"`
+	Listing *Listing `protobuf:"bytes,170,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Only an erasure or a retirement has any, and only once every node has release 7. They are secret.
+	HeldCopies    []*HeldCopy `protobuf:"bytes,175,rep,name=held_copies,json=heldCopies,proto3" json:"held_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3325,6 +3327,82 @@ func (x *CommitLoad) GetListing() *Listing {
 	return nil
 }
 
+func (x *CommitLoad) GetHeldCopies() []*HeldCopy {
+	if x != nil {
+		return x.HeldCopies
+	}
+	return nil
+}
+
+// See catalog.HeldCopy.
+type HeldCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Original      uint64                 `protobuf:"fixed64,1,opt,name=original,proto3" json:"original,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	FirstDay      int32                  `protobuf:"zigzag32,3,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	Request       []byte                 `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldCopy) Reset() {
+	*x = HeldCopy{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldCopy) ProtoMessage() {}
+
+func (x *HeldCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldCopy.ProtoReflect.Descriptor instead.
+func (*HeldCopy) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *HeldCopy) GetOriginal() uint64 {
+	if x != nil {
+		return x.Original
+	}
+	return 0
+}
+
+func (x *HeldCopy) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HeldCopy) GetFirstDay() int32 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *HeldCopy) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // See catalog.Listing.
 type Listing struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -3341,7 +3419,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3431,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3444,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Listing) GetSparesTotals() bool {
@@ -3432,7 +3510,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3522,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3535,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -3573,7 +3651,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3663,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3676,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -3657,7 +3735,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3747,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3760,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3735,7 +3813,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3825,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3838,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3823,7 +3901,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3913,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3926,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -3926,7 +4004,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4016,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4029,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -4003,7 +4081,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4093,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4106,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -4090,7 +4168,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4180,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4193,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -4159,7 +4237,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4249,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4262,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -4214,7 +4292,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4304,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4317,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -4273,7 +4351,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4363,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4376,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -4327,7 +4405,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4417,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4430,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -4385,7 +4463,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4475,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4488,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -4454,7 +4532,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4544,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4557,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -4514,7 +4592,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4604,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4617,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -4562,7 +4640,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4652,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4665,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -4617,7 +4695,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4629,7 +4707,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4642,7 +4720,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -4681,7 +4759,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4771,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4784,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4761,7 +4839,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4773,7 +4851,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4786,7 +4864,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4806,7 +4884,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +4896,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +4909,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -4855,7 +4933,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +4945,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +4958,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -4936,7 +5014,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5026,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5039,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -5275,7 +5353,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\x93\x05\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xcf\x05\n" +
 	"\n" +
 	"CommitLoad\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x17\n" +
@@ -5298,8 +5376,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06ids_of\x18\x8c\x01 \x01(\tR\x05idsOf\x12\x19\n" +
 	"\aaccepts\x18\x8d\x01 \x01(\bR\aaccepts\x122\n" +
-	"\alisting\x18\xaa\x01 \x01(\v2\x17.ration.catalog.ListingR\alistingB\x0f\n" +
-	"\r_base_version\"\x95\x01\n" +
+	"\alisting\x18\xaa\x01 \x01(\v2\x17.ration.catalog.ListingR\alisting\x12:\n" +
+	"\vheld_copies\x18\xaf\x01 \x03(\v2\x18.ration.catalog.HeldCopyR\n" +
+	"heldCopiesB\x0f\n" +
+	"\r_base_version\"m\n" +
+	"\bHeldCopy\x12\x1a\n" +
+	"\boriginal\x18\x01 \x01(\x06R\boriginal\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
+	"\tfirst_day\x18\x03 \x01(\x11R\bfirstDay\x12\x18\n" +
+	"\arequest\x18\x04 \x01(\fR\arequest\"\x95\x01\n" +
 	"\aListing\x12#\n" +
 	"\rspares_totals\x18\x01 \x01(\bR\fsparesTotals\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\rR\x06listed\x12\x1f\n" +
@@ -5454,7 +5539,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(ChangeProject_Step)(0),   // 1: ration.catalog.ChangeProject.Step
@@ -5492,30 +5577,31 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Checkpoint)(nil),        // 33: ration.catalog.Checkpoint
 	(*Configure)(nil),         // 34: ration.catalog.Configure
 	(*CommitLoad)(nil),        // 35: ration.catalog.CommitLoad
-	(*Listing)(nil),           // 36: ration.catalog.Listing
-	(*Delivery)(nil),          // 37: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 38: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 39: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 40: ration.catalog.Parcel
-	(*Tally)(nil),             // 41: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 42: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 43: ration.catalog.Arrange
-	(*Settle)(nil),            // 44: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 45: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 46: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 47: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 48: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 49: ration.catalog.Barrier
-	(*Restore)(nil),           // 50: ration.catalog.Restore
-	(*RotateKey)(nil),         // 51: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 52: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 53: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 54: ration.catalog.Node
-	(*Members)(nil),           // 55: ration.catalog.Members
-	(*Batch)(nil),             // 56: ration.catalog.Batch
-	(*Outcome)(nil),           // 57: ration.catalog.Outcome
-	(*Exchange)(nil),          // 58: ration.catalog.Exchange
-	nil,                       // 59: ration.catalog.Settle.DisksEntry
+	(*HeldCopy)(nil),          // 36: ration.catalog.HeldCopy
+	(*Listing)(nil),           // 37: ration.catalog.Listing
+	(*Delivery)(nil),          // 38: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 39: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 40: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 41: ration.catalog.Parcel
+	(*Tally)(nil),             // 42: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 43: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 44: ration.catalog.Arrange
+	(*Settle)(nil),            // 45: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 46: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 47: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 48: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 49: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 50: ration.catalog.Barrier
+	(*Restore)(nil),           // 51: ration.catalog.Restore
+	(*RotateKey)(nil),         // 52: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 53: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 54: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 55: ration.catalog.Node
+	(*Members)(nil),           // 56: ration.catalog.Members
+	(*Batch)(nil),             // 57: ration.catalog.Batch
+	(*Outcome)(nil),           // 58: ration.catalog.Outcome
+	(*Exchange)(nil),          // 59: ration.catalog.Exchange
+	nil,                       // 60: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	12, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -5525,16 +5611,16 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	31, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	34, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	35, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	42, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	43, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	48, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	49, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	51, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	53, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	44, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	45, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	47, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	50, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	43, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	44, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	49, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	50, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	52, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	54, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	45, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	46, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	48, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	51, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	22, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
 	21, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
 	23, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
@@ -5542,14 +5628,14 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	13, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	16, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	15, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	52, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	53, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
 	14, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
 	5,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
 	32, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
 	33, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	38, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	39, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
 	26, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	39, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	40, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
 	27, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
 	28, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
 	6,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
@@ -5562,7 +5648,7 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	9,  // 41: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
 	10, // 42: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
 	11, // 43: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	43, // 44: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	44, // 44: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
 	18, // 45: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
 	13, // 46: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
 	16, // 47: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
@@ -5572,24 +5658,25 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	20, // 51: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
 	24, // 52: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
 	35, // 53: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	57, // 54: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	58, // 54: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
 	17, // 55: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	37, // 56: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	57, // 57: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	41, // 58: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	37, // 59: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	36, // 60: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
-	40, // 61: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	54, // 62: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	55, // 63: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	59, // 64: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	46, // 65: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	2,  // 66: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	38, // 56: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	58, // 57: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	42, // 58: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	38, // 59: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	37, // 60: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
+	36, // 61: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
+	41, // 62: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	55, // 63: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	56, // 64: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	60, // 65: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	47, // 66: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 67: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -5639,14 +5726,14 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ChangeProject)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[56].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

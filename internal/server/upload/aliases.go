@@ -42,6 +42,9 @@ func keyByOrigin(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Aliase
 			continue
 		}
 		own := claim{aliases.OriginOf(patient), patient}
+		if bucket.IsOldIDsKey(rows.Keys[row]) { // the row is a held load's, and has followed a merge before
+			own.Origin = catalog.Origin{Key: rows.Keys[row]}
+		}
 		rows.Keys[row] = own.Key
 		other, isFound := best[kept]
 		if !isFound || own.Key > other.Key || own.Key == other.Key && other.IsBorrowed && (!own.IsBorrowed || patient < other.patient) {
@@ -53,6 +56,7 @@ func keyByOrigin(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Aliase
 		if kind == bucket.Delete {
 			return !aliases.OriginOf(patient).IsBorrowed
 		}
-		return best[aliases.Kept(patient)].patient == patient
+		winner := best[aliases.Kept(patient)]
+		return winner.patient == patient && winner.Key == rows.Keys[row]
 	}
 }

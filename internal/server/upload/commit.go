@@ -200,8 +200,12 @@ func (c *candidate) decidedAt(dataset *catalog.Dataset) uint64 {
 // checkPlace refuses a load that can't be the next of a dataset. It goes by which loads there were, and by no row.
 func (c *candidate) checkPlace(view *catalog.View, dataset *catalog.Dataset) error {
 	if c.accepts != 0 {
-		if err := dataset.Held.At(c.accepts).CheckAcceptable(dataset); err != nil {
+		held := dataset.Held.At(c.accepts)
+		if err := held.CheckAcceptable(dataset); err != nil {
 			return explain(err)
+		}
+		if held.ID != c.loadID() {
+			return stop(apitypes.CodeLoadConflict, "an erasure or a retirement has just changed its rows: accept it again")
 		}
 	}
 	if err := cmp.Or(view.CheckNewDays(dataset, c.Days), c.check(dataset), c.checkYears(view, dataset)); err != nil {

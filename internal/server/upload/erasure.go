@@ -119,7 +119,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 	e.patients, e.rows, e.listing = slices.Collect(maps.Keys(listed)), nil, nil
 	e.outcome = apitypes.ErasureOutcome{Erased: len(listed), Merged: len(pairs.fresh), AlreadyMerged: len(e.request.Pairs) - len(pairs.fresh), Totals: apitypes.AllTotalsEnd}
 	for _, held := range dataset.Held {
-		if held.KeepsRows(dataset) {
+		if held.KeepsRows(dataset) && held.CheckAcceptable(dataset) != nil {
 			e.outcome.HeldLoads++
 		}
 	}
@@ -141,7 +141,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 	wasErased, noisyPatients := map[uint64]bool{}, 0
 	for _, own := range found {
 		if noisyPatients += own.NoisyPatients; own.HasTooManyRows {
-			return apitypes.Errorf(http.StatusRequestEntityTooLarge, "too_many_rows", "nobody was merged or erased, since the old IDs have too many rows to move at once; split the file of pairs")
+			return apitypes.Errorf(http.StatusRequestEntityTooLarge, "too_many_rows", "nobody was merged, since the old IDs have too many rows to move at once; split the file of pairs")
 		}
 		for _, patient := range own.Erased {
 			wasErased[patient] = true
@@ -246,7 +246,7 @@ func (e *erasure) judgeMoved(dataset *catalog.Dataset, trials []segmentstore.Tri
 	if excess == nil {
 		return raised, nil
 	}
-	return 0, stop(apitypes.CodeTooMuchLoss, "nobody was merged or erased, since the limits on a patient would drop %d rows of %s. One source's rows of %s would then have lost %.1f%%, "+
+	return 0, stop(apitypes.CodeTooMuchLoss, "nobody was merged, since the limits on a patient would drop %d rows of %s. One source's rows of %s would then have lost %.1f%%, "+
 		"and answers say at most %d%%. Check the pairs, or give --max-loss %d%%",
 		e.outcome.Rows[table].Dropped, e.outcome.Rows[table].Table, day.Range{First: excess.From, Last: excess.To}, excess.Percent(), bound, int(math.Ceil(excess.Percent())))
 }

@@ -62,7 +62,7 @@ func (s *Service) tryLater(ctx context.Context, user *catalog.User, dataset *cat
 
 // checkFolder keeps a token's load from passing its folder's other tables. A steward who dismisses one lets the later ones be accepted.
 func (t *trial) checkFolder() error {
-	if earlier := t.dataset.Held.WithID(t.follows); earlier != nil && (earlier.Settled == 0 || !earlier.IsAccepted && t.accepts == 0) {
+	if earlier := t.dataset.Held.Latest(t.follows); earlier != nil && (earlier.Settled == 0 || !earlier.IsAccepted && t.accepts == 0) {
 		return stop(apitypes.CodeLoadConflict, "it follows the held load %d in a folder, so settle that one first", earlier.Version)
 	}
 	return t.laterStop

@@ -50,7 +50,10 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 	if c.accepts == 0 && dataset.UndoesLoadAfter(load, c.Begun) {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
-	if dataset.Aliases.ChangedSince(c.Begun) { // its rows of the old IDs may have gone to buckets that would leave them out
+	if isToken(c.user) && dataset.Withdrawn > c.Begun { // if it were held, its rows could not be kept
+		return stop(apitypes.CodeLoadConflict, "an erasure or a retirement of %s came after this load began, so it changed nothing: run it again", dataset.Schema.Name)
+	}
+	if c.accepts == 0 && dataset.Aliases.ChangedSince(c.Begun) { // its rows of the old IDs may have gone to buckets that would leave them out
 		return stop(apitypes.CodeLoadConflict, "patients of %s were merged after this load began, so it changed nothing: run it again", dataset.Schema.Name)
 	}
 	return cmp.Or(c.checkLoader(dataset), c.checkReading(dataset))

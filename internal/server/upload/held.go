@@ -26,6 +26,14 @@ type heldRequest struct {
 
 const heldRequestFormat = 1
 
+func readHeld(held *catalog.HeldLoad, dataset uint32) (request heldRequest, t ticket, err error) {
+	if err := json.Unmarshal(held.Request, &request); err != nil || request.Format != heldRequestFormat {
+		return request, t, fmt.Errorf("the held load %d has a format that this node doesn't know", held.Version)
+	}
+	t, err = parseTicket(request.Ticket, dataset)
+	return request, t, err
+}
+
 // hold decides a token's load that a guard has stopped, on top of a view's loads.
 func (s *Service) hold(ctx context.Context, view *catalog.View, c *candidate, why *apitypes.Error) (version uint64, _ error) {
 	if !view.Allows(catalog.Release060) {
@@ -108,14 +116,11 @@ func (s *Service) tryAccepting(ctx context.Context, steward *catalog.User, datas
 	if err := held.CheckAcceptable(dataset); err != nil {
 		return reply, explain(err)
 	}
-	var kept heldRequest
-	if err := json.Unmarshal(held.Request, &kept); err != nil || kept.Format != heldRequestFormat {
-		return reply, fmt.Errorf("the held load %d has a format that this node doesn't know", held.Version)
-	}
-	c := &candidate{user: steward, request: kept.Commit, accepts: held.Version, follows: kept.Follows, waivesUnnamed: flags.SkipRepeats}
-	if c.ticket, err = parseTicket(kept.Ticket, dataset.ID); err != nil {
+	kept, t, err := readHeld(held, dataset.ID)
+	if err != nil {
 		return reply, err
 	}
+	c := &candidate{ticket: t, user: steward, request: kept.Commit, accepts: held.Version, follows: kept.Follows, waivesUnnamed: flags.SkipRepeats}
 	r := &c.request
 	r.AllowFewer, r.AllowNulls, r.SkipRepeats = r.AllowFewer || flags.AllowFewer, r.AllowNulls || flags.AllowNulls, r.SkipRepeats || flags.SkipRepeats
 	r.MaxLoss = flags.MaxLoss

@@ -3,12 +3,15 @@ package upload_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"ration/client"
 	"ration/client/load"
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/day"
@@ -93,17 +96,65 @@ func TestAHeldLoadStopsNoFeedAndUndoesNoLaterLoad(t *testing.T) {
 	c.expect("[[1 1 4] [3]]")
 }
 
-func TestAnErasureEndsTheAcceptanceOfAHeldLoad(t *testing.T) {
+func TestAHeldLoadOutlivesErasuresMergesAndRetirements(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.useSourcesToken()
+	c.loaded(c.load(t.Context(), 3, false, "1,2020-12-01,1", "1,2020-12-02,1", "9,2020-12-02,1"))
+	_, err := c.load(t.Context(), 3, false, "1,2020-12-01,2", "1,2020-12-02,3", "2,2020-12-02,4", "3,2020-12-02,5", "4,2020-12-03,6", "5,2020-12-03,7")
+	c.wouldRemove(nil, err)
+	before := c.held("visits")[0]
+	erase := func(patients string, pairs ...string) {
+		header := c.header
+		c.header = "from,into"
+		options := load.EraseOptions{Pairs: c.write(append(pairs, ""))}
+		c.header = header
+		_, err := load.Erase(t.Context(), c.steward(), "visits", c.list(patients), options)
+		c.check(err)
+	}
+	erase("2", "3,1", "4,6")
+	for range 2 {
+		_, err = c.steward().RetireDays(t.Context(), "visits", first)
+		c.check(err)
+	}
+	erase("6")
+
+	c.check(c.catalogs.Catalog(1).Confirm(t.Context()))
+	dataset, kept := c.dataset(), 0
+	held := dataset.Held.At(before.Number)
+	for _, parcel := range held.Parcels {
+		file, err := c.stores[0].ReadParcel(t.Context(), dataset, held.Load, parcel)
+		c.check(err)
+		days, err := bucket.JoinParcels(dataset.Schema.Tables[0], [][]byte{file}, parcel.Days, func(uint64) bool { return true })
+		c.check(err)
+		for _, rows := range days {
+			kept += len(rows.Patients)
+		}
+	}
+	c.equal(fmt.Sprint(len(c.held("visits")), kept), "1 3")
+	c.check(c.acceptHeld(before, client.Acceptance{AllowFewer: true}))
+	c.equal(fmt.Sprint(c.values(c.dataset(), first+1), c.values(c.dataset(), first+2)), "[3 5] [7]")
+	erase("1")
+	c.equal(len(c.values(c.dataset(), first+1)), 0)
+}
+
+func TestATokensLoadThatAnErasureOvertakesCanStillBeAccepted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.useSourcesToken()
 	c.loaded(c.loadDay(first, false, visits(first, 1, 2, 1)))
+	list := c.list("9")
+	var isErased atomic.Bool
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if strings.HasSuffix(r.URL.Path, "/commit") && !isErased.Swap(true) {
+			_, err := load.Erase(t.Context(), c.steward(), "visits", list, load.EraseOptions{})
+			c.equal(err, nil)
+		}
+		serve()
+	}))
 	c.wouldRemove(c.loadDay(first, false, visits(first, 2, 1, 2)))
-	_, err := load.Erase(t.Context(), c.steward(), "visits", c.list("2"), load.EraseOptions{})
-	c.check(err)
-	c.says("send the file again", c.acceptHeld(c.held("visits")[0], client.Acceptance{AllowFewer: true}))
-	c.equal(len(c.held("visits")), 1)
-	c.expect("[[1]]")
+	c.check(c.acceptHeld(c.held("visits")[0], client.Acceptance{AllowFewer: true}))
+	c.expect("[[2]]")
 }
 
 func TestAHeldFirstLoadCreatesNoDayUntilItIsAccepted(t *testing.T) {

@@ -70,6 +70,10 @@ func (m *memoryStore) Put(_ context.Context, _ *catalog.Dataset, _ catalog.Load,
 	return parcel, err
 }
 
+func (m *memoryStore) ReadParcel(_ context.Context, _ *catalog.Dataset, _ catalog.Load, parcel catalog.Parcel) ([]byte, error) {
+	return m.Read(parcel.Name)
+}
+
 func forBucket(dataset *catalog.Dataset, load catalog.Load) bucket.Load {
 	applied := bucket.Load{
 		Table: dataset.Schema.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Rules: load.Rules, Seed: load.Seed, Stamp: load.ID,

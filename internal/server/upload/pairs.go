@@ -66,6 +66,6 @@ func (p *pairing) kept(patient uint64) uint64 {
 }
 
 func badPair(index int, fault string) error {
-	message := fmt.Sprintf("nobody was merged or erased, since pair %d %s", index+1, fault)
+	message := fmt.Sprintf("nobody was merged, since pair %d %s", index+1, fault)
 	return &apitypes.Error{Status: http.StatusBadRequest, Code: apitypes.CodeBadPair, Message: message, Position: index + 1}
 }

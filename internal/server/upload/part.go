@@ -18,6 +18,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
+	"ration/internal/schema"
 	"ration/internal/store/segmentstore"
 )
 
@@ -72,15 +73,7 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 	} else if err != nil {
 		return reply, err
 	}
-	puts, running := errgroup.WithContext(ctx)
-	puts.SetLimit(parallelPuts)
-	for i := range parcels {
-		puts.Go(func() (err error) {
-			parcels[i], err = s.store.Put(running, dataset, t.named(), parcels[i], files[i])
-			return err
-		})
-	}
-	if err := puts.Wait(); err != nil {
+	if err := s.putAll(ctx, dataset, t, parcels, files); err != nil {
 		return reply, explain(err)
 	}
 	for from, into := range merged {
@@ -92,10 +85,22 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 	return reply, nil
 }
 
+// putAll stores some parcels' files, and gives the parcels their names.
+func (s *Service) putAll(ctx context.Context, dataset *catalog.Dataset, t ticket, parcels []catalog.Parcel, files [][]byte) error {
+	puts, running := errgroup.WithContext(ctx)
+	puts.SetLimit(parallelPuts)
+	for i := range parcels {
+		puts.Go(func() (err error) {
+			parcels[i], err = s.store.Put(running, dataset, t.named(), parcels[i], files[i])
+			return err
+		})
+	}
+	return puts.Wait()
+}
+
 // cutIntoParcels returns a parcel for each bucket, without its name, and that parcel's file. It adds to merged the pairs that the rows have followed.
 func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []byte, merged map[uint64]uint64) (parcels []catalog.Parcel, files [][]byte, err error) {
-	table, buckets := t.table(dataset), segmentstore.Buckets(dataset)
-	byBucket, days := make([][]bucket.DayRows, len(buckets)), day.Range{First: first, Last: first - 1}
+	table, cutter, days := t.table(dataset), t.newCutter(dataset, dataset.Aliases), day.Range{First: first, Last: first - 1}
 	for len(body) > 0 {
 		if days.Last++; !t.Days.Contains(days.Last) || days.Len() > apitypes.MaxUploadDays {
 			return nil, nil, apitypes.Errorf(http.StatusBadRequest, "day_outside_load", "send at most %d days at once, all within %s", apitypes.MaxUploadDays, t.Days)
@@ -119,15 +124,39 @@ func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []b
 			}
 			continue
 		}
-		followMerges(&rows, t.Kind, dataset.Aliases, merged)
-		for i, share := range deal(rows, buckets) {
-			if len(share.Patients) > 0 {
-				byBucket[i] = append(byBucket[i], share)
-			}
+		cutter.add(rows, merged)
+	}
+	return cutter.finish(days)
+}
+
+// A cutter makes a parcel for each bucket from the days of one part.
+type cutter struct {
+	ticket   ticket
+	table    *schema.Schema
+	aliases  *catalog.Aliases
+	buckets  []bucket.Range
+	byBucket [][]bucket.DayRows
+}
+
+func (t ticket) newCutter(dataset *catalog.Dataset, aliases *catalog.Aliases) *cutter {
+	buckets := segmentstore.Buckets(dataset)
+	return &cutter{t, t.table(dataset), aliases, buckets, make([][]bucket.DayRows, len(buckets))}
+}
+
+// add takes the next day that has rows.
+func (c *cutter) add(rows bucket.DayRows, merged map[uint64]uint64) {
+	followMerges(&rows, c.ticket.Kind, c.aliases, merged)
+	for i, share := range deal(rows, c.buckets) {
+		if len(share.Patients) > 0 {
+			c.byBucket[i] = append(c.byBucket[i], share)
 		}
 	}
-	for i, hashes := range buckets {
-		file, err := bucket.EncodeParcel(table, bucket.ParcelHeader{Load: t.loadID(), Table: int(t.Table), Hashes: hashes, Days: days}, byBucket[i])
+}
+
+func (c *cutter) finish(days day.Range) (parcels []catalog.Parcel, files [][]byte, _ error) {
+	for i, hashes := range c.buckets {
+		header := bucket.ParcelHeader{Load: c.ticket.loadID(), Table: c.table.Position, Hashes: hashes, Days: days}
+		file, err := bucket.EncodeParcel(c.table, header, c.byBucket[i])
 		if err != nil {
 			return nil, nil, err
 		}

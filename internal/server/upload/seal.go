@@ -34,7 +34,7 @@ func (s *Service) unseal(t ticket, parts [][]byte) (all []catalog.Parcel, _ erro
 		if len(part) < sha256.Size+parcelBytes || !hmac.Equal(part[:sha256.Size], s.sealOf(t, part[sha256.Size:])) {
 			return nil, incomplete
 		}
-		parcels := catalog.DecodeParcels(part[sha256.Size:])
+		parcels := parcelsOf(part)
 		if parcels[0].Days.First != next {
 			return nil, incomplete
 		}
@@ -46,3 +46,6 @@ func (s *Service) unseal(t ticket, parts [][]byte) (all []catalog.Parcel, _ erro
 	slices.SortStableFunc(all, func(a, b catalog.Parcel) int { return cmp.Compare(a.FirstHash, b.FirstHash) })
 	return all, nil
 }
+
+// parcelsOf reads a part whose seal has been checked.
+func parcelsOf(part []byte) []catalog.Parcel { return catalog.DecodeParcels(part[sha256.Size:]) }

@@ -29,6 +29,8 @@ type Store interface {
 	BeginStep(dataset uint32, load uint64) (end func())
 	// Put returns the parcel with its name, once enough copies of it are synced.
 	Put(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel, data []byte) (catalog.Parcel, error)
+	// ReadParcel returns the file of one of a held load's parcels.
+	ReadParcel(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel) ([]byte, error)
 	// Confirm fails with segmentstore.ErrIncomplete unless each of the load's parcels still has enough copies.
 	Confirm(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) error
 	// Try says, for each bucket and each of the load's days, what the load would do after the dataset's loads.

@@ -121,6 +121,8 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		rand.Read(load.Seed[:])
 	}
 	trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version}
+	copier, mayBeCommitted := s.newHeldCopier(dataset), false
+	defer func() { copier.close(mayBeCommitted) }()
 	if e := w.erasure; e != nil {
 		if trial.IDForm, trial.IDsOf, err = e.newIDForm(dataset); err == nil {
 			err = e.plan(ctx, s.store, view, dataset, true)
@@ -130,6 +132,10 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		}
 		trial.Listing, err = e.listing, e.addTo(ctx, &load, s.store, dataset)
 		load.IsDryRun, load.Pairs = w.isDryRun, int32(len(e.request.Pairs)-e.outcome.AlreadyMerged)
+		copier.follow(e)
+	}
+	if err == nil {
+		trial.HeldCopies, err = copier.copyAll(ctx, view, load)
 	}
 	var trials []segmentstore.Trial
 	if err == nil {
@@ -144,6 +150,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		err = cmp.Or[error](s.store.GiveUpLostFiles(ctx, dataset.ID, load), &catalog.Error{Code: catalog.CodeOvertaken})
 	default:
 		if load.Version, err = s.catalog.CommitDelivery(ctx, w.steward.Name, dataset.Schema.Name, load, trial); !isOvertaken(err) {
+			mayBeCommitted = true
 			return load, err
 		}
 	}

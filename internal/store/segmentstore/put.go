@@ -118,14 +118,19 @@ func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, load cata
 	return s.confirmInVault(ctx, dataset, &load, parcels)
 }
 
+// ReadParcel returns a parcel's file, from any node or the vault.
+func (s *Store) ReadParcel(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel) ([]byte, error) {
+	file := parcelFileOf(dataset.ID, &load, parcel)
+	if data, err := s.localFiles.read(file.key); err == nil {
+		return data, nil
+	}
+	return s.download(ctx, dataset, bucketWith(dataset, parcel.FirstHash), file)
+}
+
 // putAgain copies a bucket's parcels of a held load from any node or the vault. Its sender has gone, and nodes may have been replaced since.
 func putAgain(ctx context.Context, s *Store, dataset *catalog.Dataset, load catalog.Load, b bucketID) error {
 	for _, parcel := range those(load.Parcels, func(parcel catalog.Parcel) bool { return bucketWith(dataset, parcel.FirstHash) == b }) {
-		file := parcelFileOf(dataset.ID, &load, parcel)
-		data, err := s.localFiles.read(file.key)
-		if err != nil {
-			data, err = s.download(ctx, dataset, b, file)
-		}
+		data, err := s.ReadParcel(ctx, dataset, load, parcel)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrIncomplete, err)
 		}
