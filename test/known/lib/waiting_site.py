@@ -1,0 +1,62 @@
+"""Small steps for cases about jobs that wait and answers that are free."""
+
+import datetime
+import json
+import resource
+import time
+
+from lab import write
+
+
+def day(n, start="2026-01-01"):
+    return str(datetime.date.fromisoformat(start) + datetime.timedelta(n))
+
+
+def until(test, seconds=30):
+    deadline = time.time() + seconds
+    while not (result := test()) and time.time() < deadline:
+        time.sleep(0.25)
+    return result
+
+
+def declare(cluster, schema, verb="create", *flags):
+    return cluster.cli("dataset", verb, write(schema["name"] + ".yaml", json.dumps(schema)), *flags)
+
+
+def csv(name, header, rows):
+    return write(
+        name,
+        header + "\n" + "".join(",".join("" if v is None else str(v) for v in row) + "\n" for row in rows),
+    )
+
+
+def load(cluster, dataset, header, rows, first, last, *flags, **more):
+    days = ["--from", first, "--to", last] if first else []
+    return cluster.cli("load", dataset, csv("rows.csv", header, rows), *days, *flags, **more)
+
+
+def ask(cluster, token, name, sql, first, last, wait=10, **more):
+    """Sends a job that may be free, again while its outcome is unknown."""
+    return cluster.decided_job(
+        token, name, sql, first, last, wait=wait, seconds=more.pop("seconds", 30), **{"reuse": True, **more}
+    )[1]
+
+
+def fetch(cluster, token, name, wait=0, node=0):
+    return cluster.http("GET", f"/v1/jobs/{name}?wait={wait}", token, node=node, timeout=wait + 20)[1]
+
+
+def brief(job):
+    return {k: v for k, v in (job or {}).items() if k in ("state", "rows", "charged", "reused", "reason")}
+
+
+def limit_memory(cluster, gib=4):
+    """Gives each node as much memory as docs/sizing.md asks for."""
+    for node in cluster.nodes:
+        resource.prlimit(node["pid"], resource.RLIMIT_DATA, (gib << 30, gib << 30))
+
+
+def out_of_memory(cluster):
+    """The nodes, counted from 1, that have died for want of memory."""
+    logs = sorted((cluster.dir / "logs").glob("node*.log"))
+    return [n + 1 for n, log in enumerate(logs) if "out of memory" in log.read_text(errors="replace")]
