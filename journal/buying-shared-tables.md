@@ -68,7 +68,7 @@ over 65,536 noisy numbers.
 
 - A shared table must answer jobs of five analysts. Its budget grows with the number of its jobs, to the power 3/4.
 - If the chosen shared tables would answer 40% of all jobs, they take half of the cap, and so on in proportion.
-- They never take more than those jobs would pay by themselves, if the jobs came again each week for four weeks.
+- None takes more than its distinct jobs would pay by themselves in four weeks, or is bought for [ages that they don't read](bugs/purchases-that-nobody-asked-for.md).
 - One analyst's jobs justify at most 8 equal shares, or half of that analyst's limit. So five analysts among 900 can
   have 4.4% of a cap spent. That holds over a day's whole life: what earlier choices have spent there counts too.
 - Each is bought as far back as 99% of its jobs reach, but only as far as the analysts who ask about those days justify

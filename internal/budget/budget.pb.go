@@ -506,7 +506,9 @@ type Order struct {
 	// If this is set, it is bought from that day on, in place of days.
 	FirstDay *int32 `protobuf:"varint,4,opt,name=first_day,json=firstDay,proto3,oneof" json:"first_day,omitempty"`
 	// What the analysts who ask for a chosen one justify on a day, or 0 if that is not known.
-	Backing       int64 `protobuf:"varint,5,opt,name=backing,proto3" json:"backing,omitempty"`
+	Backing int64 `protobuf:"varint,5,opt,name=backing,proto3" json:"backing,omitempty"`
+	// Those of the newest days that no request for a chosen one reads. It is set only once every node has release 0.7.0.
+	Unread        []*Ages `protobuf:"bytes,6,rep,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,66 @@ func (x *Order) GetBacking() int64 {
 	return 0
 }
 
+func (x *Order) GetUnread() []*Ages {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
+}
+
+// Ages are the days that are from first to last days older than the newest.
+type Ages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ages) Reset() {
+	*x = Ages{}
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ages) ProtoMessage() {}
+
+func (x *Ages) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ages.ProtoReflect.Descriptor instead.
+func (*Ages) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ages) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Ages) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Verdict describes a claim that does not fit. A nil Verdict means it fits.
 type Verdict struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +670,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +682,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +695,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Verdict) GetObstacle() Obstacle {
@@ -749,7 +811,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +823,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +836,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Project) GetId() uint64 {
@@ -854,7 +916,7 @@ type ReserveState struct {
 
 func (x *ReserveState) Reset() {
 	*x = ReserveState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +928,7 @@ func (x *ReserveState) String() string {
 func (*ReserveState) ProtoMessage() {}
 
 func (x *ReserveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +941,7 @@ func (x *ReserveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveState.ProtoReflect.Descriptor instead.
 func (*ReserveState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReserveState) GetProject() uint64 {
@@ -941,7 +1003,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1015,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1028,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Step) GetNumber() uint64 {
@@ -1046,7 +1108,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1120,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1133,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ask) GetAnalyst() uint32 {
@@ -1162,7 +1224,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1236,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1249,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outlook) GetFreshLevel() int64 {
@@ -1236,7 +1298,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1310,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1323,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Votes) GetColumn() uint32 {
@@ -1307,7 +1369,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1381,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1394,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -1452,7 +1514,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1526,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1539,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiting) GetRun() int32 {
@@ -1512,7 +1574,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1586,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1599,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outline) GetColumn() uint32 {
@@ -1569,7 +1631,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1643,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1656,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CounterState) GetFold() uint64 {
@@ -1648,7 +1710,7 @@ type SlicedHold struct {
 
 func (x *SlicedHold) Reset() {
 	*x = SlicedHold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[15]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1722,7 @@ func (x *SlicedHold) String() string {
 func (*SlicedHold) ProtoMessage() {}
 
 func (x *SlicedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[15]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1735,7 @@ func (x *SlicedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
 func (*SlicedHold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SlicedHold) GetAnalyst() uint32 {
@@ -1738,7 +1800,7 @@ type KeptFold struct {
 
 func (x *KeptFold) Reset() {
 	*x = KeptFold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[16]
+	mi := &file_internal_budget_budget_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1812,7 @@ func (x *KeptFold) String() string {
 func (*KeptFold) ProtoMessage() {}
 
 func (x *KeptFold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[16]
+	mi := &file_internal_budget_budget_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1825,7 @@ func (x *KeptFold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
 func (*KeptFold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeptFold) GetVersion() uint64 {
@@ -1810,7 +1872,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[17]
+	mi := &file_internal_budget_budget_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1884,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[17]
+	mi := &file_internal_budget_budget_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1897,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{17}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -1910,7 +1972,7 @@ type RunState struct {
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[18]
+	mi := &file_internal_budget_budget_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1984,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[18]
+	mi := &file_internal_budget_budget_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +1997,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{18}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -2132,7 +2194,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[19]
+	mi := &file_internal_budget_budget_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2206,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[19]
+	mi := &file_internal_budget_budget_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2219,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{19}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -2241,15 +2303,19 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\fkeeps_totals\x18\f \x01(\bR\vkeepsTotals\"1\n" +
 	"\aWarrant\x12\x12\n" +
 	"\x04days\x18\x01 \x01(\rR\x04days\x12\x12\n" +
-	"\x04cost\x18\x02 \x01(\x03R\x04cost\"\x8d\x01\n" +
+	"\x04cost\x18\x02 \x01(\x03R\x04cost\"\xba\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
 	"\x04days\x18\x03 \x01(\rR\x04days\x12 \n" +
 	"\tfirst_day\x18\x04 \x01(\x05H\x00R\bfirstDay\x88\x01\x01\x12\x18\n" +
-	"\abacking\x18\x05 \x01(\x03R\abackingB\f\n" +
+	"\abacking\x18\x05 \x01(\x03R\abacking\x12+\n" +
+	"\x06unread\x18\x06 \x03(\v2\x13.ration.budget.AgesR\x06unreadB\f\n" +
 	"\n" +
-	"_first_day\"\xea\x02\n" +
+	"_first_day\"0\n" +
+	"\x04Ages\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xea\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2429,7 +2495,7 @@ func file_internal_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
@@ -2438,54 +2504,56 @@ var file_internal_budget_budget_proto_goTypes = []any{
 	(*Sharing)(nil),      // 4: ration.budget.Sharing
 	(*Warrant)(nil),      // 5: ration.budget.Warrant
 	(*Order)(nil),        // 6: ration.budget.Order
-	(*Verdict)(nil),      // 7: ration.budget.Verdict
-	(*Project)(nil),      // 8: ration.budget.Project
-	(*ReserveState)(nil), // 9: ration.budget.ReserveState
-	(*Step)(nil),         // 10: ration.budget.Step
-	(*Ask)(nil),          // 11: ration.budget.Ask
-	(*Outlook)(nil),      // 12: ration.budget.Outlook
-	(*Votes)(nil),        // 13: ration.budget.Votes
-	(*Snapshot)(nil),     // 14: ration.budget.Snapshot
-	(*Waiting)(nil),      // 15: ration.budget.Waiting
-	(*Outline)(nil),      // 16: ration.budget.Outline
-	(*CounterState)(nil), // 17: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 18: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 19: ration.budget.KeptFold
-	(*Notes)(nil),        // 20: ration.budget.Notes
-	(*RunState)(nil),     // 21: ration.budget.RunState
-	(*AnalystState)(nil), // 22: ration.budget.AnalystState
-	nil,                  // 23: ration.budget.Settings.WeightsEntry
-	nil,                  // 24: ration.budget.Settings.LimitsEntry
+	(*Ages)(nil),         // 7: ration.budget.Ages
+	(*Verdict)(nil),      // 8: ration.budget.Verdict
+	(*Project)(nil),      // 9: ration.budget.Project
+	(*ReserveState)(nil), // 10: ration.budget.ReserveState
+	(*Step)(nil),         // 11: ration.budget.Step
+	(*Ask)(nil),          // 12: ration.budget.Ask
+	(*Outlook)(nil),      // 13: ration.budget.Outlook
+	(*Votes)(nil),        // 14: ration.budget.Votes
+	(*Snapshot)(nil),     // 15: ration.budget.Snapshot
+	(*Waiting)(nil),      // 16: ration.budget.Waiting
+	(*Outline)(nil),      // 17: ration.budget.Outline
+	(*CounterState)(nil), // 18: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 19: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 20: ration.budget.KeptFold
+	(*Notes)(nil),        // 21: ration.budget.Notes
+	(*RunState)(nil),     // 22: ration.budget.RunState
+	(*AnalystState)(nil), // 23: ration.budget.AnalystState
+	nil,                  // 24: ration.budget.Settings.WeightsEntry
+	nil,                  // 25: ration.budget.Settings.LimitsEntry
 }
 var file_internal_budget_budget_proto_depIdxs = []int32{
-	23, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	24, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	24, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	25, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
 	4,  // 3: ration.budget.Settings.sharing:type_name -> ration.budget.Sharing
 	6,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
 	6,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
 	5,  // 6: ration.budget.Sharing.warrants:type_name -> ration.budget.Warrant
-	1,  // 7: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	12, // 8: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
-	11, // 9: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	13, // 10: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
-	3,  // 11: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	21, // 12: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	22, // 13: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	12, // 14: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	20, // 15: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	17, // 16: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	18, // 17: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	19, // 18: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	15, // 19: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
-	8,  // 20: ration.budget.Snapshot.projects:type_name -> ration.budget.Project
-	2,  // 21: ration.budget.RunState.crowding:type_name -> ration.budget.Crowding
-	9,  // 22: ration.budget.RunState.reserves:type_name -> ration.budget.ReserveState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 7: ration.budget.Order.unread:type_name -> ration.budget.Ages
+	1,  // 8: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
+	13, // 9: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	12, // 10: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	14, // 11: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
+	3,  // 12: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	22, // 13: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	23, // 14: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	13, // 15: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	21, // 16: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	18, // 17: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	19, // 18: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	20, // 19: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	16, // 20: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
+	9,  // 21: ration.budget.Snapshot.projects:type_name -> ration.budget.Project
+	2,  // 22: ration.budget.RunState.crowding:type_name -> ration.budget.Crowding
+	10, // 23: ration.budget.RunState.reserves:type_name -> ration.budget.ReserveState
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_budget_budget_proto_init() }
@@ -2501,7 +2569,7 @@ func file_internal_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_budget_budget_proto_rawDesc), len(file_internal_budget_budget_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,7 +58,19 @@ func (o *Order) Covers(of, newest day.Day) bool {
 	if o.FirstDay != nil {
 		return of >= day.Day(*o.FirstDay)
 	}
-	return o.Days == 0 || int(newest-of) < int(o.Days)
+	age := int(newest - of)
+	isUnread := func(ages *Ages) bool { return int(ages.First) <= max(0, age) && age <= int(ages.Last) }
+	return (o.Days == 0 || age < int(o.Days)) && !slices.ContainsFunc(o.Unread, isUnread)
+}
+
+// CoversAny reports whether the order is for one of some days.
+func (o *Order) CoversAny(days day.Range, newest day.Day) bool {
+	for of := days.Last; of >= days.First; of-- {
+		if o.Covers(of, newest) {
+			return true
+		}
+	}
+	return false
 }
 
 // SharedDue returns what a day is to spend on shared tables.

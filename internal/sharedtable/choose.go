@@ -30,8 +30,6 @@ const (
 	// An analyst's stake is mostShares equal shares, or their limit if that is less. It bounds what their requests can
 	// have any day spend. They justify only one of stakeParts of it, so that those who reach furthest back need not be all.
 	mostShares, stakeParts = 16, 2
-	// A day is taken to be asked about for as long as a job's range is, but for at most mostDaysAhead.
-	mostDaysAhead = 28
 	// mostCandidates and rounds bound the time of a choice.
 	mostCandidates, rounds = 256, 4
 )
@@ -52,6 +50,7 @@ type question struct {
 	*free.Question
 	cells int     // of the smallest that could
 	stake float64 // its part of its analyst's, once it is answered
+	payer payer
 }
 
 // declaration is a steward's order, with what it buys on each day that it covers.
@@ -88,6 +87,7 @@ type candidate struct {
 	shared             *free.SharedTable
 	requests, answered []question
 	cost               privacy.Rho // for each day
+	outlay             outlay      // what answered pays for
 }
 
 // Choose returns the shared tables that some requests call for, the most wanted first, and what their analysts justify.
@@ -106,12 +106,16 @@ func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Reque
 		}
 	}
 	candidates := candidatesFor(dataset, settings, declared, requests)
+	findPayers(dataset, candidates)
 	total := most
 	for range rounds {
 		divide(total, candidates)
 		findAnswered(candidates, declared)
-		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.answered) < budget.LeastSharers })
 		divideStakes(candidates, settings, dayCap)
+		for _, c := range candidates {
+			c.outlay = c.affordable()
+		}
+		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.outlay.questions == nil })
 		total = min(most, justified(candidates, len(requests), dayCap))
 	}
 	divide(total, candidates)
@@ -119,7 +123,9 @@ func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Reque
 	for _, c := range candidates {
 		if c.cost > 0 {
 			own := warrantsOf(c.answered, settings, dayCap)
-			orders = append(orders, &budget.Order{Name: c.shared.Name, Cost: int64(c.cost), Days: c.reach(), Backing: own[len(own)-1].Cost})
+			order := &budget.Order{Name: c.shared.Name, Cost: int64(c.cost), Backing: own[len(own)-1].Cost}
+			order.Days, order.Unread = c.outlay.ages()
+			orders = append(orders, order)
 			answered = append(answered, c.answered...)
 		}
 	}
@@ -165,7 +171,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, declared 
 			continue
 		}
 		if byName[own.Name] == nil {
-			byName[own.Name] = &candidate{shared: own}
+			byName[own.Name] = &candidate{shared: own, outlay: outlay{most: privacy.MaxRho}}
 		}
 		byName[own.Name].requests = append(byName[own.Name].requests, q)
 	}
@@ -213,7 +219,7 @@ func divide(total privacy.Rho, candidates []*candidate) {
 		sum += weights[i]
 	}
 	for i, c := range candidates {
-		c.cost = privacy.Rho(float64(total) * weights[i] / sum)
+		c.cost = min(c.outlay.most, privacy.Rho(float64(total)*weights[i]/sum))
 	}
 }
 
@@ -260,18 +266,16 @@ func divideStakes(candidates []*candidate, settings *budget.Settings, dayCap pri
 	}
 }
 
-// justified returns what the jobs that are answered are worth, for each day. That is never more than they
-// would pay by themselves if they came every week, so a cap that is ample for them is left alone.
+// justified returns what the jobs that are answered are worth, for each day.
 func justified(candidates []*candidate, requests int, dayCap privacy.Rho) privacy.Rho {
-	var answered, wouldPay, stakes float64
+	var answered, stakes float64
 	for _, c := range candidates {
 		for _, q := range c.answered {
 			answered++
-			wouldPay += float64(q.Plan.Cost) * float64(min(q.Plan.Days.Len(), mostDaysAhead)) / DemandDays
 			stakes += q.stake
 		}
 	}
-	return privacy.Rho(min(wouldPay, stakes/stakeParts, min(1, capPerJobs*answered/float64(max(1, requests)))*float64(dayCap)))
+	return privacy.Rho(min(stakes/stakeParts, min(1, capPerJobs*answered/float64(max(1, requests)))*float64(dayCap)))
 }
 
 // reach returns for how many days back a candidate is worth buying. The jobs that reach so far

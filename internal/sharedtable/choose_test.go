@@ -33,11 +33,17 @@ columns:
 
 var sharing = &budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxSharedPercent}}
 
-// asking returns one request about a week from each of so many analysts.
-func asking(analysts int, selected string, ask privacy.Ask) (requests []Request) {
-	plan := must(query.Prepare(must(query.Parse("SELECT "+selected)), visits, day.Range{Last: 6}, ask))
-	for analyst := range analysts {
-		requests = append(requests, Request{Analyst: budget.Analyst(analyst), Plan: plan, Newest: 6})
+// asking returns one request about the newest week from each of so many analysts. Each asks on another day.
+func asking(analysts int, selected string, ask privacy.Ask) []Request {
+	return askingOften(analysts, 1, 7, selected, ask)
+}
+
+func askingOften(analysts, jobs int, days day.Day, selected string, ask privacy.Ask) (requests []Request) {
+	statement := must(query.Parse("SELECT " + selected))
+	for i := range analysts * jobs {
+		read := day.Range{First: day.Day(i), Last: day.Day(i) + days - 1}
+		plan := must(query.Prepare(statement, visits, read, ask))
+		requests = append(requests, Request{Analyst: budget.Analyst(i % analysts), Plan: plan, Newest: read.Last})
 	}
 	return requests
 }
@@ -61,7 +67,7 @@ func TestChoose(t *testing.T) {
 		"a part of the jobs": {slices.Concat(women, patients), "[count by sex: 0.50 for 7 days]"},
 		"all jobs":           {women, "[count by sex: 0.75 for 7 days]"},
 		"cheap jobs":         {asking(10, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.001"}), "[count: 0.01 for 7 days]"},
-		"too few analysts":   {slices.Repeat(women[:budget.LeastSharers-1], JobsPerAnalyst), "[]"},
+		"too few analysts":   {askingOften(budget.LeastSharers-1, JobsPerAnalyst, 7, "COUNT(*) FROM visits", usual), "[]"},
 		"too accurate":       {asking(40, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.5"}), "[]"},
 		"coarser bands": {
 			slices.Concat(asking(2, "COUNT(*) FROM visits WHERE age < 18", usual), asking(8, "COUNT(*) FROM visits WHERE age BETWEEN 18 AND 64", usual)),
@@ -77,11 +83,11 @@ func TestChoose(t *testing.T) {
 
 func TestAFewAnalystsCannotDrainTheCap(t *testing.T) {
 	aboutYears := func(analysts, jobs int, rho json.Number) (requests []Request) {
-		plan := must(query.Prepare(must(query.Parse("SELECT COUNT(*) FROM visits")), visits, day.Range{Last: 699}, privacy.Ask{Rho: rho}))
-		for analyst := range analysts {
-			requests = append(requests, Request{Analyst: budget.Analyst(1000 + analyst), Plan: plan, Newest: 699})
+		requests = askingOften(analysts, jobs, 700, "COUNT(*) FROM visits", privacy.Ask{Rho: rho})
+		for i := range requests {
+			requests[i].Analyst += 1000
 		}
-		return slices.Repeat(requests, jobs)
+		return requests
 	}
 	crowd := asking(800, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.02"})
 	for name, c := range map[string]struct {
@@ -90,7 +96,7 @@ func TestAFewAnalystsCannotDrainTheCap(t *testing.T) {
 		want     string
 	}{
 		"five":                      {aboutYears(5, JobsPerAnalyst, "0.001"), nil, "[]"},
-		"five, about a week":        {slices.Repeat(asking(5, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.005"}), JobsPerAnalyst), nil, "[count: 0.04 for 7 days]"},
+		"five, about a week":        {askingOften(5, JobsPerAnalyst, 7, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.005"}), nil, "[count: 0.04 for 7 days]"},
 		"one wide job each":         {aboutYears(100, 1, "0.0001"), nil, "[]"},
 		"two, beside a crowd":       {slices.Concat(crowd, aboutYears(2, JobsPerAnalyst, "0.00001")), nil, "[count: 0.75 for 7 days]"},
 		"a crowd with no budget":    {crowd, new(int64(0)), "[]"},
@@ -139,7 +145,7 @@ func TestChangingRequestsHaveADaySpendNoMoreThanTheirAnalystsJustify(t *testing.
 		}
 		of, theirs := Day{Block: budget.Block{Cap: privacy.One}}, privacy.Rho(0)
 		for age := 18; age < 58; age++ {
-			requests := slices.Repeat(asking(5, fmt.Sprintf("COUNT(*) FROM visits WHERE age >= %d", age), privacy.Ask{Rho: "0.001"}), JobsPerAnalyst)
+			requests := askingOften(5, JobsPerAnalyst, 7, fmt.Sprintf("COUNT(*) FROM visits WHERE age >= %d", age), privacy.Ask{Rho: "0.001"})
 			requests = append(requests, asking(5+others, "COUNT(*) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.001"})[5:]...)
 			settings.Sharing.Chosen, settings.Sharing.Warrants = Choose(visits, settings, requests)
 			for _, lack := range of.Lacks(settings, settings.Orders()) {
@@ -175,14 +181,10 @@ func TestJobsThatDeclaredSharedTablesAnswerAreNoDemand(t *testing.T) {
 
 func TestJobsThatAreTooLargeForSharedTablesAreNoDemand(t *testing.T) {
 	for sql, c := range map[string]struct{ few, many day.Day }{
-		"SELECT COUNT(*) FROM visits WHERE sex = 'F' GROUP BY ward, FLOOR(age / 2)": {6, 364},
+		"COUNT(*) FROM visits WHERE sex = 'F' GROUP BY ward, FLOOR(age / 2)": {6, 364},
 	} {
 		for _, last := range []day.Day{c.few, c.many} {
-			plan := must(query.Prepare(must(query.Parse(sql)), visits, day.Range{Last: last}, privacy.Ask{Rho: "0.00001"}))
-			var requests []Request
-			for analyst := range budget.Analyst(10 + last/3) {
-				requests = append(requests, Request{Analyst: analyst, Plan: plan, Newest: last})
-			}
+			requests := askingOften(int(10+last/3), 1, last+1, sql, privacy.Ask{Rho: "0.00001"})
 			if got := chosen(sharing, requests); (got == "[]") != (last == c.many) {
 				t.Errorf("%s over %d days: got %s", sql, last+1, got)
 			}
@@ -192,12 +194,7 @@ func TestJobsThatAreTooLargeForSharedTablesAreNoDemand(t *testing.T) {
 
 // chosenForDays returns what is bought if many analysts ask for so many days of 222 numbers each.
 func chosenForDays(days day.Day, selected, rest string) string {
-	plan := must(query.Prepare(must(query.Parse("SELECT "+selected+" FROM visits GROUP BY age, sex, date"+rest)), visits, day.Range{Last: days - 1}, privacy.Ask{Rho: "0.00001"}))
-	var requests []Request
-	for analyst := range budget.Analyst(250) {
-		requests = append(requests, Request{Analyst: analyst, Plan: plan, Newest: days - 1})
-	}
-	return chosen(sharing, requests)
+	return chosen(sharing, askingOften(250, 1, days, selected+" FROM visits GROUP BY age, sex, date"+rest, privacy.Ask{Rho: "0.00001"}))
 }
 
 func TestLongAnswersAreDemand(t *testing.T) {

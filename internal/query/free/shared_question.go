@@ -162,7 +162,11 @@ func (q *Question) readFilter(f *scan.Filter) bool {
 func (q *Question) SharedTable() *SharedTable {
 	var axes []axis
 	for _, index := range slices.Sorted(maps.Keys(q.starts)) {
-		axes = append(axes, q.axisFor(index))
+		next, err := q.axisFor(index)
+		if err != nil {
+			return nil
+		}
+		axes = append(axes, next)
 	}
 	table, _ := newSharedTable(q.plan.table, axes, q.summed, q.measures) // nil after an error
 	return table
@@ -171,16 +175,16 @@ func (q *Question) SharedTable() *SharedTable {
 // mostPrefixLetters is as far as lists of codes, such as ICD-10's, have chapters and categories.
 const mostPrefixLetters = 3
 
-func (q *Question) axisFor(index int) axis {
+func (q *Question) axisFor(index int) (axis, error) {
 	table := q.plan.table
 	c := &table.Columns[index]
 	if c.Numeric() {
-		return bandedAxis(table, index, q.starts[index])
+		return bandedAxis(table, index, q.starts[index]), nil
 	}
 	for letters := 1; c.Type == schema.Category && letters <= mostPrefixLetters; letters++ {
 		// A prefix that leaves most of the classes would only split the demand between two tables.
 		if a := prefixAxis(table, index, letters); a.separates(q.starts[index]) && 2*len(a.starts) <= len(c.Values) {
-			return a
+			return a, nil
 		}
 	}
 	return wholeAxis(table, index)

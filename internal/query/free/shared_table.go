@@ -111,10 +111,8 @@ func parseAxis(table *schema.Schema, name, letters, bands string) (axis, error) 
 		return prefixAxis(table, index, length), nil
 	case letters != "" || bands != "" && !c.Numeric():
 		return axis{}, fmt.Errorf("%s cannot be divided like that: left() is for categories, and bands are for numbers", c.Name)
-	case bands == "" && c.Size() >= maxSharedCells:
-		return axis{}, fmt.Errorf("%s has too many values: give the values at which its bands begin, as in %[1]s(100,1000)", c.Name)
 	case bands == "":
-		return wholeAxis(table, index), nil
+		return wholeAxis(table, index)
 	}
 	var starts []uint32
 	for _, text := range strings.FieldsFunc(bands, func(r rune) bool { return strings.ContainsRune("(), ", r) }) {
@@ -130,13 +128,20 @@ func parseAxis(table *schema.Schema, name, letters, bands string) (axis, error) 
 
 func canBeAxis(c *schema.Column) bool { return c.Type != schema.ID && c.Type != schema.Date }
 
-func wholeAxis(table *schema.Schema, index int) axis {
+// wholeAxis gives each code a class. A column may declare billions of them.
+func wholeAxis(table *schema.Schema, index int) (axis, error) {
 	c := &table.Columns[index]
+	switch {
+	case c.Size() >= maxSharedCells && c.Numeric():
+		return axis{}, fmt.Errorf("%s has too many values: give the values at which its bands begin, as in %[1]s(100,1000)", c.Name)
+	case c.Size() >= maxSharedCells:
+		return axis{}, fmt.Errorf("%s has too many values for a shared table", c.Name)
+	}
 	a := axis{column: index, name: c.Name, starts: make([]uint32, c.Size()+1)}
 	for code := range a.starts {
 		a.starts[code] = uint32(code)
 	}
-	return a
+	return a, nil
 }
 
 // prefixAxis starts a class wherever a value begins otherwise than the one declared before it.
@@ -158,7 +163,7 @@ func bandedAxis(table *schema.Schema, index int, starts []uint32) axis {
 	slices.Sort(starts)
 	starts = slices.Compact(starts)
 	if len(starts) > int(c.Size()) {
-		return wholeAxis(table, index)
+		return axis{index, c.Name, starts}
 	}
 	var values []string
 	for _, code := range starts[1 : len(starts)-1] {

@@ -121,7 +121,7 @@ func (st *sharedTables) expectsPurchase(p prepared, question *free.Question) boo
 		isDue := dataset.Settings.Sharing.Percent > 0 && purchaseDue(dataset, table, dataset.RhythmOf(table), of, has).Before(time.Now())
 		return isDue && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
 			shared := st.stock.Parse(dataset.Schema, order.Name)
-			return shared != nil && question.Fits(shared) && order.Covers(p.Days.First, dataset.Newest)
+			return shared != nil && question.Fits(shared) && order.Covers(p.Days.First, dataset.Newest) && order.Covers(of, dataset.Newest)
 		})
 	}
 	return false

@@ -97,7 +97,7 @@ func (r *round) buyAll(ctx context.Context) (err error) {
 	days, orders := r.dataset.UnretiredDays(), r.dataset.Settings.Orders()
 	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.shared.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
-		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.Covers(part.Last, days.Last) }) {
+		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.CoversAny(part, r.dataset.Newest) }) {
 			err = errors.Join(err, r.buyRun(ctx, part))
 		}
 	}

@@ -63,6 +63,9 @@ func (st *sharedTables) chooseFor(ctx context.Context, dataset *catalog.Dataset)
 	counted := proto.CloneOf(dataset.Settings)
 	counted.Analysts = uint32(min(st.Catalog.View().Analysts, mostAnalystsRead))
 	chosen, warrants := sharedtable.Choose(dataset.Schema, counted, asks)
+	if !st.Catalog.View().Allows(catalog.Release070) { // an older node would buy the unread days too
+		chosen = slices.DeleteFunc(chosen, func(order *budget.Order) bool { return order.Unread != nil })
+	}
 	sharing := counted.Sharing
 	if sharing.Chosen, sharing.Warrants = chosen, warrants; proto.Equal(sharing, dataset.Settings.Sharing) {
 		return nil
@@ -115,7 +118,9 @@ func (st *sharedTables) readDemand(ctx context.Context, dataset *catalog.Dataset
 // demandOf returns a request without a plan for a job that is no demand.
 func (st *sharedTables) demandOf(ctx context.Context, dataset *catalog.Dataset, analyst *catalog.User, job *client.Job) sharedtable.Request {
 	submitted := time.UnixMilli(job.SubmittedMillis)
-	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dataset.DayLength() || len(job.Text) > mostDemandBytes {
+	isRecent := time.Since(submitted) < sharedtable.DemandDays*dataset.DayLength()
+	isCommon := job.Claim.Project == 0 // a project pays from its own reserve
+	if !job.Reuse || job.Dataset != dataset.ID || !isRecent || !isCommon || len(job.Text) > mostDemandBytes {
 		return sharedtable.Request{}
 	}
 	_, p, _ := st.planner.prepareAgain(ctx, job)
