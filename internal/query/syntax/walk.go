@@ -4,12 +4,20 @@ import "slices"
 
 // Find returns the first part of e, outermost first, that matches, or nil. It looks into a call's clauses too, but not into subqueries.
 // A nil e has no parts.
-func (e *Expr) Find(matches func(*Expr) bool) *Expr {
+func (e *Expr) Find(matches func(*Expr) bool) *Expr { return e.find(matches, map[*Expr]bool{}) }
+
+// find looks once into a part that several share, as the two tests of a BETWEEN share its left side.
+func (e *Expr) find(matches func(*Expr) bool, searched map[*Expr]bool) *Expr {
 	if e == nil || matches(e) {
 		return e
 	}
-	for _, part := range e.Parts() {
-		if found := part.Find(matches); found != nil {
+	parts := e.Parts()
+	if len(parts) == 0 || searched[e] {
+		return nil
+	}
+	searched[e] = true
+	for _, part := range parts {
+		if found := part.find(matches, searched); found != nil {
 			return found
 		}
 	}
