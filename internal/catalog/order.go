@@ -108,14 +108,22 @@ func (v *View) checkSameDataset(proposal *catalogpb.Entry) error {
 }
 
 // subjects has the version at which each subject last changed.
-type subjects map[string]uint64
+// It keeps only a hash of each, since analysts choose the names of their views.
+type subjects map[subjectHash]uint64
+
+type subjectHash [16]byte
+
+func hashOf(subject string) subjectHash {
+	sum := sha256.Sum256([]byte(subject))
+	return subjectHash(sum[:])
+}
 
 func (s subjects) note(entry *catalogpb.Entry) {
 	if subject := subjectOf(entry); subject != "" {
-		s[subject] = entry.Version
+		s[hashOf(subject)] = entry.Version
 	}
 	for _, subject := range viewSubjects(entry) {
-		s[subject] = entry.Version
+		s[hashOf(subject)] = entry.Version
 	}
 }
 
@@ -123,7 +131,7 @@ func (s subjects) note(entry *catalogpb.Entry) {
 // version is from a history that was lost, and could overtake anything.
 func (s subjects) check(proposal *catalogpb.Entry, view *View) error {
 	for _, subject := range viewSubjects(proposal) {
-		if seen := proposal.GetSeen(); seen > view.Version || s[subject] > seen {
+		if seen := proposal.GetSeen(); seen > view.Version || s[hashOf(subject)] > seen {
 			return errOvertaken(subject)
 		}
 	}
@@ -132,7 +140,7 @@ func (s subjects) check(proposal *catalogpb.Entry, view *View) error {
 		return nil
 	}
 	seen := *proposal.Seen
-	if restated := proposal.GetRestate(); seen > view.Version || s[subject] > seen || restated != nil && s[subject] > restated.BaseVersion {
+	if restated := proposal.GetRestate(); seen > view.Version || s[hashOf(subject)] > seen || restated != nil && s[hashOf(subject)] > restated.BaseVersion {
 		return errOvertaken(subject)
 	}
 	return nil

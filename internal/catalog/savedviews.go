@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/query/syntax"
 )
@@ -22,6 +24,8 @@ const (
 	MaxSavedViews = 2000
 	// The log keeps every change for good, so one analyst's changes may have maxViewLogBytes in all. Each counts as at least leastViewLogBytes.
 	maxViewLogBytes, leastViewLogBytes = 64 << 20, 1 << 10
+	// Every node remembers each name that was ever saved or dropped, so each counts as nameLogBytes more.
+	nameLogBytes = 512
 )
 
 var savedViewName = regexp.MustCompile(`^[\pL_][\pL\pM\pN_]{0,62}$`)
@@ -92,17 +96,25 @@ func (s *SavedViews) All() (all []SavedView) {
 }
 
 // after returns a changed copy. The dataset is that of a view to be saved.
-func (s *SavedViews) after(change *catalogpb.ChangeViews, dataset *Dataset, version uint64) (*SavedViews, error) {
+func (s *SavedViews) after(change *catalogpb.ChangeViews, dataset *Dataset, version uint64, logBytes int) (*SavedViews, error) {
 	next := new(SavedViews)
 	if s != nil {
 		*next = *s
 	}
 	next.version, next.byName = version, cloned(next.byName)
-	next.logBytes += max(leastViewLogBytes, len(change.GetSave().GetSql()))
+	next.logBytes += max(leastViewLogBytes, logBytes)
 	if change.Save != nil {
 		return next, next.save(dataset, change.Save)
 	}
 	return next, next.drop(change.Drop)
+}
+
+// logBytesOf returns what a change leaves in the catalog for good.
+func (v *View) logBytesOf(change *catalogpb.ChangeViews) int {
+	if !v.Allows(Release070) {
+		return len(change.GetSave().GetSql())
+	}
+	return proto.Size(change) + nameLogBytes*len(viewNames(change))
 }
 
 func cloned[K comparable, V any](m map[K]V) map[K]V {

@@ -176,7 +176,7 @@ func (v *View) viewsAfter(views *SavedViews, change *catalogpb.ChangeViews, vers
 			return nil, err
 		}
 	}
-	return views.after(change, v.DatasetByID(change.GetSave().GetDataset()), version)
+	return views.after(change, v.DatasetByID(change.GetSave().GetDataset()), version, v.logBytesOf(change))
 }
 
 // checkProjectsViews keeps the meaning of a project's views the same for all of its members.
