@@ -449,7 +449,7 @@ class Project:
     def follow(self, kind: str, version: int, named: Json) -> None:
         if kind == "open_project":
             self.opened = version
-        if kind == "end_project":
+        if kind in ("end_project", "withdraw_project"):
             self.ended = min(self.ended, version)
         added = named.get("added", [])
         for analyst in *added, *named.get("removed", []):
@@ -677,7 +677,10 @@ class Ledger:
         self.on_slices: Counter[int] = Counter()  # forgotten jobs may have lain under these counters
         self.stated: Counter[int] = Counter()  # each block's spend, by its own line
         self.stated_wide: Counter[int] = Counter()  # by each block's own line, so with any write-off
+        self.fees: Counter[int] = Counter()  # written off for lanes, by shards that were never restored
         self.exhausted: set[int] = set()  # days whose write-off may have stopped at the cap
+        self.reserved: set[int] = set()  # or at the projects' reserves
+        self.reserved_count = self.unchecked_count = 0  # of days and of projects' charges that this excuses
         self.forgotten, self.forgotten_count = Totals(folds), 0
         self.homeless = Totals(folds)  # what other shards show of attempts that their home forgot
 
@@ -790,14 +793,22 @@ class Ledger:
             self.forgotten.add(range(day, day + 1), cost)
             self.count(range(day, day + 1), cost, None)
 
+    def uncharged(self) -> Counter[int]:
+        """Return the part of each day's spend that no job was charged."""
+        return self.written_off + self.fees
+
     def check_write_offs(self) -> None:
         """Require each day's write-off to pay for what was forgotten there, and never to fall."""
         covered = self.homeless.by_day() + self.written_off + self.on_slices
         for day, unpaid in (self.forgotten.by_day() - covered).items():
-            if day not in self.unseen and day not in self.exhausted:
+            if day in self.unseen or day in self.exhausted:
+                continue
+            if day in self.reserved:
+                self.reserved_count += 1
+            else:
                 lacking = f"{to_date(day)} lacks {to_rho(unpaid)} of what the jobs cost that a restore forgot"
                 self.fail("missing_charge", lacking)
-        for day in self.earlier.written_off - self.written_off if self.earlier else ():
+        for day in self.earlier.uncharged() - self.uncharged() if self.earlier else ():
             if day not in self.unseen:
                 self.fail("rolled_back", f"{to_date(day)} has less written off than in the earlier export")
 
@@ -830,6 +841,8 @@ class Ledger:
         if kind == "create_dataset":
             self.datasets.add(change["dataset"])
         if change.get("folds_all"):
+            if kind != "report_loss":
+                raise ValueError("it folds all days, and reports no loss")
             self.folds.add(change["version"], self.loaded)
             self.forked_at = change["version"]
         if change.get("project") is not None:
@@ -899,12 +912,17 @@ class Ledger:
     def check_projects(self) -> None:
         """Hold each project to its reserve, and note the days whose write-off may have stopped at one."""
         unspent: Counter[int] = Counter()
+        restores = [
+            self.restored_at.get((shard.number, n + 1), self.changes.length + 1)
+            for shard in self.shards
+            for n in range(len(shard.kept))
+        ]
         for number, project in self.projects.items():
-            unspent.update(project.reserve())
-            unspent.subtract(running_sums(project.spent))
+            if any(number < version < project.ended for version in restores):
+                unspent += project.reserve() - running_sums(project.spent)
             if number >= self.forked_at and project.is_over():
                 self.fail("over_reserve", f"the project {project.name} has spent more than its reserve")
-        self.exhausted.update(
+        self.reserved.update(
             day for day, left in unspent.items() if self.stated[day] + left >= self.cap.day_units
         )
 
@@ -1024,7 +1042,8 @@ class Ledger:
             totals.add(days, cost, None if on_base else job.sliced, wide)
         if charged:
             shard.base.add(days, cost - (sliced.cost if sliced and not on_base else 0), None, wide)
-        if charged and project in self.projects:
+        self.unchecked_count += 0 < project < self.forked_at
+        if project in self.projects:
             self.count_for_project(self.projects[project], job, shard.number)
             if seal:
                 self.projects[project].jobs[self.user_name(analyst)] += 1
@@ -1143,14 +1162,14 @@ class Ledger:
         self.stated[day], self.stated_wide[day] = spent, to_units(line.get("wide", "0"))
         if self.stated_wide[day] > self.cap.wide_units:
             self.fail("over_share", f"{line['day']} has spent more than the patient share on wide charges")
-        written_off, fee = to_units(line.get("written_off", "0")), 0
+        written_off = to_units(line.get("written_off", "0"))
         if shard.kept:
             self.written_off[day] = written_off
         elif self.lanes_fee and written_off <= max(0, spent - written_off) * self.lanes_fee // 10**6 + 1:
-            fee = written_off
+            self.fees[day] = written_off
         if spent >= self.cap.day_units:
             self.exhausted.add(day)
-        shard.blocks[day] = spent - self.written_off[day] - fee, held
+        shard.blocks[day] = spent - self.written_off[day] - self.fees[day], held
 
     def end(self, line: Json, digest: bytes) -> None:
         statement = b"ration audit export " + digest.hex().encode()
@@ -1164,6 +1183,8 @@ class Ledger:
                 self.check_shard(shard)
         for attempt, parts in self.parts.groups():
             self.join_parts(attempt, parts)
+        for day, fee in self.fees.items():
+            self.count(range(day, day + 1), fee)
         self.check_projects()
         self.ended = True
 
@@ -1357,6 +1378,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         part = None
         if signed["format"] == 4 and not bought and (not whole or "slice" in release):
             part = read_slice(release["slice"], release["catalog_version"], cost)
+        if alone and not (charge or whole or bought):  # see is_repeat
+            signature = b""
         logged = int(release.get("catalog_version", 0))
         fields = analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part
         request, project = canonical(signed["request"]), str(signed["request"].get("project", ""))
@@ -1589,6 +1612,22 @@ def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem |
     return compare_terms(name, claimed.terms, paid.terms)
 
 
+class Given(NamedTuple):
+    signature: bytes
+    reused: tuple[bytes, bytes] | None  # the seal and the request of a free job
+
+
+def is_repeat(first: Given, second: Given) -> bool:
+    """Tell whether two receipts of one job agree.
+
+    A free job's receipt with no answer may name only the paid answer that it took, and then has no signature
+    here. Release 0.6.0 gave auditors those for answers to which it added a note.
+    """
+    if first.signature and second.signature:
+        return first.signature == second.signature
+    return first.reused == second.reused
+
+
 def check_job(
     ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[str], elsewhere: set[bytes]
 ) -> set[bytes]:
@@ -1597,7 +1636,7 @@ def check_job(
     Return its receipts' requests. Other homes have answered those of `elsewhere` under its ID.
     """
     requests = set()
-    paid = first_signature = None
+    paid = first = None
     for _, number, terms, seal, place, chain, last, forgettable, request, project in rows:
         if number == PAYMENT:
             if paid:
@@ -1609,11 +1648,12 @@ def check_job(
             if request in elsewhere:
                 twice = f"{name} was answered by two shards for one request"
                 fail_answer(ledger, number, Problem("two_answers", twice))
-        signature, is_reuse = last, chain is None
+        is_reuse = chain is None
+        given = Given(last, (seal, request) if is_reuse else None)
         if ledger.unseen and read_terms(terms).last in ledger.unseen:
-            if first_signature not in (None, signature):
+            if first and not is_repeat(first, given):
                 fail_answer(ledger, number, Problem("two_answers", f"{name} was given two different answers"))
-            first_signature = signature
+            first = first if first and first.signature else given
             continue
         if forgettable and (is_reuse or not paid or paid.seal != seal):  # it may have been answered again
             counts["reused" if is_reuse else "forgotten"] += 1
@@ -1622,12 +1662,13 @@ def check_job(
         problem = None if is_reuse else check_charge(name, claimed, paid)
         if problem:
             fail_answer(ledger, number, problem)
-        elif signature == first_signature:
+        elif first and is_repeat(first, given):
+            first = first if first.signature else given
             counts["repeated"] += 1
-        elif first_signature or (is_reuse and paid):
+        elif first or (is_reuse and paid):
             fail_answer(ledger, number, Problem("two_answers", f"{name} was given two different answers"))
         else:
-            first_signature = signature
+            first = given
             counts["reused" if is_reuse else "charged"] += 1
     return requests
 
@@ -1720,17 +1761,25 @@ def list_not_seen(ledger: Ledger, jobs_without: int, has_only_answers: bool) -> 
             f"{ledger.unpriced_count} answers are from shared tables whose purchases a restore forgot, "
             "so nothing shows that the write-off is enough"
         )
+    if ledger.reserved_count:
+        yield (
+            f"on {ledger.reserved_count} days a write-off may have stopped at projects' reserves, "
+            "so only the cap bounds the forgotten jobs"
+        )
+    if ledger.unchecked_count:
+        yield (
+            f"{ledger.unchecked_count} charges are of projects that a lost history of the catalog may have "
+            "changed, so nothing shows that they kept to their terms"
+        )
     if has_only_answers:
         yield "only the answers show that this cluster signed the export: give --key or --earlier too"
 
 
 def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
     cap, (spent, lost) = ledger.cap, ledger.spent_and_lost()
-    restores = sum(len(shard.kept) for shard in ledger.shards)
+    restores, uncharged = sum(len(shard.kept) for shard in ledger.shards), ledger.uncharged()
     for shard in ledger.shards if restores else ():  # answers that nobody has shown may have spent it all
-        spent |= Counter(
-            {day: charged + ledger.written_off[day] for day, (charged, _) in shard.blocks.items()}
-        )
+        spent |= Counter({day: charged + uncharged[day] for day, (charged, _) in shard.blocks.items()})
     for day in ledger.unseen:
         spent[day] = max(spent[day], cap.day_units)
     most, days = max(spent.values(), default=0), {day for shard in ledger.shards for day in shard.blocks}
@@ -1758,7 +1807,7 @@ def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:
         "blocks": [
             {"day": to_date(day), "spent": to_rho(spent[day]), **cap.guarantee(spent[day])}
             | ({"lost": to_rho(lost[day])} if lost[day] else {})
-            | ({"written_off": to_rho(ledger.written_off[day])} if ledger.written_off[day] else {})
+            | ({"written_off": to_rho(uncharged[day])} if uncharged[day] else {})
             for day in sorted({*days, *spent})
         ],
     }

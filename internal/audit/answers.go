@@ -107,6 +107,9 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 		line: line, terms: v.signedTerms(release), seal: shorten(opened.Seal[:]),
 		reuse: place == nil, signature: shorten(opened.Signature), request: shorten(request[:]), forgettable: v.mayBeForgotten(opened), project: opened.Project,
 	}
+	if m.reuse && opened.Alone && release.WholeSHA256 == nil && opened.Purchases == nil {
+		m.signature = shortHash{}
+	}
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
 	}
@@ -222,10 +225,10 @@ func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
 	paid, counts := seen.payment, v.report.Answers
 	switch own := !m.reuse; {
 	case v.unseen.days[m.days.Last]:
-		if seen.answered && seen.signature != m.signature {
+		if seen.answered && !seen.isRepeatedBy(m) {
 			fail(CodeTwoAnswers, "was given two different answers")
 		}
-		seen.signature, seen.answered = m.signature, true
+		seen.noteReceipt(m)
 	case m.forgettable && m.reuse:
 		counts.Reused++ // its home may have forgotten that, and answered the job again
 	case m.forgettable && paid.seal != m.seal:
@@ -241,15 +244,16 @@ func (v *verifier) checkReceipt(seen *jobSoFar, m mention) {
 		fail(CodeUnequalCharges, "has a receipt for %s, and a charge of %s", m.terms, paid.terms)
 	case own && paid.project != m.project && paid.project != lostProject:
 		fail(CodeUnequalCharges, "has a receipt for the project %q, and a charge for %q", m.project, paid.project)
-	case seen.answered && seen.signature == m.signature:
+	case seen.answered && seen.isRepeatedBy(m):
+		seen.noteReceipt(m)
 		counts.Repeated++
 	case seen.answered || m.reuse && seen.charged:
 		fail(CodeTwoAnswers, "was given two different answers")
 	case own:
-		seen.signature, seen.answered = m.signature, true
+		seen.noteReceipt(m)
 		counts.Charged++
 	default:
-		seen.signature, seen.answered = m.signature, true
+		seen.noteReceipt(m)
 		counts.Reused++
 	}
 }

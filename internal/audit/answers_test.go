@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -156,4 +157,27 @@ func TestDryRunsAreSkippedAndJoinedRepliesAreRead(t *testing.T) {
 	if got := report.Answers; got.NotAnswers != 1 || got.Charged != 5 {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestAFreeJobsReceiptAloneMayNameJustThePaidAnswer(t *testing.T) {
+	b := usualBooks(t)
+	paid := b.release(weekOn(1), privacy.Ask{Rho: "0.01"})
+	noted := paid
+	paid.AnswerSHA256 = sha256.Sum256([]byte("the answer without its note"))
+	noted.WholeSHA256 = paid.AnswerSHA256[:]
+	b.charge("paid", paid)
+	b.reply("free", noted, nil)
+	alone := func(release receipt.Release) string {
+		signed := receipt.Receipt{Analyst: b.analyst.name, Job: "free", Release: release, Request: []byte(b.request)}
+		return string(signed.AppendSigned([]byte(`{"receipt":`), b.key)) + "}"
+	}
+	plain := []string{alone(paid)}
+	verifyBoth(t, evidence{export: b.export(), answers: b.answers, moreAnswers: plain})
+	verifyBoth(t, evidence{export: b.export(), answers: plain, moreAnswers: b.answers})
+
+	noted.AnswerSHA256[0]++
+	verifyBoth(t, evidence{export: b.export(), answers: plain, moreAnswers: append(b.answers, alone(noted))}, CodeTwoAnswers)
+	other := b.release(weekOn(1), privacy.Ask{Rho: "0.02"})
+	b.charge("other", other)
+	verifyBoth(t, evidence{export: b.export(), answers: b.answers, moreAnswers: []string{alone(other)}}, CodeTwoAnswers)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ration/internal/day"
 	"ration/internal/ledger"
 )
 
@@ -114,7 +115,7 @@ type attempt struct {
 	payment *mention // nil until the home's charge is among the parts
 }
 
-// closeJobs joins the parts.
+// closeJobs joins the parts, and adds the fees to what the jobs have spent.
 func (v *verifier) closeJobs() {
 	var a attempt
 	for record := range v.parts.drain {
@@ -126,6 +127,9 @@ func (v *verifier) closeJobs() {
 		v.join(&a, p)
 	}
 	v.closeAttempt(a)
+	for d, fee := range v.fees {
+		v.committed.add(day.Range{First: d, Last: d}, fee)
+	}
 }
 
 // checkSpend holds each day to its cap. What the ledger lost was still released, so it counts.
@@ -207,11 +211,27 @@ func (v *verifier) closeAttempt(a attempt) {
 
 // jobSoFar is what the earlier mentions of one job have said.
 type jobSoFar struct {
-	job       jobAtHome
-	payment   mention
-	charged   bool
-	signature shortHash
-	answered  bool
+	job      jobAtHome
+	payment  mention
+	charged  bool
+	receipt  mention
+	answered bool
+}
+
+func (s *jobSoFar) noteReceipt(m mention) {
+	if s.receipt.signature == (shortHash{}) {
+		s.receipt, s.answered = m, true
+	}
+}
+
+// isRepeatedBy reports whether a receipt says what the job's earlier ones do. A free job's receipt with no answer
+// may name only the paid answer that it took: release 0.6.0 gave auditors those for answers to which it added a note.
+// Such a mention has no signature.
+func (s *jobSoFar) isRepeatedBy(m mention) bool {
+	if first := s.receipt; first.signature == (shortHash{}) || m.signature == (shortHash{}) {
+		return first.reuse && m.reuse && first.seal == m.seal && first.request == m.request
+	}
+	return s.receipt.signature == m.signature
 }
 
 // checkMentions requires each job to have at most one charge and one receipt, and those to agree.

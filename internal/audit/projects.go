@@ -36,7 +36,7 @@ type project struct {
 	opened, ended uint64 // versions of the catalog, or 0
 	// members has the versions at which each analyst joined and left, in turn.
 	members     map[string][]uint64
-	spent, wide totals // each shard's own days, by its own charges
+	spent, wide totals // each shard's own days, by its own charges and holds
 }
 
 func (p *project) isMemberAt(analyst string, version uint64) bool {
@@ -49,6 +49,8 @@ type projects struct {
 	byID map[uint64]*project
 	// forkedAt is the version at which the catalog last reported a lost history. That may have had changes of any project before it.
 	forkedAt uint64
+	// unchecked counts the charges and holds of those projects.
+	unchecked int
 }
 
 // lostProject stands for the name of a project that a lost history may have changed. No project has it.
@@ -67,7 +69,9 @@ func (l *projects) nameOf(id uint64) string {
 
 // change follows one of the catalog's changes. isOurs says that it names the dataset.
 func (l *projects) change(change apitypes.Change, isOurs bool) error {
-	if change.FoldsAll {
+	if change.FoldsAll && change.Kind != "report_loss" {
+		return errors.New("it folds all days, and reports no loss")
+	} else if change.FoldsAll {
 		l.forkedAt = change.Version
 	}
 	named := change.Project
@@ -96,7 +100,7 @@ func (l *projects) change(change apitypes.Change, isOurs bool) error {
 	switch change.Kind {
 	case "open_project":
 		p.opened = change.Version
-	case "end_project":
+	case "end_project", "withdraw_project":
 		p.ended = cmp.Or(p.ended, change.Version)
 	}
 	for _, analyst := range slices.Concat(named.Added, named.Removed) {
@@ -122,8 +126,11 @@ func (l *projects) faultOf(c ledger.Charge, analyst string) string {
 	return ""
 }
 
-// count adds one shard's charge, which has no fault, on that shard's days.
+// count adds one shard's charge or hold, which has no fault, on that shard's days.
 func (l *projects) count(c ledger.Charge, analyst string, shard, shards int) {
+	if c.Project != 0 && c.Project < l.forkedAt {
+		l.unchecked++
+	}
 	p := l.byID[c.Project]
 	if p == nil {
 		return
@@ -155,16 +162,17 @@ func (l *projects) forbids(opened *receipt.Opened) bool {
 	return at >= l.forkedAt
 }
 
-// unspentByDay returns the most that reserves can ever have had of each day, beside what they have spent there by now.
-func (l *projects) unspentByDay() map[day.Day]privacy.Rho {
-	reserved := totals{}
-	for _, p := range l.byID {
+// unspentByDay returns the most that reserves can have had of each day at some versions of the catalog, beside what they have spent there by now.
+func (l *projects) unspentByDay(versions []uint64) map[day.Day]privacy.Rho {
+	unspent := map[day.Day]privacy.Rho{}
+	for id, p := range l.byID {
+		if !slices.ContainsFunc(versions, func(at uint64) bool { return id < at && (p.ended == 0 || at < p.ended) }) {
+			continue
+		}
+		reserved, spent := totals{}, p.spent.byDay()
 		reserved.addJob(terms{days: p.reserve.Days, cost: p.reserve.Cost, wide: p.reserve.Wide})
-	}
-	unspent := reserved.byDay()
-	for _, p := range l.byID {
-		for d, spent := range p.spent.byDay() {
-			unspent[d] = max(0, unspent[d]-spent)
+		for d, reserve := range reserved.byDay() {
+			unspent[d] = min(privacy.MaxRho, unspent[d]+max(0, reserve-spent[d]))
 		}
 	}
 	return unspent

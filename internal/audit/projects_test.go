@@ -59,6 +59,10 @@ func TestFaultsOfProjects(t *testing.T) {
 		"from the common budget, with a receipt for the project": {func(b *books) { b.project = 0; small(b) }, []string{CodeUnequalCharges}},
 		"from the project, with a receipt for none":              {func(b *books) { b.request = requestText; small(b) }, []string{CodeUnequalCharges}},
 		"from the common budget on one shard":                    {func(b *books) { small(b); b.logs[0][0].Project = 0 }, []string{CodeUnequalCharges}},
+		"past the reserve, with a flag of a lost history": {func(b *books) {
+			b.answer("job", weekOn(1), privacy.Ask{Rho: "0.021"})
+			b.changes = append(b.changes, apitypes.Change{Version: projectID + 2, Kind: "checkpoint", FoldsAll: true})
+		}, []string{CodeMalformed}},
 		"a catalog that has lost the project": {func(b *books) {
 			small(b)
 			b.changes[projectID-1], b.changes[projectID] = apitypes.Change{Version: projectID, Kind: "report_loss"}, apitypes.Change{Version: projectID + 1, Kind: "report_loss"}
@@ -71,4 +75,44 @@ func TestFaultsOfProjects(t *testing.T) {
 			verifyBoth(t, evidence{export: b.export(), answers: b.answers}, test.codes...)
 		})
 	}
+}
+
+func TestChargesThatALostHistoryExcusesAreListedAsNotSeen(t *testing.T) {
+	b := projectBooks(t)
+	b.answer("job", weekOn(1), privacy.Ask{Rho: "0.021"})
+	seen := verifyBoth(t, evidence{export: b.export(), answers: b.answers}, CodeOverReserve).NotSeen
+	b.changes = append(b.changes, apitypes.Change{Version: projectID + 2, Kind: "report_loss", FoldsAll: true})
+	if got := verifyBoth(t, evidence{export: b.export(), answers: b.answers}).NotSeen; len(got) != len(seen)+1 {
+		t.Errorf("not seen: %q", got)
+	}
+}
+
+func TestOnlyTheReservesAtARestoreExcuseItsWriteOff(t *testing.T) {
+	for name, hasEnded := range map[string]bool{"ended": true, "open": false} {
+		t.Run(name, func(t *testing.T) {
+			b := projectBooks(t)
+			b.changes[projectID-1].Project.Rho, b.project, b.request = "1000", 0, requestText
+			if hasEnded {
+				b.changeProject("end_project", apitypes.ChangedProject{})
+			}
+			b.answer("job", weekOn(1), privacy.Ask{Rho: "0.01"})
+			seen := verifyBoth(t, evidence{export: b.export(), answers: b.answers}).NotSeen
+			b.restore(1, 0, 0)
+			if hasEnded {
+				verifyBoth(t, evidence{export: b.export(), answers: b.answers}, CodeMissingCharge)
+			} else if got := verifyBoth(t, evidence{export: b.export(), answers: b.answers}).NotSeen; len(got) != len(seen)+1 {
+				t.Errorf("not seen: %q", got)
+			}
+		})
+	}
+}
+
+func TestAHoldCountsAgainstItsProjectsReserve(t *testing.T) {
+	b := projectBooks(t)
+	days := day.Range{First: 0, Last: loaded.Last}
+	b.answer("both", days, privacy.Ask{Rho: "0.015"})
+	b.answer("early", weekOn(0), privacy.Ask{Rho: "0.015"})
+	b.holds[0] = append(b.holds[0], b.logs[0][0])
+	b.remove(0, 0)
+	verifyBoth(t, evidence{export: b.export()}, CodeOverReserve)
 }

@@ -134,7 +134,7 @@ type Block struct {
 	Spent privacy.Rho `json:"spent"`
 	// Lost is the part of Spent that the ledger lacks.
 	Lost privacy.Rho `json:"lost,omitempty"`
-	// WrittenOff is the part that restores added.
+	// WrittenOff is the part that restores and the fee for lanes added.
 	WrittenOff privacy.Rho `json:"written_off,omitempty"`
 	Guarantee
 }
@@ -186,7 +186,7 @@ func (v *verifier) conclude(patientDays []int) {
 	days, most := slices.AppendSeq(v.days, maps.Keys(spent)), privacy.Rho(0)
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {
-		r.Blocks, most = append(r.Blocks, Block{d, spent[d], lost[d], v.writtenOff[d], guarantee(spent[d], 1)}), max(most, spent[d])
+		r.Blocks, most = append(r.Blocks, Block{d, spent[d], lost[d], v.uncharged(d), guarantee(spent[d], 1)}), max(most, spent[d])
 	}
 	if patientDays == nil {
 		patientDays = usualPatientDays(unit, v.loaded.Len())

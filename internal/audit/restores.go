@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -101,18 +102,33 @@ func (v *verifier) countForgotten(seen *sealSoFar, use sealUse) {
 // Forgotten jobs may also have lain under the day's counters, and raised no total.
 // A write-off stops at the cap less the reserves, so on a day with nothing left, checkSpend alone bounds the forgotten jobs.
 func (v *verifier) checkWriteOffs() {
-	forgotten, homeless, reserved := v.restores.forgotten.byDay(), v.restores.homeless.byDay(), v.projects.unspentByDay()
+	forgotten, homeless, reserved := v.restores.forgotten.byDay(), v.restores.homeless.byDay(), v.projects.unspentByDay(v.restoreVersions())
 	for _, d := range slices.Sorted(maps.Keys(forgotten)) {
-		if unpaid := max(0, forgotten[d]-homeless[d]-v.restores.onSlices[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] && v.restores.stated[d] < v.schema.DayCap()-reserved[d] {
+		unpaid := max(0, forgotten[d]-homeless[d]-v.restores.onSlices[d]) - v.writtenOff[d]
+		switch left := v.schema.DayCap() - v.restores.stated[d]; {
+		case unpaid <= 0 || v.unseen.days[d] || left <= 0:
+		case left <= reserved[d]:
+			v.unseen.reservedDays++
+		default:
 			v.fail(CodeMissingCharge, "%s lacks %s of what the jobs cost that a restore forgot", d, unpaid)
 		}
 	}
 	if v.earlier == nil {
 		return
 	}
-	for _, d := range slices.Sorted(maps.Keys(v.earlier.writtenOff)) {
-		if was := v.earlier.writtenOff[d]; v.writtenOff[d] < was && !v.unseen.days[d] {
-			v.fail(CodeRolledBack, "%s has %s written off, and had %s in the earlier export", d, v.writtenOff[d], was)
+	for _, d := range slices.Concat(slices.Sorted(maps.Keys(v.earlier.writtenOff)), slices.Sorted(maps.Keys(v.earlier.fees))) {
+		if was := v.earlier.uncharged(d); v.uncharged(d) < was && !v.unseen.days[d] {
+			v.fail(CodeRolledBack, "%s has %s written off, and had %s in the earlier export", d, v.uncharged(d), was)
 		}
 	}
+}
+
+// restoreVersions returns the catalog's version at each restore. One that it has yet to record is at its end.
+func (v *verifier) restoreVersions() (versions []uint64) {
+	for shard, kept := range v.kept {
+		for number := range kept {
+			versions = append(versions, cmp.Or(v.restores.recordedAt[restoreName{shard, number + 1}], v.changes.length+1))
+		}
+	}
+	return versions
 }

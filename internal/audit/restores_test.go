@@ -2,6 +2,7 @@ package audit
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 
 	"ration/internal/apitypes"
@@ -125,7 +126,13 @@ func TestWithNoRestoreOnlyThePriceOfLanesMayBeWrittenOff(t *testing.T) {
 	b.changes = append(b.changes, apitypes.Change{
 		Version: uint64(len(b.changes) + 1), Kind: "pay_for_lanes", Dataset: "visits", From: new(loaded.First), To: new(loaded.Last), PartsPerMillion: 20_000,
 	})
-	verifyBoth(t, evidence{export: b.export(), answers: b.answers})
-	b.writtenOff[0]++
+	paid := b.export()
+	blocks := verifyBoth(t, evidence{export: paid, answers: b.answers}).Blocks
+	if !slices.ContainsFunc(blocks, func(block Block) bool { return block.Spent == tenthRho+fee && block.WrittenOff == fee }) {
+		t.Errorf("no day's spend has the fee: %+v", blocks)
+	}
+	b.writtenOff[0] = 0
+	verifyBoth(t, evidence{export: b.export(), earlier: paid}, CodeRolledBack)
+	b.writtenOff[0] = fee + 1
 	verifyBoth(t, evidence{export: b.export()}, CodeWrongTotal)
 }

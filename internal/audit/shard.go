@@ -7,7 +7,6 @@ import (
 	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/privacy"
 )
 
 // shardLog is the shard whose lines are being read.
@@ -20,7 +19,6 @@ type shardLog struct {
 	wide        totals // the part of base that is wide
 	meter       meter  // of the charges and then the holds, so held is what the holds would add to spent
 	blocks      map[day.Day]budget.Block
-	fees        map[day.Day]privacy.Rho // what each day has paid for lanes, if the shard was never restored
 	encoded     []byte
 	foldsAt     []uint64 // the length of the log at each restore that was not exact
 	foldedAt    uint64   // the length of the log when a restore last cleared the meter
@@ -28,7 +26,7 @@ type shardLog struct {
 
 func (v *verifier) openShard(head mark, settled uint64) {
 	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, base: totals{}, wide: totals{}, held: totals{}, meter: meter{}, blocks: map[day.Day]budget.Block{}}
-	v.shard.fees, v.heads = map[day.Day]privacy.Rho{}, append(v.heads, head)
+	v.heads = append(v.heads, head)
 }
 
 func (v *verifier) charge(charge ledger.Charge) {
@@ -91,6 +89,7 @@ func (v *verifier) hold(hold ledger.Charge) {
 	}
 	v.count(hold, v.shard.held)
 	v.addPart(v.partOf(hold))
+	v.projects.count(hold, v.userName(hold.Analyst), v.shard.index, v.shards)
 }
 
 // faultOf says why a charge or a hold cannot be in this shard, if it cannot.
@@ -126,7 +125,7 @@ func (v *verifier) block(block budget.Block) {
 		return
 	}
 	if len(v.kept[s.index]) == 0 && v.lanesFee > 0 && block.WrittenOff <= budget.FeeOn(block.Spent-block.WrittenOff, v.lanesFee) {
-		s.fees[block.Day] = block.WrittenOff
+		v.fees[block.Day] = block.WrittenOff
 	}
 	s.blocks[block.Day], v.days = block, append(v.days, block.Day)
 	if v.restores.stated[block.Day] = block.Spent; len(v.kept[s.index]) > 0 {
@@ -163,7 +162,7 @@ func (v *verifier) closeShard() {
 			continue
 		}
 		v.restores.onSlices[d] = spent[d] - base[d]
-		if block := s.blocks[d]; block.Spent-v.writtenOff[d]-s.fees[d] != spent[d] || block.Held != held[d] {
+		if block := s.blocks[d]; block.Spent-v.writtenOff[d]-v.fees[d] != spent[d] || block.Held != held[d] {
 			v.fail(CodeWrongTotal, "%s shows %s spent and %s held, but its charges come to %s and its holds to %s", d, block.Spent, block.Held, spent[d], held[d])
 		} else if block.Wide < wide[d] || block.Wide-wide[d] > v.writtenOff[d] {
 			v.fail(CodeWrongTotal, "%s shows %s spent on wide charges, but those come to %s", d, block.Wide, wide[d])

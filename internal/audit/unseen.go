@@ -16,6 +16,7 @@ type unseen struct {
 	absent, absentEarlier []int // shards
 	catalogUnconfirmed    bool
 	unpriced              int // answers that name a forgotten purchase
+	reservedDays          int // whose write-offs may have stopped at projects' reserves, short of the forgotten jobs
 	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
 	released, shown totals
 	// The same jobs' costs on the base: of the answers, and of what the other shards have charged.
@@ -123,6 +124,12 @@ func (v *verifier) listNotSeen(options Options) {
 	}
 	if v.unseen.unpriced > 0 {
 		note("%d answers are from shared tables whose purchases a restore forgot, so nothing shows that the write-off is enough", v.unseen.unpriced)
+	}
+	if v.unseen.reservedDays > 0 {
+		note("on %d days a write-off may have stopped at projects' reserves, so only the cap bounds the forgotten jobs", v.unseen.reservedDays)
+	}
+	if v.projects.unchecked > 0 {
+		note("%d charges are of projects that a lost history of the catalog may have changed, so nothing shows that they kept to their terms", v.projects.unchecked)
 	}
 	if options.PublicKey == nil && options.Earlier == nil && len(options.Answers) > 0 {
 		note("only the answers show that this cluster signed the export: give --key or --earlier too")

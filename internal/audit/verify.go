@@ -125,8 +125,12 @@ type marks struct {
 	// kept has, by shard, the length of its log at each restore.
 	kept       map[int][]uint64
 	writtenOff map[day.Day]privacy.Rho
+	fees       map[day.Day]privacy.Rho   // what each day of a shard that was never restored has written off to pay for lanes
 	purchases  map[purchaseName]purchase // of shared tables, as the shards' charges are read
 }
+
+// uncharged returns the part of a day's spend that no job was charged.
+func (m *marks) uncharged(d day.Day) privacy.Rho { return m.writtenOff[d] + m.fees[d] }
 
 type verifier struct {
 	marks
@@ -150,7 +154,8 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: newUnseen(), share: patientShare{spent: totals{}}, restores: newRestores(), marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}, purchases: map[purchaseName]purchase{}},
+		unseen: newUnseen(), share: patientShare{spent: totals{}}, restores: newRestores(),
+		marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}, fees: map[day.Day]privacy.Rho{}, purchases: map[purchaseName]purchase{}},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +82,15 @@ func (c *clinic) passesAudit(jobs ...*client.Job) {
 	for _, job := range jobs {
 		answers += string(bytes.TrimSpace(c.stored(job.ID))) + "\n"
 	}
+	receipts := c.Run("audit", "receipts", "clinic")
+	for _, job := range jobs {
+		var reply struct{ Receipt json.RawMessage }
+		clustertest.Must(c.t, json.Unmarshal(c.stored(job.ID), &reply))
+		if !strings.Contains(receipts, string(reply.Receipt)) {
+			c.t.Errorf("an auditor does not get the analyst's receipt %s", reply.Receipt)
+		}
+	}
+	answers += receipts
 	c.Run("audit", "export", "clinic", "--out", export)
 	c.Run("audit", "verify", export, "--answers", c.file(answers))
 	if output, err := exec.CommandContext(c.t.Context(), "python3", "../../verifier/verify.py", export, "--answers", c.file(answers)).CombinedOutput(); err != nil {

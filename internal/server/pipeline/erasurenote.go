@@ -35,20 +35,24 @@ func (p prepared) notesOfFree(origin string, oldest uint64) []string {
 // withErasureNote adds the note to a reused answer that needs it. That follows from the job's record, so a retry has the
 // same bytes. The job that it returns has the paid answer as its whole one, so that its receipt names both.
 func (s *Service) withErasureNote(ctx context.Context, stored job, given client.Answer) (job, client.Answer, error) {
-	if stored.State != client.Reused || stored.Draw.Whole != nil || stored.Draw.Purchases != nil {
-		return stored, given, nil
-	}
-	if s.planner.awaitCatalog(ctx, stored.CatalogVersion) != nil {
-		return stored, given, client.ErrFinishing
+	if needed, err := s.needsErasureNote(ctx, stored.Job); !needed {
+		return stored, given, err
 	}
 	erasures, read := s.Catalog.View().DatasetByID(stored.Dataset).Erasures, stored.Draw.Data.Version
-	if !erasures.HaveOutdated(read, stored.CatalogVersion) {
-		return stored, given, nil
-	}
 	note := erasureNote(erasures.RightUntil(read, stored.CatalogVersion))
 	noted, draw, text := *stored.Job, *stored.Draw, withNote(given.JSON, note)
 	noted.Draw, draw.Whole = &draw, &client.StoredAnswer{SHA256: given.SHA256}
 	return job{Job: &noted}, client.Answer{JSON: text, SHA256: sha256.Sum256(text)}, nil
+}
+
+func (s *Service) needsErasureNote(ctx context.Context, stored *client.Job) (bool, error) {
+	if stored.State != client.Reused || stored.Draw.Whole != nil || stored.Draw.Purchases != nil {
+		return false, nil
+	}
+	if s.planner.awaitCatalog(ctx, stored.CatalogVersion) != nil {
+		return false, client.ErrFinishing
+	}
+	return s.Catalog.View().DatasetByID(stored.Dataset).Erasures.HaveOutdated(stored.Draw.Data.Version, stored.CatalogVersion), nil
 }
 
 // withNote returns a released answer with one more note. Such an answer ends with its notes if it has any, and otherwise with a text.

@@ -22,7 +22,7 @@ func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait t
 }
 
 // Receipt returns the receipt of a job's answer, or nil if it has no answer. An answer that is
-// stored is not read. An ID can name a job on several shards, and home, unless it is nil, chooses one.
+// stored as it was sent is not read. An ID can name a job on several shards, and home, unless it is nil, chooses one.
 func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string, home *int) ([]byte, error) {
 	find := s.Ledger.Find
 	if home != nil {
@@ -34,7 +34,11 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string, ho
 	if err != nil {
 		return nil, err
 	}
-	if stored.Draw == nil || stored.Draw.Stored == nil {
+	isNoted, err := s.needsErasureNote(ctx, stored)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Draw == nil || stored.Draw.Stored == nil || isNoted {
 		outcome, err := s.outcomeBy(ctx, user, job{Job: stored}, time.Now())
 		return outcome.Receipt, err
 	}
