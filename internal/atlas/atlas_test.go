@@ -244,3 +244,13 @@ func TestALargeConceptSetWithManyExclusionsIsPlanned(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// PostgreSQL makes a bare NULL in a step a text.
+func TestAUnionTakesNoVisitFromAStepThatHasNone(t *testing.T) {
+	rule := strings.Replace(member(aCondition, anyDays, atLeastOnce), "{", `{"RestrictVisit": true, `, 1)
+	compiled := must(atlas.Compile(defined(`{"Death": {}}, `+aCondition, "First", rule), cdm))
+	if !strings.Contains(compiled.SQL, "end_date, NULL FROM death_events") {
+		t.Errorf("got %s", compiled.SQL)
+	}
+	must(plan(compiled.SQL, "SELECT COUNT(*) FROM c"))
+}

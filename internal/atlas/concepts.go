@@ -93,6 +93,8 @@ func (c *compiler) inConceptSet(column string, o *object, field string) string {
 		return "FALSE"
 	}
 	if set.step == "" {
+		c.checkVocabulary(o, field, set.included)
+		c.checkVocabulary(o, field, set.excluded)
 		query := set.included.query()
 		if set.excluded.own.concepts != nil {
 			query += "\nEXCEPT (\n  " + indented(set.excluded.query(), 2) + ")"
@@ -100,6 +102,17 @@ func (c *compiler) inConceptSet(column string, o *object, field string) string {
 		set.step = c.steps.add(strings.ReplaceAll(fmt.Sprint("concept_set_", id), "-", "minus_"), set.name, query)
 	}
 	return fmt.Sprintf("%s IN (SELECT concept_id FROM %s)", column, set.step)
+}
+
+// checkVocabulary refuses a field whose selection needs a table of the vocabulary that was not given.
+func (c *compiler) checkVocabulary(o *object, field string, s selection) {
+	switch given := c.dataset.Vocabulary; {
+	case given == nil:
+	case s.own.ancestors != nil && given.Ancestors == 0:
+		o.refuse(field, "includes descendants, which needs the table concept_ancestor, and %s has none", c.dataset.Name)
+	case s.mapped.concepts != nil && given.Relationships == 0:
+		o.refuse(field, "includes mapped codes, which needs the table concept_relationship, and %s has none", c.dataset.Name)
+	}
 }
 
 // amongConcepts tests a column against the list of concepts in a field, and against the concept set in the field's twin, whose name ends in CS.
@@ -115,8 +128,8 @@ func (c *compiler) amongConcepts(column string, o *object, field string, exclude
 		return tests
 	}
 	chosen := o.required(field + "CS")
-	if excludes = chosen.flag("IsExclusion"); !chosen.has("CodesetId") {
-		return tests
+	if excludes = chosen.flag("IsExclusion"); !chosen.has("CodesetId") { // which asks for any concept, or for none
+		return append(tests, column+" IS"+when(!excludes, " NOT")+" NULL")
 	}
 	return append(tests, when(excludes, "NOT ")+c.inConceptSet(column, chosen, "CodesetId"))
 }

@@ -76,6 +76,9 @@ func (c *compiler) criterion(wrapper *object, w wish) criterion {
 		k.from, k.tests = c.steps.add("first_"+d.table, "", "SELECT DISTINCT ON (person_id) *", "FROM "+d.table, where(k.tests...), "ORDER BY person_id, "+d.start), nil
 	}
 	k.tests = append(k.tests, c.attributeTests(o, s, slices.DeleteFunc(slices.Clone(d.attributes), isSource))...)
+	if o.has("DateAdjustment") {
+		k.tests = append(k.tests, s.start+" <= "+s.end)
+	}
 	shown := s
 	if d.isPeriod {
 		period := o.object("UserDefinedPeriod")
@@ -212,7 +215,11 @@ func (c *compiler) union(arms []events, stem string) events {
 	}
 	var selects []string
 	for _, e := range arms {
-		selects = append(selects, selecting(e.columns())+" FROM "+e.name)
+		columns := e.columns()
+		if arms[0].hasVisits && !e.hasVisits { // PostgreSQL has made that step's NULL a text
+			columns = strings.Replace(columns, "visit_occurrence_id", "NULL", 1)
+		}
+		selects = append(selects, selecting(columns)+" FROM "+e.name)
 	}
 	return events{name: c.steps.add(stem, "", strings.Join(selects, "\nUNION ALL ")), more: arms[0].more, hasVisits: arms[0].hasVisits}
 }

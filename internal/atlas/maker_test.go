@@ -273,6 +273,9 @@ func (m maker) attribute(name string) any {
 	case "Gender", "Race", "VisitType", "Unit":
 		return several(2, func() object { return object{"CONCEPT_ID": m.kind(), "CONCEPT_NAME": "A kind"} })
 	case "GenderCS":
+		if m.odds(3) {
+			return object{"IsExclusion": m.odds(2)}
+		}
 		return object{"CodesetId": m.IntN(conceptSets), "IsExclusion": m.odds(4)}
 	case "Abnormal":
 		return true

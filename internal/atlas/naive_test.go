@@ -143,6 +143,10 @@ func (n *naive) passes(criterion object, name string, t table, e event) bool {
 	case "Gender":
 		return self != nil && isListed(test, self["gender_concept_id"])
 	case "GenderCS":
+		if test.(object)["CodesetId"] == nil {
+			_, hasGender := self["gender_concept_id"]
+			return self != nil && hasGender != test.(object)["IsExclusion"]
+		}
 		return self != nil && n.sets[number(test.(object), "CodesetId")][self["gender_concept_id"]] != test.(object)["IsExclusion"]
 	case "Race":
 		return self != nil && isListed(test, self["race_concept_id"])
@@ -209,7 +213,7 @@ func (n *naive) events(wrapper object) (events []event) {
 	}
 	for _, r := range rows {
 		e := eventOf(t, r, child(criterion, "DateAdjustment"))
-		keeps := n.passesAll(criterion, t, e)
+		keeps := n.passesAll(criterion, t, e) && (criterion["DateAdjustment"] == nil || e.hasEnd && e.start <= e.end)
 		if period := child(criterion, "UserDefinedPeriod"); period != nil {
 			from, to := dayOf(period["StartDate"]), dayOf(period["EndDate"])
 			keeps, e.start, e.end = keeps && e.start <= from && to <= e.end, from, to

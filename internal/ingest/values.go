@@ -140,15 +140,7 @@ func (f *field) mapped(text []byte) (code uint32, found bool) {
 	return code, found
 }
 
-// isBlank reports whether text is empty, or one of the words that databases
-// and statistics packages write for a missing value.
-func isBlank(text []byte) bool {
-	switch string(text) {
-	case "", ".", `\N`, "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "NaN", "nan", "NaT", "None":
-		return true
-	}
-	return false
-}
+func isBlank(text []byte) bool { return table.IsMissing(text) }
 
 // whyNull names the problem of a text that could not be read.
 func whyNull(text []byte) Problem {

@@ -73,6 +73,21 @@ type meaning struct {
 	fault Error
 }
 
+// MeanTheSame reports whether two queries have one normal form. A query with a fault has none.
+func MeanTheSame(first, second string, dataset *schema.Dataset, sharer Sharer) (isSame bool, err error) {
+	defer syntax.Catch(first, &err)
+	formOf := func(sql string) string {
+		s, err := ParseSharing(sql, nil, sharer)
+		if _, refused := errors.AsType[*Error](err); refused {
+			return ""
+		}
+		syntax.Abandon(err)
+		return s.meaningIn(dataset).form
+	}
+	form := formOf(first)
+	return form != "" && form == formOf(second), nil
+}
+
 func (s *Statement) meaningIn(dataset *schema.Dataset) (m meaning) {
 	var err error
 	func() {

@@ -305,11 +305,11 @@ func BenchmarkPlanningConceptSets(b *testing.B) {
 	} {
 		for _, isFirst := range []bool{true, false} {
 			b.Run(fmt.Sprintf("%s/first=%v", name, isFirst), func(b *testing.B) {
-				file := must(vocabulary.Open(data))
+				file := must(vocabularytest.Open(data))
 				dataset.Vocabulary.Attach(func() *vocabulary.File { return file })
 				for b.Loop() {
 					if must(Prepare(must(Parse(sql)), dataset, conceptDays, hugeRho)); isFirst {
-						file = must(vocabulary.Open(data))
+						file = must(vocabularytest.Open(data))
 					}
 				}
 			})

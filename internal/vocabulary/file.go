@@ -2,6 +2,7 @@ package vocabulary
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -30,26 +31,26 @@ const (
 )
 
 // numbers is a section of 4-byte numbers.
-type numbers []byte
+type numbers struct{ section }
 
-func (n numbers) len() int        { return len(n) / 4 }
-func (n numbers) at(i int) uint32 { return binary.LittleEndian.Uint32(n[4*i:]) }
+func (n numbers) len() int        { return n.length / 4 }
+func (n numbers) at(i int) uint32 { return binary.LittleEndian.Uint32(n.read(4*i, 4*i+4)) }
 
-// from returns the first position that has at least a number. The numbers ascend.
-func (n numbers) from(number uint32) int {
-	return sort.Search(n.len(), func(i int) bool { return n.at(i) >= number })
+// from returns the first position from start to end that has at least a number, or else end. The numbers ascend.
+func (n numbers) from(start, end int, number uint32) int {
+	return start + sort.Search(end-start, func(i int) bool { return n.at(start+i) >= number })
 }
 
 type list struct {
-	items []byte
+	items section
 	ends  numbers
 }
 
 func (l list) at(i int) []byte {
 	if i == 0 {
-		return l.items[:l.ends.at(0)]
+		return l.items.read(0, int(l.ends.at(0)))
 	}
-	return l.items[l.ends.at(i-1):l.ends.at(i)]
+	return l.items.read(int(l.ends.at(i-1)), int(l.ends.at(i)))
 }
 
 type index struct {
@@ -59,6 +60,7 @@ type index struct {
 
 // File is an open vocabulary. It is safe for concurrent use. Its rows are read, and the slices that it returns are valid, only within Use.
 type File struct {
+	pages              *pages
 	ids, conceptTraits numbers
 	names, codes       list
 	traits             [3]list
@@ -71,66 +73,83 @@ type File struct {
 
 var errDamaged = errors.New("this is not a whole vocabulary file")
 
-// Open reads only the ends of a file. The caller has checked the rest against its hash, and never changes it.
-func Open(data []byte) (*File, error) {
-	if len(data) < headBytes || string(data[:len(magic)]) != magic {
+// Open reads only the ends of a file. The caller took the sums while it checked the file against its hash, and never changes either.
+func Open(data []byte, sums []uint32) (f *File, err error) {
+	if len(data) < headBytes || len(sums) != pagesIn(len(data)) {
 		return nil, errDamaged
 	}
-	if number := binary.LittleEndian.Uint32(data[len(magic):]); number > fileFormat {
-		return nil, format.Newer("a vocabulary", uint64(number), fileFormat)
+	f = &File{pages: newPages(data, sums)}
+	if fault := f.Use(func() { err = f.findSections() }); fault != nil || err != nil {
+		return nil, cmp.Or(fault, err)
 	}
-	if len(data) < headBytes+8*sections {
-		return nil, errDamaged
+	return f, nil
+}
+
+func (f *File) findSections() error {
+	whole := section{f.pages, 0, len(f.pages.data)}
+	head, start, end := whole.read(0, headBytes), headBytes, whole.length-8*sections
+	if string(head[:len(magic)]) != magic {
+		return errDamaged
 	}
-	body, lengths, isWhole := data[headBytes:len(data)-8*sections], data[len(data)-8*sections:], true
-	next := func() (section []byte) {
+	if number := binary.LittleEndian.Uint32(head[len(magic):]); number > fileFormat {
+		return format.Newer("a vocabulary", uint64(number), fileFormat)
+	}
+	if end < start {
+		return errDamaged
+	}
+	lengths, isWhole := whole.read(end, whole.length), true
+	next := func() section {
 		length := binary.LittleEndian.Uint64(lengths)
-		if lengths = lengths[8:]; length > uint64(len(body)) {
+		if lengths = lengths[8:]; length > uint64(end-start) {
 			isWhole, length = false, 0
 		}
-		section, body = body[:length:length], body[length:]
-		return section
+		start += int(length)
+		return section{f.pages, start - int(length), int(length)}
 	}
 	nextList := func() list {
-		l := list{next(), next()}
-		isWhole = isWhole && (l.ends.len() == 0 || int(l.ends.at(l.ends.len()-1)) == len(l.items))
+		l := list{next(), numbers{next()}}
+		isWhole = isWhole && (l.ends.len() == 0 || int(l.ends.at(l.ends.len()-1)) == l.items.length)
 		return l
 	}
-	f := &File{ids: next(), conceptTraits: next(), names: nextList(), codes: nextList()}
+	f.ids, f.conceptTraits, f.names, f.codes = numbers{next()}, numbers{next()}, nextList(), nextList()
 	f.traits[Concept] = nextList()
 	for _, t := range []Table{Ancestor, Relationship} {
 		f.traits[t] = nextList()
 		for side := range 2 {
-			x := index{nextList(), next()}
+			x := index{nextList(), numbers{next()}}
 			f.indexes[t][side], isWhole = x, isWhole && x.ids.len() == x.rows.ends.len()
 		}
 	}
-	for summary := numbers(next()); summary.len() > 0; summary = summary[4:] {
-		f.summary = append(f.summary, int(summary.at(0)))
+	summary, count := numbers{next()}, f.ids.len()
+	if !isWhole || start < end || summary.len() != summaryAt(Table(len(Names)), 0) {
+		return errDamaged
 	}
-	count := f.ids.len()
-	if !isWhole || len(body) > 0 || len(f.summary) != summaryAt(Table(len(Names)), 0) || f.conceptTraits.len() != count || f.names.ends.len() != count || f.codes.ends.len() != count {
-		return nil, errDamaged
+	if f.conceptTraits.len() != count || f.names.ends.len() != count || f.codes.ends.len() != count {
+		return errDamaged
 	}
-	return f, nil
+	for i := range summary.len() {
+		f.summary = append(f.summary, int(summary.at(i)))
+	}
+	return nil
 }
 
 // ErrUnavailable means that this node has no sound copy of a vocabulary at the moment.
 var ErrUnavailable = errors.New("this node is still fetching or checking the dataset's vocabulary: retry, or use another node")
 
-// Use runs some reading of the file, and keeps the file mapped meanwhile. It returns ErrUnavailable if the disk fails to give a page.
+// Use runs some reading of the file, and keeps the file mapped meanwhile. It returns ErrUnavailable if the disk fails to give a page, or gives a wrong one.
 func (f *File) Use(read func()) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch caught := recover().(type) {
 		case nil:
-		case interface{ Addr() uintptr }:
+		case interface{ Addr() uintptr }, damagedPage:
 			f.hasFaulted.Store(true)
 			err = ErrUnavailable
 		default:
 			panic(caught)
 		}
 	}()
+	f.pages.doubt()
 	read()
 	runtime.KeepAlive(f)
 	return nil
@@ -200,7 +219,7 @@ func (n numbers) within(spans []Span) iter.Seq[int] {
 			for i+reach < n.len() && n.at(i+reach) < span.First {
 				i, reach = i+reach, 4*reach
 			}
-			for i += n[4*i : 4*min(i+reach, n.len())].from(span.First); i < n.len() && n.at(i) <= span.Last; i++ {
+			for i = n.from(i, min(i+reach, n.len()), span.First); i < n.len() && n.at(i) <= span.Last; i++ {
 				if !yield(i) {
 					return
 				}
@@ -241,15 +260,15 @@ func (f *File) Search(column int, text string, searched func(bytes int)) iter.Se
 	return func(yield func(Row) bool) {
 		texts, wanted := f.texts(column), folded(nil, []byte(text))
 		var stretch []byte
-		for start, next := 0, 0; start < len(texts.items); start = max(start+stretchBytes, next) { // next is where the last concept that was found ends
-			searched(min(stretchBytes, len(texts.items)-start))
-			stretch = folded(stretch, texts.items[start:min(start+stretchBytes+len(wanted), len(texts.items))])
+		for start, next := 0, 0; start < texts.items.length; start = max(start+stretchBytes, next) { // next is where the last concept that was found ends
+			searched(min(stretchBytes, texts.items.length-start))
+			stretch = folded(stretch, texts.items.read(start, min(start+stretchBytes+len(wanted), texts.items.length)))
 			for next = max(next, start); next-start < len(stretch); {
 				at := bytes.Index(stretch[next-start:], wanted)
 				if at < 0 {
 					break
 				}
-				place := texts.ends.from(uint32(next + at + 1))
+				place := texts.ends.from(0, texts.ends.len(), uint32(next+at+1))
 				if next = int(texts.ends.at(place)); !yield(f.concept(place)) {
 					return
 				}

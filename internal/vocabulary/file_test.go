@@ -18,7 +18,7 @@ import (
 const made = vocabularytest.Made(6000)
 
 func open(t *testing.T) *vocabulary.File {
-	file, err := vocabulary.Open(made.Bytes())
+	file, err := vocabularytest.Open(made.Bytes())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -105,12 +105,12 @@ func TestTheSameRowsGiveTheSameBytesInAnyOrderAndParts(t *testing.T) {
 func TestOnlyAWholeFileOfAKnownFormatOpens(t *testing.T) {
 	data := vocabularytest.Made(5).Bytes()
 	for length := range len(data) {
-		if _, err := vocabulary.Open(data[:length]); err == nil {
+		if _, err := vocabularytest.Open(data[:length]); err == nil {
 			t.Fatalf("the first %d of %d bytes open", length, len(data))
 		}
 	}
 	data[len("RATVOCAB")]++
-	if _, err := vocabulary.Open(data); !errors.Is(err, format.ErrNewer) {
+	if _, err := vocabularytest.Open(data); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("a later format gave %v", err)
 	}
 }

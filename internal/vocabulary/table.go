@@ -93,3 +93,8 @@ func (t Table) IDs() int {
 func (t Table) IsTrait(position int) bool {
 	return position >= t.IDs() && (t != Concept || position != NameColumn && position != CodeColumn)
 }
+
+// MayBeNull reports whether the model lets a column be NULL. The other texts are names and codes, which may well be NA or None.
+func (c Column) MayBeNull() bool {
+	return c.Optional && c.Kind != Text || c.Name == "standard_concept" || c.Name == "invalid_reason"
+}

@@ -81,4 +81,19 @@ func TestAnAtlasDefinitionBecomesTwoViews(t *testing.T) {
 	}
 	cluster.Run(create(longer, "--replace")...)
 	want("SELECT COUNT(*) FROM asthma", "[[2]]")
+
+	mapped := strings.Replace(treatedAsthma, "includeDescendants", "includeMapped", 1)
+	for _, command := range [][]string{create(mapped, "--sql"), {"query", "SELECT COUNT(*) FROM concept_relationship"}} {
+		if output, err := cluster.Command(command...).CombinedOutput(); err == nil || !strings.Contains(string(output), "concept_relationship") {
+			t.Errorf("with no file of relationships, %s gives %v and %s", command[0], err, output)
+		}
+	}
+
+	cluster.Run("user", "add", "pharmacist", "--role", "analyst")
+	cluster.Run("dataset", "access", "omop", "--table", "drug_exposure", "--column", "days_supply", "--user", "pharmacist")
+	cluster.Run(create(treatedAsthma, "--sql")...) // which asks only when exposures start
+	untilTheEnd := strings.Replace(treatedAsthma, `"InclusionRules"`, `"EndStrategy": {"CustomEra": {"DrugCodesetId": 1, "GapDays": 0, "Offset": 0}}, "InclusionRules"`, 1)
+	if output, err := cluster.Command(create(untilTheEnd, "--sql")...).CombinedOutput(); err == nil || !strings.Contains(string(output), "may not query") {
+		t.Errorf("a definition that needs a hidden column gives %v and %s", err, output)
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"ration/internal/testing/vocabularytest"
 	"ration/internal/vocabulary"
 )
 
@@ -29,7 +30,7 @@ func TestEveryFormatGivesTheSameFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	file, _ := vocabulary.Open(want)
+	file, _ := vocabularytest.Open(want)
 	for row := range file.Rows(vocabulary.Concept, 0, []vocabulary.Span{{First: 7, Last: 7}}) {
 		if name := string(file.Text(row, vocabulary.NameColumn)); name != `"Big" toe, 5" long` {
 			t.Errorf("the name is %s", name)
@@ -65,6 +66,30 @@ func TestABadRowIsNamed(t *testing.T) {
 	} {
 		if _, err := build(t, strings.Replace(fromAthena, change[0], change[1], 1)); err == nil || !strings.Contains(err.Error(), advice) {
 			t.Errorf("got %v, want %q", err, advice)
+		}
+	}
+}
+
+func TestExportsOfOtherProgramsGiveTheSameFile(t *testing.T) {
+	const header = "concept_id\tconcept_name\tvocabulary_id\tstandard_concept\tvalid_end_date\tinvalid_reason\n"
+	want, err := build(t, header+"1\tNA\tNone\t\t\t\n2\t5\" toe\tSNOMED\tS\t20991231\tD\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, _ := vocabularytest.Open(want)
+	for row := range file.Rows(vocabulary.Concept, 0, []vocabulary.Span{{First: 1, Last: 1}}) {
+		if name, traits := file.Text(row, vocabulary.NameColumn), file.Traits(vocabulary.Concept, row.Traits); string(name) != "NA" || traits[1] != "None" {
+			t.Errorf("the concept is %s, with %q", name, traits)
+		}
+	}
+	const quotedRows = "1\t\"NA\"\t\"None\"\t\t\t\n2\t\"5\"\" toe\"\t\"SNOMED\"\t\"S\"\t20991231\t\"D\"\n"
+	for name, text := range map[string]string{
+		"words for NULL":  header + "1\tNA\tNone\tNA\t\\N\tNULL\n2\t5\" toe\tSNOMED\tS\t20991231\tD\n",
+		"quoted values":   header + quotedRows,
+		"a quoted header": `"` + strings.ReplaceAll(strings.TrimSpace(header), "\t", "\"\t\"") + "\"\n" + quotedRows,
+	} {
+		if got, err := build(t, text); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s give another file, or %v", name, err)
 		}
 	}
 }

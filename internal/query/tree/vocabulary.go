@@ -69,6 +69,9 @@ func VocabularyVariable(c vocabulary.Column, width int) *expr.Node {
 func (b *binder) vocabularyTable(s *syntax.FromItem) *Relation {
 	r, file := b.relation(Vocabulary, s.Offset), b.vocabulary.open(b.query)
 	r.source, _ = vocabulary.TableNamed(s.Table)
+	if file.Len(r.source) == 0 && b.rules.Mends(expr.Sampler070) {
+		syntax.Refuse(syntax.Unsupported, s.Offset, "the dataset's vocabulary was given no rows of %s: ask a steward to add its file", r.source)
+	}
 	for position, c := range r.source.Columns() {
 		b.addColumn(r, c.Name, VocabularyVariable(c, file.Width(r.source, position)))
 	}

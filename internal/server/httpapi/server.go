@@ -105,7 +105,7 @@ func New(config Config) *Server {
 	}
 	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
 	jobs := &jobRoutes{jobs: s.Jobs}
-	views := &viewRoutes{catalog: s.Catalog}
+	views := &viewRoutes{catalog: s.Catalog, admission: s.Admission}
 	datasets := &datasetRoutes{catalog: s.Catalog, segments: s.Segments, vocabularies: s.Vocabularies, jobs: s.Jobs, accounts: s.Accounts}
 	policies := &policyRoutes{catalog: s.Catalog, jobs: s.Jobs, accounts: s.Accounts}
 	users := &userRoutes{catalog: s.Catalog, signOn: s.SignOn, accounts: s.Accounts}

@@ -4,15 +4,16 @@ import (
 	"context"
 	"net/http"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
-	"ration/internal/atlas"
 	"ration/internal/catalog"
 	"ration/internal/query/syntax"
 )
 
 // viewRoutes show analysts' views, and compile cohorts.
 type viewRoutes struct {
-	catalog *catalog.Catalog
+	catalog   *catalog.Catalog
+	admission *admission.Controller
 }
 
 func (h *viewRoutes) addViewRoutes(s *Server) {
@@ -29,22 +30,6 @@ func (h *viewRoutes) addViewRoutes(s *Server) {
 		name: "compileAtlas", method: http.MethodPost, path: "/v1/datasets/{name}/atlas", roles: catalog.Analyst,
 		summary: "Get the SQL of an ATLAS cohort definition, free. Nothing is saved.",
 	}, h.compileAtlas)
-}
-
-func (h *viewRoutes) compileAtlas(c *call, request apitypes.AtlasRequest) (apitypes.AtlasCohort, error) {
-	dataset, err := c.dataset()
-	if err != nil {
-		return apitypes.AtlasCohort{}, err
-	}
-	visible := dataset.VisibleTo(c.user)
-	if visible == nil {
-		return apitypes.AtlasCohort{}, apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
-	}
-	cohort, err := atlas.Compile([]byte(request.Definition), visible)
-	if err != nil {
-		return apitypes.AtlasCohort{}, badRequest(apitypes.CodeBadDefinition, "%v", err)
-	}
-	return apitypes.AtlasCohort{SQL: cohort.SQL, AttritionSQL: cohort.Attrition, Rules: cohort.Rules, Notes: cohort.Notes}, nil
 }
 
 func (h *viewRoutes) listViews(c *call, _ none) (apitypes.ViewList, error) {

@@ -16,6 +16,7 @@ import (
 
 	"ration/internal/durable"
 	"ration/internal/pagecache"
+	"ration/internal/vocabulary"
 )
 
 // scrubAge is how soon a piece is read from the disk again.
@@ -46,6 +47,7 @@ type folder struct {
 type piece struct {
 	path    string
 	info    os.FileInfo // as it was then
+	sums    vocabulary.Sums
 	checked atomic.Pointer[time.Time]
 	doubted atomic.Bool
 }
@@ -79,7 +81,7 @@ func (f *folder) check(name string, to io.Writer) (*piece, error) {
 	if err == nil {
 		defer file.Close()
 		if p.info, err = file.Stat(); err == nil {
-			_, err = io.Copy(io.MultiWriter(hash, to), file)
+			_, err = io.Copy(io.MultiWriter(hash, &p.sums, to), file)
 		}
 	}
 	if err == nil && hex.EncodeToString(hash.Sum(nil)) != name {

@@ -2,6 +2,7 @@ package vocabularystore
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,5 +81,47 @@ func TestAScrubFindsDamageThatLeftTheFilesDate(t *testing.T) {
 	p.checked.Store(new(time.Now().Add(-2 * scrubAge)))
 	if f.scrub(); p.isUnchanged() || f.sound(nameOf([]byte("sound"))) != nil {
 		t.Error("the piece still counts as sound")
+	}
+}
+
+func TestABitThatChangesAfterTheCheckIsNeverRead(t *testing.T) {
+	data := vocabularytest.Made(2000).Bytes()
+	p := write(t, newFolder(t.TempDir()), data)
+	file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	m, err := mapPieces([]*piece{p}, int64(len(data)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	readAll := func() (text []byte, err error) {
+		err = m.file.Use(func() {
+			for table := range vocabulary.Table(len(vocabulary.Names)) {
+				for column := range table.IDs() {
+					for row := range m.file.Rows(table, column, vocabulary.Everything) {
+						if text = fmt.Append(text, row, m.file.Traits(table, row.Traits)); table == vocabulary.Concept {
+							text = fmt.Append(text, m.file.Text(row, vocabulary.NameColumn), m.file.Text(row, vocabulary.CodeColumn))
+						}
+					}
+				}
+			}
+		})
+		return text, err
+	}
+	want, _ := readAll()
+	for at := len(data) / 20; at < len(data); at += len(data) / 20 {
+		_, changed := file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+		got, err := readAll()
+		if _, restored := file.WriteAt(data[at:at+1], int64(at)); changed != nil || restored != nil {
+			t.Fatal(changed, restored)
+		}
+		if !errors.Is(err, vocabulary.ErrUnavailable) && !slices.Equal(got, want) {
+			t.Fatalf("a changed bit at %d is read, with the error %v", at, err)
+		}
+	}
+	if !m.file.HasFaulted() {
+		t.Error("the file does not count as damaged")
 	}
 }

@@ -1,6 +1,7 @@
 package vocabularystore
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -24,12 +25,16 @@ func mapPieces(pieces []*piece, sizeBytes int64) (*mapping, error) {
 	if err != nil {
 		return nil, err
 	}
+	var sums []uint32
 	for i := 0; i < len(pieces) && err == nil; i++ {
+		sums = append(sums, pieces[i].sums.OfPages...)
 		err = pieces[i].mapAt(data[i*schema.PieceBytes : min(len(data), (i+1)*schema.PieceBytes)])
 	}
 	m := &mapping{pieces: pieces}
 	if err == nil {
-		if m.file, err = vocabulary.Open(data); err != nil {
+		if m.file, err = vocabulary.Open(data, sums); errors.Is(err, vocabulary.ErrUnavailable) {
+			m.doubtPieces()
+		} else if err != nil {
 			err = fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}

@@ -129,11 +129,19 @@ func (m Made) Bytes() []byte {
 
 // Declared returns the vocabulary for a schema, with its file in memory.
 func (m Made) Declared() *schema.Vocabulary {
-	file, err := vocabulary.Open(m.Bytes())
+	file, err := Open(m.Bytes())
 	if err != nil {
 		panic(err)
 	}
 	declared := &schema.Vocabulary{Pieces: []string{strconv.Itoa(int(m))}}
+	declared.Ancestors, declared.Relationships = int64(file.Len(vocabulary.Ancestor)), int64(file.Len(vocabulary.Relationship))
 	declared.Attach(func() *vocabulary.File { return file })
 	return declared
+}
+
+// Open opens a file that is taken to be sound.
+func Open(data []byte) (*vocabulary.File, error) {
+	var sums vocabulary.Sums
+	_, _ = sums.Write(data) // which can't fail
+	return vocabulary.Open(data, sums.OfPages)
 }
