@@ -13,4 +13,5 @@ Sums in the file would need a new format, and leave the vocabularies of 0.6.0 un
 
 **Test.** `TestABitThatChangesAfterTheCheckIsNeverRead`.
 
-**Cost.** 12 bytes of memory for each page, and 4 more in its piece, which is 8 MB for a vocabulary of 2 GB. COST
+**Cost.** 12 bytes of memory for each page, and 4 more in its piece, which is 8 MB for a vocabulary of 2 GB.
+In two runs on a busy machine, `BenchmarkPlanningConceptSets` took 5% and 14% more processor time than at 0.6.0. Only the first plan of a set reads the file.
