@@ -55,5 +55,5 @@ A span is stored once for each year, so a new year needs the spans that are stil
 ## Settings that the rows can break
 
 `overlap: false` and `domain` bind no price: [bounds read only the program](one-row-for-each-patient.md), and groups come from the vocabulary. Rows that break them do change an answer, which counts a row once, or a concept as NULL.
-Each such answer has a note, and the load's report now lists the lines. A stop would [show analysts one patient's rows](stops-that-leak.md). A table's files are read as one, but no load compares its spans with stored ones.
+Each such answer has a note, and the load's report now lists the lines. A stop would [show analysts one patient's rows](stops-that-leak.md). A table's files are read as one, and since 0.7.0 a load also counts its overlaps with stored spans.
 That changes only the report: a test gets the same answers whether overlapping spans came in one load or two. A join to the span that holds a date counts a row once, and a sum over spans counts each, as in PostgreSQL.

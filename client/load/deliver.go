@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// release is the newest whose rules for files this package follows: see Schema.LoaderRelease.
+	release = 7
 	// A load begins again if its uploads are lost with a node, or if it would undo a load of the same
 	// rows that finished first. Of such rivals one always wins, so this many at once all get through.
 	mostAttempts = 100
@@ -119,6 +121,9 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	request.BesideUnnamed = o.BesideUnnamed || o.Repeats == KeepRepeats && o.OnlyUnnamed
 	if o.Repeats != KeepRepeats {
 		request.FormerDays = l.rows.FormerDays()
+	}
+	if ticket.NeedsRelease != 0 { // or else the node may not know the field
+		request.Release = release
 	}
 	if ticket.TakesNamedDays {
 		request.NamedDays = l.named

@@ -36,6 +36,7 @@ const (
 	CodeNoRoom        = "no_room"
 	CodeSchemaChanged = "schema_changed"
 	CodeUndeclaredIDs = "undeclared_ids"
+	CodeOldLoader     = "old_loader"
 )
 
 // LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
@@ -46,6 +47,7 @@ var LoadRefusals = map[string]int{
 	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
 	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
 	CodeNoRoom: http.StatusConflict, CodeSchemaChanged: http.StatusConflict, CodeUndeclaredIDs: http.StatusConflict,
+	CodeOldLoader: http.StatusBadRequest,
 }
 
 // LoadRequest begins a load.
@@ -83,10 +85,11 @@ type LoadTicket struct {
 	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 
-	Source     string `json:"source,omitempty"`
-	Revision   uint64 `json:"revision"`
-	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
-	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Always true. The ration command of release 0.5.0 needs it."`
+	Source       string `json:"source,omitempty"`
+	Revision     uint64 `json:"revision"`
+	SeesCounts   bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
+	IsUpgraded   bool   `json:"is_upgraded,omitempty" doc:"For the ration command of release 0.5.0, which sends lacked_columns only if this is true. It is false if that command would ignore a rule of the table."`
+	NeedsRelease int    `json:"needs_release,omitempty" doc:"The oldest release, such as 7 for 0.7.0, whose loader follows every rule of the table. If it is present, the commit must have release."`
 
 	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false during an upgrade from 0.5.0."`
 	TakesNamedDays   bool `json:"takes_named_days,omitempty" doc:"A commit may have named_days. It is true for spans with a start and an end, once every node has release 0.7.0."`
@@ -130,6 +133,7 @@ type CommitRequest struct {
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
 	MaxLoss        trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 	LaterTables    []LaterTable    `json:"later_tables,omitempty" doc:"Loaded days that the next loads of the same folder will change. Until loads of those days have come, no job joins them to other tables."`
+	Release        int             `json:"release,omitempty" doc:"The newest release whose rules for files the loader follows."`
 	NamedDays      *Span           `json:"named_days,omitempty" doc:"The days that the sender means. The load covers its other days only as far as the stored spans need."`
 	Follows        string          `json:"follows,omitempty" doc:"For a source's own token: the ID of the load before this one in its folder. If that is held, so is this."`
 }
@@ -160,6 +164,7 @@ type LoadCounts struct {
 type LoadOutcome struct {
 	Counts     LoadCounts `json:"counts"`
 	Drops      []Drop     `json:"drops,omitempty"`
+	Overlaps   int64      `json:"overlaps,omitempty" doc:"Sent spans that overlap a stored one, against overlap: false."`
 	Days       *Span      `json:"days,omitempty" doc:"With named_days: the days that the load covers."`
 	ListedDays int        `json:"listed_days" doc:"For how many of the load's days, from the first, drops is complete."`
 }

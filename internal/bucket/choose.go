@@ -219,6 +219,7 @@ func (c *chooser) sortOut(own []placed, incoming *segment.Rows, stored []row) {
 func (c *chooser) fillPlaces(patient uint64, of day.Day, places int, tally *Tally) []row {
 	taken := len(c.staying)
 	free := max(0, places-taken)
+	disjoint := c.disjointSpans()
 	var claims []row
 	if c.load.follows(KeepsPlaces) && len(c.leaving) > 0 {
 		claims = c.takeClaims(patient)
@@ -245,6 +246,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, places int, tally *Tall
 		tally.Unmatched += c.countRevisedBy(unmatched, winners[free:])
 		winners = winners[:free]
 	}
+	tally.Overlaps += c.countOverlaps(winners, disjoint, of)
 	if len(c.leaving) > 0 && c.departed != nil {
 		c.countGone(winners, tally)
 	}

@@ -185,6 +185,8 @@ type Tally struct {
 	MergeDrops []MergeDrop `json:"merge_drops,omitempty"`
 	// Outlasts says that a load which IsFinal has a span that is open, or ends after the load's last year.
 	Outlasts bool `json:"outlasts,omitempty"`
+	// Overlaps counts the spans that the load stores beside one that shares a day with them, though the table says that none does.
+	Overlaps int `json:"overlaps,omitempty"`
 	// Unsent counts the source's stored rows that a load which OpensYear neither repeats nor corrects.
 	Unsent int `json:"unsent,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // An update of the schema changes how the same visit is coded. A column that was added gives it a value
@@ -31,12 +32,18 @@ func (c *chooser) rereadOn(of day.Day) []int {
 func (c *chooser) mayBeRecoded(a, b row, reread []int) bool {
 	for _, column := range c.visitColumns {
 		older, newer := min(a.value(column), b.value(column)), max(a.value(column), b.value(column))
-		wasAdded := newer > at(c.firstNulls, column) || older == 0 && c.load.Table.Columns[column].Optional
+		wasAdded := newer > at(c.firstNulls, column) || older == 0 && c.mayHaveBeenNull(column, newer)
 		if older != newer && !slices.Contains(reread, column) && (!wasAdded || older != 0 && !c.isOther(column, older)) {
 			return false
 		}
 	}
 	return true
+}
+
+// mayHaveBeenNull is true in an added column, and of a far date, which a loader before release 0.7.0 stores as NULL.
+func (c *chooser) mayHaveBeenNull(column int, value uint32) bool {
+	declared := &c.load.Table.Columns[column]
+	return declared.Optional || declared.Type == schema.Date && !declared.Literal && schema.IsFarDate(day.Day(declared.Min+int64(value)-1))
 }
 
 func (c *chooser) isOther(column int, value uint32) bool {

@@ -143,6 +143,27 @@ func (c *chooser) noteOverlap(tally *Tally) {
 	}
 }
 
+// disjointSpans returns the dates of one patient's spans that stay, if this is a trial and no other span may overlap them.
+func (c *chooser) disjointSpans() (dates []day.Range) {
+	for i := 0; c.departed != nil && c.load.Table.Day.Span.Disjoint && i < len(c.staying); i++ {
+		dates = append(dates, c.datesOf(c.staying[i]))
+	}
+	return dates
+}
+
+// countOverlaps counts the spans that share a day with some others, in the first of the load's years in which they do.
+func (c *chooser) countOverlaps(spans []row, others []day.Range, year day.Day) (count int) {
+	for i := 0; len(others) > 0 && i < len(spans); i++ {
+		if slices.ContainsFunc(others, func(other day.Range) bool {
+			common := other.Intersect(c.datesOf(spans[i]))
+			return common.Len() > 0 && max(common.First, c.load.Days.First).NewYear(0) == year
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *chooser) overlapsStaying(span row) bool {
 	dates := c.datesOf(span)
 	return slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored).Intersect(dates).Len() > 0 })

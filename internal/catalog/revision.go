@@ -132,6 +132,9 @@ func (v *View) CheckSchemaIsKnown(declared *schema.Dataset) error {
 		return refuse(CodeUpgrading, `a vocabulary, patient_share, a key of several columns, the setting undeclared, or a change in how days, patients or keys are read, needs release 0.6.0 on every node: `+
 			`finish the upgrade, which "ration status" shows`)
 	}
+	if slices.ContainsFunc(declared.Tables, func(table *schema.Schema) bool { return table.Files != schema.Files{} }) && !v.Allows(Release070) {
+		return refuse(CodeUpgrading, `the setting files needs release 0.7.0 on every node: leave it out, or finish the upgrade, which "ration status" shows`)
+	}
 	return nil
 }
 

@@ -243,7 +243,7 @@ func (c *coder) writtenDate(position int, text []byte, line int64) (uint32, Prob
 			return noDate, 0, nil
 		case f.latest != nil && reading.Day > *f.latest:
 			return uint32(*f.latest), 0, nil
-		case (position > 0 || c.layout.ofPatients) && isPlaceholder(reading.Day) && !f.isLiteral:
+		case (position > 0 || c.layout.ofPatients) && f.standsForNone(reading.Day):
 			return noDate, Unreadable, nil
 		case !reading.Zoned:
 			return uint32(reading.Day), 0, nil

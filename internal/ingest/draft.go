@@ -27,7 +27,7 @@ type DraftOptions struct {
 	Multiline  bool
 	// Unfitted, if set, is told why the rows could not be read. The draft then has the usual limits and bounds.
 	Unfitted func(why error)
-	// Note, if set, is told what DraftOMOP leaves out or can't keep exactly. That may be about a few patients, so no schema says it.
+	// Note, if set, is told what a draft leaves out or can't keep exactly. That may be about a few patients, so no schema says it.
 	Note func(text string)
 }
 
@@ -54,6 +54,8 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	if err != nil {
 		return nil, err
 	}
+	headerOf := func(part string) ([]string, error) { return readHeader(part, named, options.HeaderLine) }
+	header = sharedHeader(path, header, headerOf, options.Note)
 	base, _, _ := strings.Cut(filepath.Base(path), ".")
 	d := newDraft(sqlName(base), header)
 	d.dateFormat, d.idForm = options.DateFormat, proposeIDForm(path, d.unit, named)
@@ -74,7 +76,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 			formats = append(formats, "YYYY-MM", "YYYYMM")
 		}
 		for _, format := range formats {
-			if d.rows, d.highestHash, err = readSample(ctx, path, reading, len(d.numbers), format); err == nil {
+			if d.rows, d.highestHash, err = readSample(ctx, path, reading, len(d.numbers), format, &d.habits); err == nil {
 				d.dateFormat = format
 				break
 			}
@@ -83,7 +85,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	if err != nil && options.Unfitted != nil {
 		options.Unfitted(fmt.Errorf("%s: %w", path, err))
 	}
-	d.rowsPerDay = d.rows.fitRowsPerDay()
+	d.rowsPerDay, d.habits.endsWithNewline = d.rows.fitRowsPerDay(), table.EndsWithNewline(path)
 	return d, nil
 }
 
@@ -158,6 +160,7 @@ type draft struct {
 	name        string
 	unit, date  string // their headings, or empty if those are unclear
 	kind        draftKind
+	habits      fileHabits
 	dateFormat  string
 	idForm      string // the setting that the IDs need, if any
 	columns     []draftColumn

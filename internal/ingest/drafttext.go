@@ -86,7 +86,7 @@ func declareSharedIDs(tables []*draft) {
 var ofOnePatient = regexp.MustCompile(`^(visit|visit_occurrence|encounter|stay|hadm|admission|claim)_id$`)
 
 func (d *draft) dayAndColumns() string {
-	text := []byte(d.kindText() + d.keyText() + "columns:\n")
+	text := []byte(d.kindText() + d.keyText() + strings.Join(append(d.habits.lines(d.rows != nil && !d.kind.isOfPatients), "columns:\n"), "\n"))
 	undecided := slices.Clone(d.undecided)
 	for _, c := range d.columns {
 		if c.guess.usualMax == noUsualMax && !d.rows.holdsNumbers(slices.Index(d.numbers, c.heading)) {

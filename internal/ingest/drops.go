@@ -100,6 +100,9 @@ func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome, merge
 			report.Findings = append(report.Findings, finding)
 		}
 	}
+	if outcome.Overlaps > 0 {
+		report.Findings = append(report.Findings, Finding{Problem: OverlapsStored, Count: outcome.Overlaps, Examples: []Example{}})
+	}
 	report.Kept, report.Repeated, report.Erased = outcome.Counts.Stored, outcome.Counts.Repeated, outcome.Counts.Erased
 	report.Dropped += lost
 	return report, losses.worst(d.plan.schema), err

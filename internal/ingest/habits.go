@@ -87,7 +87,7 @@ func (h *habits) check(p *plan, l *layout) error {
 		}
 	}
 	for field := range h.midnights {
-		if err := h.midnights[field].checkColumn(p, l); err != nil {
+		if err := h.midnights[field].checkColumn(p, l, field); err != nil {
 			return err
 		}
 	}

@@ -73,8 +73,8 @@ type Midnight string
 
 // The meanings.
 const (
-	MidnightIsDate    Midnight = "date" // the date as written
-	MidnightIsInstant Midnight = "instant"
+	MidnightIsDate    Midnight = schema.MidnightIsDate
+	MidnightIsInstant Midnight = schema.MidnightIsInstant
 )
 
 // Days holds a file's coded rows, in a temporary file that has no name.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 	"ration/internal/schema/dates"
 )
 
@@ -68,14 +69,22 @@ type fieldOn struct {
 // oddMidnights are the minutes of a day in UTC, besides whole hours, at which some zone has midnight.
 var oddMidnights = []int64{150, 210, 810, 870, 1050, 1095, 1110, 1170, 1230}
 
+// secondOfDay returns a timestamp's time of day in UTC.
+func secondOfDay(reading dates.Reading) int64 {
+	return reading.UnixSeconds - dates.Local(reading.UnixSeconds).Time().Unix()
+}
+
+func isSomeMidnight(second int64) bool {
+	return second%60 == 0 && (second%3600 == 0 || slices.Contains(oddMidnights, second/60))
+}
+
 // dayOfInstant returns the day of a timestamp that has an offset, and counts it.
 func (c *coder) dayOfInstant(position int, reading dates.Reading, text []byte, line int64) day.Day {
 	reading = c.plan.inMidnightZone(reading)
 	const farthestEast = 13 * 60 * 60
-	second := reading.UnixSeconds - dates.Local(reading.UnixSeconds).Time().Unix()
+	second := secondOfDay(reading)
 	isWritten := reading.Midnight && reading.Written != reading.Day
-	isForeign := !reading.Midnight && second%60 == 0 && (second%3600 == 0 || slices.Contains(oddMidnights, second/60)) &&
-		dates.Local(reading.UnixSeconds+farthestEast) != reading.Day
+	isForeign := !reading.Midnight && isSomeMidnight(second) && dates.Local(reading.UnixSeconds+farthestEast) != reading.Day
 	counts := append(make([]*midnights, 0, 2), &c.midnights[position])
 	if days := c.plan.options.Days; position > 0 || c.layout.ofPatients || reading.Day >= days.First-1 && reading.Day <= days.Last+1 {
 		on := fieldOn{position, reading.Day}
@@ -138,25 +147,29 @@ func (m *midnights) ofOneZone() (most moved) {
 const manyRows = 20
 
 // checkColumn judges all of one file's column.
-func (m *midnights) checkColumn(p *plan, l *layout) error {
+func (m *midnights) checkColumn(p *plan, l *layout, position int) error {
 	foreign, fewest := m.ofOneZone(), int64(fewRows)
 	if len(m.foreign) == 1 && p.schema.Unit.RowsPerDay == 1 { // or else one appointment may have several rows
 		fewest = 3 // of eight slots in a day, that many appointments share one in 1 file of 64
+	}
+	if position == 0 && !l.ofPatients && p.schema.Files.Midnight == schema.MidnightAsks {
+		fewest = 1
 	}
 	return m.ask(p, l, 2*m.written.count > m.all || m.written.count > 0 && m.realTimes == 0,
 		foreign.count >= fewest && foreign.count == m.realTimes || foreign.count >= manyRows && 3*foreign.count > m.all)
 }
 
 func (m *midnights) ask(p *plan, l *layout, aboutWritten, aboutForeign bool) error {
+	const sayOnce = ". The schema can say that for all files, as in files: {midnight: instant}"
 	switch first := m.written.first; {
 	case aboutWritten && p.options.Midnight == "":
 		return fmt.Errorf("%s: %s is %q, one of many times at midnight, which is on another day in %s; "+
-			"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times",
+			"give --midnight date if these stand for the dates as written, or --midnight instant if they are real times"+sayOnce,
 			l.file.Where(first.line), first.header, first.text, p.schema.Day.Zone)
 	case aboutForeign && p.options.Midnight != MidnightIsInstant:
 		first = m.ofOneZone().first
-		return fmt.Errorf("%s: %s is %q, one of many at a time of day that is midnight in another zone than %s; if these stand for dates there, "+
-			"name that zone, as in --midnight Europe/Berlin, or give --midnight instant if they are real times",
+		return fmt.Errorf("%s: %s is %q, which is midnight in another zone than %s; if such times stand for dates there, "+
+			"name that zone, as in --midnight Europe/Berlin, or give --midnight instant if they are real times"+sayOnce,
 			l.file.Where(first.line), first.header, first.text, p.schema.Day.Zone)
 	}
 	return nil

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -13,6 +15,7 @@ type dateVocabulary struct {
 	missingDates []day.Day         // those of missing that are dates, which match in any spelling
 	otherDate    *uint32           // for every unreadable text
 	isLiteral    bool              // 1900-01-01 and 9999-12-31 are dates like any other
+	declared     day.Range         // the bounds of a column of dates
 }
 
 // nameDates fills in the dateVocabulary of a field that has its parsers.
@@ -25,6 +28,9 @@ func (f *field) nameDates(column *schema.Column) {
 		return noDate
 	}
 	f.namedDates, f.missingDates, f.isLiteral = map[string]uint32{}, column.MissingDates(), column.Literal
+	if column.Type == schema.Date {
+		f.declared = day.Range{First: day.Day(column.Min), Last: day.Day(column.Max)}
+	}
 	for _, text := range column.Missing {
 		f.namedDates[text] = noDate
 		if reading, err := f.readDate([]byte(text)); err == nil {
@@ -37,6 +43,22 @@ func (f *field) nameDates(column *schema.Column) {
 	if column.Other != nil {
 		f.otherDate = new(dateOf(*column.Other))
 	}
+}
+
+// standsForNone reports whether a date is a placeholder. Within a column's own bounds, only the usual ones are.
+func (f *field) standsForNone(date day.Day) bool {
+	return !f.isLiteral && isPlaceholder(date) && (!f.declared.Contains(date) || isUsualPlaceholder(date))
+}
+
+// isUsualPlaceholder is true of the first days of programs' calendars, of the turn of a century, and of the year 9999.
+func isUsualPlaceholder(date day.Day) bool {
+	year, month, dayOfMonth := date.Time().Date()
+	isTurnOfYear := month == time.January && dayOfMonth == 1 || month == time.December && dayOfMonth == 31
+	return isTurnOfYear && (year+1)%100 <= 1 || year <= 1 || year == 9999 || slices.Contains(usualPlaceholders, date)
+}
+
+var usualPlaceholders = []day.Day{
+	day.Date(1601, 1, 1), day.Date(1753, 1, 1), day.Date(1840, 12, 31), day.Date(1858, 11, 17), day.Date(1899, 12, 29), day.Date(1899, 12, 30), day.Date(4712, 12, 31),
 }
 
 // date reads a date in the field at a position.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,12 @@ func DraftOMOP(ctx context.Context, paths []string, options DraftOptions) ([]byt
 	}
 	if options.Note == nil {
 		options.Note = func(string) {}
+	}
+	note, noting := options.Note, new(sync.Mutex)
+	options.Note = func(text string) { // tables are read at once
+		noting.Lock()
+		defer noting.Unlock()
+		note(text)
 	}
 	files, err := findOMOPFiles(paths[0], options.Note)
 	if err != nil {
@@ -143,7 +150,7 @@ func (s *survey) settingsText(dateFormat string) string {
 	case s.key != noKey:
 		lines = append(lines, fmt.Sprintf("key: [%s, %s]", omop.Person, s.Key))
 	}
-	return "    " + strings.Join(lines, "\n    ") + "\n"
+	return "    " + strings.Join(append(lines, s.habits.lines(s.dayHeading != "")...), "\n    ") + "\n"
 }
 
 // sizeText states the size of a database that is large enough to be divided before it is loaded.

@@ -27,6 +27,7 @@ type survey struct {
 	dayHeading string
 	columns    []*surveyedColumn // those that the file has
 	scanned    []*surveyedColumn // those of them whose values matter
+	habits     fileHabits
 	idForm     string
 	rows       int
 	key        keyReach
@@ -68,9 +69,10 @@ func (s *survey) read(ctx context.Context, path string, options DraftOptions) er
 		return err
 	}
 	reading := table.Options{Encoding: named, Multiline: options.Multiline, HeaderLine: options.HeaderLine, INT96: table.UTC, Key: omop.Person, ID: omop.Person}
-	if reading.Wanted, err = s.findColumns(path, reading); err != nil {
+	if reading.Wanted, err = s.findColumns(path, reading, options.Note); err != nil {
 		return err
 	}
+	s.habits.endsWithNewline = table.EndsWithNewline(path)
 	if s.Name == "person" {
 		s.idForm = proposeIDForm(path, omop.Person, named)
 	}
@@ -106,17 +108,25 @@ func (s *survey) read(ctx context.Context, path string, options DraftOptions) er
 }
 
 // findColumns returns the headings to read: the person's, that of each of s.scanned, and last that of the day or of a span's start.
-func (s *survey) findColumns(path string, reading table.Options) (wanted []string, _ error) {
+func (s *survey) findColumns(path string, reading table.Options, note func(string)) (wanted []string, _ error) {
 	reading.Wanted = []string{omop.Person}
 	file, err := table.Open(path, reading)
 	if err != nil {
 		return nil, err
 	}
 	file.Close()
+	header := sharedHeader(path, file.Header, func(part string) ([]string, error) {
+		own, err := table.Open(part, reading)
+		if err != nil {
+			return nil, err
+		}
+		own.Close()
+		return own.Header, nil
+	}, note)
 	// Beside each date, the model has a timestamp that some exports keep in its place.
 	find := func(name string) (heading string, found bool) {
 		for _, heading := range []string{name, name + "time"} {
-			if slices.ContainsFunc(file.Header, func(own string) bool { return schema.Identifier(own) == heading }) {
+			if slices.ContainsFunc(header, func(own string) bool { return schema.Identifier(own) == heading }) {
 				return heading, true
 			}
 		}
@@ -187,7 +197,7 @@ func (w *surveyor) sample(batch *table.Batch) error {
 		if w.dayHeading == "" || patient > highest || isBlank(batch.Columns[0][row]) {
 			continue
 		}
-		start, err := w.dates.Parse(days[row])
+		start, err := w.habits.parseDay(w.dates, patient, days[row])
 		if errors.Is(err, dates.ErrUnreadable) {
 			continue
 		} else if err != nil {

@@ -95,6 +95,9 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	case s.PatientKey == "" && options.PatientFile != "":
 		return nil, fmt.Errorf("%s takes nothing from a patient file; leave out --patients, or create a dataset whose schema has patients", s.Name)
 	}
+	if s.Files.Midnight != schema.MidnightAsks {
+		options.Midnight = cmp.Or(options.Midnight, Midnight(s.Files.Midnight))
+	}
 	p := &plan{
 		schema:  s,
 		options: options,
@@ -217,6 +220,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 	if !l.ofPatients && !p.schema.IsUndated() && !p.options.AllowBadValues {
 		options.IsDate = l.fields[0].canRead
 	}
+	options.EndsWithNewline = p.schema.Files.EndWithNewline && !l.ofPatients && !p.options.OnlyKeys
 	if !p.options.AllowBadValues {
 		options.IsSurelyRecord = l.isSurelyRecord
 		options.HoldsRecord = func(fields, ids []string) bool { return p.holdsRecord(l, fields, ids) }

@@ -74,6 +74,7 @@ const (
 	OverRows
 	OthersPatient
 	Rounded
+	OverlapsStored
 	problemCount
 )
 
@@ -97,6 +98,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	UnknownConcept: {"unknown_concept", "not in the vocabulary: kept, but in no concept set"},
 	OutsideDomain:  {"outside_domain", "not of the column's domain: kept, but grouped as NULL unless a query names it"},
 	Overlapping:    {"overlapping", "overlaps an earlier span, against overlap: false: kept, but a join takes the earlier on their common days"},
+	OverlapsStored: {"overlaps_stored", "overlaps a stored span, against overlap: false: kept, but a join takes the earlier on their common days"},
 	NoConcept:      {"no_concept", "a number that no concept can have: stored as NULL"},
 	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},

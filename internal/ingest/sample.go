@@ -32,6 +32,7 @@ const mostSampledRows = 1 << 20
 // A sampler keeps the patients whose hashes are lowest, and halves their number whenever they have too many rows.
 type sampler struct {
 	dates   *dates.Parser
+	habits  *fileHabits
 	numbers int // how many of the columns are
 
 	mutex       sync.Mutex
@@ -41,7 +42,7 @@ type sampler struct {
 }
 
 // readSample reads a file's patients, days, numbers and the columns of a key, which options.Wanted names in that order.
-func readSample(ctx context.Context, path string, options table.Options, numbers int, dateFormat string) (_ sample, highestHash uint64, _ error) {
+func readSample(ctx context.Context, path string, options table.Options, numbers int, dateFormat string, habits *fileHabits) (_ sample, highestHash uint64, _ error) {
 	parser, err := dates.NewParser(dateFormat, time.UTC)
 	if err != nil {
 		return nil, 0, err
@@ -51,7 +52,7 @@ func readSample(ctx context.Context, path string, options table.Options, numbers
 		return nil, 0, err
 	}
 	defer file.Close()
-	s := &sampler{dates: parser, numbers: numbers, patients: sample{}, highestHash: math.MaxUint64}
+	s := &sampler{dates: parser, habits: habits, numbers: numbers, patients: sample{}, highestHash: math.MaxUint64}
 	err = file.Scan(ctx, func() func(*table.Batch) error { return s.add })
 	if err == nil && s.rows == 0 {
 		err = errors.New("no row has both a patient and a readable date")
@@ -71,7 +72,7 @@ func (s *sampler) add(batch *table.Batch) error {
 		if hash > s.highestHash || isBlank(id) {
 			continue
 		}
-		of, err := s.dates.Parse(batch.Columns[1][row])
+		of, err := s.habits.parseDay(s.dates, hash, batch.Columns[1][row])
 		if errors.Is(err, dates.ErrUnreadable) {
 			continue
 		}

@@ -201,10 +201,10 @@ func (v *visitCoder) vector(from input) []uint32 {
 // isPlaceholder reports whether a date is one that programs write for none: the start of their calendar,
 // such as 1900-01-01, 1899-12-30 or 1753-01-01, or a far end such as 2099-12-31 or 9999-12-31.
 func isPlaceholder(date day.Day) bool {
-	return date < earliestRealDate || date >= latestRealDate || date > startOf1900-4 && date <= startOf1900
+	return schema.IsFarDate(date) || date > startOf1900-4 && date <= startOf1900
 }
 
-var earliestRealDate, startOf1900, latestRealDate = day.Date(1860, 1, 1), day.Date(1900, 1, 1), day.Date(2099, 1, 1)
+var startOf1900 = day.Date(1900, 1, 1)
 
 // derive computes the column at a position in the schema from its two dates.
 func (v *visitCoder) derive(position int, from, to []uint32) {

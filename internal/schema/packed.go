@@ -36,6 +36,7 @@ type Packed struct {
 	Vocabulary *Vocabulary   `json:"vocabulary,omitempty"`
 	Size       Size          `json:"size,omitzero"`
 	RowLimits
+	Files Files `json:"files,omitzero"`
 
 	MovesNoRows []string `json:"moves_no_rows,omitempty" doc:"Only in an update: the tables whose stored rows would get the same days, patients and keys from this schema."`
 }
@@ -52,6 +53,7 @@ type PackedTable struct {
 	KeyColumns []string `json:"key_columns,omitempty"`
 	Moves      Moves    `json:"moves,omitempty"`
 	RowLimits
+	Files Files `json:"files,omitzero"`
 }
 
 // Pack leaves a small schema of one table as every release can read it.
@@ -67,10 +69,11 @@ func (d *Dataset) inFull() *Packed {
 	if only := d.Tables[0]; len(d.Tables) == 1 && only.Name == d.Name {
 		packed.Unit, packed.Day, packed.Columns, packed.PatientKey = only.Unit, only.Day, only.Columns, only.PatientKey
 		packed.Key, packed.KeyColumns, packed.Moves, packed.RowLimits = only.Key, only.KeyColumns, only.Moves, only.RowLimits
+		packed.Files = only.Files
 		return packed
 	}
 	for _, t := range d.Tables {
-		packed.Tables = append(packed.Tables, PackedTable{t.Name, t.Unit.RowsPerDay, t.Unit.Source, t.Day, t.Columns, t.PatientKey, t.Key, t.KeyColumns, t.Moves, t.RowLimits})
+		packed.Tables = append(packed.Tables, PackedTable{t.Name, t.Unit.RowsPerDay, t.Unit.Source, t.Day, t.Columns, t.PatientKey, t.Key, t.KeyColumns, t.Moves, t.RowLimits, t.Files})
 	}
 	return packed
 }
@@ -96,12 +99,12 @@ func (p *Packed) Unpack() *Dataset {
 	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Vocabulary: p.Vocabulary, Size: p.Size, MovesNoRows: p.MovesNoRows}
 	tables := p.Tables
 	if len(tables) == 0 || p.Day != (Day{}) || p.Columns != nil {
-		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key, p.KeyColumns, p.Moves, p.RowLimits}}, tables)
+		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key, p.KeyColumns, p.Moves, p.RowLimits, p.Files}}, tables)
 	}
 	d.Unit.RowsPerDay = 0
 	for _, t := range tables {
 		table := Schema{Name: t.Name, Day: t.Day, Columns: slices.Clone(t.Columns), PatientKey: t.PatientKey, Key: t.Key, KeyColumns: t.KeyColumns, Moves: t.Moves, RowLimits: t.RowLimits}
-		table.Unit.RowsPerDay, table.Unit.Source = t.RowsPerDay, cmp.Or(t.UnitSource, p.Unit.Source)
+		table.Unit.RowsPerDay, table.Unit.Source, table.Files = t.RowsPerDay, cmp.Or(t.UnitSource, p.Unit.Source), t.Files
 		d.add(table)
 	}
 	lists := map[string][]string{}

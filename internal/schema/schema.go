@@ -31,6 +31,7 @@ type Schema struct {
 	// Moves is set by updates.
 	Moves Moves `json:"moves,omitempty"`
 	RowLimits
+	Files Files `json:"files,omitzero"`
 
 	// Position is the table's index in Dataset.Tables. Stored files and calls name a table by it.
 	Position int `json:"-"`

@@ -10,12 +10,12 @@ import (
 
 // dataset reads a schema file, which has either the settings of its one table, or tables.
 func (p *parser) dataset(document *yaml.Node) *Dataset {
-	top := p.fields(document, "the schema", "name cap unit", "day unlock columns patients key tables lookups vocabulary size")
+	top := p.fields(document, "the schema", "name cap unit", "day unlock columns patients key files tables lookups vocabulary size")
 	several := top["tables"] != nil
 	if several {
 		p.fields(document, "a schema with tables", "name cap unit tables", "unlock lookups vocabulary size")
 	} else {
-		p.fields(document, "the schema", "name cap unit day", "unlock columns patients key lookups vocabulary size")
+		p.fields(document, "the schema", "name cap unit day", "unlock columns patients key files lookups vocabulary size")
 	}
 	packed := Packed{
 		Name: p.name(top["name"]), Cap: p.cap(top["cap"]), Unit: p.unit(top["unit"], several),
@@ -48,22 +48,22 @@ func (p *parser) dataset(document *yaml.Node) *Dataset {
 
 // tableOfAnyKind reads a table of events, of patients or of spans.
 func (p *parser) tableOfAnyKind(node *yaml.Node, what string) (table PackedTable, fields map[string]*yaml.Node) {
-	switch fields = p.fields(node, what, "", "day rows_per_day one_row_per span columns unit patients key "+rowLimitSettings); {
+	switch fields = p.fields(node, what, "", "day rows_per_day one_row_per span columns unit patients key files "+rowLimitSettings); {
 	case fields["one_row_per"] != nil:
-		p.fields(node, what+", which has one row for each patient,", "one_row_per", "columns unit")
+		p.fields(node, what+", which has one row for each patient,", "one_row_per", "columns unit files")
 		if p.text(fields["one_row_per"]) != "patient" {
 			p.fail(fields["one_row_per"], "write one_row_per: patient")
 		}
 		table = p.table(fields)
 		table.RowsPerDay = 1
 	case fields["span"] != nil:
-		p.fields(node, what+", which has spans,", "span rows_per_year columns", "unit patients key")
+		p.fields(node, what+", which has spans,", "span rows_per_year columns", "unit patients key files")
 		ends := p.fields(fields["span"], "span", "start end", "overlap")
 		table = p.table(fields)
 		table.RowsPerDay, table.Day.Span = p.integer(fields["rows_per_year"]), Span{Start: p.name(ends["start"]), End: p.name(ends["end"])}
 		table.Day.Span.Disjoint = ends["overlap"] != nil && !p.boolean(ends["overlap"], "overlap")
 	default:
-		p.fields(node, what, "day rows_per_day", "columns unit patients key "+rowLimitSettings)
+		p.fields(node, what, "day rows_per_day", "columns unit patients key files "+rowLimitSettings)
 		table = p.table(fields)
 		table.RowLimits = p.rowLimits(fields)
 		if table.RowsPerDay = p.integer(fields["rows_per_day"]); !table.hasEvents() {
@@ -94,6 +94,7 @@ func (p *parser) table(fields map[string]*yaml.Node) PackedTable {
 		Day:        Day{Column: p.name(day["column"]), Zone: cmp.Or(p.text(day["zone"]), "UTC"), Format: p.text(day["format"]), Source: p.text(day["source"])},
 		PatientKey: p.text(p.fields(fields["patients"], "patients", "key", "")["key"]),
 		Columns:    []Column{},
+		Files:      p.files(fields["files"]),
 	}
 	if key := p.names(fields["key"]); len(key) == 1 {
 		table.Key = key[0]

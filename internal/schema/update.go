@@ -79,7 +79,7 @@ func (d *Dataset) updateTable(table, newer *Schema) error {
 	}
 	zone := table.Day.Zone // without a day, a table has it from whichever other came first in the file
 	table.Unit.Source, table.Day, table.PatientKey = newer.Unit.Source, newer.Day, newer.PatientKey
-	table.Day.Zone = zone
+	table.Day.Zone, table.Files = zone, newer.Files
 	for i := range table.Columns {
 		column := &table.Columns[i]
 		at := newer.Index(column.Name)
@@ -220,6 +220,9 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			changes = append(changes, fmt.Sprintf("Noted that this update leaves the stored rows of %s their days, patients and keys.", table.Name))
 		case table.Moves == NeverMovedRows && before.Moves != NeverMovedRows:
 			changes = append(changes, fmt.Sprintf("Noted that all updates so far leave the stored rows of %s their days, patients and keys.", table.Name))
+		}
+		if table.Files != before.Files {
+			changes = append(changes, fmt.Sprintf("Changed the setting files of %s, for later loads.", table.Name))
 		}
 		for i := range table.Columns {
 			column := &table.Columns[i]

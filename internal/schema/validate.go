@@ -44,7 +44,7 @@ func (s *Schema) Validate() error {
 	if err := s.validateUnitAndDay(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.validateKey(), s.validateRowLimits()); err != nil {
+	if err := errors.Join(s.validateKey(), s.validateRowLimits(), s.Files.validate()); err != nil {
 		return err
 	}
 	seen := map[string]bool{s.Unit.Column: true, s.Day.Column: true}

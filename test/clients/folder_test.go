@@ -265,7 +265,7 @@ func TestANightlyFolderOpensANewYearAndReportsSpansThatOverlap(t *testing.T) {
 	c.mustCount(301, "observation_period JOIN person USING (person_id)", "2027-01-01")
 }
 
-// A load compares no span with the stored ones, and no answer depends on which load brought a span.
+// No answer depends on which load brought a span.
 func TestSpansThatOverlapBetweenLoadsCountAsThoseOfOneLoad(t *testing.T) {
 	t.Parallel()
 	const further = "900,7000000000000000001,2023-01-01,2023-12-31\n"

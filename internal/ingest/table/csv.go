@@ -135,6 +135,9 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 				"if the marks are part of the text, then %s. If it is all one field, give --allow-bad-values", line, lastLine, quotesAdvice)
 		}
 		batch.Unended = unended && !rows.more()
+		if batch.Unended && p.options.EndsWithNewline && !p.isCompressed {
+			return errNoNewline(line)
+		}
 		if mayBeCut {
 			lengths = append(lengths, len(trim(fields[len(fields)-1])))
 		}

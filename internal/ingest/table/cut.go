@@ -2,7 +2,9 @@ package table
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"sync/atomic"
 )
 
 // Many sound files lack a last line end, and so does one that is cut off inside its last field. But a sound file's last row
@@ -24,4 +26,32 @@ func (l lastFields) check(line int64) error {
 	}
 	return fmt.Errorf("line %d has no line end, and its last field is shorter than in the rows before, so the file seems to be cut short; "+
 		"copy it again, or if it is whole, add a line end", line)
+}
+
+func errNoNewline(line int64) error {
+	return fmt.Errorf("line %d has no line end, and the schema says that whole files have one, so the file seems to be cut short; copy it again. "+
+		"If it is whole, add a line end, or take end_with_newline out of the schema", line)
+}
+
+// EndsWithNewline reports whether a file, or each of a folder's, is plain text whose last line has an end.
+func EndsWithNewline(path string) bool {
+	parts, err := Parts(path)
+	return err == nil && !slices.ContainsFunc(parts, func(part string) bool { return !partEndsWithNewline(part) })
+}
+
+func partEndsWithNewline(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	p, err := openPart(path, nil, Options{}, new(atomic.Int64))
+	if err != nil {
+		return false
+	}
+	defer p.close()
+	end := make([]byte, 2)
+	if _, err := p.file.ReadAt(end, info.Size()-2); err != nil || p.isCompressed {
+		return false
+	}
+	return end[1] == '\n' || end[1] == '\r' || string(end) == "\n\x00" // which is UTF-16's
 }

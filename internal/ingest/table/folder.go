@@ -98,6 +98,19 @@ func (f *File) listFolder() error {
 	return err
 }
 
+// Parts returns the paths of the files that make up a table.
+func Parts(path string) (paths []string, _ error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return []string{path}, err
+	}
+	f := &File{path: path}
+	err := f.listFolder()
+	for _, m := range f.members {
+		paths = append(paths, filepath.Join(path, m.name))
+	}
+	return paths, err
+}
+
 var errNoFiles = errors.New("the folder has no files")
 
 var plainTextName = regexp.MustCompile(`(?i)^(|\.([ctp]sv|txt|tab|dat))$`)

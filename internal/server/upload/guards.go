@@ -68,8 +68,21 @@ func (c *candidate) checkReading(dataset *catalog.Dataset) error {
 	return nil
 }
 
-// checkLoader refuses dates that the command of release 0.4.0 may have misread. That command is known by its not listing lacked columns.
+// loaderRelease returns the release that the loader has stated, or else 6 if it lists lacked columns.
+// The command of 0.5.0 does that only for a table that any loader may load: see LoadTicket.IsUpgraded.
+func (c *candidate) loaderRelease() int {
+	if c.request.LackedColumns == nil {
+		return c.request.Release
+	}
+	return max(c.request.Release, int(catalog.Release060))
+}
+
+// checkLoader refuses a loader that has ignored a rule of the table. The command of release 0.4.0 is known by its not listing lacked columns.
 func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
+	if table := c.table(dataset); c.accepts == 0 && c.loaderRelease() < table.LoaderRelease() {
+		return stop(apitypes.CodeOldLoader, "%s has settings that a loader before release 0.%d.0 ignores, so its rows could be wrong; "+
+			"load the file with the ration command of this cluster's version. Another program must send release", table.Name, table.LoaderRelease())
+	}
 	if c.request.LackedColumns != nil || c.Kind == bucket.Delete {
 		return nil
 	}

@@ -6,13 +6,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"ration/client/load"
+	"ration/internal/apitypes"
+	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/ingest"
 	"ration/internal/planes"
 	"ration/internal/scan"
+	"ration/internal/schema"
+	"ration/internal/trim"
 )
 
 const (
@@ -230,4 +236,52 @@ func TestOneLoadTakesSeveralSourcesRowsWithTheSameKeys(t *testing.T) {
 	all.Rows = new(int64(5))
 	c.check(send(all, first, north...))
 	c.equal(c.members().StoredRows(0, first), int64(5))
+}
+
+func TestANodeRefusesALoaderThatWouldIgnoreARule(t *testing.T) {
+	t.Parallel()
+	for setting, needed := range map[string]int{
+		"columns: {n: {type: integer, min: 0, max: 9}}":                0,
+		"columns: {n: {type: integer, min: 0, max: 9, literal: true}}": 6,
+		"files: {end_with_newline: true}":                              7,
+	} {
+		c := newMembers(t, "{day: {column: date}, rows_per_day: 1, "+setting+"}", "id,date,n")
+		for _, release := range []int{5, 6, 7} {
+			request := apitypes.LoadRequest{From: &first, To: &first, IDRules: schema.OneFormIDRules, SendsAllRows: true}
+			ticket, err := c.client.BeginLoad(t.Context(), "members", request)
+			c.check(err)
+			body, _ := ingest.AppendDay(nil, column.Rows{Codes: make([][]uint32, len(ticket.Schema.Columns))})
+			reply, err := c.client.UploadDays(t.Context(), "members", ticket.ID, first, body)
+			c.check(err)
+			commit := apitypes.CommitRequest{Parts: [][]byte{reply.Part}, Clamps: make([]trim.Clamps, 1)}
+			if release >= 6 || ticket.IsUpgraded { // as each release's command does
+				commit.LackedColumns = []int{}
+			}
+			if release == 7 {
+				commit.Release = release
+			}
+			_, err = c.client.CommitLoad(t.Context(), "members", ticket.ID, commit)
+			c.equal(apitypes.HasCode(err, apitypes.CodeOldLoader), release < needed)
+		}
+		c.loaded(c.file(t.Context(), "members", c.write([]string{"1,2020-12-01,1", ""}), load.Options{From: first, To: first}))
+	}
+}
+
+func TestAFarDateThatWasStoredAsNullIsNotAppendedBesideItself(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, "{day: {column: date}, rows_per_day: 4, columns: {due: {type: date, min: 2000-01-01, max: 2199-12-31, nullable: true}}}", "id,date,due")
+	send := func(row string) error {
+		_, err := c.file(t.Context(), "members", c.write([]string{row}), load.Options{From: first, To: first, Append: true})
+		return err
+	}
+	c.check(cmp.Or(send("1,2020-12-01,"), send("1,2020-12-01,2030-05-17")))
+	c.stopsAsUnsure("an upgrade", send("1,2020-12-01,2110-05-17"))
+}
+
+func TestALoadReportsSpansThatOverlapStoredOnes(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, strings.Replace(keyedSpans, "end: ended}", "end: ended, overlap: false}", 1), "id,began,ended,plan")
+	c.loaded(c.loadMembers(load.Options{Source: "north"}, endOf2020, "1,2017-01-01,,A", "2,2018-01-01,2018-05-31,B", "3,2019-01-01,,C"))
+	found := c.loaded(c.loadMembers(load.Options{Source: "south"}, endOf2020, "1,2017-06-01,,A", "2,2018-06-01,,B", "3,2018-01-01,2020-12-31,C")).Findings
+	c.equal(slices.ContainsFunc(found, func(f load.Finding) bool { return f.Problem == ingest.OverlapsStored && f.Count == 2 }), true)
 }

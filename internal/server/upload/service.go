@@ -102,9 +102,12 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 	ids := dataset.IDsOf(t.Source)
 	reply = apitypes.LoadTicket{
 		ID: s.showTicket(view, user, t), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
-		Loaded: dataset.Loaded(), Revision: showRevision(view, user, dataset, t.Revision), SeesCounts: !isToken(user), IsUpgraded: true,
+		Loaded: dataset.Loaded(), Revision: showRevision(view, user, dataset, t.Revision), SeesCounts: !isToken(user),
 	}
 	reply.TakesLaterTables = view.Allows(catalog.Release060)
+	if reply.IsUpgraded = reply.Schema.LoaderRelease() == 0; view.Allows(catalog.Release070) {
+		reply.NeedsRelease = reply.Schema.LoaderRelease()
+	}
 	reply.TakesNamedDays = view.Allows(catalog.Release070) && hasLastingSpans(reply.Schema)
 	reply.EarlierReadings, reply.Vocabulary = t.earlierReadings(dataset), dataset.SchemaAt(t.Revision).Vocabulary
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {

@@ -53,7 +53,7 @@ func newTicket(view *catalog.View, dataset *catalog.Dataset, request apitypes.Lo
 	case request.From == nil || request.To == nil:
 		return t, apitypes.Errorf(http.StatusBadRequest, "no_range", "give --from and --to: which days exist is public, so it can't come from the rows")
 	case !request.SendsAllRows || request.IDRules < dataset.Schema.Unit.IDRules:
-		return t, apitypes.Errorf(http.StatusBadRequest, "old_loader", "this loader is of an earlier release: use the ration command of this cluster's version")
+		return t, stop(apitypes.CodeOldLoader, "this loader is of an earlier release: use the ration command of this cluster's version")
 	}
 	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: view.Version, Revision: revision}
 	t.Source = request.Source

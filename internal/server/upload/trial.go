@@ -52,15 +52,15 @@ type trial struct {
 	excess   *trim.Excess
 
 	// These are for all of the load's days: see bucket.Tally.
-	unreached     *bucket.Unreached
-	hasKeyTwice   bool
-	overlapping   []day.Range
-	crowdedOut    int64
-	telling       int
-	unsent        int
-	wasUnrecorded bool
-	outlasts      bool
-	addsRows      bool
+	unreached        *bucket.Unreached
+	hasKeyTwice      bool
+	overlapping      []day.Range
+	crowdedOut       int64
+	telling          int
+	unsent, overlaps int
+	wasUnrecorded    bool
+	outlasts         bool
+	addsRows         bool
 }
 
 // A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
@@ -176,6 +176,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
 	sum.unmatched, t.overlapping = sum.unmatched+tally.Unmatched, append(t.overlapping, tally.SharedMonths...)
 	t.crowdedOut, t.telling, t.unsent = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling, t.unsent+tally.Unsent
+	t.overlaps += tally.Overlaps
 
 	counts := &t.load.Counts
 	counts.Stored += tally.Stored
@@ -205,7 +206,7 @@ func (c *candidate) forCatalog(dataset *catalog.Dataset, version uint64) catalog
 const mostListedBytes = 8 << 20
 
 func (t *trial) outcome() *apitypes.LoadOutcome {
-	outcome, listedBytes := &apitypes.LoadOutcome{Counts: t.load.Counts}, 0
+	outcome, listedBytes := &apitypes.LoadOutcome{Counts: t.load.Counts, Overlaps: int64(t.overlaps)}, 0
 	for ; outcome.ListedDays < len(t.days) && listedBytes < mostListedBytes; outcome.ListedDays++ {
 		for _, found := range t.byBucket {
 			if tally := &found.Tallies[outcome.ListedDays]; tally.Dropped > 0 {

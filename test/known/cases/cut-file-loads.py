@@ -1,10 +1,6 @@
-"""A file that is cut off inside its last field can load, and give that visit to another patient.
+"""Plain CSV that is cut off at the end of a row loads, and the rest of its rows are lost.
 
-Promise: a load stops if it would misread the file (docs/first-dataset.md; F1). F26 admits the fault.
-
-Trigger: a transfer ends early, in the patient's ID, which is the last column. The rest of the file is lost.
-
-Cause: many IDs before it are as short, so a whole file could have these bytes (internal/ingest/table/cut.go).
+Cause: a whole file could have these bytes. end_with_newline finds a cut anywhere else, and --rows this one.
 
 The control has the whole file.
 """
@@ -13,20 +9,10 @@ from defaults_steps import DAY, category, count, days, declare, events, load
 from lab import CONTROL, Cluster, verdict, write
 
 c = Cluster(nodes=1, replicas=1)
-declare(c, {"visits": events(2, kind=category("stay"))})
+declare(c, {"visits": {**events(2, kind=category("stay")), "files": {"end_with_newline": True}}})
 text = "visit_date,kind,patient_id\n" + "".join(f"{DAY},stay,{n + 1}\n" for n in range(1000))
-done = load(
-    c,
-    "visits",
-    write("visits.csv", text if CONTROL else text[: text.index(",117\n") + 3]),
-    *days(),
-    check=False,
-)
-if done.returncode:
+file = write("visits.csv", text if CONTROL else text[: text.index(",117\n") + 5])
+if load(c, "visits", file, *days(), check=False).returncode:
     verdict(not CONTROL, "the load stops")
 rows = count(c)
-twice = count(c, "SELECT COUNT(*) FROM (SELECT patient_id FROM visits GROUP BY 1 HAVING COUNT(*) > 1) again")
-verdict(
-    (rows, twice) == (1000, 0),
-    f"of 1000 patients with one visit each, {rows} visits are stored, and {twice} patient has two",
-)
+verdict(rows == 1000, f"{rows} of 1000 visits are stored")

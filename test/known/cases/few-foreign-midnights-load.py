@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Two visits of 2 December, kept as Berlin's midnights and written in UTC, land on 1 December."""
+"""Two visits of 2 December, kept as Berlin's midnights and written in UTC, land on 1 December.
+
+The schema was not drafted, and has no setting midnight.
+"""
 
 from lab import Cluster, verdict, write
 
