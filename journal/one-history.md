@@ -41,6 +41,9 @@ Steps 1 and 2 use the limit without the [delay](days-per-year.md#patients-in-ste
 
 A node of release 0.6.0 could not apply this, so a merge waits until every node is upgraded. Erasures don't wait.
 
+The old slot's record was never deleted. So repeating a pair that release 0.6.0 merged carries its days now. To do that twice changes nothing,
+unless a reclaim has freed some of those days, which then count again.
+
 ### What a merge must still drop
 
 Two IDs can together have more days or rows than one patient may. Every price assumes the limit, so keeping those rows would pass the cap.
@@ -73,3 +76,14 @@ A key with the patient's ID differs between two IDs of one person, so a load tha
 and a row that also moved to another day counted twice. It now covers the whole table, unless the key includes the day.
 It reads only the segments' patients at first, and only if the load has a row of a merged person.
 A load that replaces days has no other way to say that a row is new. So it stops only if a row outside its days also has the same values.
+
+## What no fix can reach
+
+| Fault | Why |
+|---|---|
+| A person under two IDs loses four times as much | Their rows are byte for byte those of two people. To price every patient as two would cost four times the ρ, and fail again at three IDs. A merge ends it for later jobs. |
+| Two senders with no source use one ID for two people | Two such files are byte for byte one sender's files of two nights. Only the loader's user could differ, and stewards who take turns differ too, while two senders behind one steward don't. So asking by user would stop ordinary loads and miss the usual case. |
+| Days that release 0.3.0 filled can lose one reserve more than the cap | Those answers are released, and [the migration has shown the sizes](reserve-for-sizes.md#what-is-left). Neither can be taken back. |
+| A merge's days lose their rows if every copy of its parcel is lost | Any load's do. The parcel has as many copies, and is in the vault. |
+
+These were reasoned, and not built.

@@ -64,6 +64,9 @@ func (l *loader) readFurtherFiles(ctx context.Context, coded apitypes.LoadTicket
 	if len(l.options.With) > 0 && coded.Source != "" {
 		return errors.New("--with is for a load that has no source")
 	}
+	if len(l.options.With) > 0 && coded.NeedsOwnIDs && slices.Max(l.rows.Counts()) > 0 {
+		return fmt.Errorf("every source of %s has its own IDs, so the rows of %s would be other people's; give each source's rows with --with, and leave only a header there", l.dataset, l.path)
+	}
 	request := l.request()
 	request.Revision = &coded.Revision
 	l.withIDsOf, err = ticketsFor(ctx, l.cluster, l.dataset, request, l.options.With, func(file SourceFile, ticket apitypes.LoadTicket) error {

@@ -91,6 +91,8 @@ type LoadTicket struct {
 	IsUpgraded   bool   `json:"is_upgraded,omitempty" doc:"For the ration command of release 0.5.0, which sends lacked_columns only if this is true. It is false if that command would ignore a rule of the table."`
 	NeedsRelease int    `json:"needs_release,omitempty" doc:"The oldest release, such as 7 for 0.7.0, whose loader follows every rule of the table. If it is present, the commit must have release."`
 
+	NeedsOwnIDs bool `json:"needs_own_ids,omitempty" doc:"No sender uses the shared IDs, so a load with no source may have only the rows of with_ids_of."`
+
 	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false during an upgrade from 0.5.0."`
 	TakesNamedDays   bool `json:"takes_named_days,omitempty" doc:"A commit may have named_days. It is true for spans with a start and an end, once every node has release 0.7.0."`
 

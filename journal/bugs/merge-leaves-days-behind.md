@@ -8,4 +8,4 @@ A renumbering of 50 patients at their limit also dropped a visit of about half o
 **Fix.** It [carries the whole record of days](../one-history.md#kept-days). `TestARenumberedPatientKeepsEveryRowAndGetsNoDayBack` and the bucket's twin show it.
 
 **Cost.** A merge's parcel has 8 more bytes for each of an old ID's days. Merges are refused during a rolling upgrade.
-Merges that release 0.6.0 made are not redone.
+A merge of release 0.6.0 gets its days when its pair is sent again, as `test/known/mended/repeated-merge-carries-an-old-ids-days.py` shows. The rows that it dropped must be loaded again.

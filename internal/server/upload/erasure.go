@@ -91,7 +91,7 @@ type erasure struct {
 
 	// The rest is set by plan, for the load that is to directly follow a dataset's.
 	patients []uint64        // to erase, with the IDs that are merged away
-	rows     bucket.Transfer // nil unless there is a new pair
+	rows     bucket.Transfer // nil unless some ID is to move
 	listing  *catalog.Listing
 	outcome  apitypes.ErasureOutcome
 }
@@ -130,7 +130,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 		return nil
 	}
 
-	asked := bucket.Lookup{Patients: slices.Clone(e.patients), ForMerge: readsRows && len(pairs.fresh) > 0, WithDays: true, MostBytes: mostMovedBytes}
+	asked := bucket.Lookup{Patients: slices.Clone(e.patients), Leaving: pairs.unfinished, ForMerge: readsRows && pairs.movesAny(), WithDays: true, MostBytes: mostMovedBytes}
 	for _, pair := range pairs.fresh {
 		asked.Patients, asked.Leaving = append(asked.Patients, pair.From, pair.Into), append(asked.Leaving, pair.From)
 	}
@@ -156,7 +156,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 
 // planMerges erases each person of whose IDs any is erased, and moves the other people's rows.
 func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased func(uint64) bool) {
-	if len(pairs.fresh) == 0 {
+	if !pairs.movesAny() {
 		return
 	}
 	gone := map[uint64]bool{}

@@ -205,6 +205,7 @@ func TestNobodyJoinsSourcesWithOwnIDsUndeclared(t *testing.T) {
 	c.isUndeclared(err)
 
 	replaces := load.Options{AllowFewer: true, With: map[string]load.SourceFile{"north": {Path: c.write([]string{row})}}}
+	c.says("would be other people's", c.loadAs(replaces, row))
 	c.check(c.loadAs(replaces, ""))
 	c.isUndeclared(c.loadAs(load.Options{Append: true}, row))
 	c.isUndeclared(c.loadAs(load.Options{AllowFewer: true}, row))

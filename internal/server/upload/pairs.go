@@ -19,12 +19,17 @@ type pairing struct {
 	next map[uint64]uint64
 	// fresh has each of those, in the request's order, with the ID that is kept in the end.
 	fresh []catalog.Pair
+	// unfinished has the request's old IDs that release 0.6.0 merged. Their days have stayed behind, unless the pair was repeated since.
+	unfinished []uint64
 }
 
 // resolvePairs refuses pairs that keep no ID of a person, or that give one ID to two people.
 func resolvePairs(earlier *catalog.Aliases, pairs []catalog.Pair) (*pairing, error) {
 	p := &pairing{earlier: earlier, next: map[uint64]uint64{}}
 	for i, pair := range pairs {
+		if earlier.OriginOf(pair.From).IsBorrowed {
+			p.unfinished = append(p.unfinished, pair.From)
+		}
 		_, isRepeated := p.next[pair.From]
 		if isRepeated || earlier.Kept(pair.From) != pair.From || earlier.Kept(pair.Into) == pair.From {
 			continue
@@ -51,6 +56,9 @@ func resolvePairs(earlier *catalog.Aliases, pairs []catalog.Pair) (*pairing, err
 	}
 	return p, nil
 }
+
+// movesAny reports whether some ID's rows or days are to move.
+func (p *pairing) movesAny() bool { return len(p.fresh)+len(p.unfinished) > 0 }
 
 // kept returns the ID that a patient has after the pairs so far. It shortens the chain that it follows.
 func (p *pairing) kept(patient uint64) uint64 {

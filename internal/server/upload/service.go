@@ -109,6 +109,7 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 		reply.NeedsRelease = reply.Schema.LoaderRelease()
 	}
 	reply.TakesNamedDays = view.Allows(catalog.Release070) && hasLastingSpans(reply.Schema)
+	reply.NeedsOwnIDs = t.Source == "" && dataset.Senders.HasOnlyOwnIDs()
 	reply.EarlierReadings, reply.Vocabulary = t.earlierReadings(dataset), dataset.SchemaAt(t.Revision).Vocabulary
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
 		reply.LoadedDays += run.Len()
