@@ -91,7 +91,7 @@ func (st *sharedTables) match(ctx context.Context, p prepared, question *free.Qu
 // unfilledDays spans those of a job's days that may yet buy more of a shared table which fits it.
 func (st *sharedTables) unfilledDays(p prepared, question *free.Question) day.Range {
 	unfilled := day.Range{First: p.Days.Last + 1, Last: p.Days.First - 1}
-	for _, order := range p.dataset.Settings.Orders() {
+	for _, order := range p.dataset.Orders() {
 		shared := st.stock.Parse(p.dataset.Schema, order.Name)
 		if shared == nil || !question.Fits(shared) {
 			continue
@@ -119,7 +119,7 @@ func (st *sharedTables) expectsPurchase(p prepared, question *free.Question) boo
 			continue
 		}
 		isDue := dataset.Settings.Sharing.Percent > 0 && purchaseDue(dataset, table, dataset.RhythmOf(table), of, has).Before(time.Now())
-		return isDue && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
+		return isDue && slices.ContainsFunc(dataset.Orders(), func(order *budget.Order) bool {
 			shared := st.stock.Parse(dataset.Schema, order.Name)
 			return shared != nil && question.Fits(shared) && order.Covers(p.Days.First, dataset.Newest) && order.Covers(of, dataset.Newest)
 		})

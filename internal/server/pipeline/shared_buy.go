@@ -94,7 +94,7 @@ func (st *sharedTables) isNewest(dataset *catalog.Dataset) bool {
 // buyAll takes the newest run of days first. One whose shard is down does not hold up the others.
 func (r *round) buyAll(ctx context.Context) (err error) {
 	defer bug.Catch(&err)
-	days, orders := r.dataset.UnretiredDays(), r.dataset.Settings.Orders()
+	days, orders := r.dataset.UnretiredDays(), r.dataset.Orders()
 	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.shared.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
 		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.CoversAny(part, r.dataset.Newest) }) {
@@ -136,7 +136,7 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 // orders returns those that can be bought, the rhythm of each of their tables, and the largest Settling among those.
 func (r *round) orders() (orders []*budget.Order, rhythms map[int]catalog.Rhythm, settling int) {
 	rhythms = map[int]catalog.Rhythm{}
-	for _, order := range r.dataset.Settings.Orders() {
+	for _, order := range r.dataset.Orders() {
 		if shared := r.shared.stock.Parse(r.dataset.Schema, order.Name); shared != nil { // new codes may have made it too large
 			rhythm := r.dataset.RhythmOf(shared.Position())
 			orders, rhythms[shared.Position()], settling = append(orders, order), rhythm, max(settling, rhythm.Settling())
