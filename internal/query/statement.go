@@ -130,6 +130,9 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 	if bound.statistic != nil && !bound.rules.Mends(expr.Sampler060) {
 		syntax.Refuse(syntax.Unsupported, bound.statistic.Offset, "statistics need release 0.6.0 on every node")
 	}
+	if bound.statistic != nil {
+		bound.rules.ChangedIn(expr.Sampler070)
+	}
 	if s.tree.IsNew && !bound.rules.Has(expr.Sampler060) {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "this query needs release 0.6.0 on every node")
 	}

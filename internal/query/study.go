@@ -53,7 +53,7 @@ func (s *boundStatement) studyRows(days day.Range) *studyRows {
 	for _, column := range r.derived.Program.Columns {
 		r.patients.Aggregates = append(r.patients.Aggregates, cohort.Aggregate{Function: cohort.Max, Value: column.Value})
 	}
-	r.method = study.New(s.statistic, r.derived.Inputs)
+	r.method = study.New(s.statistic, r.derived.Inputs, &s.rules)
 	return r
 }
 
@@ -167,7 +167,8 @@ func (pass *studyPass) partOf(ask privacy.Ask) privacy.Ask {
 	}
 	own := privacy.Ask{Rho: ask.Rho, Error: ask.Error}
 	if rho, err := privacy.ParseRho(string(ask.Rho)); err == nil && pass.Share < 1 {
-		own.Rho = json.Number(max(1, privacy.Rho(pass.Share*float64(rho))).String())
+		// It is a little less, since the shares may add up to just over 1 in floats.
+		own.Rho = json.Number(max(1, privacy.Rho(pass.Share*float64(rho)*(1-1e-12))).String())
 	}
 	if target, err := ask.Error.Float64(); err == nil {
 		passes := pass.method.Passes()

@@ -156,7 +156,7 @@ func TestAnEarlierScoreGivesTheEffectThatItsCovariatesDo(t *testing.T) {
 		return clinic.DecodeAnswer(plan.ReleaseParts(runWith(plan, privacy.Seed{}, b.onSegments(ward)), privacy.Seed{}, nil)).Rows
 	}
 	const effect, covariates = "adjusted_effect(c, treatment => treated, time => days, event => high, ", "covariates => (amount, code < 'b' AS early))"
-	model := exactly("logistic_regression(c, outcome => treated, " + covariates)
+	model := exactly("logistic_regression((SELECT * FROM c WHERE days >= 0 AND high IS NOT NULL) followed, outcome => treated, " + covariates)
 	got := exactly(effect + fmt.Sprintf("log_odds => %.6f + %.6f * amount + %.6f * (code < 'b')::int)", model[0][2], model[1][2], model[2][2]))
 	if want := exactly(effect + covariates); math.Abs(got[0][3].(float64)/want[0][3].(float64)-1) > 0.005 {
 		t.Errorf("got %v, want %v", got, want)
@@ -190,20 +190,22 @@ func TestEachSettingMakesAnotherStatistic(t *testing.T) {
 func TestRefusalsOfStatistics(t *testing.T) {
 	t.Parallel()
 	for call, want := range map[string]string{
-		"* FROM table_one(visits)":                                      "one row for each patient",
-		"* FROM table_one((SELECT code, COUNT(*) FROM c GROUP BY 1) t)": "totals across patients",
-		"value FROM table_one(c)":                                       "whole query",
-		"* FROM table_one(c) WHERE high":                                "whole query",
-		"* FROM (SELECT * FROM table_one(c)) t":                         "whole query",
-		"* FROM table_one(c), c d":                                      "whole query",
-		"* FROM table_one(c, high)":                                     "by name",
-		"* FROM table_one(c, with => high)":                             "use by, covariates",
-		"* FROM table_one(c, by => amount)":                             "bands",
-		"* FROM table_one(c, by => high AS level)":                      "two columns",
-		"* FROM table_one(c, covariates => amount + 1)":                 "needs a name",
-		"* FROM table_one(c, covariates => day)":                        "is a date",
-		"* FROM table_one(c, covariates => patient_id)":                 syntax.ProtectedColumn,
-		"* FROM table_one(c, covariates => COUNT(*))":                   syntax.Misplaced,
+		"* FROM table_one(visits)":                                                   "one row for each patient",
+		"* FROM table_one((SELECT code, COUNT(*) FROM c GROUP BY 1) t)":              "totals across patients",
+		"value FROM table_one(c)":                                                    "whole query",
+		"* FROM table_one((SELECT DISTINCT amount FROM c) d)":                        syntax.RawRows,
+		"* FROM table_one((SELECT c.amount FROM c JOIN drugs USING (patient_id)) d)": "one row for each patient",
+		"* FROM table_one(c) WHERE high":                                             "whole query",
+		"* FROM (SELECT * FROM table_one(c)) t":                                      "whole query",
+		"* FROM table_one(c), c d":                                                   "whole query",
+		"* FROM table_one(c, high)":                                                  "by name",
+		"* FROM table_one(c, with => high)":                                          "use by, covariates",
+		"* FROM table_one(c, by => amount)":                                          "bands",
+		"* FROM table_one(c, by => high AS level)":                                   "two columns",
+		"* FROM table_one(c, covariates => amount + 1)":                              "needs a name",
+		"* FROM table_one(c, covariates => day)":                                     "is a date",
+		"* FROM table_one(c, covariates => patient_id)":                              syntax.ProtectedColumn,
+		"* FROM table_one(c, covariates => COUNT(*))":                                syntax.Misplaced,
 		"* FROM adjusted_effect(c, treatment => treated, time => days, event => high, log_odds => amount, covariates => code)": "takes the place",
 		"* FROM kaplan_meier(c, time => days)":                                              "needs the argument event",
 		"* FROM kaplan_meier(c, time => days, event => amount)":                             "true or false",

@@ -67,13 +67,30 @@ func (s *Study) Release(job Job) []byte {
 				cell.Value = expr.Real(shortened(cell.Value.Float()))
 			}
 			if values = append(s.appendValue(values, cell.Value, c.Value.Type), ','); c.Noisy {
-				intervals = append(s.appendEnds(intervals, expr.Between(expr.Real(shortened(cell.Low)), expr.Real(shortened(cell.High)))), ',')
+				intervals = append(s.appendEnds(intervals, s.endsOf(cell)), ',')
 			} else {
 				intervals = append(intervals, "null,"...)
 			}
 		}
 		return values, intervals, false
 	})
+}
+
+// endsOf shortens a cell's ends outwards, so that they hold all that they held.
+func (s *Study) endsOf(cell study.Cell) expr.Range {
+	if !s.Rules.Has(expr.Sampler070) {
+		return expr.Between(expr.Real(shortened(cell.Low)), expr.Real(shortened(cell.High)))
+	}
+	return expr.Between(expr.Real(0-shortenedUp(-cell.Low)), expr.Real(shortenedUp(cell.High)))
+}
+
+// shortenedUp is shortened, but never below x.
+func shortenedUp(x float64) float64 {
+	short := shortened(x)
+	for step := max(math.Abs(x)/2e7, 1e-20); short < x; step *= 2 {
+		short = shortened(x + step)
+	}
+	return short
 }
 
 // shortened keeps seven digits, and at most twenty places.

@@ -30,6 +30,7 @@ type Input struct {
 	MayBeNull, ShowsNull bool
 
 	value *cohort.Expr
+	is060 bool
 }
 
 func (in *Input) isCategory() bool { return in.Type == expr.Text || in.IsConcept }
@@ -45,9 +46,15 @@ var methods = map[string]func(*call) Method{
 	"logistic_regression": newRegression(newLogistic), "poisson_regression": newRegression(newPoisson), "linear_regression": newRegression(newLinear),
 }
 
+// methods060 are in the files that end in 060. They serve only jobs that were charged under that release, which must keep their bytes.
+var methods060 = map[string]func(*call) Method{
+	"table_one": newTableOne060, "incidence_rate": newRates060, "kaplan_meier": newCurves060, "adjusted_effect": newEffect060,
+	"logistic_regression": newRegression060(newLogistic), "poisson_regression": newRegression060(newPoisson), "linear_regression": newRegression060(newLinear),
+}
+
 // New returns the Method of a statistic with some inputs. It reports faults through syntax.Refuse.
-func New(statistic *syntax.Statistic, inputs []Input) Method {
-	return (&call{Statistic: statistic, inputs: slices.Clone(inputs)}).method()
+func New(statistic *syntax.Statistic, inputs []Input, rules *expr.Rules) Method {
+	return (&call{Statistic: statistic, inputs: slices.Clone(inputs), is060: !rules.Has(expr.Sampler070)}).method()
 }
 
 // ColumnsOf returns the Columns of New's Method. It needs only the inputs' names and types, since their ranges can follow from a job's days.
@@ -63,9 +70,13 @@ func ColumnsOf(statistic *syntax.Statistic, inputs []Input) []Column {
 func (c *call) method() Method {
 	c.known = map[string]bool{}
 	for i := range c.inputs {
-		c.inputs[i].value = cohort.At(i)
+		c.inputs[i].value, c.inputs[i].is060 = cohort.At(i), c.is060
 	}
-	method := methods[c.Name](c)
+	newMethod := methods[c.Name]
+	if c.is060 {
+		newMethod = methods060[c.Name]
+	}
+	method := newMethod(c)
 	for _, argument := range c.Arguments {
 		if !c.known[argument.Name] {
 			syntax.Refuse(syntax.BadSyntax, argument.Offset, "%s has no such argument: use %s", c.Name, strings.Join(slices.Sorted(maps.Keys(c.known)), ", "))
@@ -88,6 +99,7 @@ type call struct {
 	known  map[string]bool // the arguments that the Method has asked for
 	// isOutline says that each input has been given one level and a range of 0 to 1.
 	isOutline bool
+	is060     bool
 }
 
 func (c *call) argument(name string) *syntax.Argument {
@@ -225,6 +237,9 @@ func rulerOf(in *Input, mostSteps int64) ruler {
 		syntax.Refuse(syntax.NeedsBound, in.Offset, "%.80q has so wide a range that its result would be only noise: bound it with LEAST and GREATEST", in.Name)
 	}
 	step := (width + mostSteps - 1) / mostSteps
+	if !in.is060 {
+		step |= 1 // so that no value lies halfway, and rounding has no direction
+	}
 	return ruler{step, (width + step - 1) / step}
 }
 

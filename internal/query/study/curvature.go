@@ -156,18 +156,6 @@ func (c *curvature) times(step []float64) []float64 {
 	return product
 }
 
-// samplingOf returns the variance of the score in some direction, if it is the curvature's but for a part along each term.
-func (c *curvature) samplingOf(direction, parts []float64) float64 {
-	variance, scaled := float64(c.total*square(float64(c.constant*direction[0])+dot(c.means, direction[1:]))), slices.Clone(direction[1:])
-	for j, part := range parts {
-		scaled[j] *= math.Sqrt(part)
-	}
-	for _, a := range c.axes {
-		variance += float64(max(a.value, c.edge) * square(dot(a.direction, scaled)))
-	}
-	return variance
-}
-
 // spreadOf returns the variance of a step in the predictor, among the patients as the curvature weighs them.
 func (c *curvature) spreadOf(step []float64) float64 {
 	const most = 16
@@ -176,12 +164,6 @@ func (c *curvature) spreadOf(step []float64) float64 {
 		squares += float64(a.value * square(dot(a.direction, step[1:])))
 	}
 	return max(0, limit(squares/c.total, most))
-}
-
-// isMostlyFlat reports whether the axes that may be flat give a combination most of its noise.
-func (c *curvature) isMostlyFlat(combination []float64) bool {
-	moved := c.inverse(combination, c.edge)
-	return 2*c.onFlatAxes(combination)/square(c.edge) > dot(moved, moved)
 }
 
 // onFlatAxes returns the squared length of a combination's part on the axes that may be flat.
@@ -193,4 +175,20 @@ func (c *curvature) onFlatAxes(combination []float64) (squares float64) {
 		}
 	}
 	return squares
+}
+
+// isFlat reports whether the axes that may be flat give a combination most of its noise.
+// Noise alone gives each of them a slight link with every term, which does not count.
+func (c *curvature) isFlat(combination []float64) bool {
+	const beyondChance = 3
+	centred := c.centred(combination)
+	onOthers, chance := square(combination[0]/(square(c.constant)*c.total)), 0.0
+	for _, a := range c.axes {
+		if a.value < c.edge {
+			chance += float64(beyondChance * c.noise)
+		} else {
+			onOthers += square(dot(centred, a.direction) / a.value)
+		}
+	}
+	return !(c.onFlatAxes(combination) <= (square(c.edge)+chance)*onOthers)
 }

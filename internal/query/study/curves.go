@@ -6,236 +6,148 @@ import (
 
 	"ration/internal/cohort"
 	"ration/internal/query/expr"
-	"ration/internal/query/syntax"
 )
 
 // curves gives each group's Kaplan-Meier curve, its Aalen-Johansen risk of the event, and a log-rank test against the first group.
 //
-// A patient is in one cell of a histogram: by group, by how their follow-up ended, and by the step in which it did. A curve needs running
-// sums of those counts, whose noise would grow with the steps. So each series of counts is released through the square root of the matrix
-// of running sums, and the noise of a running sum then grows only as their logarithm. A patient's vector is a column of that root.
+// It counts on a finer grid than it shows. The order of events and censoring is unknown within a place of several days,
+// so the intervals and the test allow for any order. Day 0 and each step's last day have places of their own, since follow-up often ends there.
 type curves struct {
-	followUp
-	competing *Input // may be nil
-	by        groups
-	every     int64 // days in a step, but for the last
-	steps     int
-	root      []int64 // the root's first column, which has a place for each step and one for the patients who outlast them
-	pass      Pass
+	*series
+	lastDays   []int64 // of each place
+	lastPlaces []int   // of each step
 }
 
-// How follow-up ends. Each ending is a series of a group's histogram.
-const (
-	censored = iota
-	hadEvent
-	hadCompeting
-)
-
-// mostCurvePoints bounds the steps of all groups. The work on a result grows as their square.
-const mostCurvePoints = 2400
-
 func newCurves(c *call) Method {
-	k := &curves{followUp: c.followUp(), competing: c.optional("competing").mustBeTest(), by: c.groups("by")}
-	const usualSteps = 24
-	for _, k.every = range []int64{1, 7, 30, 90, 365, 1826, 3653} {
-		if k.until <= usualSteps*k.every {
-			break
+	// The work on a result grows as the square of a group's places, so many steps or groups get fewer parts.
+	const usualParts, placesInGroup, placesInAll = 12, 600, 12_000
+	k := &curves{series: c.series(), lastDays: []int64{0}}
+	parts := int64(min(max(min(placesInGroup, placesInAll/k.by.count())/k.steps-1, 1), usualParts))
+	widest, day := max(1, (k.every-1+parts-1)/parts), int64(0)
+	for step := range k.steps {
+		last := k.dayOf(step)
+		for day < last-1 { // the first places are narrower still, since hazards are often highest there
+			day = min(day+min(max(day/parts, 1), widest), last-1)
+			k.lastDays = append(k.lastDays, day)
 		}
+		day, k.lastPlaces, k.lastDays = last, append(k.lastPlaces, len(k.lastDays)), append(k.lastDays, last)
 	}
-	k.every = c.whole("every", k.every)
-	if k.steps = int((k.until + k.every - 1) / k.every); k.steps*max(2, k.by.count()) > mostCurvePoints {
-		syntax.Refuse(syntax.TooLarge, c.Offset, "these curves may have %d steps each, and would have %d: raise every, or lower until", mostCurvePoints/max(2, k.by.count()), k.steps)
-	}
-	var squaredBound float64
-	for i, entry := 0, float64(one); i <= k.steps; i++ {
-		k.root, squaredBound = append(k.root, int64(entry)), squaredBound+square(entry)
-		entry = entry * float64(2*i+1) / float64(2*i+2)
-	}
-	cells := k.by.count() * k.endings() * len(k.root)
-	k.pass = Pass{Cells: cells, Released: cells, Bound: math.Sqrt(squaredBound), Share: 1}
+	k.layOut(len(k.lastDays))
 	return k
 }
 
-func (k *curves) endings() int {
-	if k.competing == nil {
-		return hadCompeting
-	}
-	return hadCompeting + 1
-}
-
-func (k *curves) weigh(add func(released, total int, weight int64)) {
-	for cell := range k.pass.Cells {
-		for later, weight := range k.root[:len(k.root)-cell%len(k.root)] {
-			add(cell+later, k.pass.Total(cell, Patients), weight)
+func (k *curves) Row([]Noisy) Row {
+	place := k.time.value
+	if int64(len(k.lastDays)) <= k.until {
+		place = &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{clamp(place, 0, k.until)}}
+		for i, last := range k.lastDays {
+			place.Spans = append(place.Spans, cohort.Span{First: last + 1 - k.daysIn(i), Last: last, Value: int64(i)})
 		}
 	}
-}
-
-func (k *curves) Passes() []Pass { return []Pass{k.pass} }
-func (k *curves) MostRows() int  { return k.by.count() * k.steps }
-
-func (k *curves) Row([]Noisy) Row {
 	ending := number(censored)
 	if k.competing != nil {
 		ending = choose(k.competing.value, number(hadCompeting), ending)
 	}
-	step := apply(cohort.FloorDivide, apply(cohort.Greatest, apply(cohort.Subtract, k.time.value, number(1)), number(0)), number(k.every))
-	// Many patients are censored on the very last day, where a cohort caps its times. They have outlasted the step, and not just half of it.
 	ending = choose(k.event.value, number(hadEvent), ending)
-	isWithin := apply(cohort.Less, k.time.value, choose(apply(cohort.Equal, ending, number(censored)), number(k.until), number(k.until+1)))
-	place := choose(isWithin, digits(ending, len(k.root), step), number(int64(k.steps)))
-	return Row{Cell: choose(k.isKnown(), digits(k.by.index(), k.endings()*len(k.root), place), null), Weigh: k.weigh}
+	cell := choose(k.endsInTime(), digits(ending, len(k.root), place), number(int64(len(k.lastDays))))
+	return Row{Cell: choose(k.isKnown(), digits(k.by.index(), k.endings()*len(k.root), cell), null), Weigh: k.weigh}
 }
 
-func (k *curves) Accuracy() Accuracy {
-	return Accuracy{"risk", k.pass.Bound / one / one, math.Sqrt(usualRisk * (1 - usualRisk)), "it is a tenth at the last step, and few are censored before that"}
-}
-
-func (k *curves) Columns() []Column {
-	columns := append(k.by.columns(), Column{Name: "day", Type: expr.Integer}, estimated("at_risk"), estimated("survival"), estimated("risk"))
-	if k.by != nil {
-		columns = append(columns, Column{Name: "log_rank_p", Type: expr.Float})
+func (k *curves) daysIn(place int) int64 {
+	if place == 0 {
+		return 1
 	}
-	return columns
+	return k.lastDays[place] - k.lastDays[place-1]
 }
 
-// A histogram is one group's counts, series after series.
-type histogram []float64
+// An order says when the censored patients of a place leave it. On any one day, events come first.
+type order int
 
-// riskSet is one step of a histogram.
-type riskSet struct {
-	entering float64 // patients who were followed into it
-	// atRisk counts those who were censored in it for the part of its days that they were followed, if those ends are spread evenly.
-	atRisk, events, ended float64
-}
+const (
+	evenly order = iota
+	beforeEvents
+	afterEvents
+)
 
-func (k *curves) riskSets(h histogram, sets []riskSet) []riskSet {
-	sets = slices.Grow(sets[:0], k.steps)[:k.steps]
-	entering := h[k.steps]
-	for step := k.steps - 1; step >= 0; step-- {
-		left, events := h[step], h[hadEvent*len(k.root)+step]
+func (k *curves) riskSets(h histogram, o order, sets []riskSet) []riskSet {
+	places := len(k.lastDays)
+	sets = slices.Grow(sets[:0], places)[:places]
+	entering := h[places]
+	for place := places - 1; place >= 0; place-- {
+		left, events := h[place], h[hadEvent*len(k.root)+place]
 		ended := events
 		if k.competing != nil {
-			ended += h[hadCompeting*len(k.root)+step]
+			ended += h[hadCompeting*len(k.root)+place]
 		}
-		days := float64(k.dayOf(step) - int64(step)*k.every)
 		entering += left + ended
-		sets[step] = riskSet{entering, entering - left*(days-1)/(2*days), events, ended}
+		sets[place] = riskSet{entering, entering, events, ended}
+		if days := float64(k.daysIn(place)); days > 1 && o == beforeEvents {
+			sets[place].atRisk -= left
+		} else if days > 1 && o == evenly {
+			sets[place].atRisk -= left * (days - 1) / (2 * days)
+		}
 	}
 	return sets
 }
 
-func (k *curves) dayOf(step int) int64 { return min(k.until, int64(step+1)*k.every) }
-
-// The quantities of a group's curve, each of which has a value for every step.
-const (
-	followed = iota
-	failed   // 1 − survival
-	risk
-	quantities
-)
-
-// trace appends a histogram's quantities, step by step.
-func trace(values []float64, sets []riskSet) []float64 {
-	survival, atRisk := 1.0, 0.0
-	for _, s := range sets {
-		if s.atRisk > fewestAtRisk {
-			survival, atRisk = survival*(1-s.ended/s.atRisk), atRisk+survival*s.events/s.atRisk
+// trace appends the quantities of each step. The curve stays level after the places that are clear of the noise.
+func (k *curves) trace(values []float64, sets []riskSet, clear int) []float64 {
+	survival, risk, place := 1.0, 0.0, 0
+	for _, last := range k.lastPlaces {
+		entering := sets[place].entering
+		for ; place <= last; place++ {
+			if s := sets[place]; place < clear && s.atRisk > fewestAtRisk {
+				survival, risk = survival*(1-s.ended/s.atRisk), risk+survival*s.events/s.atRisk
+			}
 		}
-		values = append(values, s.entering, 1-survival, atRisk)
+		values = append(values, entering, 1-survival, risk)
 	}
 	return values
 }
 
-// fewestAtRisk is below any true number that is not 0.
-const fewestAtRisk = 0.25
-
-// An outcome computes some quantities from the histograms of one or two groups, side by side.
-type outcome func(values []float64, h histogram) []float64
-
-// estimates returns an outcome with its two variances, which follow from its derivatives. Counts are sampled as Poisson's are,
-// about some smoothed ones. The noise of each released coordinate moves a series' later counts by a column of the root's inverse.
-func (k *curves) estimates(of outcome, h, smooth histogram, noise float64) []estimate {
-	const nudge = 1e-3
-	base := of(nil, h)
-	estimates, moved, values := make([]estimate, len(base)), slices.Clone(h), []float64(nil)
-	vary := func(cell int, direction []float64, add func(e *estimate, squaredSlope float64)) {
-		direction = direction[:min(len(direction), len(k.root)-cell%len(k.root))]
-		for later, by := range direction {
-			moved[cell+later] += float64(nudge * by)
-		}
-		values = of(values[:0], moved)
-		for i, value := range values {
-			add(&estimates[i], square((value-base[i])/nudge))
-		}
-		copy(moved[cell:cell+len(direction)], h[cell:])
-	}
-	inverse := k.inverseRoot()
-	for cell := range h {
-		vary(cell, inverse, func(e *estimate, squaredSlope float64) { e.noise += float64(noise * squaredSlope) })
-		vary(cell, inverse[:1], func(e *estimate, squaredSlope float64) { e.sampling += float64(smooth[cell] * squaredSlope) })
-	}
-	for i, value := range base {
-		estimates[i].value = value
-	}
-	return estimates
-}
-
-func (k *curves) inverseRoot() []float64 {
-	inverse := []float64{1}
-	for i := 1; i < len(k.root); i++ {
-		inverse = append(inverse, inverse[i-1]*float64(2*i-3)/float64(2*i))
-	}
-	return inverse
-}
-
-// histograms undoes the root. It also returns the nearest counts that are not negative.
-func (k *curves) histograms(vector []float64) (counts, smooth []histogram) {
-	inverse := k.inverseRoot()
-	var all, allSmooth histogram
-	for series := range slices.Chunk(vector, len(k.root)) {
-		sums, sum := make([]float64, len(series)), 0.0
-		for step := range series {
-			count := 0.0
-			for back, by := range inverse[:step+1] {
-				count += float64(by * series[step-back])
+// enteringNoise returns the variance of those who enter each place, in units of the released noise's.
+func (k *curves) enteringNoise() []float64 {
+	variances := make([]float64, len(k.lastDays))
+	for place := range variances {
+		for released := range k.root {
+			weight := k.root[len(k.root)-1-released]
+			if released < place {
+				weight -= k.root[place-1-released]
 			}
-			sum += count
-			all, sums[step] = append(all, count), sum
-		}
-		before := 0.0
-		for _, sum := range rising(sums) {
-			allSmooth, before = append(allSmooth, max(0, sum)-before), max(0, sum)
+			variances[place] += float64(float64(k.endings()) * square(float64(weight)/one))
 		}
 	}
-	size := k.endings() * len(k.root)
-	return slices.Collect(slices.Chunk(all, size)), slices.Collect(slices.Chunk(allSmooth, size))
+	return variances
+}
+
+// An arm is one group's counts.
+type arm struct {
+	counts, smooth histogram
+	// entering has the patients of each of its first places, as far as they stand clear of the noise.
+	entering []estimate
 }
 
 func (k *curves) Result(passes []Noisy) (table Table) {
 	vector, noise := passes[0].counts()
 	counts, smooth := k.histograms(vector)
+	arms, variances := make([]arm, len(counts)), k.enteringNoise()
 	var tally noiseTally
-	var sets []riskSet
-	curve := func(values []float64, h histogram) []float64 {
-		sets = k.riskSets(h, sets)
-		return trace(values, sets)
-	}
-	for group := range counts {
-		steps := slices.Collect(slices.Chunk(k.estimates(curve, counts[group], smooth[group], noise), quantities))
-		measurable := slices.IndexFunc(steps, func(step []estimate) bool { return !isMeasurable(step[followed]) })
-		if measurable < 0 {
-			measurable = k.steps
-		}
-		failures, risks := risingShares(steps[:measurable], failed), risingShares(steps[:measurable], risk)
-		tests := k.logRank(group, counts, smooth, noise)
-		for step, e := range steps {
-			e[followed].sampling = 0 // it is a fact of these patients
-			row := append(k.by.cells(group), Cell{Value: expr.Whole(k.dayOf(step))}, e[followed].notNegative(), unknown, unknown)
-			if step < measurable {
-				row[len(row)-2], row[len(row)-1] = between(1-failures[step].Value.Float(), 1-failures[step].High, 1-failures[step].Low), risks[step]
-				tally.add(e[risk])
+	for group := range arms {
+		a := &arms[group]
+		a.counts, a.smooth = counts[group], smooth[group]
+		for place, s := range k.riskSets(a.counts, evenly, nil) {
+			entering := estimate{value: s.entering, noise: noise * variances[place]}
+			if !isMeasurable(entering) {
+				break
 			}
+			a.entering = append(a.entering, entering)
+		}
+		tests := slices.Repeat([]Cell{{Value: expr.Null}}, k.steps)
+		if group > 0 {
+			k.logRank(tests, arms[0], *a, noise)
+		}
+		for step, cells := range k.curveOf(*a, noise, &tally) {
+			row := slices.Concat(k.by.cells(group), []Cell{{Value: expr.Whole(k.dayOf(step))}}, cells)
 			if k.by != nil {
 				row = append(row, tests[step])
 			}
@@ -246,55 +158,118 @@ func (k *curves) Result(passes []Noisy) (table Table) {
 	return table
 }
 
-// risingShares returns a quantity's cells, whose values never fall. Each interval is about the raw estimate, whose errors are known.
-func risingShares(steps [][]estimate, quantity int) (cells []Cell) {
-	raw := make([]float64, len(steps))
-	for i, step := range steps {
-		raw[i] = step[quantity].value
-	}
-	for i, value := range rising(raw) {
-		// These are as many patients as would give a plain share the same variance. It lies between those who started and those who are left.
-		e, patients := steps[i][quantity], steps[i][followed].value
-		if value > 0 && value < 1 && e.sampling > 0 {
-			patients = min(max(value*(1-value)/e.sampling, min(patients, steps[0][followed].value)/2), steps[0][followed].value)
+// curveOf returns the patients, the survival and the risk of each step.
+func (k *curves) curveOf(a arm, noise float64, tally *noiseTally) (rows [][]Cell) {
+	var sets []riskSet
+	under := func(o order) outcome {
+		return func(values []float64, h histogram) []float64 {
+			sets = k.riskSets(h, o, sets)
+			return k.trace(values, sets, len(a.entering))
 		}
-		ends := share(e.value, patients, e.noise)
-		cells = append(cells, between(min(max(value, 0), 1), ends.Low, ends.High).cut(0, 1))
+	}
+	estimates := k.estimates(under(evenly), a.counts, a.smooth, noise)
+	biases := biasesOf(under(evenly)(nil, a.smooth), under(beforeEvents)(nil, a.smooth), under(afterEvents)(nil, a.smooth))
+	failures, risks := k.risingShares(a, estimates, biases, failed), k.risingShares(a, estimates, biases, risk)
+	for step, last := range k.lastPlaces {
+		patients, failure, own := estimates[step*quantities+followed], failures[step], risks[step]
+		patients.sampling = 0 // it is a fact of these patients
+		// Anything may have become of the patients whom the curve has lost sight of. That is worth showing only if few survived so long.
+		const mostUnseen = 0.1
+		if isLost := last >= len(a.entering); isLost && failure.Low >= 1-mostUnseen {
+			failure.High, own.High = 1, min(1, own.High+1-failure.Low)
+		} else if isLost {
+			rows = append(rows, []Cell{patients.notNegative(), unknown, unknown})
+			continue
+		}
+		tally.add(estimates[step*quantities+risk])
+		rows = append(rows, []Cell{patients.notNegative(), between(1-failure.Value.Float(), 1-failure.High, 1-failure.Low), own})
+	}
+	return rows
+}
+
+// biasesOf returns how far each of some values is from the further of its two extremes.
+func biasesOf(values, one, other []float64) []float64 {
+	for i, value := range values {
+		values[i] = max(math.Abs(one[i]-value), math.Abs(other[i]-value))
+	}
+	return values
+}
+
+// risingShares returns a quantity's cells, whose values never fall. Each interval is about the raw estimate, whose errors are known.
+func (k *curves) risingShares(a arm, estimates []estimate, biases []float64, quantity int) []Cell {
+	cells := slices.Repeat([]Cell{unknown}, k.steps)
+	if a.entering == nil {
+		return cells
+	}
+	raw, precisions := make([]float64, k.steps), make([]float64, k.steps)
+	for step, last := range k.lastPlaces {
+		e, started, left := estimates[step*quantities+quantity], a.entering[0], a.entering[min(last, len(a.entering)-1)]
+		value, survival := min(max(e.value, 0), 1), min(max(1-estimates[step*quantities+failed].value, 0), 1)
+		// These are as many patients as would give a plain share the same variance. If few are left, one event more would move it far.
+		patients := min(started.value, left.value/survival)
+		if value > 0 && value < 1 && e.sampling > 0 {
+			patients = min(max(value*(1-value)/(e.sampling+float64(square(survival/left.value)/2)), patients/2), started.value)
+		}
+		divisor := min(started.noise/square(started.value), left.noise/square(left.value))
+		ends := fieller(value, e.noise+float64(divisor*square(value)), 1/patients-float64(2*divisor*value), divisor-1/patients)
+		bias := biases[step*quantities+quantity]
+		cells[step].Low, cells[step].High = value-reachWith(value-ends.Low, bias), value+reachWith(ends.High-value, bias)
+		raw[step], precisions[step] = e.value, 1/(e.noise+e.sampling+square(1/started.value))
+	}
+	for step, value := range rising(raw, precisions) {
+		cells[step] = between(min(max(value, 0), 1), cells[step].Low, cells[step].High).cut(0, 1)
 	}
 	return cells
 }
 
-// logRank returns, for each step, the p-value of the test between a group and the first up to that step.
-func (k *curves) logRank(group int, counts, smooth []histogram, noise float64) []Cell {
-	tests := slices.Repeat([]Cell{{Value: expr.Null}}, k.steps)
-	if group == 0 {
-		return tests
-	}
-	// A step counts only if both groups stand clear of the noise in it, which is settled before any derivative is taken.
-	first, own := k.riskSets(smooth[0], nil), k.riskSets(smooth[group], nil)
-	steps, variance, variances := 0, 0.0, []float64(nil)
-	for ; steps < k.steps && isMeasurable(estimate{value: min(first[steps].atRisk, own[steps].atRisk), noise: noise * k.runningVariance()}); steps++ {
-		all, events := first[steps].atRisk+own[steps].atRisk, first[steps].events+own[steps].events
-		variance += events * first[steps].atRisk * own[steps].atRisk * (all - events) / (square(all) * max(1, all-1))
-		variances = append(variances, variance)
-	}
-	excess := func(values []float64, both histogram) []float64 {
-		first, own = k.riskSets(both[:len(both)/2], first), k.riskSets(both[len(both)/2:], own)
-		sum := 0.0
-		for step, s := range own[:steps] {
-			sum += s.events - (s.events+first[step].events)*s.atRisk/(s.atRisk+first[step].atRisk)
-			values = append(values, sum)
-		}
-		return values
-	}
-	estimates := k.estimates(excess, slices.Concat(counts[0], counts[group]), slices.Concat(smooth[0], smooth[group]), noise)
-	for step := range tests {
-		if last := min(step, steps-1); last >= 0 && variances[last]+estimates[last].noise > 0 {
-			tests[step].Value = expr.Real(twoSided(estimates[last].value / math.Sqrt(variances[last]+estimates[last].noise)))
+// logRank sets, for each step, the p-value of the test between two groups up to that step. It covers the places that are clear of the noise in both.
+func (k *curves) logRank(tests []Cell, first, own arm, noise float64) {
+	clear := min(len(first.entering), len(own.entering))
+	var firsts, owns []riskSet
+	// summed adds up a term of each place.
+	summed := func(firstOrder, ownOrder order, term func(first, own riskSet, atRisk float64) float64) outcome {
+		return func(values []float64, both histogram) []float64 {
+			firsts, owns = k.riskSets(both[:len(both)/2], firstOrder, firsts), k.riskSets(both[len(both)/2:], ownOrder, owns)
+			sum, place := 0.0, 0
+			for _, last := range k.lastPlaces {
+				for ; place <= last && place < clear; place++ {
+					if atRisk := firsts[place].atRisk + owns[place].atRisk; atRisk > fewestAtRisk {
+						sum += term(firsts[place], owns[place], atRisk)
+					}
+				}
+				values = append(values, sum)
+			}
+			return values
 		}
 	}
-	return tests
+	excess := func(first, own riskSet, atRisk float64) float64 {
+		return own.events - (own.events+first.events)*own.atRisk/atRisk
+	}
+	variance := func(first, own riskSet, atRisk float64) float64 {
+		events := first.events + own.events
+		return events * first.atRisk * own.atRisk * (atRisk - events) / (square(atRisk) * max(1, atRisk-1))
+	}
+	// The noise in a place's events is also in its patients at risk. Their covariance adds this to the excess.
+	shared := func(first, own riskSet, atRisk float64) float64 {
+		return 2 / math.Pi * noise * (own.atRisk - first.atRisk) / square(atRisk)
+	}
+	counts, smooth := slices.Concat(first.counts, own.counts), slices.Concat(first.smooth, own.smooth)
+	estimates := k.estimates(summed(evenly, evenly, excess), counts, smooth, noise)
+	variances, drifts := summed(evenly, evenly, variance)(nil, smooth), summed(evenly, evenly, shared)(nil, counts)
+	biases := biasesOf(summed(evenly, evenly, excess)(nil, smooth),
+		summed(beforeEvents, afterEvents, excess)(nil, smooth), summed(afterEvents, beforeEvents, excess)(nil, smooth))
+	for step, e := range estimates {
+		if deviation := math.Sqrt(variances[step] + e.noise); deviation > 0 {
+			z, bias := math.Abs(e.value-drifts[step])/deviation, biases[step]/deviation
+			tests[step].Value = expr.Real(beyond(z-bias) + beyond(z+bias))
+		}
+	}
 }
 
-// runningVariance is about that of a running sum of all a group's series, in units of the released noise's.
-func (k *curves) runningVariance() float64 { return float64(k.endings()) * square(k.pass.Bound/one) }
+// beyond returns the chance that a standard normal number is above z.
+func beyond(z float64) float64 {
+	if z < 0 {
+		return 1 - twoSided(z)/2
+	}
+	return twoSided(z) / 2
+}

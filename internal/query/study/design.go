@@ -36,10 +36,11 @@ type design struct {
 	// isComplete is a test that the patient has no NULL among the covariates.
 	isComplete *cohort.Expr
 	inputs     int
+	is060      bool
 }
 
 func (c *call) design() design {
-	d := design{terms: []term{{name: "intercept", level: expr.Null, value: number(1), steps: 1}}, inputs: len(c.inputs)}
+	d := design{terms: []term{{name: "intercept", level: expr.Null, value: number(1), steps: 1}}, inputs: len(c.inputs), is060: c.is060}
 	given := []*cohort.Expr{number(1)}
 	for _, in := range c.covariates() {
 		if !in.isCategory() {
@@ -103,20 +104,6 @@ func (d design) weight(s scaling, values []*cohort.Expr) *cohort.Expr {
 	}
 	const most = radius / unit * radius / unit
 	return apply(cohort.Divide, number(wholeWeight*most), apply(cohort.Greatest, sum(squares), number(most)))
-}
-
-// weightParts returns, for each term but the constant, about what weight the patients who decide its coefficient have, against a usual patient's.
-// The few who pass a rare test have long terms, and so a low weight. The score's variance goes with its square, and the curvature only with the weight.
-func (d design) weightParts(s scaling, means []float64, length float64) (parts []float64) {
-	const usualWeight = 0.9
-	others := float64(len(d.terms)-1) / square(length)
-	weightAt := func(scaled int64) float64 { return min(1, 1/(usualWeight*(square(float64(scaled)/radius)+others))) }
-	for j := 1; j < len(d.terms); j++ {
-		if parts = append(parts, 1); d.terms[j].isTest() {
-			parts[j-1] = float64((1-means[j])*weightAt(s.slopes[j]-s.shifts[j])) + float64(means[j]*weightAt(s.shifts[j]))
-		}
-	}
-	return parts
 }
 
 // raw returns coefficients of the terms' values, given those of the scaled terms in units of the radius.

@@ -52,11 +52,15 @@ func (c Cell) cut(low, high float64) Cell {
 	return c
 }
 
-// score returns the cell of an estimate of x whose variance is noise + linear·x + quadratic·x². The interval has each x that is close enough to it.
-// A negative estimate counts as 0, as in within. The interval is not cut there.
+// score is fieller for an x that can't be negative. A negative estimate counts as 0, as in within. The interval is not cut there.
 func score(value, noise, linear, quadratic float64) Cell {
+	return fieller(max(value, 0), noise, linear, quadratic)
+}
+
+// fieller returns the cell of an estimate of x whose variance is noise + linear·x + quadratic·x². The interval has each x that is close enough to it.
+// Every division by a noisy number goes through here, with that number's relative variance in quadratic.
+func fieller(value, noise, linear, quadratic float64) Cell {
 	const z2 = Deviations * Deviations
-	value = max(value, 0)
 	a, b, c := 1-float64(z2*quadratic), value+float64(z2/2*linear), square(value)-float64(z2*noise)
 	if a <= 0 { // the divisor may be 0
 		return between(value, math.Inf(-1), math.Inf(1))
@@ -130,22 +134,59 @@ func twoSided(z float64) float64 {
 	return 1 - float64(2*density*sum)
 }
 
-// rising returns the list that never falls and is nearest to one that may, by pooling each run that falls.
-func rising(values []float64) []float64 {
-	type pool struct{ sum, count float64 }
+// rising returns the list that never falls and is nearest to one that may, by pooling each run that falls. Nil weights are all 1.
+func rising(values, weights []float64) []float64 {
+	type pool struct {
+		sum, weight float64
+		count       int
+	}
 	var pools []pool
-	for _, value := range values {
-		last := pool{value, 1}
-		for ; len(pools) > 0 && pools[len(pools)-1].sum/pools[len(pools)-1].count > last.sum/last.count; pools = pools[:len(pools)-1] {
-			last = pool{last.sum + pools[len(pools)-1].sum, last.count + pools[len(pools)-1].count}
+	for i, value := range values {
+		last := pool{value, 1, 1}
+		if weights != nil {
+			last = pool{float64(value * weights[i]), weights[i], 1}
+		}
+		for ; len(pools) > 0; pools = pools[:len(pools)-1] {
+			before := pools[len(pools)-1]
+			if !(before.sum/before.weight > last.sum/last.weight) {
+				break
+			}
+			last = pool{last.sum + before.sum, last.weight + before.weight, last.count + before.count}
 		}
 		pools = append(pools, last)
 	}
 	fitted := make([]float64, 0, len(values))
 	for _, p := range pools {
-		for range int(p.count) {
-			fitted = append(fitted, p.sum/p.count)
+		for range p.count {
+			fitted = append(fitted, p.sum/p.weight)
 		}
 	}
 	return fitted
+}
+
+// upperLimit returns what to take for a variance that was itself released, with noise of some deviation.
+// The margin is what keeps an interval at 95%. It shrinks as that noise becomes small beside the whole variance, of which others is the rest.
+func upperLimit(variance, deviation, others float64) float64 {
+	variance = max(variance, 0)
+	if !(deviation > 0) {
+		return variance
+	}
+	return variance + 2*square(deviation)/(variance+others+deviation)
+}
+
+// reachWith returns how far a 95% interval must reach if its estimate may also have a bias of up to some size.
+func reachWith(reach, bias float64) float64 {
+	const oneSided = 0.84 // a large bias leaves only one side on which to miss
+	if !(reach > 0) {
+		return bias
+	}
+	return bias + float64(reach*(oneSided+(1-oneSided)/square(1+4*bias/reach)))
+}
+
+func (e estimate) plus(other estimate) estimate {
+	return estimate{e.value + other.value, e.sampling + other.sampling, e.noise + other.noise}
+}
+
+func (e estimate) times(factor float64) estimate {
+	return estimate{float64(e.value * factor), float64(e.sampling * square(factor)), float64(e.noise * square(factor))}
 }

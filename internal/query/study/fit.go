@@ -17,7 +17,10 @@ type fit struct {
 	room   int64
 	// magnified multiplies each patient's curvature.
 	magnified int64
-	// weightParts has design.weightParts.
+	// forExposure multiplies it again if most patients have a small part of the longest exposure. What then passes the bound is cut,
+	// which can only widen an interval. The residual is left whole, since a weight that followed from the time to an event would bias the fit.
+	forExposure int64
+	// weightParts serves only release 0.6.0.
 	weightParts []float64
 	patients    estimate
 
@@ -37,12 +40,12 @@ type fit struct {
 	spread estimate
 }
 
-// fitTo replays some passes, the first of which is the survey.
+// fitTo replays the search from some passes, the first of which is the survey.
 func (m *model) fitTo(passes []Noisy) *fit {
 	f := m.surveyFit(passes[0])
-	for i, pass := range passes[1:] {
+	for i, pass := range passes[1:min(len(passes), closingPass)] {
 		if pass.Vector != nil {
-			if m.step(f, pass, i); 1+i < curvaturePass {
+			if m.step(f, pass, i); 1+i < scaledPass {
 				m.rescale(f)
 			}
 		}
@@ -64,7 +67,17 @@ func (m *model) surveyFit(survey Noisy) *fit {
 		return 0.5 + sums[next]/patients
 	}
 	outcome, exposure := place(), place()
-	start, variance, usualCurvature := m.start(min(max(outcome/min(max(exposure, doubt), 1), min(doubt, 0.5/float64(m.most))), 1-doubt))
+	usual := max(outcome/min(max(exposure, doubt), 1), min(doubt, 0.5/float64(m.most)))
+	// A patient who was followed for the longest time could expect many events, though each has at most one. Residuals need room for that.
+	leastRoom := 1.0
+	if m.mostExposure > 1 && !m.is060 {
+		const overUsual, mostEvents = 3, 2000
+		usual = min(usual, mostEvents/float64(m.most))
+		leastRoom = max(1, overUsual*usual*float64(m.most))
+	} else {
+		usual = min(usual, 1-doubt)
+	}
+	start, variance, usualCurvature := m.start(usual)
 
 	means, deviations, guessed := []float64{1}, []float64{1}, []int(nil)
 	for _, t := range m.terms[1:] {
@@ -79,24 +92,43 @@ func (m *model) surveyFit(survey Noisy) *fit {
 		means, deviations = append(means, mean*float64(t.steps)), append(deviations, math.Sqrt(spread)*float64(t.steps))
 	}
 
+	if m.surveysSpread() { // at its least, since an outcome may fill very little of its range
+		variance = max(0, float64(place()/4)-square(outcome-0.5)-math.Sqrt(noise)/patients-square(m.grain))
+	}
+
 	// Where the last score's noise would be a small part of its sampling error, the bounds widen, and so weigh fewer patients down.
 	const smallPart, tinyPart = 0.02, 0.001
-	length, last := m.usualLength(), m.passes[len(m.passes)-1]
-	lastNoise := square(length*survey.Deviation/m.passes[0].Bound) * m.passes[0].Share / last.Share
+	length, last, paying := m.usualLength(), m.passes[len(m.passes)-1], m.passes[scaledPass]
+	if !m.is060 {
+		last, paying = m.passes[closingPass], m.passes[closingPass]
+	}
+	lastNoise := square(length*max(1, leastRoom/float64(m.most))*survey.Deviation/m.passes[0].Bound) * m.passes[0].Share / last.Share
 	widening := math.Sqrt(math.Sqrt(max(1, smallPart*patients*variance*min(max(exposure, doubt), 1)/lastNoise)))
 	f := &fit{guessed: guessed, patients: estimate{value: sums[0], noise: noise}, score: make([]float64, len(m.terms)), noise: math.Inf(1)}
+	const overMean = 3
+	if f.forExposure = 1; !m.is060 {
+		f.forExposure = int64(max(1, 1/(overMean*max(exposure, doubt))))
+	}
 	// That raises the curvature's noise faster than a higher cost lowers it, so they widen only while that noise is an ever smaller part too.
-	paying := m.passes[curvaturePass]
 	deviation := survey.Deviation / m.passes[0].Bound * paying.Bound * math.Sqrt(m.passes[0].Share/paying.Share)
 	curvature := patients * usualCurvature * min(max(exposure, doubt), 1)
 	for widening = min(widening, mostLength); ; widening = max(1, 0.9*widening) {
-		unit := m.widen(f, widening, usualCurvature)
+		unit := m.widen(f, widening, leastRoom, usualCurvature)
 		if reach := 2 * math.Sqrt(float64(len(m.terms))) * deviation / (offDiagonal * unit); !(widening > 1 && reach*square(f.length) > tinyPart*curvature/widening) {
 			break
 		}
 	}
+	// A rare test would make its patients' terms so long that they lost most of their weight, and with it their part of the score.
+	const longestTest = 0.75
+	for j, t := range m.terms {
+		if j > 0 && t.isTest() && !m.is060 {
+			deviations[j] = max(deviations[j], max(means[j], 1-means[j])*math.Sqrt(widening)/(longestTest*f.length))
+		}
+	}
 	f.scaling, f.coefficients = m.scalingOf(means, deviations, f.length), make([]float64, len(m.terms))
-	f.weightParts = m.weightParts(f.scaling, means, f.length)
+	if m.is060 {
+		f.weightParts = m.weightParts(f.scaling, means, f.length)
+	}
 	f.curvature.constant = float64(f.slopes[0]) / radius
 	f.coefficients[0] = start * radius / float64(f.slopes[0])
 	return f
@@ -117,22 +149,33 @@ func numberSpread(mean, variance, noise float64, steps int64) (spread float64, i
 const mostLength, mostRoom = 64, 8
 
 // widen sets a fit's bounds to some times their least. It returns what a pass then releases for a curvature of 1.
-func (m *model) widen(f *fit, widening, usualCurvature float64) (unit float64) {
-	f.length, f.room = min(m.usualLength()*widening, mostLength), int64(min(widening, mostRoom))
+func (m *model) widen(f *fit, widening, leastRoom, usualCurvature float64) (unit float64) {
+	f.length, f.room = min(m.usualLength()*widening, mostLength), int64(leastRoom*min(widening, mostRoom))
 	// A rare outcome's curvature is far below its bound, so it is magnified, and cut for the few patients who then pass that.
-	const usualPartOfBound, mostMagnified = 0.2, 64
+	const usualPartOfBound = 0.2
+	mostMagnified := 4096.0
+	if m.is060 {
+		mostMagnified = 64
+	}
 	_, curvatureUnit := m.units(f.room)
 	f.magnified = int64(min(max(usualPartOfBound*mostCurvature/(usualCurvature*curvatureUnit*square(min(widening, mostRoom))), 1), mostMagnified))
-	return curvatureUnit * float64(f.magnified) * radius * radius
+	return curvatureUnit * float64(f.magnified*f.forExposure) * radius * radius
+}
+
+// spreadIn returns the sum of the squared residuals in a later pass.
+func (m *model) spreadIn(f *fit, pass Noisy, number int) estimate {
+	residualUnit, _ := m.units(f.room)
+	unit := float64(m.scoreWeights[number]) * spreadWeight * square(residualUnit) / mostResidual
+	return estimate{value: pass.Vector[0] / unit, noise: square(pass.Deviation / unit)}
 }
 
 // step moves the coefficients by one pass's score.
 func (m *model) step(f *fit, pass Noisy, number int) {
 	scoreWeight, c := float64(m.scoreWeights[number]), &f.curvature
 	residualUnit, curvatureUnit := m.units(f.room)
-	scoreUnit, spreadUnit := scoreWeight*residualUnit*radius, scoreWeight*spreadWeight*square(residualUnit)/mostResidual
-	f.spread = estimate{value: pass.Vector[0] / spreadUnit, noise: square(pass.Deviation / spreadUnit)}
-	c.update(m.reading(pass, scoreWeight, curvatureUnit*float64(f.magnified)), m.drift(f))
+	scoreUnit := scoreWeight * residualUnit * radius
+	f.spread = m.spreadIn(f, pass, number)
+	c.update(m.reading(pass, scoreWeight, curvatureUnit*float64(f.magnified*f.forExposure)), m.drift(f))
 	if number == 0 {
 		f.firstTotal, f.leastTotal = c.total, c.total
 	}
@@ -159,7 +202,7 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	// A step is short along an axis whose curvature is lost in the noise, or along which noise would throw it far, and leaves the rest to later ones.
 	// The last is whole, or it would shrink every effect.
 	const mostNoise = 0.2 // in the predictor, for each deviation of a term
-	least, isLast := max(c.edge, c.reach, math.Sqrt(part*noise)/(mostNoise*f.length)), number == len(m.scoreWeights)-1
+	least, isLast := max(c.edge, c.reach, math.Sqrt(part*noise)/(mostNoise*f.length)), 1+number == closingPass-1
 	if isLast {
 		least = c.edge
 	}
@@ -185,7 +228,11 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 // restrain cuts a step to where the curvature could still be about what it is here.
 // The numbers are cut together, since two that go together may need long steps which nearly cancel.
 func (m *model) restrain(f *fit, step []float64) {
-	const mostForTest, mostForNumbers = 2, 1.5 // in the predictor, and in its deviation
+	const mostForNumbers = 1.5 // in the predictor's deviation
+	mostForTest := 6.0         // in the predictor, before the step is bent
+	if m.is060 {
+		mostForTest = 2
+	}
 	ofNumbers := make([]float64, len(step))
 	for j, t := range m.terms {
 		if step[j] = limit(step[j], math.MaxFloat32); !t.isTest() {
@@ -279,32 +326,8 @@ func (f *fit) shorten(step, surprise []float64) bool {
 	return overshoot > 0
 }
 
-// estimateOf returns a combination of the coefficients.
-func (f *fit) estimateOf(combination []float64) estimate {
-	// Along an axis that may be flat, the predictor could still move by about this much for each deviation.
-	const unseenEffect = 0.5
-	c := &f.curvature
-	moved := c.inverse(combination, c.edge)
-	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total * f.patients.value / f.freedom()
-	e := estimate{dot(combination, f.coefficients), float64(dispersion * c.samplingOf(moved, f.weightParts)), float64(f.noise * dot(moved, moved))}
-	e.noise += float64(c.onFlatAxes(combination) * square(unseenEffect*f.length))
-	e.sampling += square(f.partLeft() * dot(combination, f.lastStep))
-	return e
-}
-
 // freedom returns the patients less the terms.
 func (f *fit) freedom() float64 { return f.patients.value - float64(len(f.slopes)) }
-
-// partLeft returns about how much of its last step the fit may still have to go. Steps fall short on a steep curve, even if noise hides that.
-func (f *fit) partLeft() float64 {
-	switch {
-	case f.isSteep():
-		return 1
-	case f.isMoving:
-		return 0.5
-	}
-	return 0
-}
 
 // isSteep reports whether a logistic model has nearly decided the outcome of half the patients.
 func (f *fit) isSteep() bool { return 2*f.curvature.total < f.firstTotal }

@@ -51,7 +51,7 @@ func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 			got := fit(10_000, 1)
 			squares += math.Pow((got.Value.Float()-truth)/(got.High-got.Low)*2*study.Deviations, 2)
 		}
-		if spread := math.Sqrt(squares / cohorts); spread < 0.8 || spread > 1.15 {
+		if spread := math.Sqrt(squares / cohorts); spread < 0.7 || spread > 1.15 {
 			t.Errorf("%s: the errors are %.2f times what the intervals say", name, spread)
 		}
 	}

@@ -25,11 +25,11 @@ func TestTheMethodsOfRelease060GiveWhatTheyAlwaysGave(t *testing.T) {
 	c.Covariates = []studytest.Column{narrow, cost, c.Covariates[39], c.Band, studytest.Test("nobody", make([]int64, 8000))}
 	for _, call := range slices.Concat(calls, c.Calls()) {
 		for _, rho := range []float64{0.002, 0.1, 5, 1e5} {
-			//OLD
+			call.Is060 = true
 			fmt.Fprintf(hash, "%v", call.Run(rho, random, nil).Table)
 		}
 	}
-	if got := fmt.Sprintf("%x", hash.Sum(nil)); got != "HASH" {
+	if got := fmt.Sprintf("%x", hash.Sum(nil)); got != "0e008d64205e17b228d09f08e4f347683ea624d273edd0289c73412d8f39ad00" {
 		t.Errorf("the answers' hash is %s", got)
 	}
 }

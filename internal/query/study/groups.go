@@ -27,7 +27,10 @@ func levelsOf(in *Input) levels {
 	for _, level := range in.Levels {
 		l.values = append(l.values, level.Value)
 	}
-	if slices.SortFunc(l.values, expr.Compare); in.IsConcept && len(l.values) > 0 && l.values[0] == expr.Whole(0) {
+	if in.Type != expr.Text || in.is060 { // a category's numbers follow its declared order, and any other text's are sorted
+		slices.SortFunc(l.values, expr.Compare)
+	}
+	if in.IsConcept && len(l.values) > 0 && l.values[0] == expr.Whole(0) {
 		l.values = append(l.values[1:], expr.Whole(0)) // it stands for no concept, so nothing should be compared with it
 	}
 	for _, level := range in.Levels {

@@ -14,6 +14,8 @@ import (
 
 var hardCohorts = flag.Int("hard-cohorts", 20, "how many cohorts of each hard kind are drawn at each cost")
 
+var useOld = flag.Bool("release-0.6.0", false, "try the methods of that release, which fail")
+
 // A hardCohort is a kind of cohort that invites a confident wrong answer.
 type hardCohort struct {
 	name, statistic string
@@ -70,7 +72,7 @@ func (h hardCohort) draw(patients int, random *rand.Rand) studytest.Call {
 			columns[i].Values = append(columns[i].Values, min(max(int64(value), columns[i].Low), columns[i].High))
 		}
 	}
-	return studytest.Call{Name: h.statistic, Columns: columns, Settings: h.settings}
+	return studytest.Call{Name: h.statistic, Columns: columns, Settings: h.settings, Is060: *useOld}
 }
 
 func (h hardCohort) check(t *testing.T) {
@@ -332,41 +334,4 @@ func hardDescriptions() []hardCohort {
 			return append(d.followed(0.01+0.03*old), old)
 		}, columns(daysColumn, eventColumn, testAs("strata", "old")), map[string][]float64{"weights": {1, 1}}, []truth{{1, "rate", 25, 0.5}}},
 	}
-}
-
-func TestKnownAFitsIntervalIsTooNarrowForASmallArmThatVariesMore(t *testing.T) {
-	t.Parallel()
-	const cohorts = 100
-	h := hardCohort{statistic: "linear_regression", columns: columns(drugColumn, numberAs("outcome", "pressure", 0, 300)), patient: func(d dice) []float64 {
-		drug := d.chance(0.1)
-		return []float64{drug, d.about(150, 5+15*drug)}
-	}}
-	random, want, held := rand.New(rand.NewPCG(9, 9)), coefficient(1, 0, 0), 0.0
-	for range cohorts {
-		held += is(want.isIn(h.draw(5000, random).Run(infinite, random, nil).At(want.row, want.column)))
-	}
-	if held > 0.85*cohorts {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skipf("KNOWN BUG: %v of %d intervals of 95%% hold", held, cohorts)
-}
-
-func TestKnownAFitCanHaveAnIntervalThoughAnArmHasNoOutcome(t *testing.T) {
-	t.Parallel()
-	const cohorts = 200
-	h := hardCohort{statistic: "logistic_regression", columns: columns(drugColumn, testAs("outcome", "event")), patient: func(d dice) []float64 {
-		drug := d.chance(0.5)
-		return []float64{drug, d.chance(0.2 * (1 - drug))}
-	}}
-	random, want, missed := rand.New(rand.NewPCG(9, 9)), coefficient(1, -infinite, 0), 0
-	call := h.draw(5000, random)
-	for range cohorts {
-		if got := call.Run(0.5, random, nil).At(want.row, want.column); !want.isIn(got) {
-			missed++
-		}
-	}
-	if missed <= cohorts/20 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skipf("KNOWN BUG: %d of %d intervals leave out an odds ratio of 0", missed, cohorts)
 }

@@ -9,7 +9,8 @@ import (
 
 // A model is fitted by Newton's method, from noisy totals. Its first pass surveys the terms and the outcome. Each later one releases the
 // score, which is the sum of weight·residual·z over the patients, and the curvature, which is that of weight·curvature·z·zᵀ.
-// There z is a patient's scaled terms. fit.go turns those into coefficients.
+// There z is a patient's scaled terms. fit.go searches for the coefficients, and certificate.go judges them by the closing passes.
+// The variance's pass has the squared residual in the curvature's place, cut to the same bound.
 //
 // The bound on a later pass follows from design.weight, since weight·|z|² is at most radius² and the weight is at most 1:
 // a patient adds at most mostResidual·radius to the score, mostCurvature·radius to the curvature's moments, and mostCurvature·radius² to its entries.
@@ -46,13 +47,18 @@ const squareUnit, mostSquare = 1 << 8, mostResidual * mostResidual / squareUnit
 // A passShare divides a later pass's part of the cost.
 type passShare struct{ score, curvature float64 }
 
-// surveyShare and passShares add up to 1. Two passes pay for the curvature. The others' serve only if there is next to no noise.
-const surveyShare = 0.06
+// The survey's share, the search's and those of either closing add up to 1.
+const surveyShare = 0.05
 
-var passShares = []passShare{{0.02, 0.06}, {0.04, 0.003}, {0.08, 0.1}, {0.18, 0.15}, {0.304, 0.003}}
+var (
+	searchShares = []passShare{{0.015, 0.04}, {0.02, 0.015}, {0.03, 0.04}, {0.05, 0.01}, {0.09, 0.06}}
+	// A regression closes with two passes, of which the second is for the variance. A propensity score needs none.
+	regressionShares = slices.Concat(searchShares, []passShare{{0.24, 0.12}, {0.17, 0.05}})
+	scoreShares      = slices.Concat(searchShares, []passShare{{0.41, 0.17}})
+)
 
-// curvaturePass is the one that pays most for the curvature, where the survey is 0.
-const curvaturePass = 4
+// These count from the survey, which is 0. Numbers may be scaled again before scaledPass.
+const scaledPass, closingPass, variancePass = 4, 6, 7
 
 // The weights in a later pass. Entries off the diagonal stand for two, and 2·5² is over 7².
 const (
@@ -70,11 +76,14 @@ func (m *model) firstMoment() int { return firstScore + len(m.terms) }
 func (m *model) firstEntry() int  { return m.firstMoment() + len(m.terms) - 1 }
 
 // newModel returns one that takes a part of the cost.
-func newModel(d design, f *family, part float64) *model {
+func newModel(d design, f *family, part float64, shares []passShare) *model {
 	m := &model{design: d, family: f, products: map[product]int{}}
 	later := m.layOut()
 	m.passes = []Pass{m.surveyPass(part * surveyShare)}
-	for _, share := range passShares {
+	if d.is060 {
+		m.passes[0].Share = part * surveyShare060
+	}
+	for _, share := range shares {
 		weight := int64(math.Sqrt(share.score/share.curvature) * curvatureBound / (mostResidual * radius))
 		scoreBound := float64(weight) * mostResidual
 		later.Bound = math.Sqrt(square(curvatureBound) + square(scoreBound*radius) + square(scoreBound*spreadWeight) +
@@ -131,7 +140,7 @@ func (m *model) split(p product) (numbers product, tests []int) {
 }
 
 // A survey has each of its values' place in its range, from −½ to ½, and the count. So its squared bound is 1, and ¼ for each value.
-// They are the outcome, the exposure, and each term but the constant, a number also squared.
+// They are the outcome, the exposure, and each term but the constant, a number also squared. A line's outcome is squared last.
 func (m *model) surveyed() (values []*cohort.Expr, most []int64) {
 	values, most = []*cohort.Expr{clamp(m.outcome, 0, m.most), m.exposure}, []int64{m.most, m.mostExposure}
 	for _, t := range m.terms[1:] {
@@ -140,8 +149,14 @@ func (m *model) surveyed() (values []*cohort.Expr, most []int64) {
 			values, most = append(values, times(fromMiddle, fromMiddle)), append(most, t.steps*t.steps)
 		}
 	}
+	if m.surveysSpread() {
+		fromMiddle := plus(times(values[0], number(2)), number(-m.most))
+		values, most = append(values, times(fromMiddle, fromMiddle)), append(most, m.most*m.most)
+	}
 	return values, most
 }
+
+func (m *model) surveysSpread() bool { return m.ratio == "" && !m.is060 }
 
 func (m *model) surveyPass(share float64) Pass {
 	_, most := m.surveyed()
@@ -187,7 +202,14 @@ func (m *model) Row(earlier []Noisy) Row {
 	f := m.fitTo(earlier)
 	s, values, weight, predictor := m.predicted(f)
 	residual, curvature := m.fit(predictor, f.room, f.magnified, s)
-	weighted := s.let(over(times(weight, clamp(residual, -mostResidual, mostResidual)), wholeWeight), over(times(weight, clamp(curvature, 0, mostCurvature)), wholeWeight))
+	if f.forExposure > 1 {
+		curvature = times(curvature, number(f.forExposure))
+	}
+	weighted := s.let(m.weighted(weight, residual, -mostResidual, mostResidual), m.weighted(weight, curvature, 0, mostCurvature))
+	if len(earlier) == variancePass {
+		squared := times(times(weighted[0], weighted[0]), number(m.magnifiedSquares(f, earlier[closingPass])))
+		weighted[1] = apply(cohort.Least, nearest(squared, mostResidual*mostResidual/mostCurvature), times(weight, number(mostCurvature/wholeWeight)))
+	}
 	amounts := s.let(clamp(weighted[0], 0, mostResidual), clamp(times(weighted[0], number(-1)), 0, mostResidual), weighted[1], nearest(times(weighted[0], weighted[0]), squareUnit))
 
 	row := Row{Steps: s.list, Cell: m.cell(), Values: slices.Clone(values)}
@@ -209,6 +231,15 @@ func (m *model) Row(earlier []Noisy) Row {
 		m.weigh(f.scaling, m.scoreWeights[len(earlier)-1], add)
 	}
 	return row
+}
+
+// weighted cuts an amount to a range, and multiplies it by a weight. The range's ends are multiples of wholeWeight, so rounding can't pass them.
+func (m *model) weighted(weight, amount *cohort.Expr, least, most int64) *cohort.Expr {
+	product := times(weight, clamp(amount, least, most))
+	if m.is060 {
+		return over(product, wholeWeight)
+	}
+	return apply(cohort.FloorDivide, plus(product, number(wholeWeight/2)), number(wholeWeight))
 }
 
 // weigh turns the totals of the terms' values into those of the scaled terms.

@@ -7,15 +7,18 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"ration/internal/cohort"
 	"ration/internal/testing/studytest"
 )
 
+var hasR = sync.OnceValue(func() bool { return exec.Command("Rscript", "-e", "library(survival)").Run() == nil })
+
 // inR returns the numbers that a script prints about some columns, which it sees as the frame d.
 func inR(t *testing.T, script string, columns ...studytest.Column) (numbers []float64) {
-	if exec.CommandContext(t.Context(), "Rscript", "-e", "library(survival)").Run() != nil {
+	if !hasR() {
 		t.Skip("there is no Rscript with the package survival")
 	}
 	var table strings.Builder
@@ -28,7 +31,11 @@ func inR(t *testing.T, script string, columns ...studytest.Column) (numbers []fl
 			fmt.Fprint(&table, strings.Replace(fmt.Sprint(c.Values[row]), fmt.Sprint(cohort.Null), "NA", 1), " ")
 		}
 	}
-	command := exec.CommandContext(t.Context(), "Rscript", "-e", `library(survival); d <- read.table("stdin", header = TRUE); show <- function(...) cat(format(c(...), digits = 12), ""); `+script)
+	prelude := `d <- read.table("stdin", header = TRUE); show <- function(...) cat(format(c(...), digits = 12), ""); `
+	if strings.Contains(script, "Surv") { // which is slow to load
+		prelude = "library(survival); " + prelude
+	}
+	command := exec.CommandContext(t.Context(), "Rscript", "-e", prelude+script)
 	command.Stdin, command.Stderr = strings.NewReader(table.String()+"\n"), t.Output()
 	output, err := command.Output()
 	if err != nil {
@@ -141,9 +148,9 @@ func TestRegressionsAgreeWithR(t *testing.T) {
 		"poisson_regression":  {"glm(event ~ " + terms + ", poisson, d, offset = log(days / 365.25))", []studytest.Column{c.Event.As("outcome"), c.Time.As("time")}},
 		"linear_regression":   {"lm(pressure ~ arm + " + terms + ", d)", []studytest.Column{c.Pressure.As("outcome"), c.Arm.As("covariates")}},
 	} {
-		want := inR(t, "s <- summary("+model.inR+")$coefficients; show(t(s[, 1:2]))", c.Event, c.Time, c.Pressure, c.Arm, age, disease, rare, c.Band)
+		want := inR(t, "f <- "+model.inR+"; b <- summary(f)$cov.unscaled; show(rbind(coef(f), sqrt(diag(b %*% crossprod(model.matrix(f) * resid(f, 'response')) %*% b))))", c.Event, c.Time, c.Pressure, c.Arm, age, disease, rare, c.Band)
 		result := exactly(name, nil, append(model.columns, covariates...)...)
-		if len(want) != 2*len(result.Rows) || result.Notes != nil {
+		if len(want) != 2*len(result.Rows) || len(result.Notes) != 1 {
 			t.Fatalf("%s has %d terms and the notes %q, and R has %d terms", name, len(result.Rows), result.Notes, len(want)/2)
 		}
 		for row := range result.Rows {

@@ -2,6 +2,7 @@ package study
 
 import (
 	"math"
+	"slices"
 
 	"ration/internal/query/expr"
 )
@@ -10,7 +11,7 @@ import (
 type regression struct{ *model }
 
 func newRegression(familyOf func(*call) *family) func(*call) Method {
-	return func(c *call) Method { return regression{newModel(c.design(), familyOf(c), 1)} }
+	return func(c *call) Method { return regression{newModel(c.design(), familyOf(c), 1, regressionShares)} }
 }
 
 func (r regression) Passes() []Pass { return r.passes }
@@ -18,13 +19,19 @@ func (r regression) MostRows() int  { return len(r.terms) }
 
 // Accuracy takes all the patients for one group.
 func (r regression) Accuracy() Accuracy {
+	closing := regressionShares[closingPass-1:]
+	return r.accuracyOf(math.Sqrt(closing[1].score / (closing[0].score + closing[1].score)))
+}
+
+// accuracyOf takes the noise of the score that is used, over that of the last pass's.
+func (r regression) accuracyOf(part float64) Accuracy {
 	const deviationOfTest, usualSpread = 0.5, 1.0 / 8
 	curvature, spread, outcome := 1.0, usualSpread, "the outcome's deviation is an eighth of its range"
 	if r.ratio != "" {
 		curvature, spread, outcome = usualRisk, 1/math.Sqrt(usualRisk), "a tenth have the outcome"
 	}
 	residualUnit, _ := r.units(1)
-	score := 1 / (float64(r.scoreWeights[len(r.scoreWeights)-1]) * residualUnit * radius)
+	score := part / (float64(r.scoreWeights[len(r.scoreWeights)-1]) * residualUnit * radius)
 	return Accuracy{"coefficient", r.scale * score * r.usualLength() / (curvature * deviationOfTest), r.scale * (spread / deviationOfTest), "it is that of a test which half of them pass, and " + outcome}
 }
 
@@ -40,30 +47,6 @@ func (r regression) Columns() []Column {
 	return append(columns, Column{Name: "p_value", Type: expr.Float})
 }
 
-func (r regression) Result(passes []Noisy) (table Table) {
-	f := r.fitTo(passes)
-	var tally noiseTally
-	trust := r.trustIn(f)
-	table.Notes = trust.notes
-	for j, t := range r.terms {
-		combination := r.combination(f, j)
-		e := r.coefficient(f, j, combination)
-		row := []Cell{text(t.name), {Value: t.level}, e.normal()}
-		if open := trust.opening(j, combination); open != closed {
-			if row[2] = open.apply(row[2]); table.Notes == nil {
-				table.Notes = []string{openNote}
-			}
-		}
-		if r.ratio != "" {
-			row = append(row, ratioCell(row[2]))
-		}
-		table.Rows = append(table.Rows, append(row, pValue(row[2], e)))
-		tally.add(e)
-	}
-	table.Notes = append(table.Notes, tally.notes("coefficient")...)
-	return table
-}
-
 // combination returns that of the scaled coefficients which a term's row shows. The intercept is for covariates of 0, and not at their least.
 func (r regression) combination(f *fit, term int) []float64 {
 	combination := f.rawOf(term)
@@ -73,25 +56,67 @@ func (r regression) combination(f *fit, term int) []float64 {
 	return combination
 }
 
-func (r regression) coefficient(f *fit, term int, combination []float64) estimate {
+const weightedNote = "Patients with unusual covariates or a very high predicted outcome count for less. " +
+	"If the model is only approximate, the intervals are for that weighted fit, which can differ from an unweighted one."
+
+func (r regression) Result(passes []Noisy) (table Table) {
+	cert := r.certify(passes)
+	variance, notes := r.varianceIn(cert.fit, passes), cert.notes
+	var tally noiseTally
+	for j, t := range r.terms {
+		shown, e := r.coefficient(cert, variance, j)
+		if math.IsInf(shown.High-shown.Low, 0) && notes == nil {
+			notes = []string{openNote}
+		}
+		row := []Cell{text(t.name), {Value: t.level}, shown}
+		if r.ratio != "" {
+			row = append(row, ratioCell(shown))
+		}
+		table.Rows = append(table.Rows, append(row, pValue(shown)))
+		tally.add(e)
+	}
+	if table.Notes = append(notes, tally.notes("coefficient")...); cert.notes == nil && !r.isSaturated() {
+		table.Notes = append(table.Notes, weightedNote)
+	}
+	return table
+}
+
+// isSaturated reports whether the terms only tell some groups apart, so that no weights could move the fit.
+func (r regression) isSaturated() bool {
+	return !slices.ContainsFunc(r.terms[1:], func(t term) bool { return !t.isTest() || t.name != r.terms[1].name })
+}
+
+// coefficient returns a term's, and the two parts of its error.
+func (r regression) coefficient(cert *certificate, variance scoreVariance, term int) (Cell, estimate) {
+	c, combination := &cert.curvature, r.combination(cert.fit, term)
+	moved := c.inverse(combination, c.edge)
+	e := estimate{noise: cert.noiseAlong(moved)}
+	// What rounding took is put back. That is exact only for a smooth distribution, so it counts as an error too.
+	rounding := dot(moved, r.lostByRounding(cert.fit))
+	e.sampling = variance.along(moved, e.noise) + square(rounding)
+	if cert.spread.value-float64(clearOfNoise*math.Sqrt(cert.spread.noise)) < c.total*square(r.grain) { // rounding may then move whole groups' outcomes one way
+		e.sampling += float64(square(r.grain/2*cert.length) * dot(combination, combination))
+	}
+	found := cert.interval(combination, e.sampling)
+	if found.Value.IsNull() {
+		return unknown, e
+	}
 	scale, offset := r.scale/r.terms[term].step, 0.0
 	if term == 0 {
 		scale, offset = r.scale, r.offset
 	}
-	e := f.estimateOf(combination)
-	// What rounding took is put back. That is exact only for a smooth distribution, so it counts as an error too.
-	rounding := dot(f.curvature.inverse(combination, f.curvature.edge), r.lostByRounding(f))
-	e.value, e.sampling = e.value+rounding, e.sampling+square(rounding)
-	if f.spread.value-float64(clearOfNoise*math.Sqrt(f.spread.noise)) < f.curvature.total*square(r.grain) { // rounding may then move whole groups' outcomes one way
-		e.noise += float64(square(r.grain/2*f.length) * dot(combination, combination))
-	}
-	return estimate{offset + float64(scale*e.value), square(scale) * e.sampling, square(scale) * e.noise}
+	inUnits := func(x float64) float64 { return offset + float64(scale*(x+rounding)) }
+	return between(inUnits(found.Value.Float()), inUnits(found.Low), inUnits(found.High)), e
 }
 
-// pValue tests whether an estimate is 0, unless its cell is unknown or open towards 0.
-func pValue(shown Cell, e estimate) Cell {
-	if e.value >= 0 && math.IsInf(shown.Low, 0) || e.value <= 0 && math.IsInf(shown.High, 0) || !(e.sampling+e.noise > 0) {
+// pValue tests whether a coefficient is 0, by its interval's reach on that side. It is NULL if that has no end.
+func pValue(c Cell) Cell {
+	reach := c.Value.Float() - c.Low
+	if c.Value.Float() < 0 {
+		reach = c.High - c.Value.Float()
+	}
+	if c.Value.IsNull() || !(reach > 0) || math.IsInf(reach, 0) {
 		return Cell{Value: expr.Null}
 	}
-	return Cell{Value: expr.Real(twoSided(e.value / math.Sqrt(e.sampling+e.noise)))}
+	return Cell{Value: expr.Real(twoSided(Deviations * c.Value.Float() / reach))}
 }

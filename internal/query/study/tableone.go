@@ -7,6 +7,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 // tableOne describes each group of patients: their number, the share that passes each test or has each text, and the mean of each number.
@@ -17,6 +18,7 @@ type tableOne struct {
 	by              groups
 	characteristics []characteristic
 	coordinates     []coordinate
+	steps           steps
 	values          []*cohort.Expr
 	pass            Pass
 }
@@ -36,16 +38,25 @@ type characteristic struct {
 	first  int
 	levels []expr.Value // of a text
 	ruler               // of a number
+	// hasTails says that a number has the coordinates of spread.go, which a table of very many has no columns for.
+	hasTails bool
 }
 
 // mostSteps keeps a square within a column.
 const mostSteps = 1 << 15
 
 func newTableOne(c *call) Method {
-	t := &tableOne{by: c.groups("by"), coordinates: []coordinate{{value: Patients, weight: one}}}
+	if t := c.tableOne(true); len(t.values) < schema.MaxColumns {
+		return t
+	}
+	return c.tableOne(false)
+}
+
+func (c *call) tableOne(withTails bool) *tableOne {
+	t := &tableOne{by: c.groups("by"), coordinates: []coordinate{{value: Patients, weight: one}}, steps: steps{width: len(c.inputs)}}
 	squaredBound := 1.0
 	for _, in := range c.covariates() {
-		own := characteristic{Input: &in, first: len(t.coordinates)}
+		own := characteristic{Input: &in, first: len(t.coordinates), hasTails: withTails && in.Type != expr.Boolean}
 		if in.isCategory() {
 			squaredBound += t.addText(&own)
 		} else {
@@ -81,18 +92,22 @@ func (t *tableOne) addText(c *characteristic) (squaredBound float64) {
 }
 
 // addNumber gives a number or a test its place in its range, from −½ to ½. A number also gets four times that place's square, less ½,
-// which has the same range. A NULL has 0 in both, and ½ in a last coordinate.
+// which has the same range, and its tails. A NULL has 0 in all those, and ½ in a last coordinate.
 func (t *tableOne) addNumber(c *characteristic) (squaredBound float64) {
-	c.ruler = rulerOf(c.Input, mostSteps)
+	if c.ruler = rulerOf(c.Input, powerUnit); c.is060 {
+		c.ruler = rulerOf(c.Input, mostSteps)
+	}
 	steps := c.count(c.Input)
 
 	own := []coordinate{{value: t.addValue(steps, c.steps), weight: 2 * c.placeWeight(), offset: -c.steps * c.placeWeight()}}
-	if c.Type != expr.Boolean {
-		fromMiddle := apply(cohort.Subtract, apply(cohort.Multiply, steps, number(2)), number(c.steps))
-		squared := t.addValue(apply(cohort.Multiply, fromMiddle, fromMiddle), c.steps*c.steps)
-		own = append(own, coordinate{value: squared, weight: 2 * c.squareWeight(), offset: -c.steps * c.steps * c.squareWeight()})
+	if c.Type != expr.Boolean && c.is060 {
+		own = append(own, t.addSquare060(c, steps))
+	} else if c.Type != expr.Boolean {
+		own = append(own, t.addPowers(c, steps)...)
 	}
-	squaredBound = float64(len(own)) / 4
+	if squaredBound = float64(min(len(own), 2)) / 4; c.hasTails {
+		squaredBound += tailBound
+	}
 	if c.MayBeNull {
 		isNull := t.addValue(apply(cohort.IsNull, c.value), 1)
 		for i := range own {
@@ -104,9 +119,7 @@ func (t *tableOne) addNumber(c *characteristic) (squaredBound float64) {
 	return squaredBound
 }
 
-func (c *characteristic) placeWeight() int64  { return one / 2 / c.steps }
-func (c *characteristic) squareWeight() int64 { return one / 2 / (c.steps * c.steps) }
-
+func (c *characteristic) placeWeight() int64 { return one / 2 / c.steps }
 func (t *tableOne) weigh(add func(released, total int, weight int64)) {
 	for group := range t.pass.Cells {
 		for i, c := range t.coordinates {
@@ -118,9 +131,11 @@ func (t *tableOne) weigh(add func(released, total int, weight int64)) {
 	}
 }
 
-func (t *tableOne) Passes() []Pass  { return []Pass{t.pass} }
-func (t *tableOne) Row([]Noisy) Row { return Row{Cell: t.by.index(), Values: t.values, Weigh: t.weigh} }
-func (t *tableOne) MostRows() int   { return t.pass.Released }
+func (t *tableOne) Passes() []Pass { return []Pass{t.pass} }
+func (t *tableOne) Row([]Noisy) Row {
+	return Row{Steps: t.steps.list, Cell: t.by.index(), Values: t.values, Weigh: t.weigh}
+}
+func (t *tableOne) MostRows() int { return t.pass.Released }
 
 // Accuracy is that of a share. Its sum has the noise, and its divisor adds at most half of that, or more if it leaves out NULLs.
 func (t *tableOne) Accuracy() Accuracy {
@@ -150,6 +165,8 @@ type summary struct {
 	// variance is among the patients, for a number. It is computed from the mean, so their noises have a covariance.
 	variance   estimate
 	covariance float64
+	// wound and least are those of woundSpread.
+	wound, least float64
 	// uncut is a share's cell, with an interval that may pass 0 or 1.
 	value, uncut, sd Cell
 }
@@ -170,7 +187,7 @@ func (t *tableOne) Result(passes []Noisy) (table Table) {
 			s := of(sums)
 			row := slices.Concat([]Cell{text(name), level}, t.by.cells(group), []Cell{s.value, s.sd})
 			if t.by != nil && group > 0 && s.isMean() {
-				row = append(row, standardised(s, first))
+				row = append(row, standardised(s, first, t.characteristics[0].is060))
 			} else if t.by != nil {
 				row = append(row, unknown)
 			}
@@ -213,6 +230,8 @@ func (c *characteristic) nullCoordinate() int {
 		return c.first + len(c.levels)
 	case c.Type == expr.Boolean:
 		return c.first + 1
+	case c.hasTails:
+		return c.first + 2 + tailCoordinates
 	}
 	return c.first + 2
 }
@@ -278,7 +297,10 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 		place.value += 0.5
 		return summariseShare(place, patients.value)
 	}
-	toSquare := one / float64(8*c.steps*c.steps*c.squareWeight())
+	toSquare := 0.25
+	if c.is060 {
+		toSquare = one / float64(8*c.steps*c.steps*c.squareWeight())
+	}
 	squares := meanOf(toSquare*sums[c.first+1], square(toSquare)*noise, patients)
 	// The count's noise moves both means, and so their difference by this much.
 	byCount := squares.value - float64(2*square(place.value))
@@ -286,7 +308,12 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 		value: (squares.value + 0.125 - square(place.value)) * patients.value / max(1, patients.value-1),
 		noise: (float64((square(toSquare)+float64(4*square(toPlace*place.value)))*noise) + float64(square(byCount)*patients.noise)) / square(patients.value),
 	}
-	spread.sampling = (kurtosisOf(place.value, spread.value) - 1) * square(spread.value) / patients.value
+	if c.is060 {
+		spread.sampling = (kurtosisOf(place.value, spread.value) - 1) * square(spread.value) / patients.value
+	} else {
+		spread.noise += square(1.0 / powerUnit) // of rounding
+		spread.sampling = c.samplingOfSpread(sums[c.first:], noise, patients, place.value, spread)
+	}
 
 	width, low := float64(c.steps*c.step)/float64(c.Scale), float64(c.Low)/float64(c.Scale)
 	variance := float64(max(spread.value, math.Sqrt(spread.noise), math.SmallestNonzeroFloat32) * square(width))
@@ -298,24 +325,23 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 	among := estimate{spread.value * square(width), spread.sampling * square(square(width)), spread.noise * square(square(width))}
 	covariance := place.value * (float64(byCount*patients.noise) - float64(2*square(toPlace)*noise)) / square(patients.value) * square(width) * width
 	ends := among.notNegative()
-	return summary{mean: mean, variance: among, covariance: covariance, value: mean.within(low, float64(c.High)/float64(c.Scale)),
+	if !c.is060 { // a sample that missed a long tail understates both the variance and its error
+		ends = score(among.value, among.noise, among.sampling/variance, 0).cut(0, math.Inf(1))
+	}
+	var wound, least float64
+	if c.hasTails {
+		wound, least = woundSpread(sums[c.first+tailCoordinates], sums[c.first+tailCoordinates+1], noise, patients)
+		wound, least = float64(wound*square(width)), float64(least*square(width))
+	}
+	if least > ends.Low { // the circle says more than the square does
+		ends = between(min(wound, max(ends.High, least)), least, ends.High)
+	}
+	return summary{mean: mean, variance: among, covariance: covariance, wound: wound, least: least, value: mean.within(low, float64(c.High)/float64(c.Scale)),
 		sd: between(math.Sqrt(ends.Value.Float()), math.Sqrt(ends.Low), math.Sqrt(ends.High))}
 }
 
-// kurtosisOf guesses that of a number in a range from −½ to ½. It is a beta distribution's with the same mean and variance,
-// which has a long tail if the mean is near an end, or else a normal one's.
-func kurtosisOf(mean, variance float64) float64 {
-	const normal = 3
-	widest := 0.25 - square(mean)
-	if !(variance > 0 && widest > 0) {
-		return normal
-	}
-	size := max(0, widest/variance-1)
-	return normal + max(0, 6*(float64(4*square(mean)*(size+1)/widest)-(size+2))/((size+2)*(size+3)))
-}
-
 // standardised returns the difference between two means, in units of their pooled deviation.
-func standardised(s, first summary) Cell {
+func standardised(s, first summary, is060 bool) Cell {
 	if s.value.Value.IsNull() || first.value.Value.IsNull() {
 		return unknown
 	}
@@ -333,7 +359,10 @@ func standardised(s, first summary) Cell {
 	}
 	first.mean.value = -first.mean.value
 	difference, variances := s.mean.plus(first.mean), s.variance.plus(first.variance)
-	// Variances that are lost in the noise are taken to be as large as it is, so that the difference has a value.
+	if !is060 && !(variances.value > clearOfNoise*math.Sqrt(variances.noise)) {
+		return overHidden(difference, variances, s.wound+first.wound, s.least+first.least)
+	}
+	// Under release 0.6.0, variances that are lost in the noise are taken to be as large as it is.
 	variances.value = max(variances.value, math.Sqrt(variances.noise))
 	// A part of their error follows the difference's, and the rest is independent of it.
 	slope := (s.covariance - first.covariance) / (difference.sampling + difference.noise)

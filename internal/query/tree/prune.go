@@ -8,6 +8,8 @@ type pruner struct {
 	read    map[*Column]bool
 	changed bool
 	paired  bool // a join above makes pairs of the rows, so it pays to have fewer
+	// inStatistic says that the next Group stands for a statistic.
+	inStatistic bool
 }
 
 func (p *pruner) note(expressions ...*Expr) {
@@ -39,7 +41,7 @@ func (p *pruner) prune(r *Relation, asSet bool) *Relation {
 	r.rewriteOwn(func(e *Expr) *Expr { p.note(e); return e })
 	switch r.Op {
 	case Group:
-		asSet = ignoreDuplicates(r.definitions())
+		asSet, p.inStatistic = !p.inStatistic && ignoreDuplicates(r.definitions()), false
 	case Window, Top:
 		asSet = false
 	}

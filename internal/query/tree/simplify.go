@@ -37,7 +37,9 @@ func (sim *simplifier) normalize(result *Result) {
 			return
 		}
 		isAggregate := slices.ContainsFunc(result.expressions(), IsAggregate)
-		if result.Input = p.prune(result.Input, isAggregate && ignoreDuplicates(result.expressions())); !p.changed {
+		p.inStatistic = sim.query.countsEveryRow && !isAggregate
+		asSet := isAggregate && !sim.query.countsEveryRow && ignoreDuplicates(result.expressions())
+		if result.Input = p.prune(result.Input, asSet); !p.changed {
 			return
 		}
 		sim.settle(result)

@@ -29,6 +29,7 @@ func (b *binder) asAggregate(statement *syntax.Select) *syntax.Select {
 		aggregate.Items = append(aggregate.Items, syntax.Item{Expr: least, Name: argument + inputSeparator + item.Name})
 	}
 	b.query.statistic = fmt.Sprintf("%s limit %d", call.Name, statement.Limit)
+	b.query.countsEveryRow = b.rules.Has(expr.Sampler070)
 	for _, argument := range slices.SortedFunc(slices.Values(call.Arguments), func(a, b syntax.Argument) int { return strings.Compare(a.Name, b.Name) }) {
 		for _, item := range argument.Items {
 			if argument.IsSetting() {

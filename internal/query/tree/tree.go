@@ -36,6 +36,8 @@ type Query struct {
 	sampler uint32
 	// statistic has the name and the settings of the one that the only aggregate stands for, if any.
 	statistic string
+	// countsEveryRow says that a repeated row matters to that aggregate, though it would not to the MINs that it is written with.
+	countsEveryRow bool
 }
 
 // Aggregate is one SELECT of aggregates across patients.

@@ -49,6 +49,8 @@ type Call struct {
 	Name     string
 	Columns  []Column
 	Settings map[string][]float64
+	// Is060 asks for the method of that release.
+	Is060 bool
 }
 
 // Method panics if the call is refused.
@@ -65,7 +67,11 @@ func (c Call) Method() study.Method {
 	for _, column := range c.Columns {
 		inputs = append(inputs, column.Input)
 	}
-	return study.New(statistic, inputs)
+	rules := &expr.Rules{Sampler: expr.NewestSampler}
+	if c.Is060 {
+		rules.Sampler = expr.Sampler060
+	}
+	return study.New(statistic, inputs, rules)
 }
 
 // A Result is a Table with its Columns.

@@ -5,41 +5,126 @@ import (
 	"slices"
 
 	"ration/internal/portable"
+	"ration/internal/query/expr"
 )
 
-// A fit's errors suppose that it has reached its best coefficients, and that the curvature is known and the same across an interval.
-// Where either fails, the truth may be any distance away, as it is when a covariate decides the outcome. The interval is then open.
+// regression060 trusts its last step, and supposes one dispersion for all patients.
+type regression060 struct{ regression }
 
-// An opening has the sides on which an interval has no end.
-type opening uint8
+var passShares060 = []passShare{{0.02, 0.06}, {0.04, 0.003}, {0.08, 0.1}, {0.18, 0.15}, {0.304, 0.003}}
 
-const (
-	closed opening = 0
-	below  opening = 1
-	above  opening = 2
-	both           = below | above
-)
+const surveyShare060 = 0.06
 
-const (
-	openNote      = "A term that is NULL, or whose interval lacks an end, nearly decides the outcome, nearly repeats other terms, or has too few patients or outcomes to stand clear of the noise."
-	unsettledNote = "The fit did not settle. Its covariates nearly decide what it predicts, or too few patients differ in that to stand clear of the noise."
-)
-
-// apply opens a cell. With no end on either side, its value would mean nothing.
-func (o opening) apply(c Cell) Cell {
-	switch o {
-	case below:
-		c.Low = unknown.Low
-	case above:
-		c.High = unknown.High
-	case both:
-		return unknown
+func newRegression060(familyOf func(*call) *family) func(*call) Method {
+	return func(c *call) Method {
+		return regression060{regression{newModel(c.design(), familyOf(c), 1, passShares060)}}
 	}
-	return c
 }
 
-// opposite returns the opening of an interval's negative.
-func (o opening) opposite() opening { return o&below<<1 | o&above>>1 }
+func (r regression060) Accuracy() Accuracy { return r.accuracyOf(1) }
+
+func (r regression060) Result(passes []Noisy) (table Table) {
+	f := r.fitTo(passes)
+	var tally noiseTally
+	trust := r.trustIn(f)
+	table.Notes = trust.notes
+	for j, t := range r.terms {
+		combination := r.combination(f, j)
+		e := r.coefficient(f, j, combination)
+		row := []Cell{text(t.name), {Value: t.level}, e.normal()}
+		if open := trust.opening(j, combination); open != closed {
+			if row[2] = open.apply(row[2]); table.Notes == nil {
+				table.Notes = []string{openNote}
+			}
+		}
+		if r.ratio != "" {
+			row = append(row, ratioCell(row[2]))
+		}
+		table.Rows = append(table.Rows, append(row, pValue060(row[2], e)))
+		tally.add(e)
+	}
+	table.Notes = append(table.Notes, tally.notes("coefficient")...)
+	return table
+}
+
+func (r regression060) coefficient(f *fit, term int, combination []float64) estimate {
+	scale, offset := r.scale/r.terms[term].step, 0.0
+	if term == 0 {
+		scale, offset = r.scale, r.offset
+	}
+	e := f.estimateOf(combination)
+	// What rounding took is put back. That is exact only for a smooth distribution, so it counts as an error too.
+	rounding := dot(f.curvature.inverse(combination, f.curvature.edge), r.lostByRounding(f))
+	e.value, e.sampling = e.value+rounding, e.sampling+square(rounding)
+	if f.spread.value-float64(clearOfNoise*math.Sqrt(f.spread.noise)) < f.curvature.total*square(r.grain) { // rounding may then move whole groups' outcomes one way
+		e.noise += float64(square(r.grain/2*f.length) * dot(combination, combination))
+	}
+	return estimate{offset + float64(scale*e.value), square(scale) * e.sampling, square(scale) * e.noise}
+}
+
+// pValue060 tests whether an estimate is 0, unless its cell is unknown or open towards 0.
+func pValue060(shown Cell, e estimate) Cell {
+	if e.value >= 0 && math.IsInf(shown.Low, 0) || e.value <= 0 && math.IsInf(shown.High, 0) || !(e.sampling+e.noise > 0) {
+		return Cell{Value: expr.Null}
+	}
+	return Cell{Value: expr.Real(twoSided(e.value / math.Sqrt(e.sampling+e.noise)))}
+}
+
+// weightParts returns, for each term but the constant, about what weight the patients who decide its coefficient have, against a usual patient's.
+// The few who pass a rare test have long terms, and so a low weight. The score's variance goes with its square, and the curvature only with the weight.
+func (d design) weightParts(s scaling, means []float64, length float64) (parts []float64) {
+	const usualWeight = 0.9
+	others := float64(len(d.terms)-1) / square(length)
+	weightAt := func(scaled int64) float64 { return min(1, 1/(usualWeight*(square(float64(scaled)/radius)+others))) }
+	for j := 1; j < len(d.terms); j++ {
+		if parts = append(parts, 1); d.terms[j].isTest() {
+			parts[j-1] = float64((1-means[j])*weightAt(s.slopes[j]-s.shifts[j])) + float64(means[j]*weightAt(s.shifts[j]))
+		}
+	}
+	return parts
+}
+
+// samplingOf returns the variance of the score in some direction, if it is the curvature's but for a part along each term.
+func (c *curvature) samplingOf(direction, parts []float64) float64 {
+	variance, scaled := float64(c.total*square(float64(c.constant*direction[0])+dot(c.means, direction[1:]))), slices.Clone(direction[1:])
+	for j, part := range parts {
+		scaled[j] *= math.Sqrt(part)
+	}
+	for _, a := range c.axes {
+		variance += float64(max(a.value, c.edge) * square(dot(a.direction, scaled)))
+	}
+	return variance
+}
+
+// isMostlyFlat reports whether the axes that may be flat give a combination most of its noise.
+func (c *curvature) isMostlyFlat(combination []float64) bool {
+	moved := c.inverse(combination, c.edge)
+	return 2*c.onFlatAxes(combination)/square(c.edge) > dot(moved, moved)
+}
+
+// estimateOf returns a combination of the coefficients.
+func (f *fit) estimateOf(combination []float64) estimate {
+	// Along an axis that may be flat, the predictor could still move by about this much for each deviation.
+	const unseenEffect = 0.5
+	c := &f.curvature
+	moved := c.inverse(combination, c.edge)
+	dispersion := max(f.spread.value, math.Sqrt(f.spread.noise)) / c.total * f.patients.value / f.freedom()
+	e := estimate{dot(combination, f.coefficients), float64(dispersion * c.samplingOf(moved, f.weightParts)), float64(f.noise * dot(moved, moved))}
+	e.noise += float64(c.onFlatAxes(combination) * square(unseenEffect*f.length))
+	e.sampling += square(f.partLeft() * dot(combination, f.lastStep))
+	return e
+}
+
+// partLeft returns about how much of its last step the fit may still have to go. Steps fall short on a steep curve, even if noise hides that.
+func (f *fit) partLeft() float64 {
+	switch {
+	case f.isSteep():
+		return 1
+	case f.isMoving:
+		return 0.5
+	}
+	return 0
+}
 
 // trust says which intervals of a finished fit have ends.
 type trust struct {

@@ -1,0 +1,218 @@
+package study
+
+import (
+	"math"
+	"slices"
+
+	"ration/internal/cohort"
+)
+
+// An effect's weights come from a score that has errors, which leave the arms out of balance. This file measures how far that can move a rate.
+//
+// For a fitted score, a pass releases the slope of each outcome's weighted events and time in each coefficient. A weight below 1 is the exponential of
+// the predictor, so its slope is weight·z, and any other's is 0. z is shortened to the radius if it is longer, which bounds the patient's vector.
+// For a given score no covariate is known. The pass then releases each arm's weight, and its weighted sum of the score.
+
+const (
+	// slopeUnit is an amount of 1. Times a term's value it fits a column.
+	slopeUnit = 1 << 19
+	// The most that a patient adds to the slopes of events and of time, in wholes.
+	eventSlopePart, timeSlopePart = 0.45, 0.15
+	// A given score is cut to this size, and it and the weight each have this part.
+	mostScore, scorePart = 4, 0.25
+)
+
+// slopeWeights turn an amount times a scaled term into a coordinate.
+var slopeWeights = [...]int64{int64(math.Floor(eventSlopePart * whole / slopeUnit / radius)), int64(math.Floor(timeSlopePart * whole / slopeUnit / radius))}
+
+// slopeColumns returns a model's tests, and the terms that are multiplied in, of which the constant is the first.
+func (m *model) slopeColumns() (tests, numbers []int) {
+	for j, t := range m.terms {
+		if j > 0 && t.isTest() {
+			tests = append(tests, j)
+		} else {
+			numbers = append(numbers, j)
+		}
+	}
+	return tests, numbers
+}
+
+// layOutBalance adds its totals to a pass: the tests, each amount times each number, and each amount's partial sum for each test.
+// It returns its coordinates in one arm, and their squared bound in wholes.
+func (e *effect) layOutBalance(pass *Pass, outcomes int) (released int, squaredBound float64) {
+	if e.model == nil {
+		pass.Sizes = append(pass.Sizes, matchUnit+1, 2*matchUnit*matchUnit+1)
+		return 2, 2 * scorePart * scorePart
+	}
+	tests, numbers := e.model.slopeColumns()
+	firstTest, amounts := len(pass.Sizes), outcomes*len(slopeWeights)
+	pass.Sizes = append(pass.Sizes, slices.Repeat([]uint32{2}, len(tests))...)
+	for range amounts {
+		for i := range tests {
+			pass.Partial = append(pass.Partial, PartialSum{len(pass.Sizes), []int{firstTest + i}})
+		}
+		for _, j := range numbers {
+			pass.Sizes = append(pass.Sizes, uint32(slopeUnit*e.model.terms[j].steps+1))
+		}
+	}
+	return amounts * len(e.model.terms), float64(float64(outcomes) * (eventSlopePart*eventSlopePart + timeSlopePart*timeSlopePart))
+}
+
+// A balance is a patient's matching weight, and their values in the totals of layOutBalance.
+type balance struct {
+	steps  *steps
+	weight *cohort.Expr
+	values []*cohort.Expr
+	// weigh is that of Row, but counts from the balance's first coordinate and value.
+	weigh func(add func(released, value int, weight int64))
+}
+
+func (e *effect) balanceOf(earlier []Noisy, batch []followUp) balance {
+	if e.model == nil {
+		return e.givenBalance()
+	}
+	m, f := e.model, e.model.fitTo(earlier)
+	if earlier[closingPass].Vector != nil {
+		for j, step := range m.certify(earlier).bent {
+			f.coefficients[j] += step
+		}
+	}
+	s, values, ownWeight, predictor := m.predicted(f)
+	b := balance{steps: s, weight: e.matchingWeight(predictor, s)}
+	// ownWeight times the squared length of z is at most the squared radius, so its root, rounded down, shortens z enough.
+	root := &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{clamp(ownWeight, 0, wholeWeight)}}
+	for weight := range int64(wholeWeight + 1) {
+		root.Spans = append(root.Spans, cohort.Span{First: weight, Last: weight, Value: int64(math.Sqrt(float64(weight * wholeWeight)))})
+	}
+	isSloping := apply(cohort.Less, b.weight, number(matchUnit))
+	slope := s.let(choose(isSloping, over(times(b.weight, root), matchUnit*wholeWeight/slopeUnit), number(0)))[0]
+	tests, numbers := m.slopeColumns()
+	for _, j := range tests {
+		b.values = append(b.values, values[j])
+	}
+	for _, o := range batch {
+		for _, amount := range s.let(choose(o.hasEvent(), slope, number(0)), nearest(times(slope, clamp(o.time.value, 0, o.until)), o.until)) {
+			for _, j := range numbers {
+				b.values = append(b.values, times(amount, values[j]))
+			}
+		}
+	}
+	b.weigh = func(add func(released, value int, weight int64)) {
+		for amount := range len(batch) * len(slopeWeights) {
+			weight, plain := slopeWeights[amount%len(slopeWeights)], len(tests)+amount*len(numbers)
+			for j := range m.terms {
+				value := plain + slices.Index(numbers, j)
+				if i := slices.Index(tests, j); i >= 0 {
+					value = len(b.values) + amount*len(tests) + i
+				}
+				add(amount*len(m.terms)+j, value, weight*f.slopes[j])
+				add(amount*len(m.terms)+j, plain, -weight*f.shifts[j])
+			}
+		}
+	}
+	return b
+}
+
+func (e *effect) givenBalance() balance {
+	s := &steps{width: e.inputs}
+	predictor := s.let(e.givenScore())[0]
+	b := balance{steps: s, weight: e.matchingWeight(predictor, s)}
+	place := plus(clamp(over(predictor, mostScore*linkUnit/matchUnit), -matchUnit, matchUnit), number(matchUnit))
+	b.values = []*cohort.Expr{b.weight, times(b.weight, place)}
+	b.weigh = func(add func(released, value int, weight int64)) {
+		const unit = scorePart * whole / matchUnit
+		add(0, 0, unit)
+		add(1, 1, unit/matchUnit)
+		add(1, 0, -unit)
+	}
+	return b
+}
+
+// scoreErrors are the variances that a score's errors give the logarithms of an outcome's rates, and of their ratio.
+type scoreErrors struct {
+	ofArms  [arms]float64
+	ofRatio float64
+}
+
+// errorsOfGiven takes an outcome's log hazard to move as far as the score does. The errors are infinite if the arms are clearly far apart.
+func errorsOfGiven(released [arms][]float64, deviation float64) scoreErrors {
+	const clear, farApart = 2, 0.5
+	noise := square(deviation / (scorePart * whole))
+	var gap estimate
+	for arm, sums := range released {
+		weight := estimate{value: sums[0] / (scorePart * whole), noise: noise}
+		if !(weight.value > 0) {
+			return scoreErrors{ofRatio: math.Inf(1)}
+		}
+		mean := meanOf(sums[1]/(scorePart*whole), noise, weight).times(mostScore * float64(2*arm-1))
+		mean.sampling = 1 / weight.value
+		gap = gap.plus(mean)
+	}
+	seen := max(0, math.Abs(gap.value)-float64(clear*math.Sqrt(gap.noise+gap.sampling)))
+	if seen > farApart {
+		return scoreErrors{ofRatio: math.Inf(1)}
+	}
+	return scoreErrors{[arms]float64{square(seen / 2), square(seen / 2)}, square(seen)}
+}
+
+// A slope is that of a rate's logarithm in the scaled coefficients. noise is the variance of each of its coordinates.
+type slope struct {
+	vector []float64
+	noise  float64
+}
+
+func (e *effect) errorsOfFit(cert *certificate, o followUp, rates [arms]incidence, released [arms][]float64, outcome int, deviation float64) (errors scoreErrors) {
+	terms := len(e.model.terms)
+	ofRatio, others := slope{vector: make([]float64, terms)}, 0.0
+	for arm, rate := range rates {
+		if math.IsNaN(rate.rate) {
+			continue
+		}
+		events := max(rate.events.value, math.Sqrt(rate.events.noise), 1)
+		byEvent := 1 / (float64(slopeWeights[0]) * slopeUnit * radius * events)
+		byTime := max(rate.rate, 0) * float64(o.until) / daysInYear / (float64(slopeWeights[1]) * slopeUnit * radius * events)
+		own, sums := slope{make([]float64, terms), float64((square(byEvent) + square(byTime)) * square(deviation))}, released[arm][outcome*len(slopeWeights)*terms:]
+		for j := range terms {
+			own.vector[j] = float64(byEvent*sums[j]) - float64(byTime*sums[terms+j])
+			ofRatio.vector[j] += own.vector[j] // the arms' weights move in opposite ways
+		}
+		relative := (events + rate.events.noise) / square(events)
+		errors.ofArms[arm] = e.model.varianceOf(cert, own, relative, true)
+		ofRatio.noise, others = ofRatio.noise+own.noise, others+relative
+	}
+	// The score's sampling error is left out of the ratio's, which it can only lessen, since the fit balances the very patients at hand.
+	errors.ofRatio = e.model.varianceOf(cert, ofRatio, others, false)
+	return errors
+}
+
+// varianceOf returns that of a quantity with some slope in the coefficients, at its upper limit. others is the rest of that quantity's variance.
+func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampling bool) float64 {
+	c := &cert.curvature
+	var sum, doubt, steepest float64
+	// add takes an independent error of some variance, along which the slope has some part.
+	add := func(variance, part, noise float64) {
+		sum, steepest = sum+float64(variance*(square(part)-noise)), max(steepest, variance)
+		doubt += float64(square(variance) * noise * (float64(2*noise) + float64(4*max(0, square(part)-noise))))
+	}
+	noise, sampling := cert.noiseAlong([]float64{1}), 0.0
+	if withSampling {
+		sampling = 1
+	}
+	add(noise/square(square(c.constant)*c.total)+sampling/(square(c.constant)*c.total), s.vector[0], s.noise)
+	centred, rounding := c.centred(s.vector), c.centred(m.lostByRounding(cert.fit))
+	for _, a := range c.axes {
+		value := max(a.value, c.edge)
+		variance := (noise + square(dot(a.direction, rounding))) / square(value)
+		if a.value >= c.edge {
+			variance += sampling / value
+		}
+		add(variance, dot(a.direction, centred), s.noise)
+	}
+	// A long step is not straight, and may have left up to its whole length to go.
+	for j, t := range cert.terms {
+		reach := t.decay * (math.Abs(dot(t.combination, cert.straight)) + math.Sqrt(cert.noiseAlong(t.moved)))
+		add(square(min(square(reach)/2, 2)/(t.decay*t.combination[1+j])), centred[j], s.noise)
+	}
+	// No slope is longer than the radius, whatever the noise says.
+	return min(upperLimit(sum, math.Sqrt(doubt), others), 2*steepest)
+}

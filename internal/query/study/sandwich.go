@@ -1,0 +1,69 @@
+package study
+
+import "math"
+
+// A scoreVariance is the sum of weight²·residual²·z·zᵀ over the patients, as the variance's pass released it.
+// So an interval supposes nothing about how the outcome varies, or about the weights.
+type scoreVariance struct {
+	*model
+	pass     Noisy
+	constant float64 // the scaled constant term
+	unit     float64 // what stands for a squared residual of 1
+	// lost is what cutting the squares took from the variance in a direction of length 1.
+	lost float64
+}
+
+// magnifiedSquares returns what the squared residuals are multiplied by. An outcome may fill so little of its range that they would be lost in the noise or the rounding.
+func (m *model) magnifiedSquares(f *fit, closing Noisy) int64 {
+	const smallPart, fewestUnits, uncutDeviations, most = 0.01, 16, 4, 1 << 20
+	if closing.Vector == nil {
+		return 1
+	}
+	// These are in units of the bound on one patient.
+	residualUnit, _ := m.units(f.room)
+	spread := m.spreadIn(f, closing, closingPass-1).times(square(residualUnit / mostResidual))
+	squares, deviation := max(spread.value, 0)+float64(2*math.Sqrt(spread.noise)), closing.Deviation/m.passes[closingPass].Bound
+	meanSquare := squares / max(1, f.patients.value)
+	noise := deviation * math.Sqrt(m.passes[closingPass].Share/regressionShares[variancePass-1].curvature)
+	wanted := max(noise/(smallPart*(squares/square(f.length)+square(deviation))), fewestUnits/(mostCurvature*meanSquare))
+	allowed := 1 / (square(uncutDeviations) * meanSquare)
+	if m.ratio != "" { // one event is never cut
+		allowed = min(allowed, square(mostResidual/residualUnit))
+	}
+	return int64(max(1, limit(min(wanted, allowed), most)))
+}
+
+func (m *model) varianceIn(f *fit, passes []Noisy) scoreVariance {
+	residualUnit, _ := m.units(f.room)
+	magnified := m.magnifiedSquares(f, passes[closingPass])
+	v := scoreVariance{model: m, pass: passes[variancePass], constant: f.curvature.constant}
+	v.unit = float64(magnified) * square(residualUnit/mostResidual) * mostCurvature
+	if magnified > 1 {
+		// The uncut squares have a total of their own. Whoever was cut may have terms of twice the usual length.
+		const clear, longer = 2, 6
+		kept := estimate{value: v.pass.Vector[1], noise: square(v.pass.Deviation)}.times(-1 / (v.unit * totalWeight * float64(m.scoreWeights[variancePass-1])))
+		lost := m.spreadIn(f, v.pass, variancePass-1).plus(kept)
+		v.lost = max(0, lost.value-float64(clear*math.Sqrt(lost.noise))) * min(1, longer/square(f.length))
+	}
+	return v
+}
+
+// along returns the variance of the score in some direction, at its upper limit. others is the rest of an estimate's variance.
+func (v scoreVariance) along(direction []float64, others float64) float64 {
+	var sum, squares float64
+	add := func(released int, factor, weight float64) {
+		factor /= weight * v.unit
+		sum, squares = sum+float64(factor*v.pass.Vector[released]), squares+square(factor)
+	}
+	scoreWeight, first, entry := float64(v.scoreWeights[variancePass-1]), v.constant*direction[0], v.firstEntry()
+	add(1, square(first), scoreWeight*totalWeight)
+	for k := 1; k < len(direction); k++ {
+		add(v.firstMoment()+k-1, 2*first*direction[k], scoreWeight*momentWeight*radius)
+		for j := 1; j < k; j++ {
+			add(entry+j-1, 2*direction[j]*direction[k], offDiagonal*radius*radius)
+		}
+		add(entry+k-1, square(direction[k]), onDiagonal*radius*radius)
+		entry += k
+	}
+	return upperLimit(sum, math.Sqrt(squares)*v.pass.Deviation, others) + float64(v.lost*dot(direction, direction))
+}
