@@ -90,15 +90,18 @@ func (l LaterTables) after(load Load) (left LaterTables) {
 	return left
 }
 
-// IsAmidFolder reports whether a version of some days may have only a part of a folder. It errs towards yes for as long as a folder is being loaded.
-func (d *Dataset) IsAmidFolder(days day.Range, version uint64) bool {
-	touches := func(t laterTable) bool { return t.touches(days) }
-	if slices.ContainsFunc(d.Unfinished, touches) {
+// IsAmidFolder reports whether a job on a version of some days may join a folder's first tables to those that its other tables are about to replace.
+// It errs towards yes for as long as a folder is being loaded. Only then does it ask for the job's tables, of which nil means any.
+func (d *Dataset) IsAmidFolder(days day.Range, version uint64, tables func() []uint32) bool {
+	// A folder may have ended since that version, with a load that the asker has yet to hear of.
+	if newest, _ := d.Version(days); newest > version && d.lastFinishing > version {
 		return true
 	}
-	// A folder may have ended since that version, with a load that the asker has yet to hear of.
-	newest, _ := d.Version(days)
-	return newest > version && d.lastFinishing > version
+	if !slices.ContainsFunc(d.Unfinished, func(t laterTable) bool { return t.touches(days) }) {
+		return false
+	}
+	read := tables()
+	return read == nil || len(read) > 1 && slices.ContainsFunc(read, func(table uint32) bool { return d.Unfinished.Change(int(table), days) })
 }
 
 // noteFolder records what a load leaves unfinished.

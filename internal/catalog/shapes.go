@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/lanes/shape"
@@ -64,11 +66,15 @@ func (v *View) CheckShapesCanBeBought(d *Dataset) error {
 	return nil
 }
 
-// checkCensus refuses a census unless the dataset has been closed ever since its spend was read.
+// checkCensus refuses a census unless the dataset has been closed ever since its spend was read, and no project has reserved the fees' room.
 func (v *View) checkCensus(d *Dataset, change *catalogpb.CommitLoad) error {
 	isRegained := change.Alone // its history had paid: see repetition
 	if d.ShapesFrom != 0 || !isRegained && (d.Closed == 0 || d.Closed > change.Begun || d.Closed < v.Restored || v.MayHideSpend(d)) {
 		return refuse(CodeConflict, "%s was loaded, restored or changed just now, so it has paid nothing: stop its loads, and run this again", d.Schema.Name)
+	}
+	overtakes := func(p *Project) bool { return p.Dataset == d.ID && p.ID > d.Closed && !p.HasEnded() }
+	if !isRegained && v.Allows(Release070) && slices.ContainsFunc(v.Projects(), overtakes) {
+		return refuse(CodeConflict, "a project has just reserved some of %s, so it has paid nothing: run this again", d.Schema.Name)
 	}
 	return nil
 }

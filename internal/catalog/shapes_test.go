@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 )
 
@@ -46,6 +47,16 @@ func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
 		epoch, err := checked.Epoch(0).Next(1)
 		must(t, err)
 		_, err = c.RecordRestore(ctx, "admin", 0, epoch, false)
+		must(t, err)
+		return commit(checked)
+	}), catalog.CodeConflict)
+
+	must(t, c.RaiseRelease(ctx, catalog.ClusterActor, c.View(), catalog.Release070))
+	wantCode(t, pay(func() error {
+		checked := c.View()
+		_, err := c.ChangeProject(ctx, "admin", &catalogpb.ChangeProject{
+			Step: catalogpb.ChangeProject_CREATE, Name: "flu", Dataset: "visits", Cost: 1, Approval: "IRB 1", Add: []string{"ada"}, EndsUnixMillis: 1 << 50,
+		})
 		must(t, err)
 		return commit(checked)
 	}), catalog.CodeConflict)

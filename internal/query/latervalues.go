@@ -28,7 +28,16 @@ func HasMoreValues(planned, later *schema.Dataset) bool {
 
 // MayMissRows reports whether a plan of a statement could leave out rows that it should count, or count rows that it should not, if they were loaded under a later revision.
 func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset, days day.Range, ask privacy.Ask) bool {
-	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at storedColumn) bool { return at.in(later).Groups() == at.in(planned).Groups() })
+	return slices.ContainsFunc(planned.Tables, func(table *schema.Schema) bool {
+		return p.MayMissRowsOf(table.Position, statement, planned, later, days, ask)
+	})
+}
+
+// MayMissRowsOf is MayMissRows for the rows of the table at one position.
+func (p *Plan) MayMissRowsOf(table int, statement *Statement, planned, later *schema.Dataset, days day.Range, ask privacy.Ask) bool {
+	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at storedColumn) bool {
+		return at.table != table || at.in(later).Groups() == at.in(planned).Groups()
+	})
 	if len(grown) == 0 {
 		return false
 	}

@@ -41,7 +41,10 @@ const (
 )
 
 // oldCommits is for a script that starts from an earlier release, which is built from the repository's history.
-var oldCommits = map[string]string{"# known: needs 0.3.0\n": "8ff9a0e", "# known: needs 0.4.0\n": "9f65a2cf", "# known: needs 0.6.0\n": "1f7192b3"}
+var oldCommits = map[string]string{
+	"# known: needs 0.3.0\n": "8ff9a0e", "# known: needs 0.4.0\n": "9f65a2cf", "# known: needs 0.5.0\n": "da5665f5",
+	"# known: needs 0.6.0\n": "1f7192b3",
+}
 
 const (
 	// nodesPerCase gives a script 100 ports.

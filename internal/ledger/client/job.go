@@ -222,7 +222,7 @@ func requestOf(job *pb.Job) Request {
 	return Request{
 		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
 		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
-		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark, Cells: int(job.Cells),
+		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark, Cells: int(job.Cells), Tables: job.Reads.GetPositions(),
 	}
 }
 

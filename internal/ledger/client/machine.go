@@ -137,12 +137,13 @@ func (e *environment) Expect(node uint32) {
 	}
 }
 
-func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
+func (e *environment) Pin(claim *pb.Claim, version uint64, reads func() *pb.Tables) *pb.Pin {
 	dataset, err := PinnedData(e.client.host.View(), claim.Dataset, claim.Days(), Pin{Version: version})
 	if worker := e.client.Finisher.worker(); err != nil || worker == nil || !worker.CanScan(dataset, claim.Days()) {
 		return nil
 	}
-	if e.client.host.View().DatasetByID(claim.Dataset).IsAmidFolder(claim.Days(), version) {
+	tables := func() []uint32 { return reads().GetPositions() }
+	if e.client.host.View().DatasetByID(claim.Dataset).IsAmidFolder(claim.Days(), version, tables) {
 		return nil
 	}
 	return &pb.Pin{Version: version, History: dataset.History(version)}

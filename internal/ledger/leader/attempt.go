@@ -256,6 +256,11 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{})
 		return
 	}
+	if a.submitter != nil && (l.mayReopen(a.claim.Dataset) || l.isClosing(a.claim.Dataset)) { // the shard would cancel it
+		l.resolveAttempt(a, false)
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
+		return
+	}
 	if a.submitter == nil && a.obstacle == nil && l.hasNewWhole(a) {
 		a.block().Unchecked = true
 	}
@@ -302,7 +307,7 @@ func (t *termState) pinFor(a *attempt) *pb.Pin {
 		a.block() // a load has come since its check
 		return nil
 	}
-	pin := t.env.Pin(a.claim, version)
+	pin := t.env.Pin(a.claim, version, func() *pb.Tables { return pb.Decode[pb.Job](a.encoded).Reads })
 	if pin == nil {
 		a.block().NoData = true
 	}
@@ -426,7 +431,7 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 // noteWait remembers why a job waits after an attempt.
 func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	note := l.noteOn(a.key)
-	note.obstacle, note.checkedAt = a.obstacle, l.now
+	note.obstacle, note.checkedAt, note.catalogVersion = a.obstacle, l.now, l.CatalogVersion()
 	note.obstacle.Unawaited = note.unawaited
 	if a.obstacle.NoData {
 		l.noteLackOfData(waiter)

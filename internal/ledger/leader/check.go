@@ -222,7 +222,8 @@ func (c *check) takeExcerpt(finding ledger.Finding, whole *pb.Record, search *pb
 	case c.job.Derived == nil:
 		known.useless = append(known.useless, whole.Job.Key())
 	default:
-		c.job.Wholes, c.job.DataVersion, c.job.DataHistory = search, whole.Draw.DataVersion, whole.Draw.DataHistory
+		// As a new job would, it names the days' newest version. The whole answer may have outlived loads of other tables.
+		c.job.Wholes, c.job.DataVersion, c.job.DataHistory = search, c.attempt.checkedVersion, whole.Draw.DataHistory
 		c.attempt.encoded = pb.Encode(c.job)
 		c.start(c.attempt, c.job)
 		return
@@ -321,13 +322,22 @@ func (l *leader) wouldCancelInDoubt(key pb.Key) bool {
 	withdraws := func(r *pb.Revocation) bool {
 		return r.User == key.Analyst && int(dataset) < len(r.WithdrawnAt) && r.WithdrawnAt[dataset] > waiter.RevokedAt
 	}
-	closes := func(change *pb.DatasetChange) bool { return change.Id == dataset && change.Closed }
 	return l.Withdrawal(waiter) != 0 || slices.ContainsFunc(l.configuring.GetRevocations(), withdraws) ||
-		l.awaitsDeletion(waiter) || slices.ContainsFunc(l.configuring.GetDatasets(), closes)
+		l.awaitsDeletion(waiter) || l.isClosing(dataset)
+}
+
+// isClosing reports whether a change of the catalog that closes a dataset is proposed.
+func (l *leader) isClosing(dataset uint32) bool {
+	return slices.ContainsFunc(l.configuring.GetDatasets(), func(change *pb.DatasetChange) bool { return change.Id == dataset && change.Closed })
+}
+
+// mayReopen reports whether a dataset is closed for a deletion or a payment, either of which may fail.
+func (t *termState) mayReopen(dataset uint32) bool {
+	return t.Dataset(dataset).IsClosed() && !t.env.IsDeleted(dataset)
 }
 
 // awaitsDeletion reports whether a waiting job's dataset is closed for a deletion that may yet fail, and its token is still good.
 func (t *termState) awaitsDeletion(waiter *pb.Waiter) bool {
 	claim := waiter.Claim
-	return t.Dataset(claim.Dataset).IsClosed() && !t.env.IsDeleted(claim.Dataset) && !t.IsRevoked(claim.Analyst, waiter.RevokedAt)
+	return t.mayReopen(claim.Dataset) && !t.IsRevoked(claim.Analyst, waiter.RevokedAt)
 }

@@ -267,3 +267,21 @@ func checkALoadCancels(t *testing.T, sampler uint32) {
 		c.wantBalance(0, 40, 0, 0)
 	}
 }
+
+func TestAWaitingJobTakesAnExcerptOfAnAnswerThatHasOutlivedALoadOfAnotherTable(t *testing.T) {
+	c, job, whole := newCluster(t, 1, locked()), newJob("job", 0, 6, 600), newWhole("whole")
+	c.finishUpgrade()
+	job.Reuse, job.Wholes = true, &pb.Search{Fingerprints: whole.Whole.Fingerprints, Limits: whole.Whole.Limits}
+	job.Reads, whole.Reads = &pb.Tables{Positions: []uint32{0}}, &pb.Tables{Positions: []uint32{0}}
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.unlockEarly(100_000)
+	c.run(time.Second)
+	nonce := c.submit(whole).Draw.Nonce
+	c.change(func(version uint64, dataset *pb.DatasetChange) {
+		dataset.Changes = []*pb.DayChange{{Last: 6, Version: version, Changes: &pb.Tables{Positions: []uint32{1}}}}
+	})
+	c.run(time.Second)
+	c.notifyStored(whole, nonce)
+	c.run(10 * time.Second)
+	c.wantState(c.record(job), pb.State_STATE_REUSED)
+}

@@ -69,3 +69,18 @@ func TestWhatEndsAJobWhileItsDatasetIsClosedStillEndsIt(t *testing.T) {
 	c.run(10 * time.Second)
 	c.wantState(c.record(denied), pb.State_STATE_CANCELLED)
 }
+
+func TestAClosingThatIsUndoneCancelsNoNewJob(t *testing.T) {
+	for turns := range 20 {
+		c, job := newCluster(t, 2, immediate()), newJob("job", 0, 40, 600)
+		c.finishUpgrade()
+		c.setClosed(true)
+		c.run(time.Duration(turns) * 5 * time.Millisecond)
+		c.await(c.begin(job))
+		c.setClosed(false)
+		c.run(10 * time.Second)
+		c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+		c.run(time.Second)
+		c.wantBalance(0, 40, 0, 600)
+	}
+}

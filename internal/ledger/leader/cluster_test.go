@@ -137,7 +137,7 @@ func (m *member) SendNode(node uint32, data []byte) {
 func (m *member) Route(shard int) (uint64, bool) {
 	return m.members[shard].term, !m.members[shard].down
 }
-func (m *member) Pin(claim *pb.Claim, version uint64) *pb.Pin {
+func (m *member) Pin(claim *pb.Claim, version uint64, _ func() *pb.Tables) *pb.Pin {
 	m.daysLookedUp += claim.Days().Len()
 	if m.noData || claim.First < m.firstWithData {
 		return nil

@@ -10,12 +10,12 @@ import (
 
 // noteLackOfData notes a day of a waiting job that has no copy within reach, if there is one.
 func (l *leader) noteLackOfData(waiter *pb.Waiter) {
-	dataset, days := waiter.Claim.Dataset, waiter.Claim.Days()
-	if l.stillLacksData(waiter) || !l.lacksData(dataset, days) {
+	days := waiter.Claim.Days()
+	if l.stillLacksData(waiter) || !l.lacksData(waiter, days) {
 		return
 	}
 	for days.First < days.Last {
-		if half := (day.Range{First: days.First, Last: days.First + (days.Last-days.First)/2}); l.lacksData(dataset, half) {
+		if half := (day.Range{First: days.First, Last: days.First + (days.Last-days.First)/2}); l.lacksData(waiter, half) {
 			days = half
 		} else {
 			days.First = half.Last + 1
@@ -30,13 +30,13 @@ func (l *leader) stillLacksData(waiter *pb.Waiter) bool {
 	if note == nil || note.lacking == nil {
 		return false
 	}
-	if !l.lacksData(waiter.Claim.Dataset, day.Range{First: *note.lacking, Last: *note.lacking}) {
+	if !l.lacksData(waiter, day.Range{First: *note.lacking, Last: *note.lacking}) {
 		note.lacking = nil
 	}
 	return note.lacking != nil
 }
 
-func (t *termState) lacksData(dataset uint32, days day.Range) bool {
-	claim := &pb.Claim{Dataset: dataset, First: int32(days.First), Last: int32(days.Last)}
-	return t.env.Pin(claim, t.DataVersion(claim)) == nil
+func (t *termState) lacksData(waiter *pb.Waiter, days day.Range) bool {
+	claim := &pb.Claim{Dataset: waiter.Claim.Dataset, First: int32(days.First), Last: int32(days.Last)}
+	return t.env.Pin(claim, t.DataVersion(claim), func() *pb.Tables { return t.Record(waiter.Key()).Job.Reads }) == nil
 }

@@ -48,15 +48,16 @@ type home struct {
 
 // note is what this leader has learned about a waiting job.
 type note struct {
-	obstacle   *pb.Obstacle
-	checkedAt  time.Time
-	clashed    bool        // a granted attempt lost to another job
-	lacking    *day.Day    // one of its days that had no copy within reach
-	granted    bool        // it is in planner.granted
-	unawaited  bool        // nobody accepted its last invitation, and nobody has watched it since
-	invitation *invitation // nil unless one is open
-	checked    checked
-	watchers   watchers
+	obstacle       *pb.Obstacle
+	checkedAt      time.Time
+	catalogVersion uint64      // at checkedAt
+	clashed        bool        // a granted attempt lost to another job
+	lacking        *day.Day    // one of its days that had no copy within reach
+	granted        bool        // it is in planner.granted
+	unawaited      bool        // nobody accepted its last invitation, and nobody has watched it since
+	invitation     *invitation // nil unless one is open
+	checked        checked
+	watchers       watchers
 }
 
 func newHome(s *state.Shard) home {

@@ -38,7 +38,8 @@ type Env interface {
 	Expect(node uint32)
 	// Pin names the content of a claim's days at a version of the data. It returns nil if this
 	// node's catalog does not have that version, or some day has no copy within reach.
-	Pin(claim *pb.Claim, version uint64) *pb.Pin
+	// It asks for the tables that the job reads only while a folder is half loaded.
+	Pin(claim *pb.Claim, version uint64, reads func() *pb.Tables) *pb.Pin
 	// IsDeleted reports whether this node's catalog has a dataset's deletion.
 	IsDeleted(dataset uint32) bool
 	// Staleness says why a waiting job must be planned again before it is tried on a version of its data.

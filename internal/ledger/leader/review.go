@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -14,7 +15,7 @@ import (
 // reviewedPerTick takes a turn about a millisecond, and goes round 150,000 jobs in under a minute.
 const reviewedPerTick = 64
 
-// unawaitedLife is how often the home looks at a job that is left out of passes for want of a connection.
+// unawaitedLife is how often the home looks at a job that is left out of passes for want of a connection, or whose reason may have ended.
 const unawaitedLife = 30 * time.Second
 
 type review struct {
@@ -57,7 +58,12 @@ func (l *leader) needsReview(waiter *pb.Waiter) bool {
 		if note.unawaited && !l.recently(note.checkedAt, unawaitedLife) {
 			return true // no pass would find that it can never fit
 		}
+		if l.mayHaveEnded(cmp.Or(note.obstacle, obstacle).GetVerdict(), note.catalogVersion) && !l.recently(note.checkedAt, unawaitedLife) {
+			return true
+		}
 		obstacle, known = cmp.Or(note.obstacle, obstacle), note.checked
+	} else if l.mayHaveEnded(obstacle.GetVerdict(), 0) {
+		return true
 	}
 	for _, shard := range obstacle.GetUnreachable() {
 		if l.reachable(int(shard)) {
@@ -76,4 +82,9 @@ func (l *leader) needsReview(waiter *pb.Waiter) bool {
 	}
 	whole, _ := untriedWhole(l.Shard, job, known.useless)
 	return l.isPast(l.tokenEnd(job)) || l.OriginalFor(job) != nil || whole != nil
+}
+
+// mayHaveEnded reports whether a verdict, from a version of the catalog, names something that can end without making its job fit.
+func (l *leader) mayHaveEnded(verdict *budget.Verdict, catalogVersion uint64) bool {
+	return verdict.GetReserved() && catalogVersion < l.CatalogVersion() || verdict.GetAwaitsVault() && l.reach == budget.InReach || verdict.GetInDoubt()
 }

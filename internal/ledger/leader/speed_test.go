@@ -37,24 +37,24 @@ type hotEnv struct {
 	toShards, toNodes [][]byte
 }
 
-func (e *hotEnv) SendShard(_ int, message []byte)   { e.toShards = append(e.toShards, message) }
-func (e *hotEnv) SendNode(_ uint32, message []byte) { e.toNodes = append(e.toNodes, message) }
-func (*hotEnv) Route(int) (uint64, bool)            { return 1, true }
-func (*hotEnv) MemoryBytes() int64                  { return 1 << 40 }
-func (*hotEnv) WaitingOnNode() int                  { return 0 }
-func (*hotEnv) EntryGap() time.Duration             { return 0 }
-func (*hotEnv) Nodes() []uint32                     { return nil }
-func (*hotEnv) TokensEnd(uint32, uint64) int64      { return 0 }
-func (*hotEnv) Self() uint32                        { return 1 }
-func (*hotEnv) Up(uint32) bool                      { return true }
-func (*hotEnv) Pin(*pb.Claim, uint64) *pb.Pin       { return nil }
-func (*hotEnv) Expect(uint32)                       {}
-func (*hotEnv) Note(string, pb.Key, int)            {}
-func (*hotEnv) Alarm(pb.Key)                        {}
-func (*hotEnv) Report(ledger.Backlog)               {}
-func (*hotEnv) Random(secret []byte)                { crand.Read(secret) }
-func (*hotEnv) Go(func())                           {}
-func (*hotEnv) Wake(time.Duration)                  {}
+func (e *hotEnv) SendShard(_ int, message []byte)                { e.toShards = append(e.toShards, message) }
+func (e *hotEnv) SendNode(_ uint32, message []byte)              { e.toNodes = append(e.toNodes, message) }
+func (*hotEnv) Route(int) (uint64, bool)                         { return 1, true }
+func (*hotEnv) MemoryBytes() int64                               { return 1 << 40 }
+func (*hotEnv) WaitingOnNode() int                               { return 0 }
+func (*hotEnv) EntryGap() time.Duration                          { return 0 }
+func (*hotEnv) Nodes() []uint32                                  { return nil }
+func (*hotEnv) TokensEnd(uint32, uint64) int64                   { return 0 }
+func (*hotEnv) Self() uint32                                     { return 1 }
+func (*hotEnv) Up(uint32) bool                                   { return true }
+func (*hotEnv) Pin(*pb.Claim, uint64, func() *pb.Tables) *pb.Pin { return nil }
+func (*hotEnv) Expect(uint32)                                    {}
+func (*hotEnv) Note(string, pb.Key, int)                         {}
+func (*hotEnv) Alarm(pb.Key)                                     {}
+func (*hotEnv) Report(ledger.Backlog)                            {}
+func (*hotEnv) Random(secret []byte)                             { crand.Read(secret) }
+func (*hotEnv) Go(func())                                        {}
+func (*hotEnv) Wake(time.Duration)                               {}
 
 func (*hotEnv) Staleness(*pb.Job, uint64) ledger.Staleness { return ledger.Staleness{} }
 func (*hotEnv) IsDeleted(uint32) bool                      { return false }

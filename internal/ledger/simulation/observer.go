@@ -42,24 +42,24 @@ func (o *observer) SendNode(_ uint32, message []byte) {
 	o.replies = decode(message, &pb.Message{}).Replies
 }
 
-func (*observer) SendShard(int, []byte)          {}
-func (*observer) Route(int) (uint64, bool)       { return 0, false }
-func (*observer) Catalog(uint64) *pb.Configure   { return nil }
-func (*observer) MemoryBytes() int64             { return 1 << 40 }
-func (*observer) WaitingOnNode() int             { return 0 }
-func (*observer) EntryGap() time.Duration        { return 0 }
-func (*observer) Nodes() []uint32                { return nil }
-func (*observer) TokensEnd(uint32, uint64) int64 { return 0 }
-func (*observer) Self() uint32                   { return 0 }
-func (*observer) Up(uint32) bool                 { return false }
-func (*observer) Pin(*pb.Claim, uint64) *pb.Pin  { return nil }
-func (*observer) Expect(uint32)                  {}
-func (*observer) Note(string, pb.Key, int)       {}
-func (*observer) Alarm(pb.Key)                   {}
-func (*observer) Report(ledger.Backlog)          {}
-func (*observer) Random([]byte)                  {}
-func (*observer) Go(func())                      {}
-func (*observer) Wake(time.Duration)             {}
+func (*observer) SendShard(int, []byte)                            {}
+func (*observer) Route(int) (uint64, bool)                         { return 0, false }
+func (*observer) Catalog(uint64) *pb.Configure                     { return nil }
+func (*observer) MemoryBytes() int64                               { return 1 << 40 }
+func (*observer) WaitingOnNode() int                               { return 0 }
+func (*observer) EntryGap() time.Duration                          { return 0 }
+func (*observer) Nodes() []uint32                                  { return nil }
+func (*observer) TokensEnd(uint32, uint64) int64                   { return 0 }
+func (*observer) Self() uint32                                     { return 0 }
+func (*observer) Up(uint32) bool                                   { return false }
+func (*observer) Pin(*pb.Claim, uint64, func() *pb.Tables) *pb.Pin { return nil }
+func (*observer) Expect(uint32)                                    {}
+func (*observer) Note(string, pb.Key, int)                         {}
+func (*observer) Alarm(pb.Key)                                     {}
+func (*observer) Report(ledger.Backlog)                            {}
+func (*observer) Random([]byte)                                    {}
+func (*observer) Go(func())                                        {}
+func (*observer) Wake(time.Duration)                               {}
 
 func (*observer) Staleness(*pb.Job, uint64) ledger.Staleness { return ledger.Staleness{} }
 func (*observer) IsDeleted(uint32) bool                      { return false }

@@ -7,6 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/ledger"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/server/door"
@@ -26,7 +27,7 @@ func (h *jobRoutes) addJobRoutes(s *Server) {
 	const jobPath = "/v1/jobs/{id}"
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	maxCost := parameter{"max_cost", "Refuse a new job whose cost in ρ is above this, such as its quote's.", 0.0}
-	mark := parameter{"mark", "A number from 1 to 4294967295. A DELETE with one leaves alone a job that was sent with another.", 0}
+	mark := parameter{"mark", "A number from 1 to 4294967294. A DELETE with one leaves alone a job that was sent with another.", 0}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
 		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost or its answer cannot be computed.",
@@ -103,8 +104,8 @@ func (c *call) mark() (uint32, error) {
 		return 0, nil
 	}
 	mark, err := strconv.ParseUint(text, 10, 32)
-	if err != nil {
-		return 0, badRequest("bad_mark", "mark must be a whole number of up to 32 bits")
+	if err != nil || mark == ledger.ConnectionMark {
+		return 0, badRequest("bad_mark", "mark must be a whole number below %d", uint32(ledger.ConnectionMark))
 	}
 	return uint32(mark), nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // dropSliceThatHinders takes a job whose slice makes it dearer, and returns it with no slice if it would
-// then run sooner, or keep within its MaxCost. The ledger's word is only advice here, so without it the job keeps its slice.
+// then wait no longer, or keep within its MaxCost. The ledger's word is only advice here, so without it the job keeps its slice.
 func (pl *planner) dropSliceThatHinders(ctx context.Context, user *catalog.User, sliced prepared) (prepared, error) {
 	onSlice, err := pl.Ledger.Check(ctx, user, sliced.dataset, sliced.request(user, ""))
 	isTooDear := sliced.asked.MaxCost > 0 && sliced.Cost > sliced.asked.MaxCost // its quote may have had no room for the slice
@@ -29,13 +29,14 @@ func (pl *planner) dropSliceThatHinders(ctx context.Context, user *catalog.User,
 	} else if isTooDear {
 		return unsliced, nil
 	}
-	if onBase, err := pl.Ledger.Check(ctx, user, sliced.dataset, unsliced.request(user, "")); err == nil && runsSooner(onBase.Verdict, onSlice.Verdict) {
+	if onBase, err := pl.Ledger.Check(ctx, user, sliced.dataset, unsliced.request(user, "")); err == nil && waitsNoLonger(onBase.Verdict, onSlice.Verdict) {
 		return unsliced, nil
 	}
 	return sliced, nil
 }
 
-// runsSooner reports whether one claim runs now and the other does not, may wait where the other is refused, or needs fewer unlock steps.
-func runsSooner(one, other *budget.Verdict) bool {
-	return other != nil && !one.Final() && (one == nil || other.Final() || one.Steps < other.Steps)
+// waitsNoLonger reports whether one claim runs now and the other does not, may wait where the other is refused, or needs no more unlock steps.
+// A waiting job keeps its price, so of two claims that must both wait, the cheaper has the better chance.
+func waitsNoLonger(one, other *budget.Verdict) bool {
+	return other != nil && !one.Final() && (one == nil || other.Final() || one.Steps <= other.Steps)
 }

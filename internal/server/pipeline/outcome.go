@@ -62,6 +62,19 @@ func known(err error) error {
 // is within what every open request counts for.
 const textCopies, shortTextBytes = 3, 4 << 10
 
+// longestStaleReason is how long a request may wait, and still reply with the reason from its start.
+const longestStaleReason = 2 * time.Second
+
+// withNewReason asks a waiting job's home about it again. A home that does not reply in time leaves the job as it was.
+func (s *Service) withNewReason(ctx context.Context, user *catalog.User, waiting *client.Job) *client.Job {
+	ctx, cancel := context.WithTimeout(ctx, longestStaleReason)
+	defer cancel()
+	if now, err := s.Ledger.FindOn(ctx, user, waiting.ID, s.Ledger.Home(waiting.Claim.Days)); err == nil {
+		return now
+	}
+	return waiting
+}
+
 // outcomeBy waits for a job to end, and says where it stands then or at until. It does not wait without room.
 func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job, until time.Time) (Outcome, error) {
 	if stored.State == client.Waiting && len(stored.Text) > shortTextBytes {
@@ -72,9 +85,13 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		}
 	}
 	var err error
-	stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, time.Until(until))
+	wait := time.Until(until)
+	stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, wait)
 	if err != nil {
 		return Outcome{}, err
+	}
+	if stored.State == client.Waiting && wait > longestStaleReason {
+		stored.Job = s.withNewReason(ctx, user, stored.Job)
 	}
 	if stored.Draw.Elsewhere() {
 		stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, answerLimit(until))
@@ -162,7 +179,7 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 		if dataset != nil && dataset.Closed != 0 {
 			return &apitypes.Reason{Code: "being_deleted", Message: "A steward has begun to delete the dataset. The job is cancelled if that succeeds, and goes on if it fails."}
 		}
-		if dataset != nil && stored.Obstacle.NoData && dataset.IsAmidFolder(stored.Claim.Days, math.MaxUint64) {
+		if dataset != nil && stored.Obstacle.NoData && dataset.IsAmidFolder(stored.Claim.Days, math.MaxUint64, func() []uint32 { return stored.Tables }) {
 			return &apitypes.Reason{Code: "data_unavailable", Message: "A folder is half loaded on some of the job's days. It runs once that is finished, if it fits."}
 		}
 	case client.Charged, client.Reused:

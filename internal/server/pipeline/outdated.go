@@ -104,12 +104,11 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if plan.IsOutdated() {
 		return nil // it waits until every node has the sampler that is right for it
 	}
-	var loaded uint64
-	for _, read := range plan.Reads() {
-		loaded = max(loaded, view.DatasetByID(job.Dataset).RevisionOfRows(read.Table, priced.Days, dataVersion))
-	}
-	if loaded > dataset.Revision && plan.MayMissRows(statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
-		return errMissesRows
+	for table := range dataset.Schema.Tables { // also one that the plan skips, since none of its own values would count
+		loaded := view.DatasetByID(job.Dataset).RevisionOfRows(table, priced.Days, dataVersion)
+		if loaded > dataset.Revision && plan.MayMissRowsOf(table, statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
+			return errMissesRows
+		}
 	}
 	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
 	today := resolved{Plan: plan, asked: request, dataset: dataset}

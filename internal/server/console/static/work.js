@@ -26,7 +26,7 @@ export function keepOnlyFor(owner) {
 export const unwanted = () => recall().unwanted ?? [];
 
 export function currentMark() {
-  if (!recall().mark) remember({ mark: crypto.getRandomValues(new Uint32Array(1))[0] || 1 });
+  if (!recall().mark) remember({ mark: crypto.getRandomValues(new Uint32Array(1))[0] % 0xfffffffe + 1 });
   return recall().mark;
 }
 
