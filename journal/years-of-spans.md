@@ -49,6 +49,11 @@ The test of two clusters with different rows now names days at random.
 
 **What is left.** A token's `--allow-fewer` is never widened for it. With that flag it must name the years of its dismissed loads too, or a steward loads the file.
 
+## The model
+
+`TestHospitalsNightsAcrossANewYear` takes two hospitals through nine nights on three real nodes. One has a token, and a steward loads the other. Each night a hospital is late, or appends, corrects or sends its whole tables.
+It may first send a folder with a mistyped year, or without its stored spans, which is stopped or dismissed. Some folders rightly lack a span and are accepted, and two patients are merged. Exact counts, the loaded days and each source's newest day must then be the model's.
+
 ## One feed owns all copies of a span
 
 A source's span that equals one with no source is a repeat, and is not stored again. That was decided year by year, so in a year that the unnamed feed lacked, the source got a copy of its own.

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -73,8 +74,8 @@ func HeldLoads(dataset *catalog.Dataset) apitypes.HeldLoadList {
 			Number: held.Version, Source: held.SourceName, User: held.Steward, Table: dataset.Schema.Tables[held.Table].Name, Kind: kindNames[held.Kind],
 			Received: held.Received.UTC(), Stop: apitypes.Reason{Code: held.Reason.Code, Message: held.Reason.Message},
 		}
-		if !held.IsUndated() {
-			described.From, described.To = &held.Days.First, &held.Days.Last
+		if days := cmp.Or(held.Load.Received, &held.Days); !held.IsUndated() {
+			described.From, described.To = &days.First, &days.Last
 		}
 		if err := held.CheckAcceptable(dataset); err != nil {
 			described.Unacceptable = err.Error()

@@ -146,6 +146,9 @@ func TestALateFolderLoadsNoLaterDayOfSpans(t *testing.T) {
 	dataset := c.members()
 	c.equal(dataset.HasFed(0, dataset.SourceNumber("south"), day.Range{First: first + 2, Last: newYear + 5}), false)
 	c.equal(fmt.Sprint(c.spansIn(2020), c.spansIn(2021), dataset.Unfinished), "2 1 []")
+
+	c.check(c.night(first, newYear, load.Options{Source: "south", Delete: true}, "3,2020-01-01,,C"))
+	c.says("needs every span", c.night(newYear, newYear, load.Options{Source: "south", Append: true}))
 }
 
 func TestADismissedLoadAddsNoYearToLaterOnes(t *testing.T) {

@@ -66,7 +66,7 @@ func (c *candidate) coverYears(view *catalog.View, dataset *catalog.Dataset) {
 		c.load.Days, c.load.Sent = c.neededDays(dataset, c.namedDays()).Intersect(c.Days), &c.Days
 		c.load.Received = new(c.neededDays(dataset.AsReceived(), c.namedDays()).Intersect(c.Days))
 	}
-	if c.load.Rules |= bucket.RepeatsWholeSpans; c.opensYear(dataset, c.load.Days) {
+	if c.load.Rules |= bucket.RepeatsWholeSpans; c.Kind != bucket.Delete && c.opensYear(dataset, c.load.Days) {
 		c.load.Rules |= bucket.OpensYear
 	}
 }
@@ -101,9 +101,9 @@ func (t ticket) checkYears(view *catalog.View, dataset *catalog.Dataset) error {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "a span can reach into any year, so a load of %s must cover all of its loaded years: "+
 			"have --from and --to include the days from %s to %s", table.Name, (needed.First - 1).NewYear(1), needed.Last)
 	}
-	// checkWholeTable needs stored spans that the file can be compared with.
-	isChecked := t.Kind != bucket.AppendRepeats && t.Kind != bucket.Delete && t.ownDays(dataset).NewYears() > 0 && view.Allows(catalog.Release070)
-	if !isChecked && t.opensYear(dataset, t.Days) {
+	// checkWholeTable needs stored spans that the file can be compared with. A deletion gives its source no year.
+	isSafe := t.Kind == bucket.Delete || t.Kind != bucket.AppendRepeats && t.ownDays(dataset).NewYears() > 0
+	if (!isSafe || !view.Allows(catalog.Release070)) && t.opensYear(dataset, t.Days) {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "stored spans may reach into a year that %s doesn't have yet, "+
 			"so load that year from a file with all spans, with --table %[1]s and without --append or --correct", table.Name)
 	}
