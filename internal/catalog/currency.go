@@ -32,7 +32,7 @@ const (
 func (c *follower) Authenticate(token string) (*User, error) {
 	c.catchUpAfterPause()
 	now := time.Now()
-	if err := c.Current(); err != nil {
+	if err := c.CheckTokensMayPass(); err != nil {
 		return nil, err
 	}
 	if c.bars.has(c.View(), sha256.Sum256([]byte(token))) {
@@ -162,6 +162,19 @@ func (c *follower) Current() error {
 		return refuse(CodeStale, "this node has had no word from the catalog for %s, so it cannot know which tokens are revoked: use another node", age.Round(time.Second))
 	}
 	return nil
+}
+
+// ErrMayBeRestored is why a node accepts no token after a boot.
+var ErrMayBeRestored = refuse(CodeStale, "this node's machine has booted, and neither the catalog's leader nor the vault "+
+	`has yet shown that it was not rolled back: use another node, or see "ration status"`)
+
+// CheckTokensMayPass is Current, and also fails if the copy may be a backup that lacks a revocation.
+func (c *follower) CheckTokensMayPass() error {
+	err := c.Current()
+	if err == nil && c.config.MayBeRestored != nil && c.config.MayBeRestored() {
+		return ErrMayBeRestored
+	}
+	return err
 }
 
 // IsStalled reports whether the disk keeps the copy from following. It is written at least once a minute.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/shipping"
 )
 
 // With a vault, a change reaches the nodes' copies only once it is shipped. So every copy, and all that a
@@ -70,6 +71,12 @@ func (*machine) Resume(uint64) {}
 
 // Ceilings names the last version that a record lets the nodes have.
 func (m *machine) Ceilings([]byte) []byte { return binary.AppendUvarint(nil, m.view.Version) }
+
+// HasAllOf reports whether a view has every version that the catalog's record in the vault has.
+func (v *View) HasAllOf(record *shipping.Record) bool {
+	shipped, _ := binary.Uvarint(record.GetCeilings())
+	return record.GetHead() != nil && shipping.Epoch(record.Epoch) == v.EpochOf(Group) && shipped <= v.Version
+}
 
 // Extent is not needed, as the store says which versions are shipped.
 func (*machine) Extent() uint64 { return 0 }

@@ -67,7 +67,7 @@ func (c *Catalog) SignOn(ctx context.Context, claims *Claims) (*User, error) {
 		return nil, ErrSignOnExpired
 	}
 	c.catchUpAfterPause()
-	if err := c.Current(); err != nil {
+	if err := c.CheckTokensMayPass(); err != nil {
 		return nil, err
 	}
 	hash := claims.hash()

@@ -32,6 +32,7 @@ func newStartup(shards int) *startup {
 // poll asks the nodes once, and returns the gravest reason why the cluster is not known to serve.
 func (s *startup) poll(ctx context.Context, nodes []Process) error {
 	var unverified, unready error
+	haveAllReplied := true
 	for _, node := range nodes {
 		if s.ready[node.ID] && len(s.awaited) == 0 {
 			continue
@@ -46,7 +47,10 @@ func (s *startup) poll(ctx context.Context, nodes []Process) error {
 		if s.ready[node.ID] = err == nil; readiness.Unverified {
 			unverified = ErrUnverified
 		}
-		unready = cmp.Or(unready, err)
+		unready, haveAllReplied = cmp.Or(unready, err), haveAllReplied && readiness.Node != 0
+	}
+	if unready != nil && unverified != nil && haveAllReplied {
+		return unverified // machines that have booted elect nobody
 	}
 	if unready == nil && len(s.awaited) > 0 {
 		first := slices.Min(slices.Collect(maps.Keys(s.awaited)))

@@ -69,8 +69,12 @@ func (l *leader) noteSuccess() {
 }
 
 func (l *leader) awaitsFirstReading() bool {
-	node, knows := l.Env.(Starter)
-	return l.unchecked && knows && node.Starting()
+	if !l.unchecked {
+		return false
+	}
+	node, knowsStart := l.Env.(Starter)
+	machine, knowsBoot := l.Env.(Booter)
+	return knowsStart && node.Starting() || knowsBoot && machine.Booted() && !l.isVerified()
 }
 
 // A verification shows that a replica's log has all that the vault had at some time since the replica opened.

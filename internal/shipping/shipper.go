@@ -41,6 +41,12 @@ type Starter interface {
 	Starting() bool
 }
 
+// A Booter is an Env that knows when its replica votes only because the vault has answered after a boot. That does not
+// show that the group has all that the vault has. So until a leader there is verified, or has read its record, it tells nobody anything.
+type Booter interface {
+	Booted() bool
+}
+
 // A Watcher is an Env whose node checks the vault by calls of its own. If those fail, a new leader need not wait for its first to.
 type Watcher interface {
 	LacksVault() bool

@@ -38,7 +38,6 @@ func leaveBehind(t *testing.T, cluster *clustertest.Cluster, w *witness) (rollBa
 	cluster.Run("user", "add", "confirmed", "--role", "analyst")
 	time.Sleep(3 * time.Second) // for the last entries about that job
 	cluster.Signal(2, syscall.SIGSTOP)
-	time.Sleep(100 * time.Millisecond) // for the signal
 	data, config := backUp(t, cluster.Node(2).Dir), backUp(t, cluster.ConfigDir(2))
 	cluster.Signal(2, syscall.SIGCONT)
 	return func() {
@@ -100,7 +99,6 @@ func TestAChargeThatTheVaultHasLostIsPutBack(t *testing.T) {
 	cluster, w := start(t, clustertest.Options{Vault: "file://" + folder})
 	rollBack := leaveBehind(t, cluster, w)
 	each([]int{1, 2}, func(id int) { cluster.Signal(id, syscall.SIGSTOP) })
-	time.Sleep(100 * time.Millisecond) // for the signals
 	oldRecords := backUp(t, filepath.Join(folder, "groups"))
 	each([]int{1, 2}, func(id int) { cluster.Signal(id, syscall.SIGCONT) })
 	w.mustAnswer(cluster, loaded, "0.5")

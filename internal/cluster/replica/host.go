@@ -112,6 +112,9 @@ type Host struct {
 	markFile raftlog.File
 	memory   *machineMemory
 
+	// uncheckedBoot is when the last session began, if its machine has booted and NoteBootChecked has not followed.
+	uncheckedBoot atomic.Pointer[time.Time]
+
 	borrowings sync.Map // from the name in its chunks to a borrowing
 
 	ctx    context.Context // ends at Close
@@ -213,10 +216,11 @@ func (h *Host) Status() []Status {
 	return nil
 }
 
-// Vouch is that of core.Node.
+// Vouch is that of core.Node. The word also covers what the node keeps outside its replicas.
 func (h *Host) Vouch() {
 	if s := h.session.Load(); s != nil {
 		s.node.Vouch()
+		h.NoteBootChecked(h.UncheckedBoot())
 	}
 }
 

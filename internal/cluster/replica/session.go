@@ -51,6 +51,8 @@ type session struct {
 
 	shippers   sync.Map // from a Raft group to its replica's *shippingEnv
 	vaultHeads sync.Map // from a Raft group to its *shipping.Position, which is nil until it has been read
+	// vaultAnswers has each Raft group whose record was read for vaultHeads, even if that has no head of its epoch.
+	vaultAnswers sync.Map
 }
 
 // random is never 0, which means "none" in every ID.
@@ -71,6 +73,7 @@ func (h *Host) openSession() (*session, error) {
 		s.cancel(err)
 		return nil, errors.Join(err, s.closeFiles())
 	}
+	s.noteBoot()
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(func() { timeWakings(s.ctx, s.node.NoteWaking, h.config.Transport.NoteWaking) })
 	s.tasks.Go(s.trimLog)
@@ -109,7 +112,8 @@ func (s *session) open() (err error) {
 	s.host.mutex.Unlock()
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
-		Machine: s.newMachine, Zone: config.Zone, VaultHead: s.vaultHead, LacksVault: config.LacksVault, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
+		Machine: s.newMachine, Zone: config.Zone, VaultHead: s.vaultHead, AwaitsVault: s.awaitsVault, LacksVault: config.LacksVault,
+		Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
 		Stalled:        config.Stalled,
 		SavepointBytes: int(min(savepointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostSavepointBytes, config.LogFileBytes)),

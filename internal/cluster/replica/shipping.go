@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ func (e *shippingEnv) Random() uint64 { return random() }
 const startingTime = 10 * time.Second
 
 func (e *shippingEnv) Starting() bool { return time.Since(e.opened) < startingTime }
+
+func (e *shippingEnv) Booted() bool { return e.session.hasVaultAnswered(e.group) }
 
 func (e *shippingEnv) LacksVault() bool {
 	lacks := e.session.host.config.LacksVault
@@ -94,11 +97,35 @@ func (s *session) vaultHead(group GroupID) (index, term uint64, known bool) {
 	return head.GetIndex(), head.GetTerm(), head != nil
 }
 
+// AwaitsVault reports whether a replica does not vote, and the vault has yet to answer it.
+func (h *Host) AwaitsVault() bool {
+	s := h.session.Load()
+	return s != nil && slices.ContainsFunc(s.node.Status(), func(r Status) bool { return r.Abstaining && s.awaitsVault(r.Group) })
+}
+
+// awaitsVault is core.Config.AwaitsVault.
+func (s *session) awaitsVault(group GroupID) bool {
+	s.vaultHead(group) // which starts the reading
+	return s.host.config.Vault != nil && s.host.config.HasVault() && !s.hasVaultAnswered(group)
+}
+
+// hasVaultAnswered is true only for a replica that was unconfirmed, since no other asks.
+func (s *session) hasVaultAnswered(group GroupID) bool {
+	_, hasAnswered := s.vaultAnswers.Load(group)
+	return hasAnswered
+}
+
 func (s *session) readVaultHead(group GroupID) {
 	for {
-		record, _ := shipping.Read(s.host.config.Vault(s.ctx), shipping.Group(group.Base())) // the status reports an outage
-		if record.GetHead() != nil && group.In(shipping.Epoch(record.Epoch)) == group {
+		record, err := shipping.Read(s.host.config.Vault(s.ctx), shipping.Group(group.Base())) // the status reports an outage
+		hasHead := record.GetHead() != nil && group.In(shipping.Epoch(record.Epoch)) == group
+		if hasHead {
 			s.vaultHeads.Store(group, record.Head)
+		}
+		if err == nil {
+			s.vaultAnswers.Store(group, nil)
+		}
+		if hasHead {
 			return
 		}
 		select {

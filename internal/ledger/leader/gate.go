@@ -182,9 +182,9 @@ func (g *gate) noteEnd(key pb.Key) {
 	}
 }
 
-// noteDecision follows an entry that may have refused a job, or answered it for free. An allowance lets a restore forget those.
+// noteDecision follows an entry that may have refused a job, or answered it for free.
 func (g *gate) noteDecision(key pb.Key) {
-	if _, isNoted := g.endedAt[key]; !isNoted && g.IsStrict() {
+	if _, isNoted := g.endedAt[key]; !isNoted {
 		g.noteEnd(key)
 	}
 }
@@ -200,6 +200,18 @@ func (g *gate) replyWithEnd(to caller, reply *pb.Reply, key pb.Key, chargedAt ui
 	endedBy := max(g.endedAt[key], g.ledFrom, chargedAt)
 	g.atGate(func(shipped bool) {
 		if !shipped && endedBy > g.head {
+			reply = unconfirmed()
+		}
+		g.mail.post(to, reply)
+	})
+}
+
+// replyWithDecision is replyWithEnd for a refusal or a free answer under an allowance, which lets a restore forget
+// those. But a leader that may not use its allowance may be a backup, which has forgotten that the ID has paid.
+func (g *gate) replyWithDecision(to caller, reply *pb.Reply, key pb.Key) {
+	decidedBy := max(g.endedAt[key], g.ledFrom)
+	g.atGate(func(shipped bool) {
+		if !shipped && decidedBy > g.head && !g.hasAllowance() {
 			reply = unconfirmed()
 		}
 		g.mail.post(to, reply)

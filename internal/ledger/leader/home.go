@@ -205,6 +205,8 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 		l.replyWithSeed(to, reply, l.leaseOf(paid.Job.Key()))
 	case mustBeShipped || record.State == pb.State_STATE_CANCELLED || record.State == pb.State_STATE_EXPIRED:
 		l.replyWithEnd(to, reply, key, 0)
+	case record.State != pb.State_STATE_WAITING && record.State != pb.State_STATE_ANSWERED && !l.IsStrict():
+		l.replyWithDecision(to, reply, key)
 	default:
 		l.reply(to, reply)
 	}

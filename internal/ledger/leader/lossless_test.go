@@ -186,3 +186,14 @@ func TestWithAnAllowanceHoldsEndInAnOutageOfAHomeWhoseDaysAreAllNew(t *testing.T
 		t.Errorf("the other shard's day has %+v", c.block(testDays-1))
 	}
 }
+
+// Such a leader may be a backup, in which a job that has paid is new.
+func TestALeaderThatMayNotUseItsAllowanceKeepsARefusalBack(t *testing.T) {
+	c := newVaultedCluster(t, 1, tenth())
+	m, job := c.members[0], newJob("late", 0, 0, testCap+1)
+	c.submit(newJob("first", 0, 0, 1))
+	m.vault.down, m.vault.barred = true, true
+	c.wantUnconfirmed(c.await(c.begin(job)))
+	m.vault.barred = false
+	c.wantState(c.submit(job), pb.State_STATE_REFUSED)
+}

@@ -93,7 +93,7 @@ func checkConfirmed(node catalog.Node, reports []Report, groups []apitypes.Group
 	}
 	if len(waiting) > 0 {
 		found.addOnNode(nodeAbstains, node.ID, "has booted or been upgraded, and does not vote yet in %s: it waits for more of its peers to show that it was not rolled back, as after any long absence", strings.Join(waiting, ", ")).
-			Advise(`start them. If you can't, and its machine was not put back from a snapshot or a backup, run "ration disk vouch --config %s" there. With --all, that vouches for every machine that waits`, cmp.Or(r.ConfigDir, "DIR"))
+			Advise(`start them, or bring back a vault that is out of reach. If you can't, and its machine was not put back from a snapshot or a backup, run "ration disk vouch --config %s" there. With --all, that vouches for every machine that waits`, cmp.Or(r.ConfigDir, "DIR"))
 	}
 	const cannotLead = "has booted, and cannot lead %s, since the vault has entries that its disks lack"
 	if len(behind) > 0 {

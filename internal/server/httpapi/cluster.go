@@ -55,7 +55,8 @@ func (h *clusterRoutes) addClusterRoutes(s *Server) {
 
 	handleJSON(s, route{
 		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor, witness: peers,
-		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
+		summary:         "Describe the nodes, shards, leaders, lag and holds in doubt",
+		servesAfterBoot: true, // it says what the node waits for
 		query: []parameter{
 			{"since_version", "For a caller who waits for health: overlook the copying and merging of loads after this version of the catalog.", 0},
 			{"waited_ms", "With that, also overlook answers that were stored in the last so many milliseconds.", 0},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"math"
 	"net"
 	"net/http"
@@ -89,7 +90,7 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 			"send your token in the header Authorization: Bearer TOKEN")
 	}
 	c.user, err = s.SignOn.Authenticate(c.ctx, token)
-	if err != nil && r.servesStale && s.Catalog.Current() != nil {
+	if err != nil && r.servesStale && s.Catalog.CheckTokensMayPass() != nil || r.servesAfterBoot && errors.Is(err, catalog.ErrMayBeRestored) {
 		if user, refusal := s.Catalog.View().Authenticate(token, time.Now()); refusal == nil {
 			c.user, err = user, nil
 		}

@@ -40,6 +40,8 @@ type route struct {
 	followsRows bool
 	// servesStale accepts a token by the node's copy of the catalog, however old that is.
 	servesStale bool
+	// servesAfterBoot does so only while the copy may be a backup.
+	servesAfterBoot bool
 
 	// The bodies, for the OpenAPI document: a value of the JSON type, a
 	// mediaType, or nil. handleJSON fills them in.

@@ -185,12 +185,13 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	n.config.MarkFile = disks.config.MarkFile
 
+	boot := &bootCheck{node: n}
 	n.catalog, err = catalog.Open(catalog.Config{
 		Dir: catalogFolder, MarkFile: n.config.MarkFile + catalogMarkSuffix,
 		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: n.restores.Founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		FirstReceiptKey: identity.ReceiptKey,
-		StaleAfter:      n.config.CatalogStaleAfter, Logger: n.logger,
+		StaleAfter:      n.config.CatalogStaleAfter, MayBeRestored: boot.mayBeRestored, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -268,6 +269,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.host.Close()
+	boot.host.Store(n.host)
 	n.transport.Serve(transport.Status, n.serveStatus)
 	n.transport.Serve(transport.Vouch, repair.Voucher{Survey: n.survey}.Serve)
 	n.transport.Serve(transport.Vault, n.serveVaultOffer)
@@ -281,6 +283,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.followArrangement(stop)
 	healer := &repair.Healer{Survey: n.survey, ReplaceAfter: n.config.ReplaceAfter, Logger: n.logger}
 	loops.Go(func() { healer.Run(ctx) })
+	loops.Go(func() { boot.run(ctx) })
 	loops.Go(func() { n.frozen.Run(ctx) })
 	loops.Go(func() { n.tendKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })

@@ -126,6 +126,7 @@ type replicaHealth interface {
 	Hangs() bool
 	Leader(replica.GroupID) replica.NodeID
 	Shipping() []shipping.Status
+	AwaitsVault() bool
 }
 
 func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
@@ -168,6 +169,7 @@ func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
 			readiness.Unverified = true
 		}
 	}
+	readiness.Unverified = readiness.Unverified || host.AwaitsVault() && n.vault.Outage() != nil
 	slices.Sort(readiness.Serves)
 	return readiness, nil
 }

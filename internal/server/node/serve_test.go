@@ -27,3 +27,5 @@ func TestANodeIsNotReadyWhileOneOfItsReplicasHangs(t *testing.T) {
 		}
 	}
 }
+
+func (followingHost) AwaitsVault() bool { return false }

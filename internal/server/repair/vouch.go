@@ -34,7 +34,8 @@ func (v Voucher) Serve(ctx context.Context, _ transport.NodeID, payload []byte) 
 		return nil, err
 	}
 	var outcome Vouched
-	if string(payload) != ifWaiting || slices.ContainsFunc(v.Host.Status(), func(r replica.Status) bool { return r.Abstaining }) {
+	awaitsCheck := v.Host.UncheckedBoot() != nil && v.Catalog.Current() != nil
+	if string(payload) != ifWaiting || awaitsCheck || slices.ContainsFunc(v.Host.Status(), func(r replica.Status) bool { return r.Abstaining }) {
 		v.Host.Vouch()
 		outcome.Taken = []transport.NodeID{v.Transport.Self()}
 	}

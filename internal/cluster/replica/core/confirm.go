@@ -19,6 +19,8 @@ import (
 //
 // The vault is as good a witness as those voters: outside an outage, it has every entry that a
 // client was told of. So the replica also backs any log that reaches the vault's head.
+// And a majority that has booted may have been restored together, which only the vault can show.
+// So until it has answered, they don't vouch for each other (journal/booting-in-an-outage.md).
 //
 // Time shows nothing, so only an operator's word ends the test (journal/rollback-or-reboot.md).
 // That is given for one boot by Node.Vouch, or for every boot by Config.ConfirmWait.
@@ -40,10 +42,11 @@ type statement struct {
 // A confirmation decides which logs an unconfirmed replica may back. It changes nothing of the replica,
 // and sends nothing. A confirmed replica has a nil one, which does not abstain.
 type confirmation struct {
-	self      NodeID
-	group     GroupID
-	own       *application                                   // the replica's, for its members
-	vaultHead func(GroupID) (index, term uint64, known bool) // Config.VaultHead
+	self        NodeID
+	group       GroupID
+	own         *application                                   // the replica's, for its members
+	vaultHead   func(GroupID) (index, term uint64, known bool) // Config.VaultHead
+	awaitsVault func(GroupID) bool                             // Config.AwaitsVault
 
 	// heard has each node's first answer for a replica, which is past all that this one can have forgotten.
 	heard map[NodeID]statement
@@ -63,7 +66,7 @@ func (r *replica) loadConfirmation() {
 	reboot, id := r.node.Log.Standing().GetReboot(), uint32(r.group.id)
 	if r.origin.Created < reboot.GetSequence() && !slices.Contains(reboot.Confirmed, id) {
 		r.confirmation = &confirmation{
-			self: r.node.Self, group: r.group.id, own: &r.application, vaultHead: r.node.VaultHead,
+			self: r.node.Self, group: r.group.id, own: &r.application, vaultHead: r.node.VaultHead, awaitsVault: r.node.AwaitsVault,
 			heard: map[NodeID]statement{}, gaveUp: slices.Contains(reboot.GaveUp, id),
 		}
 	}
@@ -140,6 +143,9 @@ func (c *confirmation) vouchedFor(limit logPosition) bool {
 	suffice := func(voters []uint64) bool {
 		alone := len(voters) == 1 && nodeOf(voters[0]) == c.self
 		sure, unsure := c.peersWithin(voters, limit)
+		if c.awaitsVault != nil && c.awaitsVault(c.group) {
+			alone, unsure = false, 0
+		}
 		accomplices := max(0, (len(voters)-1)/2-1) // the rest of a minority with this one
 		return alone || 2*(sure+max(0, unsure-accomplices)) >= len(voters)
 	}
@@ -154,8 +160,11 @@ func (c *confirmation) mayBack(limit logPosition) bool {
 
 // waitsForPeers is false once the vault has answered.
 func (c *confirmation) waitsForPeers() bool {
-	return c.abstaining() && !c.vaultIsWithin(logPosition{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+	return c.abstaining() && !c.vaultIsWithin(furthest)
 }
+
+// furthest is past every replica.
+var furthest = logPosition{math.MaxUint64, math.MaxUint64, math.MaxUint64}
 
 // isBehindVault reports whether the replica cannot lead, because the vault has entries that it lacks.
 func (r *replica) isBehindVault() bool { return !r.confirmation.waitsForPeers() && !r.mayStand() }
@@ -221,7 +230,7 @@ func (r *replica) tickConfirmation() {
 			r.askPosition(peer)
 		}
 	}
-	sure, unsure := c.peersWithin(voters, logPosition{math.MaxUint64, math.MaxUint64, math.MaxUint64})
+	sure, unsure := c.peersWithin(voters, furthest)
 	// Once the vault has answered, giving up could only elect a leader that it would fence.
 	if c.ticks > 0 && c.waitsForPeers() && (c.led || len(voters) > 0 && 2*(sure+unsure+1) > len(voters)) {
 		c.waited += min(max(0, r.now.Sub(c.lastTick)), time.Second) // a pause is no time to be reached in

@@ -45,6 +45,8 @@ type Config struct {
 	// VaultHead, if set, returns the last entry of a group that the vault had at some moment since the
 	// node started. It does not block, and known is false until the vault has answered.
 	VaultHead func(group GroupID) (index, term uint64, known bool)
+	// AwaitsVault, if set, reports whether the node has a vault that has yet to say what it has of a group. It does not block.
+	AwaitsVault func(GroupID) bool
 	// LacksVault, if set, reports whether the node has a vault that it does not reach. It does not block.
 	LacksVault func() bool
 	// NoProbation lets a node that was slow lead again at once. Tests of other things set it.

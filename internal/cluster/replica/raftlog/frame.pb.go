@@ -230,8 +230,10 @@ type Reboot struct {
 	// Its first frame. A replica from before it is unconfirmed.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The groups whose replicas have been confirmed since, and those that have waited for that in vain.
-	Confirmed     []uint32 `protobuf:"varint,2,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
-	GaveUp        []uint32 `protobuf:"varint,3,rep,packed,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	Confirmed []uint32 `protobuf:"varint,2,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	GaveUp    []uint32 `protobuf:"varint,3,rep,packed,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	// What the node keeps outside its replicas has been found not to be an old copy.
+	Checked       bool `protobuf:"varint,4,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *Reboot) GetGaveUp() []uint32 {
 		return x.GaveUp
 	}
 	return nil
+}
+
+func (x *Reboot) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
 }
 
 // A Doubt names the last entry that a group may have committed before a voter was rolled back.
@@ -983,11 +992,12 @@ const file_internal_cluster_replica_raftlog_frame_proto_rawDesc = "" +
 	"\texposures\x18\t \x03(\v2\x18.ration.raftlog.ExposureR\texposures\"2\n" +
 	"\bExposure\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04disk\x18\x02 \x01(\x06R\x04disk\"[\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\"u\n" +
 	"\x06Reboot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x03(\rR\tconfirmed\x12\x17\n" +
-	"\agave_up\x18\x03 \x03(\rR\x06gaveUp\"G\n" +
+	"\agave_up\x18\x03 \x03(\rR\x06gaveUp\x12\x18\n" +
+	"\achecked\x18\x04 \x01(\bR\achecked\"G\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -1,0 +1,93 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/testing/clustertest"
+)
+
+func TestMachinesThatBootInAnOutageServeNoOldCopy(t *testing.T) {
+	t.Parallel()
+	folder := newVaultFolder(t)
+	cluster, w := start(t, clustertest.Options{Vault: "file://" + folder})
+	ann, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "ann", Roles: []string{"analyst", "auditor"}})
+	must(t, err)
+	each(nodes, cluster.Kill)
+	data, config := backUp(t, filepath.Join(cluster.Dir, "data")), backUp(t, filepath.Join(cluster.Dir, "config"))
+	each(nodes, cluster.Restart)
+	cluster.Run("user", "revoke", "ann")
+	each(nodes, cluster.Kill)
+	data()
+	config()
+	each(nodes, cluster.Reboot)
+	mount := breakFolder(t, folder)
+	wantNoService := func() {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := cluster.Admin.WithToken(ann.Token).Datasets(ctx); err == nil {
+			t.Fatal("a revoked token is served")
+		}
+	}
+	for range 2 { // a restart proves nothing about the boot before it
+		each(nodes, cluster.Kill)
+		each(nodes, cluster.Restart)
+		awaitProblem(t, cluster.Admin, "does not vote yet in the catalog, shard 0")
+		wantNoService()
+	}
+	mount()
+	awaitProblem(t, cluster.Admin, "the catalog decides nothing")
+	wantNoService()
+	restore(cluster, "--all")
+	w.mustAnswer(cluster, loaded, smallCost)
+	wantNoService()
+}
+
+func TestMachinesThatBootInAnOutageServeOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	folder := newVaultFolder(t)
+	cluster, _ := start(t, clustertest.Options{Vault: "file://" + folder})
+	each(nodes, cluster.Kill)
+	each(nodes, cluster.Reboot)
+	breakFolder(t, folder)
+	each(nodes, cluster.Restart)
+	awaitProblem(t, cluster.Admin, "does not vote yet")
+	await(t, func() error {
+		if output, err := cluster.Command("disk", "vouch", "--config", cluster.ConfigDir(1), "--all").CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := cluster.Admin.Users(ctx)
+		return err
+	})
+	_, err := cluster.Admin.Budget(t.Context(), "visits", loaded)
+	must(t, err)
+}
+
+// The catalog has no leader to vouch for the copy.
+func TestANodeThatBootsChecksItsCatalogAgainstTheVault(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t, clustertest.Options{Vault: "file://" + t.TempDir()})
+	cluster.AwaitMerged(1)
+	time.Sleep(2 * time.Second) // for the copy to get the last change
+	each(nodes, cluster.Kill)
+	cluster.Reboot(1)
+	cluster.Restart(1)
+	await(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := cluster.Through(1).Me(ctx)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && !strings.Contains(refusal.Message, "has booted") {
+			return nil // it has accepted the token, and lacks only its peers
+		}
+		return err
+	})
+}
