@@ -177,6 +177,9 @@ func (c *healer) salvage(ctx context.Context, history [][]byte) error {
 	if err := c.repeatGroups(ctx, other); err != nil {
 		return err
 	}
+	if err := c.repeatProjectExits(ctx, other, common, lost, kept); err != nil {
+		return err
+	}
 	fork, shared := sharedNumbers(c.View(), other)
 	fork.Common = common
 	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + altered + shared}

@@ -58,6 +58,38 @@ func (c *healer) repeatAccessChanges(ctx context.Context, other *View, lost, kep
 	return said, nil
 }
 
+// repeatProjectExits ends the projects that a lost history ended, and takes out the members that it took
+// out, unless a kept change has added them since. Only a project from before the histories parted is in both.
+func (c *healer) repeatProjectExits(ctx context.Context, other *View, common uint64, lost, kept []*catalogpb.Entry) error {
+	for _, entry := range lost {
+		change := entry.GetChangeProject()
+		project := other.ProjectByID(change.GetId())
+		if project == nil || project.ID > common {
+			continue
+		}
+		again := &catalogpb.ChangeProject{Name: change.Name, Id: change.Id, Step: change.Step}
+		for _, name := range change.Remove {
+			adds := func(later *catalogpb.Entry) bool {
+				return later.GetChangeProject().GetId() == change.Id && slices.Contains(later.GetChangeProject().GetAdd(), name)
+			}
+			if c.View().UserNamed(name) != nil && !project.Has(other.UserNamed(name)) && !slices.ContainsFunc(kept, adds) {
+				again.Remove = append(again.Remove, name)
+			}
+		}
+		if again.Remove == nil && again.Step != catalogpb.ChangeProject_END {
+			continue
+		}
+		repeat := projectEntry(again)
+		repeat.Id = slices.Concat([]byte(repeatPrefix), entry.Id)
+		// Any other refusal says that the project has ended or was withdrawn.
+		_, err := c.commit(ctx, entry.Actor, repeat)
+		if refusal, isRefused := errors.AsType[*Error](err); err != nil && (!isRefused || refusal.Code == CodeUnavailable) {
+			return err
+		}
+	}
+	return nil
+}
+
 // repeatGroups records again the groups of each person whose newest token only another history has seen.
 // Tokens are ordered by when they were issued, so an older one that a kept change has recorded does not count.
 func (c *healer) repeatGroups(ctx context.Context, other *View) error {

@@ -261,6 +261,34 @@ func TestLostWithdrawalsOfAccessAreRepeated(t *testing.T) {
 	}
 }
 
+func TestLostExitsFromProjectsAreRepeated(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	for _, name := range []string{"ada", "bob", "eve"} {
+		addAnalyst(t, cluster.Admin, name)
+	}
+	for _, name := range []string{"lasting", "ended"} {
+		cluster.Run("project", "create", name, "--dataset", "visits", "--from", days.First.String(), "--to", days.Last.String(), "--rho", "0.01",
+			"--approval", "1", "--ends", "180d", "--members", "ada,bob,eve")
+	}
+	change := func(through *client.Client, change client.MembersChange) {
+		_, err := through.ChangeMembers(t.Context(), "lasting", change)
+		must(t, err)
+	}
+	forkCatalog(t, cluster, func() {
+		change(cluster.Admin, client.MembersChange{Remove: []string{"bob", "eve"}})
+		_, err := cluster.Admin.EndProject(t.Context(), "ended")
+		must(t, err)
+	}, func(through *client.Client) { change(through, client.MembersChange{Add: []string{"eve"}}) })
+	lasting, err := cluster.Admin.Project(t.Context(), "lasting")
+	if err != nil || !slices.Equal(lasting.Members, []string{"ada", "eve"}) {
+		t.Errorf("the members are %v, %v", lasting.Members, err)
+	}
+	if ended, err := cluster.Admin.Project(t.Context(), "ended"); err != nil || ended.State != "ended" {
+		t.Errorf("the project that had ended is %+v, %v", ended, err)
+	}
+}
+
 func TestTheGroupsOfANewerTokenOutlastARollback(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	days := loadVisits(t, cluster)
