@@ -11,7 +11,7 @@ import (
 	"ration/internal/kv"
 )
 
-// Keys and Raft entries that start with ownPrefix are shipping's, and no machine sees them.
+// Keys and Raft entries that start with ownPrefix are shipping's, and no machine sees them. The replica has the key {0, 't'}.
 const ownPrefix = 0
 
 var progressKey = []byte{ownPrefix, 'p'}

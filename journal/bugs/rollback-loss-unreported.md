@@ -19,8 +19,8 @@ its own lost changes back. And a replica that has heard a confession keeps its s
 replica saves the leader's commit index with it. So a majority of the home's disks show the charge as committed, and one of them puts it back and reports it, whatever became of the restored disk.
 The script that showed this bug lost the charge in silence in 4 runs of 4 on 0.4.0, and in none of 8 since. It is now `TestAChargeThatARollbackLostIsPutBackThoughItsHoldersDiedAtTheReply`.
 
-**Still open.** There is no report if the restored disk is never exposed, and the other holders lose their disks or return behind a trimmed log.
-`test/known/cases/rollback-loss-unreported.py` now shows the first, and is expected to fail.
+**Still open.** There is no report if the restored disk is never exposed, and the other holders lose their disks.
+`test/known/cases/rollback-loss-unreported.py` shows that, and is expected to fail. Since 0.7.0 a holder that returns behind a trimmed log [finds the loss by the snapshot's terms](../terms-in-snapshots.md): `TestEntriesLostToARollbackAreKeptThoughTheRestoredDiskWasErasedToo`.
 
 No fix is possible if every other holder of the charge is gone too: the nodes that are left are then as in the first run of [the proof](../rollback-or-reboot.md#beyond-the-wait-no-fix-is-possible), for ever. For the rest these were weighed, and not built:
 

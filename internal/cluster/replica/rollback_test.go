@@ -179,6 +179,20 @@ func TestADoubtedEntryIsKeptAcrossARestart(t *testing.T) {
 // The new history is so long that node 1 is sent a snapshot, and no entry to compare with its own.
 func TestEntriesLostToARollbackAreKeptThoughTheLogWasTrimmed(t *testing.T) {
 	t.Parallel()
+	testTrimmedLog(t, func(*counters) {})
+}
+
+// Nobody is left to confess, so only the snapshot's terms show the loss.
+func TestEntriesLostToARollbackAreKeptThoughTheRestoredDiskWasErasedToo(t *testing.T) {
+	t.Parallel()
+	testTrimmedLog(t, func(c *counters) {
+		c.Kill(2)
+		c.Disks[2] = nil
+		c.boot(2)
+	})
+}
+
+func testTrimmedLog(t *testing.T, beforeReturn func(*counters)) {
 	const lost = 20
 	var offered atomic.Uint64
 	c := startCounters(t, replicatest.Options{
@@ -206,6 +220,7 @@ func TestEntriesLostToARollbackAreKeptThoughTheLogWasTrimmed(t *testing.T) {
 			return err != nil || len(logFiles) >= 140
 		})
 	})
+	beforeReturn(c)
 	c.Start(1)
 	replicatest.Eventually(t, "the lost entries to be offered", func() bool { return offered.Load() == lost })
 	c.settle(0, 1, 2, 3)

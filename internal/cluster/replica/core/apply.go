@@ -22,6 +22,7 @@ type application struct {
 	store                Store   // nil until the replica has the group's state
 	machine              Machine // likewise
 	applied, appliedTerm uint64
+	termStarts           termStarts
 	members              *pb.ConfState // as of applied
 	unapplied            []*pb.Message // Raft's MsgStorageApply, in order
 
@@ -46,6 +47,7 @@ func (r *replica) openStore() {
 		panic(Failure{fmt.Errorf("%w: the state of group %d is missing", raftlog.ErrStateLost, r.group.id)})
 	}
 	r.store, r.machine = store, r.node.Machine(r.group.id, store)
+	r.loadTermStarts()
 }
 
 func (r *replica) storeBackedUp() bool {
@@ -72,6 +74,7 @@ func (r *replica) applyCommitted(force bool) {
 
 func (r *replica) apply(entry *pb.Entry) {
 	r.applied, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	r.noteTerm()
 	r.unsavedBytes += 1 + len(entry.Data)
 	ownTerm := r.leadership != nil && entry.GetTerm() == r.term
 	if entry.GetType() == pb.EntryConfChangeV2 {

@@ -60,9 +60,16 @@ func (r *replica) checkSnapshot(m *pb.Message) {
 		return
 	}
 	at := m.GetSnapshot().GetMetadata()
-	if r.log.Contradicts(r.defended(), at.GetIndex(), at.GetTerm()) || r.endsInDoubt(at.GetIndex()) {
+	if r.log.Contradicts(r.defended(), at.GetIndex(), at.GetTerm()) || r.endsInDoubt(at.GetIndex()) || r.isLackedBy(m.GetSnapshot()) {
 		r.diverge(&raftlog.EntryName{Index: at.GetIndex(), Term: at.GetTerm()}, m.GetFrom(), m.GetTerm())
 	}
+}
+
+// isLackedBy reports whether a snapshot from beyond the last defended entry is of a history without that entry.
+func (r *replica) isLackedBy(snapshot *pb.Snapshot) bool {
+	index := r.defended()
+	term, err := r.log.Term(index)
+	return r.store != nil && err == nil && index <= snapshot.GetMetadata().GetIndex() && decodeTermStarts(snapshot.GetData()).lack(index, term)
 }
 
 // answerUnproven reports whether it has dealt with an append in Raft's place. Raft answers

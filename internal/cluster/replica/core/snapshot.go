@@ -12,7 +12,7 @@ import (
 func (r *replica) sendSnapshot(m *pb.Message) {
 	r.machine.Savepoint()
 	at, to := r.position(), m.GetTo()
-	m.Snapshot = &pb.Snapshot{Metadata: at}
+	m.Snapshot = &pb.Snapshot{Metadata: at, Data: r.termStarts.encode()}
 	encoded := r.node.encodeRaft(r.group.id, unfit, m)
 	r.node.Runner.SendSnapshot(nodeOf(to), encoded, at, r.store.Export(), func(sent bool) {
 		r.post(event{action: func() {
