@@ -55,7 +55,7 @@ a load of another table, and a job whose catalog is shorter than the shard's. Bo
 
 The shard can't tell, since it keeps no history for a version that no day has any longer. The job's node can, and it already reads each stored answer before a reuse. It now stays silent if its catalog lacks the draw's history,
 so the job waits, uncharged, as for any free answer that is out of reach. Excerpts and shared tables went by histories already.
-An answer that is still being computed is not checked. Only a node that still serves the lost history can finish one.
+An answer that is still being computed is [checked by the leader](bugs/unfinished-answer-of-lost-rows-is-reused.md).
 
 ## What was measured
 

@@ -228,6 +228,11 @@ func (l *leader) conclude(a *attempt) {
 		l.proceed(a, original)
 		return
 	}
+	if l.mayReuseLostRows(a) {
+		a.block().Unchecked = true
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
+		return
+	}
 	if a.given.GetVerdict().Final() && a.obstacle.Unchecked {
 		// It may be free, and can neither pay nor wait, so its node is to ask again.
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})

@@ -61,6 +61,26 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	})
 }
 
+// mayReuseLostRows reports whether an attempt has found a draw that is still being computed, of loads that a rollback may have lost.
+// No node has read its answer, and the log would reuse it whatever the obstacle. So unless the job names the same data, this
+// node's catalog must have both histories. Otherwise the attempt logs nothing, and is repeated until the answer is stored.
+func (t *termState) mayReuseLostRows(a *attempt) bool {
+	if a.readable == nil || t.Unfinished(a.original) == nil {
+		return false
+	}
+	var job pb.Job
+	pb.Must(job.UnmarshalVTUnsafe(a.encoded))
+	paid := t.Record(a.original)
+	isKnown := func(claim *pb.Claim, version, history uint64) bool {
+		return history == 0 || t.env.Pin(claim, version).GetHistory() == history
+	}
+	if job.DataVersion == paid.Draw.DataVersion && job.DataHistory == paid.Draw.DataHistory {
+		return false
+	}
+	return !isKnown(paid.Job.Claim, paid.Draw.DataVersion, paid.Draw.DataHistory) ||
+		a.submitter != nil && !isKnown(job.Claim, job.DataVersion, job.DataHistory)
+}
+
 // newerOriginal returns a draw for a job that was paid for, or that new settings allowed, while its attempt waited, or nil. One that is
 // paid for later still needs no check: it cannot be stored before the entry that decides this job.
 func (t *termState) newerOriginal(a *attempt) *pb.Original {

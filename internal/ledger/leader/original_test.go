@@ -154,3 +154,23 @@ func TestAJobThatNewSettingsLetReuseDuringItsAttemptDoesNotPay(t *testing.T) {
 	c.lose = nil
 	c.wantState(pb.Decode[pb.Record](c.await(call).Record), pb.State_STATE_REUSED)
 }
+
+// The first job's draw is not stored yet. It read version 1, and this node's catalog gives that the history 1001.
+func TestAnUnfinishedDrawIsNotReusedAcrossARollback(t *testing.T) {
+	for name, test := range map[string]struct {
+		paid, asked uint64
+		isReused    bool
+	}{"one history": {1001, 1002, true}, "the draw's is lost": {77, 1002, false}, "the job's is another": {1001, 77, false}} {
+		c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
+		first.DataHistory = test.paid
+		c.submit(first)
+		c.change(func(uint64, *pb.DatasetChange) {})
+		c.run(50 * time.Millisecond)
+		again.Fingerprint, again.Reuse, again.DataVersion, again.DataHistory = first.Fingerprint, true, 2, test.asked
+		reply := c.await(c.begin(again))
+		if isReused := pb.Decode[pb.Record](reply.Record).GetState() == pb.State_STATE_REUSED; isReused != test.isReused {
+			t.Errorf("%s: the job got %v", name, reply)
+		}
+		c.wantBalance(0, 6, 0, 10)
+	}
+}
