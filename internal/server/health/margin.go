@@ -48,7 +48,9 @@ func margin(view *catalog.View, addresses map[transport.NodeID]string, reports [
 	if slices.ContainsFunc(view.NodesIn(catalog.Active), lacksAny) { // or the layouts, which are dear on many nodes, would change nothing
 		supports = append(supports, copies(answerstore.Layout(view), reports, Report.hasItsAnswers)...)
 		for _, rows := range segmentstore.Layouts(view) {
-			supports = append(supports, copies(rows, reports, hasItsRows)...)
+			for stripe, s := range copies(rows, reports, hasItsRows) {
+				supports = append(supports, s.lessNewestRows(reports, len(rows.Keepers(stripe))-rows.Quorum))
+			}
 		}
 	}
 	now := view.Survives(addresses)
@@ -91,9 +93,21 @@ func (r Report) votesIn(group replica.Status) bool {
 
 func (r Report) hasItsAnswers() bool { return !r.Answers.Closed && r.Answers.Missing == 0 }
 
-// hasItsRows overlooks the newest loads, which are on a majority of their keepers.
+// hasItsRows overlooks the newest loads, which lessNewestRows allows for.
 func (r Report) hasItsRows(view *catalog.View) bool {
 	return r.Node.BlocksMissing == 0 || r.AwaitsMerge || r.RowsWhole >= view.Arranged
+}
+
+// lessNewestRows allows for the keepers that lack some of the newest rows. At most so many keepers lack any one file.
+func (s support) lessNewestRows(reports []Report, mostLacking int) support {
+	lacking := 0
+	for _, id := range s.nodes {
+		if r := reports[id-1]; r.Node.BlocksMissing > 0 && !r.AwaitsMerge {
+			lacking++
+		}
+	}
+	s.needed += max(0, min(lacking, mostLacking))
+	return s
 }
 
 // copies has a support for each stripe of a layout.

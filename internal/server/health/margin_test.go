@@ -67,6 +67,15 @@ func TestTheMarginCountsWhatHasFailedAlready(t *testing.T) {
 	}
 }
 
+func TestAKeeperThatLacksTheNewestRowsCountsOnlyAsFarAsTheyMustBeElsewhere(t *testing.T) {
+	reports := []Report{{Node: apitypes.NodeStatus{BlocksMissing: 1}}, {Node: apitypes.NodeStatus{BlocksMissing: 1}}, {}}
+	for want, running := range [][]transport.NodeID{{1, 3}, {1, 2, 3}} {
+		if s := (support{running, 1}).lessNewestRows(reports, 1); len(s.nodes)-s.needed != want {
+			t.Errorf("of the keepers %v, %d are needed", running, s.needed)
+		}
+	}
+}
+
 func TestAZoneCanBeSparedOnlyIfThePresentVotersCanSpareIt(t *testing.T) {
 	for zones, want := range map[string]bool{"abcc": true, "accb": false} {
 		view, reports := soundCluster(zones, 3)

@@ -46,6 +46,10 @@ func (m *Members) AddNode(ctx context.Context, actor string, added apitypes.NewN
 	}
 	_, err := m.Catalog.Arrange(ctx, actor, func(nodes []catalog.Node) ([]catalog.Node, error) {
 		if added.Replaces != 0 {
+			// A spare that replaces one which stands in must take its place at once.
+			if int(added.Replaces) <= len(nodes) && nodes[added.Replaces-1].StandsIn() {
+				wanted.State = catalog.Active
+			}
 			if err := setState(nodes, added.Replaces, catalog.Draining.String()); err != nil {
 				return nil, err
 			}
@@ -56,7 +60,8 @@ func (m *Members) AddNode(ctx context.Context, actor string, added apitypes.NewN
 				return nil, apitypes.Errorf(http.StatusConflict, CodeAddressKept,
 					"node %d has moved to %s, and keeps %s until it is removed: give the new node another port", node.ID, moved, node.PeerAddress)
 			}
-			if wanted.ID = node.ID; node == wanted || node.StandsIn() && node.OutOfService() == wanted {
+			if isAddedAlready(node, added) {
+				wanted = node
 				return nodes, nil
 			}
 		}
@@ -64,6 +69,13 @@ func (m *Members) AddNode(ctx context.Context, actor string, added apitypes.NewN
 		return append(nodes, wanted), nil
 	})
 	return apitypes.NodeState{ID: uint32(wanted.ID), State: wanted.StateName()}, err
+}
+
+// isAddedAlready reports whether an earlier try has added a node, whatever the healer has made of it since.
+func isAddedAlready(node catalog.Node, added apitypes.NewNode) bool {
+	isWanted := node.State == catalog.Active || node.State == catalog.Lost || node.IsIdleSpare()
+	return isWanted && uint32(node.ID) > added.Replaces && node.Spare == added.Spare &&
+		node.URL == added.URL && node.PeerAddress == added.PeerAddress && node.Zone == added.Zone
 }
 
 // SetNodeState drains, resumes or removes a node, or makes it a spare.
