@@ -12,7 +12,7 @@ They apply only to a node that knows of a vault.
 1. **Until the vault has answered, a replica that has booted counts only peers that are confirmed.** So no group elects a leader while most of its replicas could be a backup.
 2. **Once it has answered, they vouch for each other as before.** A group that is behind then elects a leader, which is fenced and says so.
 3. **A leader that was elected on the vault's answer says nothing until it has compared its own log with the record.** That covers a vault which fails between the two readings.
-4. **A node that has booted accepts no token until its copy of the catalog is checked.** Either a leader has vouched for the copy since, or the copy has the version in the catalog's record. The status and the metrics are exempt, since they say what the node waits for.
+4. **A node that has booted accepts no token until its copy of the catalog is checked.** Either a leader has vouched for the copy since, or the copy has the version in the catalog's record. The same holds with no boot on a node whose replica of the catalog is fenced. The status and the metrics are exempt, since they say what the node waits for.
 5. **A leader that may not use its allowance keeps back refusals and free answers,** as one with no allowance does.
 
 Rules 1 and 4 are saved in the record of the boot, so a restart of the process neither ends nor repeats a wait. `ration disk vouch` and `never_rolled_back` end every such wait, on the operator's word.

@@ -164,9 +164,9 @@ func (c *follower) Current() error {
 	return nil
 }
 
-// ErrMayBeRestored is why a node accepts no token after a boot.
-var ErrMayBeRestored = refuse(CodeStale, "this node's machine has booted, and neither the catalog's leader nor the vault "+
-	`has yet shown that it was not rolled back: use another node, or see "ration status"`)
+// ErrMayBeRestored is why a node accepts no token after a boot or a rollback.
+var ErrMayBeRestored = refuse(CodeStale, "this node's machine has booted or was rolled back, and neither the catalog's leader nor the vault "+
+	`has shown that it has every change: use another node, or see "ration status"`)
 
 // CheckTokensMayPass is Current, and also fails if the copy may be a backup that lacks a revocation.
 func (c *follower) CheckTokensMayPass() error {

@@ -2,8 +2,9 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,6 +51,38 @@ func TestMachinesThatBootInAnOutageServeNoOldCopy(t *testing.T) {
 	wantNoService()
 }
 
+// A snapshot with memory is no boot, so only the fence shows it.
+func TestANodeWhoseCatalogIsFencedAcceptsNoToken(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t, clustertest.Options{Vault: "file://" + t.TempDir()})
+	ann, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "ann", Roles: []string{"analyst"}})
+	must(t, err)
+	each(nodes, cluster.Kill)
+	putBack := []func(){backUp(t, filepath.Join(cluster.Dir, "data")), backUp(t, filepath.Join(cluster.Dir, "config"))}
+	each(nodes, func(id int) { putBack = append(putBack, clustertest.CopyMemory(t, cluster.ConfigDir(id))) })
+	each(nodes, cluster.Restart)
+	cluster.Run("user", "revoke", "ann")
+	each(nodes, cluster.Kill)
+	for _, step := range putBack {
+		step()
+	}
+	each(nodes, cluster.Restart)
+	await(t, func() error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.Node(1).URL+"/v1/me", nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+ann.Token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), "was rolled back") {
+			return fmt.Errorf("the revoked token got %s", body)
+		}
+		return nil
+	})
+}
+
 func TestMachinesThatBootInAnOutageServeOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	folder := newVaultFolder(t)
@@ -85,9 +118,6 @@ func TestANodeThatBootsChecksItsCatalogAgainstTheVault(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		_, err := cluster.Through(1).Me(ctx)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && !strings.Contains(refusal.Message, "has booted") {
-			return nil // it has accepted the token, and lacks only its peers
-		}
 		return err
 	})
 }

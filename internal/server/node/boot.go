@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +16,14 @@ import (
 type bootCheck struct {
 	node *node
 	host atomic.Pointer[replica.Host] // nil until the replicas have started
+	// isBehindFence says that the vault has fenced the catalog, and has changes that the copy lacks. That needs no boot.
+	isBehindFence atomic.Bool
 }
 
 // mayBeRestored is catalog.Config.MayBeRestored.
-func (b *bootCheck) mayBeRestored() bool {
+func (b *bootCheck) mayBeRestored() bool { return b.awaitsCheck() || b.isBehindFence.Load() }
+
+func (b *bootCheck) awaitsCheck() bool {
 	host := b.host.Load()
 	if host == nil {
 		return false // no token is asked about yet
@@ -33,14 +38,18 @@ func (b *bootCheck) mayBeRestored() bool {
 
 // run asks the vault too, so that jobs go on while the catalog has no leader.
 func (b *bootCheck) run(ctx context.Context) {
-	const interval = 500 * time.Millisecond
+	const interval, group = 500 * time.Millisecond, shipping.Group(catalog.Group)
 	for host := b.host.Load(); ; {
-		if boot := host.UncheckedBoot(); b.mayBeRestored() {
-			found, _ := shipping.Read(groupFiles{ctx, b.node}, shipping.Group(catalog.Group)) // the status reports an outage
-			if b.node.catalog.View().HasAllOf(found.Record) {
+		boot := host.UncheckedBoot()
+		isFenced := slices.ContainsFunc(host.Shipping(), func(s shipping.Status) bool { return s.Group == group && s.FenceLogged })
+		isBehind := false
+		if isFenced || b.awaitsCheck() {
+			found, _ := shipping.Read(groupFiles{ctx, b.node}, group) // the status reports an outage
+			if isBehind = !b.node.catalog.View().HasAllOf(found.Record); !isBehind {
 				host.NoteBootChecked(boot)
 			}
 		}
+		b.isBehindFence.Store(isFenced && isBehind)
 		select {
 		case <-time.After(interval):
 		case <-ctx.Done():
