@@ -72,7 +72,7 @@ func (t *termState) mayReuseLostRows(a *attempt) bool {
 	pb.Must(job.UnmarshalVTUnsafe(a.encoded))
 	paid := t.Record(a.original)
 	isKnown := func(claim *pb.Claim, version, history uint64) bool {
-		return history == 0 || t.env.Pin(claim, version).GetHistory() == history
+		return history == 0 || t.env.Pin(claim, version, job.GetReads).GetHistory() == history
 	}
 	if job.DataVersion == paid.Draw.DataVersion && job.DataHistory == paid.Draw.DataHistory {
 		return false
