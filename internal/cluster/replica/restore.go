@@ -84,6 +84,13 @@ func (h *Host) Found(restoration Restoration) (err error) {
 	return context.Cause(s.ctx)
 }
 
+// AskForCharter is that of core.Node.
+func (h *Host) AskForCharter(peer NodeID) {
+	if s := h.session.Load(); s != nil {
+		s.node.AskForCharter(peer)
+	}
+}
+
 // Lacks reports whether the node's replicas are running, and none is of a group's epoch.
 func (h *Host) Lacks(group GroupID, epoch shipping.Epoch) bool {
 	s := h.session.Load()

@@ -227,6 +227,23 @@ func testTrimmedLog(t *testing.T, beforeReturn func(*counters)) {
 	c.verify(1)
 }
 
+// Node 3 has no replica, and the only first node is gone. Node 2's one greeting comes before node 3 can take it.
+func TestANodeGetsTheCharterFromAnyPeer(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{Nodes: 1, Placement: replicatest.Spread(1, 1, 1), Configure: func(node *replicatest.Node, config *replica.Config) {
+		config.Nodes = func() []replica.NodeID { return []replica.NodeID{2, 3} }
+		if node.ID == 3 {
+			replicatest.Eventually(t, "node 3 to be connected", func() bool { return node.Transport.Up(2) })
+			time.Sleep(time.Second)
+		}
+	}})
+	c.Start(2)
+	replicatest.Eventually(t, "node 2 to have the charter", func() bool { return c.Node(2).Host.Lineage() != 0 })
+	c.Kill(1)
+	c.Start(3)
+	replicatest.Eventually(t, "node 3 to have it", func() bool { return c.Node(3).Host.Lineage() == c.Node(2).Host.Lineage() })
+}
+
 func TestASecondFoundingStopsWhenItMeetsTheFirst(t *testing.T) {
 	t.Parallel()
 	c := startCounters(t, replicatest.Options{Nodes: 1, Placement: replicatest.Spread(1, 1, 1)})

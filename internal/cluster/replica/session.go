@@ -112,7 +112,7 @@ func (s *session) open() (err error) {
 	s.host.mutex.Unlock()
 	s.node, err = core.NewNode(core.Config{
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
-		Machine: s.newMachine, Zone: config.Zone, VaultHead: s.vaultHead, AwaitsVault: s.awaitsVault, LacksVault: config.LacksVault,
+		Machine: s.newMachine, Nodes: config.Nodes, Zone: config.Zone, VaultHead: s.vaultHead, AwaitsVault: s.awaitsVault, LacksVault: config.LacksVault,
 		Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
 		Stalled:        config.Stalled,

@@ -185,6 +185,11 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	}
 	view := r.catalog.View()
 	reports := r.survey.Gather(ctx, view)
+	// A node that has no lineage must first get any that a peer has, or it would start a rival one.
+	if peer := slices.IndexFunc(reports, func(said health.Report) bool { return said.Lineage != 0 && said.Disk != 0 }); peer >= 0 && r.host.Lineage() == 0 {
+		r.host.AskForCharter(transport.NodeID(peer + 1))
+		return nil
+	}
 	if r.host.Err() != nil || time.Since(r.orderedAt) < r.waitBeforeClaim(view, reports) {
 		return r.host.Err()
 	}
@@ -212,8 +217,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 
 func (r *restorer) waitBeforeClaim(view *catalog.View, reports []health.Report) (wait time.Duration) {
 	for id := range view.Peers() {
-		// A node that has no lineage must first get any that a peer has, or it would start a rival one.
-		if said := reports[id-1]; said.Disk == 0 || r.host.Lineage() == 0 && said.Lineage != 0 {
+		if reports[id-1].Disk == 0 {
 			wait = survivorWait
 		}
 	}
@@ -222,9 +226,9 @@ func (r *restorer) waitBeforeClaim(view *catalog.View, reports []health.Report) 
 
 // checkNewLineage fails if a new lineage might shut out a shard that is not restored, and that other nodes still have.
 func (r *restorer) checkNewLineage(ctx context.Context, view *catalog.View, reports []health.Report) error {
-	var others []transport.NodeID // which have a lineage, or are silent
+	var others []transport.NodeID // which are silent
 	for id := range view.Peers() {
-		if said := reports[id-1]; !said.Node.Up || said.Disk == 0 || said.Lineage != 0 {
+		if said := reports[id-1]; !said.Node.Up || said.Disk == 0 {
 			others = append(others, id)
 		}
 	}

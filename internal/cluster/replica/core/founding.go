@@ -88,12 +88,22 @@ func (n *Node) tickFounding(now time.Time) {
 	}
 }
 
-// askForCharter tries the founder, and one other first node by chance.
+// askForCharter tries the founder, and by chance another first node and any present one, since the first ones may all be gone.
 func (n *Node) askForCharter() {
-	for _, node := range []NodeID{founder, founder + NodeID(n.Random()%uint64(n.FirstNodes))} {
-		if node != n.Self {
-			n.send(node, message{verb: verbAskCharter})
-		}
+	n.AskForCharter(founder)
+	n.AskForCharter(founder + NodeID(n.Random()%uint64(n.FirstNodes)))
+	if n.Nodes == nil {
+		return
+	}
+	if up := slices.DeleteFunc(n.Nodes(), func(id NodeID) bool { return id == n.Self || !n.Network.Up(id) }); len(up) > 0 {
+		n.AskForCharter(up[n.Random()%uint64(len(up))])
+	}
+}
+
+// AskForCharter has a peer send its charter, if it has one.
+func (n *Node) AskForCharter(peer NodeID) {
+	if peer != n.Self {
+		n.send(peer, message{verb: verbAskCharter})
 	}
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	ConfirmWait time.Duration
 	// Stalled, if set, reports without blocking whether a leader here would wait for a disk other than the log's.
 	Stalled func() bool
+	// Nodes, if set, lists the cluster's present nodes.
+	Nodes func() []NodeID
 	// Zone, if set, returns a node's zone.
 	Zone func(NodeID) string
 	// VaultHead, if set, returns the last entry of a group that the vault had at some moment since the
