@@ -59,6 +59,7 @@ New here? Run "ration demo".`,
 		command.GroupID = r.group
 		root.AddCommand(command)
 		showUsageOnBadArguments(command)
+		takeEachFileOnce(command)
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
@@ -30,17 +29,15 @@ func ReadLookup(path string, file schema.LookupFile, mostBytes int) ([]byte, err
 	if options.Encoding, err = findEncoding(file.Encoding); err != nil {
 		return nil, err
 	}
-	rows, err := table.ReadAll(path, options, mostBytes)
+	rows, kinds, err := table.ReadAll(path, options, mostBytes)
 	if err != nil {
 		return nil, errors.New(loadFlag.ReplaceAllStringFunc(err.Error(), func(flag string) string {
 			name, value, _ := strings.Cut(flag[len("--"):], " ")
 			return "the lookup's setting " + name + ": " + cmp.Or(value, "true")
 		}))
 	}
-	for i, column := range file.Columns {
-		if err := respell(rows, i, column, file); err != nil {
-			return nil, err
-		}
+	if err := respellLookup(rows, kinds, file); err != nil {
+		return nil, err
 	}
 	records := [][]string{options.Wanted}
 	for _, row := range rows {
@@ -51,44 +48,90 @@ func ReadLookup(path string, file schema.LookupFile, mostBytes int) ([]byte, err
 	return text.Bytes(), err
 }
 
-// respell writes a column's values as a lookup holds them. It leaves one that it can't read for the schema to refuse.
-func respell(rows []table.Row, place int, column schema.LookupColumn, file schema.LookupFile) error {
-	numbers := numberReader{mark: map[string]byte{"point": '.', "comma": ','}[file.DecimalMark]}
-	isOdd := func(row table.Row) bool { return !column.Takes(row.Fields[place]) }
-	if column.Type == schema.Text || numbers.mark == 0 && !slices.ContainsFunc(rows, isOdd) {
-		return nil
-	}
-	parser, err := dates.NewParser(file.Format, time.UTC)
+// respellLookup writes the values as a lookup holds them. It leaves one that it can't read for the schema to refuse.
+func respellLookup(rows []table.Row, kinds []table.Kind, file schema.LookupFile) error {
+	parser, err := dates.NewParser(file.Format, file.Zone)
 	if err != nil {
 		return fmt.Errorf("format: %w", err)
 	}
-	for _, row := range rows {
-		value := &row.Fields[place]
-		switch text := []byte(strings.TrimSpace(*value)); {
-		case len(text) == 0:
-		case column.Type == schema.Boolean:
-			if truth, problem := boolean(text); problem == 0 {
-				*value = strconv.FormatBool(truth == 1)
-			}
-		case column.Type == schema.Date:
-			if read, err := parser.Read(text); err == nil && read.Zoned {
-				*value = read.Written.String()
-			} else if err == nil {
-				*value = read.Day.String()
-			} else if errors.Is(err, dates.ErrAmbiguous) {
-				return fmt.Errorf("line %d: %s is %.40q: %w; give the lookup a format, such as MM/DD/YYYY", row.Line, column.Name, text, err)
-			}
-		default:
-			if plain, ok := numbers.plainly(text, column.Name, row.Line); ok {
-				*value = plain
+	var wholeFile numberReader
+	columns := make([]lookupColumn, len(kinds))
+	for i, kind := range kinds {
+		c := &columns[i]
+		*c = lookupColumn{LookupColumn: file.Columns[i], missing: file.Missing, dates: parser, isTyped: kind >= table.ExactNumber}
+		c.numbers.mark = map[string]byte{"point": '.', "comma": ','}[file.DecimalMark]
+		c.isPlain = c.numbers.mark == 0 && !slices.ContainsFunc(rows, func(row table.Row) bool { return !c.Takes(row.Fields[i]) })
+		for _, row := range rows {
+			if row.Fields[i], err = c.respell(row.Fields[i], row.Line); err != nil {
+				return fmt.Errorf("line %d: %s is %.40q: %w", row.Line, c.Name, row.Fields[i], err)
 			}
 		}
+		wholeFile.merge(&c.numbers)
 	}
-	if open := numbers.settle(); open.line != 0 {
-		return fmt.Errorf("line %d: %s is %s, where the mark could set off thousands or a fraction; give the lookup decimal_mark: point or comma%s",
-			open.line, open.header, open.text, numbers.contradiction())
+	for _, c := range columns {
+		isBorneOut := c.isPlain && wholeFile.sawPoint && !wholeFile.sawComma
+		if open := c.numbers.settle(); open.line != 0 && !isBorneOut {
+			return fmt.Errorf("line %d: %s is %s, where the mark could set off thousands or a fraction; give the lookup decimal_mark: point or comma%s",
+				open.line, open.header, open.text, c.numbers.contradiction())
+		}
 	}
 	return nil
+}
+
+// A lookupColumn reads one column's values.
+type lookupColumn struct {
+	schema.LookupColumn
+	missing []string
+	dates   *dates.Parser
+	numbers numberReader
+	// isTyped says that the file holds numbers, and no text that could be misread.
+	isTyped bool
+	// isPlain says that all of its values are spelled as a lookup holds them. Its numbers then keep their zeros.
+	isPlain bool
+}
+
+var (
+	errMayBeMissing = errors.New("some programs write that for NULL; give the lookup missing: [...] with each text that stands for NULL, or missing: [] if none does")
+	errOtherZone    = errors.New("it may be a midnight in another zone than the schema's; save the column as dates")
+)
+
+// respell returns the value as it was, with any error.
+func (c *lookupColumn) respell(value string, line int64) (string, error) {
+	switch text := []byte(strings.TrimSpace(value)); {
+	case len(text) == 0 || slices.Contains(c.missing, string(text)) || c.Type != schema.Text && isBlank(text):
+		return "", nil
+	case c.Type == schema.Text:
+		if c.missing == nil && isBlank(text) {
+			return value, errMayBeMissing
+		}
+	case c.Type == schema.Boolean:
+		if truth, problem := boolean(text); problem == 0 {
+			return strconv.FormatBool(truth == 1), nil
+		}
+	case c.Type == schema.Date:
+		return c.date(value)
+	case !c.isTyped:
+		if plain, ok := c.numbers.plainly(text, c.Name, line); ok && !c.isPlain {
+			return plain, nil
+		}
+	}
+	return value, nil
+}
+
+func (c *lookupColumn) date(value string) (string, error) {
+	switch read, err := c.dates.Read([]byte(strings.TrimSpace(value))); {
+	case c.isPlain:
+	case errors.Is(err, dates.ErrAmbiguous):
+		return value, fmt.Errorf("%w; give the lookup a format, such as MM/DD/YYYY", err)
+	case err != nil:
+	case read.Zoned && read.Midnight:
+		return read.Written.String(), nil
+	case read.Zoned && isForeignMidnight(read):
+		return value, errOtherZone
+	default:
+		return read.Day.String(), nil
+	}
+	return value, nil
 }
 
 // plainly writes a number as a program would, with all of its digits.

@@ -41,6 +41,14 @@ func TestALookupTakesWhatALoadDoes(t *testing.T) {
 		{"", "decimal", "A;$1,234.50\nB;(7.25)\nC;.5\nD;1.234", "[1234.50 -7.25 0.5 1.234]"},
 		{"", "decimal", "A;1,5\nB;1.234", "decimal_mark: point or comma"},
 		{"decimal_mark: comma,", "decimal", "A;1,5\nB;1.234", "[1.5 1234]"},
+		{"", "decimal", "A;980\nB;1.250", "decimal_mark: point or comma"},
+		{"", "decimal", "A;0.98\nB;1.250\nC;2.000", "[0.98 1.250 2.000]"},
+		{"", "decimal", "A;NA\nB;1.5", "[ 1.5]"},
+		{"", "text", "A;heart\nB;NA", "give the lookup missing:"},
+		{"missing: [NA],", "text", "A;None\nB;NA\nC;heart", "[None  heart]"},
+		{"missing: [],", "text", "A;None\nB;NA", "[None NA]"},
+		{"", "date", "A;2026-12-24T23:00:00Z", "[2026-12-25]"},
+		{"", "date", "A;2026-12-24T15:00:00Z", "save the column as dates"},
 		{"", "integer", "A;1,234,567\nB;−3", "[1234567 -3]"},
 		{"", "integer", "A;1,5", "must be a whole number"},
 		{"", "boolean", "A;Yes\nB;n", "[true false]"},
@@ -51,7 +59,7 @@ func TestALookupTakesWhatALoadDoes(t *testing.T) {
 		{"", "text", "HDL;High density\nTotal;All cholesterol", "[High density All cholesterol]"},
 	} {
 		folder := t.TempDir()
-		declared := "{name: t, cap: {rho: 1}, unit: {column: p, rows_per_day: 1}, day: {column: d}, " +
+		declared := "{name: t, cap: {rho: 1}, unit: {column: p, rows_per_day: 1}, day: {column: d, zone: Europe/Berlin}, " +
 			"lookups: {codes: {file: codes.csv, " + test.settings + " columns: {code: text, value: " + test.kind + "}}}}"
 		path := filepath.Join(folder, "t.yaml")
 		if err := errors.Join(os.WriteFile(path, []byte(declared), 0o600), os.WriteFile(filepath.Join(folder, "codes.csv"), []byte("code;value\n"+test.rows+"\n"), 0o600)); err != nil {

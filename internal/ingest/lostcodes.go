@@ -54,6 +54,9 @@ func (f *field) checkIsNoLostCode(text []byte) error {
 
 // checkFloats refuses codes that are too long for their floating-point type, if the schema has such a code too.
 func (f *field) checkFloats(kind table.Kind, texts [][]byte, rows []int32) error {
+	if f.column != nil && f.column.Type == schema.Concept {
+		return f.checkConceptsAreWhole(kind, texts, rows)
+	}
 	if kind <= table.ExactNumber || len(f.numbered) == 0 || f.column.Type != schema.Category {
 		return nil
 	}
@@ -65,6 +68,24 @@ func (f *field) checkFloats(kind table.Kind, texts [][]byte, rows []int32) error
 		if text := texts[row]; !isBlank(text) && !holdsExactly(kind, text) {
 			return fmt.Errorf("%s is %q in a column of floats, which have too few digits for codes such as the declared %s; "+
 				"export it as text from the original source, or give --allow-bad-values if no code was rounded", f.header, text, longest)
+		}
+	}
+	return nil
+}
+
+// checkConceptsAreWhole refuses an ID that may have been rounded, since its neighbours are usually concepts too.
+func (f *field) checkConceptsAreWhole(kind table.Kind, texts [][]byte, rows []int32) error {
+	for _, row := range rows {
+		text, isRounded := texts[row], false
+		if kind == table.Float16 || kind == table.Float32 {
+			isRounded = !isBlank(text) && !holdsExactly(kind, text)
+		} else if len(text) > 1 && text[1]-'0' > 9 {
+			number, _ := readScientific(text)
+			isRounded = number.doubtful
+		}
+		if isRounded {
+			return fmt.Errorf("%s is %q, which has been through a type with too few digits for concept IDs; "+
+				"export it as whole numbers from the original source, or give --allow-bad-values if no ID was rounded", f.header, text)
 		}
 	}
 	return nil

@@ -78,13 +78,18 @@ func isSomeMidnight(second int64) bool {
 	return second%60 == 0 && (second%3600 == 0 || slices.Contains(oddMidnights, second/60))
 }
 
+// isForeignMidnight reports whether a timestamp may be another zone's midnight, whose date there is not its day here.
+func isForeignMidnight(reading dates.Reading) bool {
+	const farthestEast = 13 * 60 * 60
+	return !reading.Midnight && isSomeMidnight(secondOfDay(reading)) && dates.Local(reading.UnixSeconds+farthestEast) != reading.Day
+}
+
 // dayOfInstant returns the day of a timestamp that has an offset, and counts it.
 func (c *coder) dayOfInstant(position int, reading dates.Reading, text []byte, line int64) day.Day {
 	reading = c.plan.inMidnightZone(reading)
-	const farthestEast = 13 * 60 * 60
 	second := secondOfDay(reading)
 	isWritten := reading.Midnight && reading.Written != reading.Day
-	isForeign := !reading.Midnight && isSomeMidnight(second) && dates.Local(reading.UnixSeconds+farthestEast) != reading.Day
+	isForeign := isForeignMidnight(reading)
 	counts := append(make([]*midnights, 0, 2), &c.midnights[position])
 	if days := c.plan.options.Days; position > 0 || c.layout.ofPatients || reading.Day >= days.First-1 && reading.Day <= days.Last+1 {
 		on := fieldOn{position, reading.Day}

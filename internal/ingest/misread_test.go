@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"compress/gzip"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -265,4 +267,36 @@ func TestAFloatTooSmallForTheDeclaredCodesStopsTheLoad(t *testing.T) {
 	}
 	path := writeParquet(t, []row{{"1", "2026-12-01", 7}, {"2", "2026-12-01", float32(math.NaN())}})
 	expectTwin(t, long, path, Options{}, "id,date,x\n1,2026-12-01,7\n2,2026-12-01,\n")
+}
+
+func TestAConceptThatMayHaveBeenRoundedStopsTheLoad(t *testing.T) {
+	type row struct {
+		ID   string  `parquet:"id"`
+		Date string  `parquet:"date"`
+		X    float32 `parquet:"x"`
+	}
+	s := testSchema(t, "vocabulary: {concept: concept.csv}\ncolumns: {x: {type: concept}}")
+	for _, path := range []string{writeParquet(t, []row{{"1", "2026-12-01", 40163552}}), write(t, "id,date,x\n1,2026-12-01,4.01636e+07\n")} {
+		_, _, err := readDays(s, path, Options{Days: december})
+		expectError(t, err, "too few digits")
+	}
+	for _, path := range []string{writeParquet(t, []row{{"1", "2026-12-01", 201826}}), write(t, "id,date,x\n1,2026-12-01,2.01826e+05\n")} {
+		expectTwin(t, s, path, Options{}, "id,date,x\n1,2026-12-01,201826\n")
+	}
+}
+
+func TestAFileThatIsCutBetweenCompressedBlocksStopsAsItsTextWould(t *testing.T) {
+	text := "id,date,x\n"
+	for id := range 50 {
+		text += fmt.Sprintf("%d,2026-12-01,1000\n", 100+id)
+	}
+	var packed strings.Builder
+	block := gzip.NewWriter(&packed)
+	block.Extra = []byte("BC\x02\x00\x00\x00") // as bgzip's
+	_, err := block.Write([]byte(text + "200,2026-12-01,10"))
+	if err := errors.Join(err, block.Close()); err != nil {
+		t.Fatal(err)
+	}
+	_, _, err = readDays(testSchema(t, "columns: {x: {type: integer, min: 0, max: 1000}}"), write(t, packed.String()), Options{Days: december})
+	expectError(t, err, "cut short")
 }

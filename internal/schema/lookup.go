@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"ration/internal/day"
@@ -41,6 +42,10 @@ type LookupFile struct {
 	Columns                               []LookupColumn // with no values
 	Quotes, Encoding, DecimalMark, Format string
 	Multiline                             bool
+	// Missing lists the texts that are NULL. It is nil if the schema does not say.
+	Missing []string
+	// Zone is that of the first table that names one, or else UTC.
+	Zone *time.Location
 }
 
 // Len returns the number of rows.

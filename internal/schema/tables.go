@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -39,7 +40,7 @@ func (p *parser) dataset(document *yaml.Node) *Dataset {
 		p.fail(top["tables"], "tables is empty; declare at least one")
 	}
 	for pair := range slices.Chunk(p.content(top["lookups"], yaml.MappingNode, "a name and a declaration for each lookup"), 2) {
-		packed.Lookups = append(packed.Lookups, p.lookup(pair[0], pair[1]))
+		packed.Lookups = append(packed.Lookups, p.lookup(pair[0], pair[1], packed.Tables))
 	}
 	dataset := packed.Unpack()
 	dataset.NumberColumns()
@@ -107,8 +108,8 @@ func (p *parser) table(fields map[string]*yaml.Node) PackedTable {
 	return table
 }
 
-func (p *parser) lookup(name, node *yaml.Node) *Lookup {
-	fields := p.fields(node, "lookup "+name.Value, "file columns", "quotes multiline encoding decimal_mark format")
+func (p *parser) lookup(name, node *yaml.Node, tables []PackedTable) *Lookup {
+	fields := p.fields(node, "lookup "+name.Value, "file columns", "quotes multiline encoding decimal_mark format missing")
 	lookup := &Lookup{Name: p.name(name)}
 	for pair := range slices.Chunk(p.content(fields["columns"], yaml.MappingNode, "a name and a type for each column, such as {code: text}"), 2) {
 		lookup.Columns = append(lookup.Columns, LookupColumn{Name: p.name(pair[0]), Type: Type(p.text(pair[1])), Values: []string{}})
@@ -122,7 +123,15 @@ func (p *parser) lookup(name, node *yaml.Node) *Lookup {
 	}
 	file := LookupFile{
 		Columns: lookup.Columns, Quotes: p.text(fields["quotes"]), Multiline: p.boolean(fields["multiline"], "multiline"),
-		Encoding: p.text(fields["encoding"]), DecimalMark: p.text(fields["decimal_mark"]), Format: p.text(fields["format"]),
+		Encoding: p.text(fields["encoding"]), DecimalMark: p.text(fields["decimal_mark"]), Format: p.text(fields["format"]), Zone: time.UTC,
+	}
+	if fields["missing"] != nil {
+		file.Missing = append([]string{""}, p.texts(fields["missing"])...)
+	}
+	for _, table := range slices.Backward(tables) {
+		if zone, err := table.Day.location(); err == nil && table.Day.Zone != "" { // validation names one that is unknown
+			file.Zone = zone
+		}
 	}
 	if !slices.Contains([]string{"", "backslash", "none"}, file.Quotes) || !slices.Contains([]string{"", "point", "comma"}, file.DecimalMark) {
 		p.fail(name, "lookup %s: quotes is backslash or none, and decimal_mark is point or comma", name.Value)

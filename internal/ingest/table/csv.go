@@ -104,7 +104,7 @@ func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 
 func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
 	unended := rows.more() && rows.text[len(rows.text)-1] != rows.newline
-	mayBeCut := unended && !p.isCompressed && !bytes.ContainsAny(rows.text[len(rows.text)-1:], "\"\r\x1a")
+	mayBeCut := unended && !p.showsCuts && !bytes.ContainsAny(rows.text[len(rows.text)-1:], "\"\r\x1a")
 	key, lengths := slices.Index(p.options.Wanted, p.options.Key), lastFields(nil)
 	for rows.more() {
 		line := rows.line
@@ -135,7 +135,7 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 				"if the marks are part of the text, then %s. If it is all one field, give --allow-bad-values", line, lastLine, quotesAdvice)
 		}
 		batch.Unended = unended && !rows.more()
-		if batch.Unended && p.options.EndsWithNewline && !p.isCompressed {
+		if batch.Unended && p.options.EndsWithNewline && !p.showsCuts {
 			return errNoNewline(line)
 		}
 		if mayBeCut {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
@@ -35,7 +36,8 @@ type part struct {
 	split func(send func(piece) bool) (lastLine int64, err error)
 
 	hasTabs         bool // between the fields of CSV
-	isCompressed    bool // so that a cut shows
+	isCompressed    bool
+	showsCuts       bool // it is compressed as one stream
 	hasNumberedName bool // some name in the header of CSV ends in a digit
 }
 
@@ -57,6 +59,9 @@ var otherFormats = map[string]string{
 	"ARROW1":           "an Arrow or Feather file; export it as Parquet or CSV",
 	"SQLite for":       "an SQLite database; export the table as Parquet or CSV",
 }
+
+// inBlocks has the first bytes that bgzip, pzstd and pbzip2 write. Their blocks stand alone, so a file that is cut between two is well formed.
+var inBlocks = []string{"\x1f\x8b\x08\x04", "\x50\x2a\x4d\x18", "BZh"}
 
 func openPart(path string, fromPath map[string]string, options Options, readBytes *atomic.Int64) (*part, error) {
 	file, err := os.Open(path)
@@ -90,11 +95,13 @@ func (p *part) readHeader() error {
 	// Parquet counts its progress by row groups, so only now do the bytes read count.
 	p.readBytes.Add(counted.count.Load())
 	counted.count = p.readBytes
+	isInBlocks := slices.ContainsFunc(inBlocks, func(start string) bool { return bytes.HasPrefix(magic, []byte(start)) })
 	unpacked, err := p.unpack(raw, magic)
 	if err != nil {
 		return err
 	}
 	p.isCompressed = unpacked != raw
+	p.showsCuts = p.isCompressed && !isInBlocks
 	return p.openCSV(unpacked)
 }
 

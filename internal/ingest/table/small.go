@@ -8,11 +8,11 @@ import (
 	"sync"
 )
 
-// ReadAll returns the wanted columns of a small table, in the order of its rows.
-func ReadAll(path string, options Options, mostBytes int) ([]Row, error) {
+// ReadAll returns the wanted columns of a small table, in the order of its rows, and their kinds.
+func ReadAll(path string, options Options, mostBytes int) (_ []Row, kinds []Kind, _ error) {
 	file, err := Open(path, options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	var mutex sync.Mutex
@@ -20,6 +20,7 @@ func ReadAll(path string, options Options, mostBytes int) ([]Row, error) {
 	add := func(batch *Batch) error {
 		mutex.Lock()
 		defer mutex.Unlock()
+		kinds = slices.Clone(batch.Kinds)
 		for i, line := range batch.Lines {
 			row := Row{Line: line}
 			for _, values := range batch.Columns {
@@ -33,8 +34,8 @@ func ReadAll(path string, options Options, mostBytes int) ([]Row, error) {
 		return nil
 	}
 	if err := file.Scan(context.Background(), func() func(*Batch) error { return add }); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(a.Line, b.Line) })
-	return rows, nil
+	return rows, kinds, nil
 }

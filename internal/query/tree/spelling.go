@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -59,11 +60,34 @@ func looseKey(text string, how reading) string {
 type reading struct{ ignoresCase, hasPoints bool }
 
 // spelling describes a category's declared values.
-type spelling struct{ hasPoints, hasUnusual bool }
+type spelling struct {
+	hasPoints, hasUnusual bool
+	// twins are undeclared texts that a load would map to a declared one, or stop at as its damaged form.
+	twins []twin
+}
 
-var spellingOf = memo.Of(func(c *schema.Column) spelling {
-	return spelling{slices.ContainsFunc(c.Values, hasPoint), slices.ContainsFunc(c.Values, isUnusual)}
-})
+type twin struct{ text, declared string }
+
+var (
+	plainNumber = regexp.MustCompile(`^\d{1,15}(\.\d+)?$`)
+	spellingOf  = memo.Of(func(c *schema.Column) spelling {
+		s, codeOf := spelling{hasPoints: slices.ContainsFunc(c.Values, hasPoint), hasUnusual: slices.ContainsFunc(c.Values, isUnusual)}, c.Coder()
+		add := func(text, declared string) {
+			if _, isDeclared := codeOf(text); !isDeclared && declared != "" {
+				s.twins = append(s.twins, twin{text, declared})
+			}
+		}
+		for _, code := range c.Values {
+			if number, err := strconv.ParseFloat(code, 64); err == nil && plainNumber.MatchString(code) {
+				add(strconv.FormatFloat(number, 'f', -1, 64), code) // as a spreadsheet saves 02155 and 250.00
+			}
+		}
+		for _, text := range slices.Sorted(maps.Keys(c.Map)) {
+			add(text, c.Map[text])
+		}
+		return s
+	})
+)
 
 // respeltAmong returns those of some values that loading would respell, by their looseKey.
 func respeltAmong(values []expr.Value, how reading) map[string]string {
@@ -94,6 +118,7 @@ type codes struct {
 	category   string
 	hasUnusual bool
 	values     func() []string
+	twins      []twin // only of a category as it is stored
 }
 
 // spellingCheck has a compiler of its own, so that it takes no steps from planning.
@@ -143,13 +168,19 @@ func onlyPublicOf(e *Expr) *Relation {
 func (cc *spellingCheck) refuseRespelt(sought *Expr, among func() *index) {
 	for _, source := range cc.codesOf(sought) {
 		x := among()
+		isListed := func(code string) bool { return x.rows[expr.String(code)] != nil }
+		cc.spent(len(source.twins))
+		for _, t := range source.twins {
+			if isListed(t.text) && !isListed(t.declared) && cc.rules.Mends(expr.Sampler070) {
+				refuseTwin(sought.Offset, source.category, t.declared, t.text)
+			}
+		}
 		respelt := x.respelt[source.reading]()
 		if len(respelt) == 0 && !source.ignoresCase && !source.hasUnusual {
 			continue
 		}
 		values := source.values()
 		cc.spend(sought.Offset, 2*len(values))
-		isListed := func(code string) bool { return x.rows[expr.String(code)] != nil }
 		for _, code := range values {
 			if isListed(code) {
 				continue
@@ -201,7 +232,7 @@ func (cc *spellingCheck) codesOf(e *Expr) (sources []codes) {
 					}
 				}
 				return results
-			}})
+			}, nil})
 		}
 	}
 	return sources
@@ -213,7 +244,7 @@ func (cc *spellingCheck) codesOfColumn(c *Column) (sources []codes) {
 	case c.Of.Op == Table:
 		declared := &c.Of.Table.Columns[c.Position-FirstDeclared]
 		spelt := spellingOf(declared)
-		return []codes{{reading{declared.IgnoresCase(c.Of.Table.Unit.IDRules), spelt.hasPoints}, c.Name, spelt.hasUnusual, func() []string { return declared.Values }}}
+		return []codes{{reading{declared.IgnoresCase(c.Of.Table.Unit.IDRules), spelt.hasPoints}, c.Name, spelt.hasUnusual, func() []string { return declared.Values }, spelt.twins}}
 	case c.Of.Op == Noisy:
 		return cc.codesOf(c.Of.Aggregate.Select.Items[c.Position].Expr)
 	case c.Value != nil:

@@ -105,3 +105,22 @@ func TestAJoinWithAnySpellingThatLoadingChangesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinWithCodesThatASpreadsheetHasShortenedIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		declared, listed string
+		sampler          uint32
+		refused          bool
+	}{
+		{"02155 10001", "2155 10001", expr.Sampler070, true},
+		{"02155 10001", "2155 10001", expr.Sampler060, false},
+		{"250.00 401.9", "250 401.9", expr.Sampler070, true},
+		{"02155 10001", "02155 2155", expr.Sampler070, false},
+		{"02155 2155", "2155", expr.Sampler070, false},
+	} {
+		err := refusalOf("SELECT COUNT(*) FROM visits JOIN codes ON code = region", withCodes(c.declared, c.listed, false), c.sampler)
+		if (err != nil) != c.refused {
+			t.Errorf("%v: got %v", c, err)
+		}
+	}
+}
