@@ -159,6 +159,8 @@ func errorsOfGiven(released [arms][]float64, deviation float64) scoreErrors {
 type slope struct {
 	vector []float64
 	noise  float64
+	// ofEvent is the most that one event moves that logarithm.
+	ofEvent float64
 }
 
 func (e *effect) errorsOfFit(cert *certificate, o followUp, rates [arms]incidence, released [arms][]float64, outcome int, deviation float64) (errors scoreErrors) {
@@ -171,14 +173,14 @@ func (e *effect) errorsOfFit(cert *certificate, o followUp, rates [arms]incidenc
 		events := max(rate.events.value, math.Sqrt(rate.events.noise), 1)
 		byEvent := 1 / (float64(slopeWeights[0]) * slopeUnit * radius * events)
 		byTime := max(rate.rate, 0) * float64(o.until) / daysInYear / (float64(slopeWeights[1]) * slopeUnit * radius * events)
-		own, sums := slope{make([]float64, terms), float64((square(byEvent) + square(byTime)) * square(deviation))}, released[arm][outcome*len(slopeWeights)*terms:]
+		own, sums := slope{make([]float64, terms), float64((square(byEvent) + square(byTime)) * square(deviation)), 1 / events}, released[arm][outcome*len(slopeWeights)*terms:]
 		for j := range terms {
 			own.vector[j] = float64(byEvent*sums[j]) - float64(byTime*sums[terms+j])
 			ofRatio.vector[j] += own.vector[j] // the arms' weights move in opposite ways
 		}
 		relative := (events + rate.events.noise) / square(events)
 		errors.ofArms[arm] = e.model.varianceOf(cert, own, relative, true)
-		ofRatio.noise, others = ofRatio.noise+own.noise, others+relative
+		ofRatio.noise, ofRatio.ofEvent, others = ofRatio.noise+own.noise, max(ofRatio.ofEvent, own.ofEvent), others+relative
 	}
 	// The score's sampling error is left out of the ratio's, which it can only lessen, since the fit balances the very patients at hand.
 	errors.ofRatio = e.model.varianceOf(cert, ofRatio, others, false)
@@ -189,16 +191,23 @@ func (e *effect) errorsOfFit(cert *certificate, o followUp, rates [arms]incidenc
 func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampling bool) float64 {
 	c := &cert.curvature
 	var sum, doubt, steepest float64
-	// add takes an independent error of some variance, along which the slope has some part.
-	add := func(variance, part, noise float64) {
-		sum, steepest = sum+float64(variance*(square(part)-noise)), max(steepest, variance)
-		doubt += float64(square(variance) * noise * (float64(2*noise) + float64(4*max(0, square(part)-noise))))
+	// add takes an independent error of some variance, the slope's part along it, and the squared number of patients that it leaves out of balance.
+	// If those are few, the slope is lost in the noise. They are then all taken to have the event.
+	add := func(variance, part, patients float64) {
+		const clear = 3
+		steepest = max(steepest, variance)
+		if most := float64(patients * square(s.ofEvent)); most < variance*s.noise && square(part) < clear*clear*s.noise {
+			sum += most
+			return
+		}
+		sum += float64(variance * (square(part) - s.noise))
+		doubt += float64(square(variance) * s.noise * (float64(2*s.noise) + float64(4*max(0, square(part)-s.noise))))
 	}
 	noise, sampling := cert.noiseAlong([]float64{1}), 0.0
 	if withSampling {
 		sampling = 1
 	}
-	add(noise/square(square(c.constant)*c.total)+sampling/(square(c.constant)*c.total), s.vector[0], s.noise)
+	add(noise/square(square(c.constant)*c.total)+sampling/(square(c.constant)*c.total), s.vector[0], math.Inf(1))
 	centred, rounding := c.centred(s.vector), c.centred(m.lostByRounding(cert.fit))
 	for _, a := range c.axes {
 		value := max(a.value, c.edge)
@@ -206,12 +215,16 @@ func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampl
 		if a.value >= c.edge {
 			variance += sampling / value
 		}
-		add(variance, dot(a.direction, centred), s.noise)
+		// An axis that noise hides has few patients, however large the noise of its score is.
+		const patientsInCurvature, hiddenPart = 4, 0.125
+		add(variance, dot(a.direction, centred), min(variance*square(value), square(patientsInCurvature*max(a.value, 0))+float64(hiddenPart*noise)))
 	}
 	// A long step is not straight, and may have left up to its whole length to go.
 	for j, t := range cert.terms {
 		reach := t.decay * (math.Abs(dot(t.combination, cert.straight)) + math.Sqrt(cert.noiseAlong(t.moved)))
-		add(square(min(square(reach)/2, 2)/(t.decay*t.combination[1+j])), centred[j], s.noise)
+		if left := min(square(reach)/2, 1) / (t.decay * t.combination[1+j]); !t.isFlat {
+			add(square(left), centred[j], square(left*c.entries[j][j]))
+		}
 	}
 	// No slope is longer than the radius, whatever the noise says.
 	return min(upperLimit(sum, math.Sqrt(doubt), others), 2*steepest)

@@ -154,7 +154,9 @@ func (k *curves) Result(passes []Noisy) (table Table) {
 			table.Rows = append(table.Rows, row)
 		}
 	}
-	table.Notes = tally.notes("risk")
+	if table.Notes = tally.notes("risk"); tally.all == 0 {
+		table.Notes = []string{"Too few patients are followed to the end of the first step to stand clear of the noise. Lower until or every, or pay more."}
+	}
 	return table
 }
 

@@ -167,11 +167,11 @@ func rising(values, weights []float64) []float64 {
 // upperLimit returns what to take for a variance that was itself released, with noise of some deviation.
 // The margin is what keeps an interval at 95%. It shrinks as that noise becomes small beside the whole variance, of which others is the rest.
 func upperLimit(variance, deviation, others float64) float64 {
-	variance = max(variance, 0)
 	if !(deviation > 0) {
-		return variance
+		return max(variance, 0)
 	}
-	return variance + 2*square(deviation)/(variance+others+deviation)
+	margin := 1.5 * square(deviation) / (max(variance, 0) + others + deviation)
+	return max(variance+margin, margin/2)
 }
 
 // reachWith returns how far a 95% interval must reach if its estimate may also have a bias of up to some size.
