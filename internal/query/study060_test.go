@@ -37,6 +37,10 @@ func TestAStatisticOfRelease060KeepsItsBytesAndIsNotReused(t *testing.T) {
 		if fmt.Sprintf("%x", sha256.Sum256(answer)) != old.SHA256 {
 			t.Errorf("%s now gives %s", old.SQL, answer)
 		}
+		// A job that still waits has paid for the old noise, which does not fit the new totals.
+		if _, _, err := ReplanWaiting(must(Parse(old.SQL)), ward, privacy.Ask{Rho: "0.5"}, charge); err == nil {
+			t.Errorf("%s would run at its old price", old.SQL)
+		}
 		if !plan.IsOutdated() {
 			t.Errorf("a new job could take the answer of %s", old.SQL)
 		}
