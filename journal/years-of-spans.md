@@ -47,7 +47,7 @@ The test of two clusters with different rows now names days at random.
 
 **Format.** A load's entry has two more ranges: the ticket's days, which name its proposal and its parcels, and the twin's. Both need release 7.
 
-**What is left.** A token's `--allow-fewer` is never widened for it. With that flag it must name the years of its dismissed loads too, or a steward loads the file.
+A token's load of one file uploads further years too, if its days are refused, since it can't know which are real. Its `--allow-fewer` still covers only the days that it named: the load is held if it would remove spans, and the source has other days.
 
 ## The model
 

@@ -29,7 +29,7 @@ func (l *loader) offerYears(stored client.Dataset, declared *client.Table) {
 // beginWithMoreYears is for a source's token whose days were refused. It can't know which days are needed, since it
 // is shown those of dismissed loads too. A steward can, and gets the refusal.
 func (l *loader) beginWithMoreYears(ctx context.Context, refusal error) (none apitypes.LoadTicket, _ error) {
-	if l.options.AllowFewer || !l.days.First.IsNewYear() {
+	if !l.days.First.IsNewYear() {
 		return none, refusal
 	}
 	stored, err := l.cluster.DatasetToLoad(ctx, l.dataset)

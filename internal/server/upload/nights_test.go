@@ -164,6 +164,14 @@ func TestADismissedLoadAddsNoYearToLaterOnes(t *testing.T) {
 	c.loaded(c.file(t.Context(), "members", c.write([]string{"4,2019-01-01,"}), appends))
 	c.equal(c.members().LoadedDays(), day.Range{First: first.NewYear(0), Last: first + 2})
 	c.equal(c.spansIn(2020), uint64(4))
+
+	fewer := load.Options{Table: "members", From: first.NewYear(0), To: first + 1, AllowFewer: true}
+	_, err := c.file(t.Context(), "members", c.write([]string{"1,2019-01-01,"}), fewer)
+	c.says("--allow-fewer was given only for", err)
+	fewer.To++
+	c.loaded(c.file(t.Context(), "members", c.write([]string{"1,2019-01-01,"}), fewer))
+	c.equal(c.members().LoadedDays(), day.Range{First: first.NewYear(0), Last: first + 2})
+	c.equal(c.spansIn(2020), uint64(2))
 }
 
 func TestAFeedThatTakesANameOwnsAllCopiesOfASpanOrNone(t *testing.T) {

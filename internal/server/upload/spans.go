@@ -118,6 +118,18 @@ func (t *trial) checkWholeTable() error {
 	return nil
 }
 
+// checkNamedDays keeps a sender's --allow-fewer from removing spans of days that its command didn't name.
+func (t *trial) checkNamedDays() error {
+	if t.load.Sent == nil || !t.request.AllowFewer || !t.replaces() || t.accepts != 0 || t.load.Counts.Removed == 0 {
+		return nil
+	}
+	if own := t.ownDays(t.dataset); own.Intersect(t.namedDays()) != own {
+		return stop(apitypes.CodeFewerRows, "the file would remove spans, and --allow-fewer was given only for %s; if it has all that %s should hold, give those days, or accept it",
+			t.namedDays(), own)
+	}
+	return nil
+}
+
 // skipsRepeats reports whether appended rows that equal stored ones are known to be those rows again.
 func (t *trial) skipsRepeats() bool {
 	return t.request.SkipRepeats || t.load.Rules&bucket.OpensYear != 0
