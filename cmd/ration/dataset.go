@@ -114,6 +114,9 @@ func describeLoaded(spans []client.Span) string {
 
 func describeDomain(column *schema.Column) string {
 	text := func(code uint32) string { return string(column.AppendText(nil, code)) }
+	if column.Shared {
+		return "only for joins within a patient"
+	}
 	if column.Type == schema.ID {
 		return "only for joins"
 	}

@@ -189,6 +189,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			return err
 		}
 	}
+	if err := d.checkIDsAreNotShared(workers); err != nil {
+		return err
+	}
 	if d.plan.options.KeepRepeats || d.plan.options.NeedsKeys {
 		return nil
 	}

@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"fmt"
-
-	"ration/internal/schema"
 )
 
 // fewRows is the least that shows a pattern.
@@ -58,7 +56,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			}
 		case Empty:
 			dateless[finding.subject] += finding.Count
-			if f := l.fields[finding.subject]; !f.nullable && fewRows <= finding.Count && finding.Count < selected && (f.column == nil || f.column.Type != schema.ID) {
+			if f := l.fields[finding.subject]; !f.nullable && fewRows <= finding.Count && finding.Count < selected {
 				what, advice = "an empty "+finding.Column+", and GROUP BY would leave them out", `give the column nullable: true with "ration dataset update"`
 			}
 		case MissingCode:

@@ -24,8 +24,9 @@ type visitCoder struct {
 	laterCopies    int64 // those of its rows that stand for a span in a further year
 	otherDays      int64
 	clamps         clampsByDay
-	formerDays     []daySet   // for each of plan.formers
-	joinedFindings []findings // for each field of the patient file, by visit
+	formerDays     []daySet    // for each of plan.formers
+	idSamples      []idSamples // for each of the schema's columns
+	joinedFindings []findings  // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
 	outside  []int32    // the rows of the batch that are spans, and are sent only for their keys
@@ -41,6 +42,7 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 		writer:         writer,
 		clamps:         clampsByDay{},
 		formerDays:     newDaySets(len(plan.formers)),
+		idSamples:      make([]idSamples, len(plan.schema.Columns)),
 		joinedFindings: make([]findings, len(plan.patients.fields)),
 		joined:         make([][]uint32, len(plan.patients.fields)),
 		columns:        make([][]uint32, uploadedColumns(plan.schema)),
@@ -86,6 +88,7 @@ func (v *visitCoder) code(batch *table.Batch) error {
 		}
 	}
 	v.keepClamps()
+	v.sampleIDs()
 	return v.writer.add(v.vectors[0], v.lines, v.hashes, v.columns)
 }
 

@@ -19,10 +19,17 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 	if !p.statement.countsGroups || len(keys) == 0 || p.accepted && !p.rules.Has(expr.Sampler060) {
 		return
 	}
-	ruledOut, isDecided := make([]bool, p.Scan.Groups()), false
-	syntax.RefuseOnlyIf(func() bool { return false }, func() { p.searchGroups(keys, ruledOut, &isDecided) })
+	before := p.pauser.total
+	ruledOut, isDecided := p.ruledOutAmong(keys, ruledout.DeclaredNulls, slices.Repeat([]bool{true}, p.Scan.Groups()))
 	if isDecided && !slices.Contains(ruledOut, true) || !p.rules.Mends(expr.Sampler060) {
 		return
+	}
+	if between := p.pauser.total; isDecided { // sampler 5 stopped here, but a group that needs an empty value can have rows too
+		fewer, isSure := p.ruledOutAmong(keys, ruledout.StoredNulls, ruledOut)
+		p.pauser.total -= min(between-before, p.pauser.total-between) // only the longer search counts against the limit on planning
+		if (!isSure || !slices.Equal(fewer, ruledOut)) && p.rules.Mends(expr.Sampler070) {
+			ruledOut, isDecided = fewer, isSure
+		}
 	}
 	if !isDecided {
 		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "the outer query would count empty groups too, and it is too hard to tell which groups the conditions allow: "+
@@ -33,8 +40,15 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 	}
 }
 
+// ruledOutAmong returns those of some groups that no row can have.
+func (p *planner) ruledOutAmong(keys []*expr.Node, nulls ruledout.Nulls, among []bool) (ruledOut []bool, isDecided bool) {
+	ruledOut = make([]bool, len(among))
+	syntax.RefuseOnlyIf(func() bool { return false }, func() { p.searchGroups(keys, nulls, among, ruledOut, &isDecided) })
+	return ruledOut, isDecided
+}
+
 // searchGroups sets isDecided once it has tried all keys. Conditions that bear on none are then taken to allow some row, if it runs out of steps.
-func (p *planner) searchGroups(keys []*expr.Node, ruledOut []bool, isDecided *bool) {
+func (p *planner) searchGroups(keys []*expr.Node, nulls ruledout.Nulls, among, ruledOut []bool, isDecided *bool) {
 	steps, days := 0, p.Days
 	spend := func(more int) {
 		if steps += more; steps > mostRuledOutSteps {
@@ -46,13 +60,13 @@ func (p *planner) searchGroups(keys []*expr.Node, ruledOut []bool, isDecided *bo
 	if isDerived {
 		days = source.derived.Days
 	}
-	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, spend) {
+	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, nulls, spend) {
 		if *isDecided = problem.Keys == nil; !isDerived && problem.ReadsOneColumn() { // whose codes the planner has tried
 			continue
 		} else if problem.IsInDoubt || isDerived && source.derived.RoundsKey && problem.Keys != nil {
 			return
 		}
-		lists, listOf := p.listsOfValues(keys, problem.Keys, spend)
+		lists, listOf := p.listsOfValues(keys, problem.Keys, among, spend)
 		allowed := problem.Allowed(lists)
 		for group, list := range listOf {
 			ruledOut[group] = ruledOut[group] || list >= 0 && !allowed[list]
@@ -62,8 +76,8 @@ func (p *planner) searchGroups(keys []*expr.Node, ruledOut []bool, isDecided *bo
 }
 
 // listsOfValues returns the different lists of values that the terms of GROUP BY at some positions have, and which of them each group has.
-// That is -1 for a group that groupTests leave out.
-func (p *planner) listsOfValues(keys []*expr.Node, positions []int, spend func(int)) (lists [][]expr.Value, listOf []int) {
+// That is -1 for a group that is not among those to try, or that groupTests leave out.
+func (p *planner) listsOfValues(keys []*expr.Node, positions []int, among []bool, spend func(int)) (lists [][]expr.Value, listOf []int) {
 	terms := make([]*expr.Node, len(positions))
 	for i, position := range positions {
 		terms[i] = p.binding.groupBy[position] // which stays if it is a constant
@@ -79,7 +93,7 @@ func (p *planner) listsOfValues(keys []*expr.Node, positions []int, spend func(i
 			p.result.LoadKeys(&d, values, digits%d.Key.Groups)
 			digits /= d.Key.Groups
 		}
-		if !p.result.PassesGroupTests(values) {
+		if !among[group] || !p.result.PassesGroupTests(values) {
 			listOf = append(listOf, -1)
 			continue
 		}

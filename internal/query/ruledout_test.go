@@ -52,7 +52,8 @@ var ruledOutPhrases = map[string][]string{
 	},
 }
 
-// PostgreSQL has a patient for each choice of declared values, so its groups are just those that the conditions allow.
+// PostgreSQL has a patient for each choice of values, so its groups are just those that the conditions allow. The schema stored has NULL in every column, as
+// a load allows. Its groups must all be listed, except that one whose key is NULL need not be, unless declared values give it too.
 func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *testing.T) {
 	t.Parallel()
 	dataset := must(schema.ParseDataset([]byte(`{name: all, cap: {rho: 1}, unit: {column: patient_id, days_per_year: 24}, tables: {
@@ -61,26 +62,37 @@ func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *t
 	days := day.Range{First: day.Date(2026, 3, 1), Last: day.Date(2026, 3, 6)}
 	script := `CREATE TABLE every AS SELECT ROW_NUMBER() OVER () patient_id, DATE '2026-03-01' + i AS day, a, NULLIF(b, 5) b, code, DATE '2026-03-01' + j AS other, c
 		FROM generate_series(0, 5) i, generate_series(0, 6) a, generate_series(-1, 5) b, unnest(ARRAY['x', 'y']) code, generate_series(0, 5) j, generate_series(0, 6) c;
-		CREATE TABLE first AS SELECT patient_id, day, a, b, code FROM every; CREATE TABLE second AS SELECT patient_id, other AS day, c FROM every WHERE c < 6; ANALYZE;`
+		CREATE TABLE first AS SELECT patient_id, day, a, b, code FROM every; CREATE TABLE second AS SELECT patient_id, other AS day, c FROM every WHERE c < 6;
+		CREATE SCHEMA stored;
+		CREATE TABLE stored.every AS SELECT ROW_NUMBER() OVER () patient_id, DATE '2026-03-01' + i AS day, NULLIF(a, 7) a, NULLIF(b, 5) b, code, DATE '2026-03-01' + j AS other, c
+		FROM generate_series(0, 5) i, generate_series(0, 7) a, generate_series(-1, 5) b, unnest(ARRAY['x', 'y', NULL]) code, generate_series(0, 5) j, generate_series(-1, 6) c;
+		CREATE TABLE stored.first AS SELECT patient_id, day, a, b, code FROM stored.every;
+		CREATE TABLE stored.second AS SELECT patient_id, other AS day, NULLIF(c, -1) c FROM stored.every WHERE c < 6; ANALYZE;`
 	var queries []string
 	for i := range *postgresQueries / 5 {
 		queries = append(queries, phraseOf(ruledOutPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 15)), "inner", 1+int(i%2)))
-		script += "SELECT COUNT(*) FROM (" + queries[i] + ") t;\n\\echo ====\n"
+		script += "SET search_path = public; SELECT COUNT(*) FROM (" + queries[i] + ") t;\n" +
+			"SET search_path = stored; SELECT COUNT(*), COUNT(*) FILTER (WHERE t IS NOT NULL) FROM (" + queries[i] + ") t;\n\\echo ====\n"
 	}
 	outputs, outcomes := strings.Split(postgrestest.Start(t, 0).Run(script), "====\n"), map[string]int{}
 	for i, sql := range queries {
+		var declared, stored, withValues int
+		must(fmt.Sscan(strings.Join(strings.FieldsFunc(outputs[i], func(r rune) bool { return r < '0' || r > '9' }), " "), &declared, &stored, &withValues))
 		got, _, err := groupsSeen(dataset, days, sql, Sampler)
 		if refusal, refused := errors.AsType[*Error](err); refused {
-			if outcomes[refusal.Code]++; refusal.Code == syntax.NoRows && outputs[i] != "count\n0\n" || strings.Contains(refusal.Message, "too hard to tell") {
+			if outcomes[refusal.Code]++; refusal.Code == syntax.NoRows && max(declared, withValues) > 0 || strings.Contains(refusal.Message, "too hard to tell") {
 				t.Errorf("%s: %v", sql, err)
 			}
 			continue
 		}
-		if outcomes["compared"]++; fmt.Sprintf("count\n%d\n", got) != outputs[i] {
+		if outcomes["compared"]++; got < max(declared, withValues) || got > stored {
 			t.Errorf("%s: got %d, want %q", sql, got, outputs[i])
 		}
-		if older, isOutdated, err := groupsSeen(dataset, days, sql, expr.Sampler050); older != got && err == nil && !isOutdated {
-			t.Errorf("%s: sampler 4 sees %d groups, and is not outdated", sql, older)
+		for _, sampler := range []uint32{expr.Sampler050, expr.Sampler060} {
+			older, isOutdated, err := groupsSeen(dataset, days, sql, sampler)
+			if err == nil && (older != got && !isOutdated || sampler == expr.Sampler060 && older != declared) {
+				t.Errorf("%s: sampler %d sees %d groups; outdated: %v", sql, sampler, older, isOutdated)
+			}
 		}
 	}
 	if t.Log(outcomes); outcomes["compared"] < len(queries)*3/4 {

@@ -19,7 +19,7 @@ const (
 	Boolean  Type = "boolean"
 	// Date is a day other than the row's own, such as that of a discharge. Min and Max are days since 1970.
 	Date Type = "date"
-	// ID names something that belongs to one patient, such as a visit. Its code is a hash, so a query
+	// ID names something that belongs to one patient, such as a visit, unless it is Shared. Its code is a hash, so a query
 	// can only ask whether two rows of one patient have the same.
 	ID Type = "id"
 	// Concept is the ID of a concept in the dataset's Vocabulary. Its code is the ID, and SQL sees an integer.
@@ -55,6 +55,8 @@ type Column struct {
 
 	// Nullable gives the column a NULL group in GROUP BY.
 	Nullable bool `json:"nullable,omitempty"`
+	// Shared says that several patients can have the same ID, as they can a provider's. A query may then not take it for the patient.
+	Shared bool `json:"shared,omitempty"`
 
 	// The remaining fields matter only to loading. At most one of Source,
 	// YearsBetween and DaysBetween is set; with none, the header is Name.

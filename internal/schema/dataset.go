@@ -205,3 +205,10 @@ func (d *Dataset) NeedsRelease060() bool {
 		return table.Day.Span.Disjoint || table.RowLimits != RowLimits{} || len(table.KeyColumns) > 0 || table.Moves != Unasked || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare || c.Literal })
 	})
 }
+
+// HasSharedID reports whether some column is Shared, which a node of release 0.6 would not know.
+func (d *Dataset) HasSharedID() bool {
+	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {
+		return slices.ContainsFunc(table.Columns, func(c Column) bool { return c.Shared })
+	})
+}

@@ -118,6 +118,9 @@ func (c *Column) update(newer Column, rules IDRules) error {
 	if c.Nullable && !newer.Nullable {
 		return errors.New("stored rows may have no value in it; keep nullable: true")
 	}
+	if c.Shared && !newer.Shared {
+		return errors.New("stored rows of several patients may have the same value in it; keep shared: true")
+	}
 	if newer.IgnoresCase(rules) {
 		if err := c.checkCaseIsKept(&newer); err != nil {
 			return err
@@ -235,6 +238,9 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			}
 			if i < len(before.Columns) && column.Nullable && !before.Columns[i].Nullable {
 				changes = append(changes, fmt.Sprintf("Made %s nullable, so GROUP BY has a group for NULL.", d.NameOf(table, column)))
+			}
+			if i < len(before.Columns) && column.Shared && !before.Columns[i].Shared {
+				changes = append(changes, fmt.Sprintf("Made %s shared, so queries no longer take it for one patient's.", d.NameOf(table, column)))
 			}
 			if i < len(before.Columns) && column.Domain != before.Columns[i].Domain {
 				changes = append(changes, fmt.Sprintf("Changed the domain of %s, whose concepts GROUP BY lists.", d.NameOf(table, column)))

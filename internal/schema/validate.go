@@ -237,6 +237,8 @@ func (c *Column) validateMapping() error {
 		return errors.New("only a category has ignore_case")
 	case c.Literal && (!c.Numeric() && c.Type != Date || c.Derived()):
 		return errors.New("only a number or a date that is read from one field has literal")
+	case c.Shared && c.Type != ID:
+		return errors.New("only an id has shared")
 	case c.OtherIsRare && (c.Type != Category || c.Other == nil):
 		return errors.New("only a category with other has other_is_rare")
 	case len(c.Missing)+len(c.Map) == 0 && c.Other == nil:

@@ -74,7 +74,7 @@ func (c compiler) test(conditions ...*tree.Expr) *cohort.Expr {
 func (c compiler) ordered(e *tree.Expr) value {
 	values := []value{c.kept(e)}
 	f, hasFraction := c.fractions[values[0]]
-	if c.alike(values, true, e.Offset).role == tree.ID {
+	if c.alike(values, true, e.Offset).role.IsOtherID() {
 		refuseIdentifier(e.Offset)
 	}
 	if hasFraction && c.places > 0 { // it would else be lost, which only a test of the value can notice

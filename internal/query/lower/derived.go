@@ -220,7 +220,11 @@ func (d *deriver) ofAggregate(call *tree.Expr) *tree.Expr {
 	case !clauses.Distinct:
 	case identifier.role == tree.Patient:
 		count.Args, count.Clauses = []*tree.Expr{d.reference(d.table.Unit.Column, call.Offset)}, &syntax.Clauses{Distinct: true}
+	case identifier.role == tree.SharedID:
+		syntax.Refuse(syntax.CrossesPatients, call.Offset, "several patients share this ID, so its different values cannot be counted: "+
+			"count pairs, as in COUNT(DISTINCT (%s, ...)), or declare the column as a category and group by it", d.dataset.Unit.Column)
 	default:
+		d.noteTrustedID(call.Args[0])
 		counts = all(counts, d.isFirstInGroup(identifier.number, counts))
 	}
 	if asWhere(counts) != nil {

@@ -15,7 +15,7 @@ func (l *lowering) group(relation *tree.Relation, above need) rows {
 	}
 	keys, calls := relation.Columns[:relation.Keys], above.among(relation.Columns[relation.Keys:])
 	input := l.input(relation.Inputs[0], need{distinct: ignoreRepeats(calls)}, definitions(slices.Concat(keys, calls))...)
-	l.checkPartition(relation, input, definitions(keys))
+	input = l.partitioned(relation, input, definitions(keys))
 	keyed := l.computed(input, keys)
 	for _, key := range keys {
 		l.on(keyed).told(keyed.values[key])

@@ -3,6 +3,7 @@ package lower
 import (
 	"slices"
 
+	"ration/internal/cohort"
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
@@ -41,11 +42,11 @@ func (l *lowering) checkPatients(relation *tree.Relation) link {
 	}
 	identifiers := slices.DeleteFunc(slices.Clone(relation.Columns), func(column *tree.Column) bool {
 		for i, arm := range relation.Arms {
-			if column.Role != tree.Plain && !l.identifies(arm[column.Position], l.checkPatients(relation.Inputs[i])) {
+			if column.Role.NamesPatient() && !l.identifies(arm[column.Position], l.checkPatients(relation.Inputs[i])) {
 				return true
 			}
 		}
-		return column.Role == tree.Plain || column.Value != nil && !l.identifies(column.Value, k)
+		return !column.Role.NamesPatient() || column.Value != nil && !l.identifies(column.Value, k)
 	})
 	l.links[relation] = append(append(link{}, k...), identifiers...)
 	return l.links[relation]
@@ -75,21 +76,18 @@ func (l *lowering) checkInnerJoins(relation *tree.Relation, conditions []*tree.E
 	if private == nil {
 		return nil
 	}
+	var equalities []*tree.Expr
 	for _, condition := range conditions {
-		if isOperator(condition, "=") && tree.RoleOf(condition.Args[0]) != tree.Plain && tree.RoleOf(condition.Args[0]) == tree.RoleOf(condition.Args[1]) {
+		if isOperator(condition, "=") && tree.RoleOf(condition.Args[0]).NamesPatient() && tree.RoleOf(condition.Args[0]) == tree.RoleOf(condition.Args[1]) {
 			// A side such as COALESCE(a.patient_id, b.patient_id) links only what is linked already.
 			first, second := identifiersOf(condition.Args[0]), identifiersOf(condition.Args[1])
 			if l.areLinked(first) && l.areLinked(second) {
-				links = append(links, slices.Concat(first, second))
+				links, equalities = append(links, slices.Concat(first, second)), append(equalities, condition)
 			}
 		}
 	}
-	whole, others := slices.Clone(links[0]), slices.Clone(links[1:])
-	for i := slices.IndexFunc(others, whole.meets); i >= 0; i = slices.IndexFunc(others, whole.meets) {
-		l.spend(len(whole) * len(others) / 8)
-		whole = inOrder(append(whole, others[i]...))
-		others = slices.Delete(others, i, i+1)
-	}
+	l.noteTrustedJoins(equalities)
+	whole := l.closure(links[0], links[1:])
 	for i, r := range private[1:] {
 		if !whole.meets(links[i+1]) {
 			l.refusePairs(r.Offset)
@@ -110,7 +108,7 @@ func (l *lowering) checkFromTheLeft(relation *tree.Relation) {
 }
 
 func identifiersOf(e *tree.Expr) link {
-	return slices.DeleteFunc(columnsOf(e), func(column *tree.Column) bool { return column.Role == tree.Plain })
+	return slices.DeleteFunc(columnsOf(e), func(column *tree.Column) bool { return !column.Role.NamesPatient() })
 }
 
 // areLinked reports whether some columns are all of one relation that has been checked.
@@ -178,18 +176,39 @@ func (l *lowering) identifies(id *tree.Expr, k link) bool {
 	return !slices.ContainsFunc(identifiersOf(id), isForeign) || !l.rules.Mends(expr.Sampler050)
 }
 
-// checkPartition refuses a GROUP BY, a window or a LIMIT that could take the rows of two patients together.
-func (l *lowering) checkPartition(relation *tree.Relation, input rows, keys []*tree.Expr) {
+// partitioned returns the rows that a GROUP BY, a window or a LIMIT divides by some keys.
+// It refuses one that could take the rows of two patients together.
+func (l *lowering) partitioned(relation *tree.Relation, input rows, keys []*tree.Expr) rows {
 	below := relation.Inputs[0]
 	if l.isOfOnePatient(below) {
-		return
+		return input
 	}
 	// The rows of all patients that have NULL in a key would be one partition.
-	if slices.ContainsFunc(keys, func(key *tree.Expr) bool {
-		return tree.RoleOf(key) != tree.Plain && l.identifies(key, l.checkPatients(below)) &&
-			(l.hasValue(below, key) || l.on(input).domainOf(l.on(input).kept(key)).Null != bounding.DeclaredNull)
-	}) {
-		return
+	var ids []*tree.Expr
+	var hasID []*cohort.Expr
+	for _, key := range keys {
+		if !tree.RoleOf(key).NamesPatient() || !l.identifies(key, l.checkPatients(below)) {
+			continue
+		} else if l.hasValue(below, key) {
+			return input
+		}
+		id := l.on(input).kept(key)
+		switch null := l.on(input).domainOf(id).Null; {
+		case null == bounding.DeclaredNull:
+		case tree.RoleOf(key) == tree.Patient:
+			return input
+		case null == bounding.NeverNull:
+			ids, hasID = append(ids, key), append(hasID, always)
+		default:
+			ids, hasID = append(ids, key), append(hasID, not(isNull(id.number)))
+		}
+	}
+	if ids != nil {
+		l.noteTrustedID(ids[0])
+		if test := either(hasID...); asWhere(test) != nil && l.rules.Mends(expr.Sampler070) {
+			return filtered(input, test) // as in any column that is not nullable, rows with NULL are in no group
+		}
+		return input
 	}
 	patient := l.dataset.Unit.Column
 	switch relation.Op {
@@ -199,6 +218,7 @@ func (l *lowering) checkPartition(relation *tree.Relation, input rows, keys []*t
 		syntax.Refuse(syntax.CrossesPatients, relation.Offset, "this picks some patients' rows over others': keep a row of each with DISTINCT ON (%s), or test a fixed threshold in WHERE", patient)
 	}
 	syntax.Refuse(syntax.CrossesPatients, relation.Offset, "the ID in this GROUP BY can be NULL, which would put many patients in one group: group by a %s that is never NULL, or leave those rows out with IS NOT NULL", patient)
+	return input
 }
 
 // hasValue reports whether each row of a relation is sure to have a value in at least one of some expressions.

@@ -79,7 +79,7 @@ func (l *lowering) storedRows(table *tree.Relation, columns []*tree.Column) rows
 func (l *lowering) decoded(code *cohort.Expr, declared *schema.Column) value {
 	switch declared.Type {
 	case schema.ID:
-		return value{code, encoding{role: tree.ID, scale: 1}}
+		return value{code, encoding{role: tree.RoleOfID(declared), scale: 1}}
 	case schema.Category:
 		return value{code, encoding{scale: 1, texts: l.dictionaryOf(declared)}}
 	}

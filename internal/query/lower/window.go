@@ -38,7 +38,7 @@ func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, or
 func (l *lowering) top(relation *tree.Relation, above need) rows {
 	above.distinct = relation.Limit == 1 && relation.Skip == 0
 	r := l.input(relation.Inputs[0], above, slices.Concat(relation.Partition, tree.SortKeys(relation.Order))...)
-	l.checkPartition(relation, r, relation.Partition)
+	r = l.partitioned(relation, r, relation.Partition)
 	skip, limit := min(relation.Skip, cohort.Unbounded), min(relation.Limit, cohort.Unbounded)
 	if skip == 0 && limit > 0 {
 		r = l.sorted(cohort.Top, r, relation.Partition, relation.Order)
@@ -62,7 +62,7 @@ func (l *lowering) window(relation *tree.Relation, above need) rows {
 	}
 	for _, column := range calls {
 		call, over := column.Value, column.Value.Over
-		l.checkPartition(relation, r, over.Partition)
+		r = l.partitioned(relation, r, over.Partition)
 		place := func(n int) int { return min(max(n, -cohort.Unbounded), cohort.Unbounded) }
 		frame := cohort.Frame{From: place(over.From), To: place(over.To), Peers: !over.Rows}
 		switch {

@@ -34,6 +34,7 @@ func (u *unknown) IsTimestamp() bool { return u.isTimestamp }
 
 type model struct {
 	days       day.Range
+	nulls      Nulls
 	spend      func(steps int)
 	unknowns   []*unknown
 	conditions []*tree.Expr
@@ -80,8 +81,9 @@ func (m *model) stored(c *tree.Column) *tree.Expr {
 	if known := m.ofPatient[declared]; known != nil {
 		return known
 	}
-	_, end, lasts := table.Ends()
-	u := unknown{first: declared.Min, last: declared.Min + int64(declared.Size()) - 1, nullable: declared.Nullable}
+	start, end, lasts := table.Ends()
+	nullable := declared.Nullable || m.nulls == StoredNulls && (!lasts || position != start)
+	u := unknown{first: declared.Min, last: declared.Min + int64(declared.Size()) - 1, nullable: nullable}
 	u.value = func(choice int64) expr.Value {
 		switch {
 		case declared.Type == schema.Boolean:
@@ -93,11 +95,11 @@ func (m *model) stored(c *tree.Column) *tree.Expr {
 	}
 	var e *tree.Expr
 	if texts := declared.Values; c.Variable.Type == expr.Text {
-		if c.Role == tree.ID {
+		if c.Role != tree.Plain {
 			texts = []string{"a", "b", "c", "d"}
 		}
 		var values []expr.Value
-		if declared.Nullable || c.Role == tree.ID {
+		if nullable || c.Role != tree.Plain {
 			values = append(values, expr.Null)
 		}
 		for _, text := range texts {

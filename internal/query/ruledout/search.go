@@ -36,10 +36,20 @@ type Problem struct {
 // choices are those of an unknown from first to last.
 type choices struct{ first, last int64 }
 
+// Nulls says which columns may be NULL.
+type Nulls uint8
+
+const (
+	// DeclaredNulls allows NULL only in a column that is nullable.
+	DeclaredNulls Nulls = iota
+	// StoredNulls allows it wherever a load does, which is in any column but the start of a span.
+	StoredNulls
+)
+
 // Problems returns those of an aggregate over some days, but for a key that is all alone with one column. Those with no key come last.
 // spend is told of all work, and may end it by a panic.
-func Problems(a *tree.Aggregate, days day.Range, spend func(steps int)) (problems []*Problem) {
-	m := &model{days: days, spend: spend, ofPatient: map[*schema.Column]*tree.Expr{}}
+func Problems(a *tree.Aggregate, days day.Range, nulls Nulls, spend func(steps int)) (problems []*Problem) {
+	m := &model{days: days, nulls: nulls, spend: spend, ofPatient: map[*schema.Column]*tree.Expr{}}
 	r := m.newRow(nil)
 	if r.choose(a.Input, nil); a.Select.Where != nil {
 		m.require(nil, r.of(a.Select.Where))

@@ -167,7 +167,7 @@ func (a *Aggregate) IsPlain() bool {
 	}
 	isDate := func(c *Column) bool { return c.Variable.Type == expr.Date }
 	all := operator("and", a.Expressions()...)
-	if has(all, func(c *Column) bool { return c.Role == ID }) ||
+	if has(all, func(c *Column) bool { return c.Role.IsOtherID() }) ||
 		all.Find(func(e *Expr) bool { return e.Clauses != nil && e.Distinct && RoleOf(e.Args[0]) != Patient }) != nil {
 		return false
 	}

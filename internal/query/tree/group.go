@@ -137,5 +137,5 @@ func (b *builder) newGroup(input *Relation, keys, calls []*Expr) *Result {
 
 // crossesPatients reports whether a Group of patients' rows has no key that belongs to one patient, and is not correlated.
 func (cc *compiler) crossesPatients(group *Relation) bool {
-	return group.has(Table) && !cc.isCorrelated(group) && !slices.ContainsFunc(group.Columns[:group.Keys], func(key *Column) bool { return key.Role != Plain })
+	return group.has(Table) && !cc.isCorrelated(group) && !slices.ContainsFunc(group.Columns[:group.Keys], func(key *Column) bool { return key.Role.NamesPatient() })
 }

@@ -24,10 +24,19 @@ func (r *Relation) setTable(table *schema.Schema, firstNumber int) {
 	r.addColumn(table.Day.Column, expr.NewVariable(0, expr.Date, 0, r.Offset), firstNumber+DayPosition)
 	for i := range table.Columns {
 		declared := &table.Columns[i]
-		if column := r.addColumn(declared.Name, VariableOf(declared, 0, r.Offset), firstNumber+FirstDeclared+i); declared.Type == schema.ID {
-			column.Role = ID
+		column := r.addColumn(declared.Name, VariableOf(declared, 0, r.Offset), firstNumber+FirstDeclared+i)
+		if declared.Type == schema.ID {
+			column.Role = RoleOfID(declared)
 		}
 	}
+}
+
+// RoleOfID returns the role of a column of type id.
+func RoleOfID(declared *schema.Column) Role {
+	if declared.Shared {
+		return SharedID
+	}
+	return ID
 }
 
 var types = map[schema.Type]expr.Type{

@@ -143,10 +143,17 @@ type Role uint8
 
 // The roles of a Column.
 const (
-	Plain   Role = iota
-	Patient      // the protected unit
-	ID           // such as a visit's: equal values belong to one patient
+	Plain    Role = iota
+	Patient       // the protected unit
+	ID            // such as a visit's: equal values belong to one patient
+	SharedID      // such as a provider's, which says nothing of whose row it is
 )
+
+// NamesPatient reports whether rows with equal values are one patient's.
+func (r Role) NamesPatient() bool { return r == Patient || r == ID }
+
+// IsOtherID reports whether the values are those of a column of type id.
+func (r Role) IsOtherID() bool { return r == ID || r == SharedID }
 
 // Column is a column of one Relation. Its address is its identity, so two uses of a table have different columns.
 type Column struct {

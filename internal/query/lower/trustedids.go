@@ -1,0 +1,67 @@
+package lower
+
+import (
+	"slices"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/tree"
+	"ration/internal/schema"
+)
+
+// A load stops if patients share the values of an id that is not declared as shared. But it sees only its own rows, and release 0.6.0
+// did not look. So an answer says when it rests on an ID's belonging to one patient, unless the ID is a table's key.
+
+// noteTrustedID notes each stored column that gives an ID its values.
+func (l *lowering) noteTrustedID(id *tree.Expr) {
+	for _, column := range identifiersOf(id) {
+		l.spend(1)
+		switch {
+		case column.Role != tree.ID:
+		case column.Value != nil:
+			l.noteTrustedID(column.Value)
+		case column.Of.Op == tree.Union:
+			for _, arm := range column.Of.Arms {
+				l.noteTrustedID(arm[column.Position])
+			}
+		case !l.isKey(column.Name) && l.rules.Mends(expr.Sampler070):
+			l.note("Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several.", column.Name)
+		}
+	}
+}
+
+func (l *lowering) isKey(name string) bool {
+	return slices.ContainsFunc(l.dataset.Tables, func(table *schema.Schema) bool { return slices.Equal(table.KeyNames(), []string{name}) })
+}
+
+// noteTrustedJoins takes the equalities of IDs in some joins. It notes those between rows that are not known to be one patient's without them.
+func (l *lowering) noteTrustedJoins(equalities []*tree.Expr) {
+	isOfPatients := func(e *tree.Expr) bool { return tree.RoleOf(e.Args[0]) == tree.Patient }
+	for _, equality := range equalities {
+		if isOfPatients(equality) {
+			continue
+		}
+		var known []link
+		for relation := range l.aggregate.Input.Walk {
+			known = append(known, l.links[relation])
+		}
+		for _, other := range equalities {
+			if isOfPatients(other) {
+				known = append(known, identifiersOf(other))
+			}
+		}
+		if !l.closure(identifiersOf(equality.Args[0]), known).meets(identifiersOf(equality.Args[1])) {
+			l.noteTrustedID(equality)
+		}
+	}
+}
+
+// closure returns a link with all those that it meets, directly or through others.
+func (l *lowering) closure(whole link, others []link) link {
+	whole, others = slices.Clone(whole), slices.Clone(others)
+	for i := slices.IndexFunc(others, whole.meets); i >= 0; i = slices.IndexFunc(others, whole.meets) {
+		l.spend(len(whole) * len(others) / 8)
+		whole = inOrder(append(whole, others[i]...))
+		others = slices.Delete(others, i, i+1)
+	}
+	return whole
+}
