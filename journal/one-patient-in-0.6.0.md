@@ -39,7 +39,7 @@ It reached 0.395 and 0.375 for a rate, with a standard error of 0.05, at most 0.
 | Three stores under two faults | [A restore now needs all three](three-stores.md#why-one-stores-loss-gives-no-budget-back). |
 | The lending of a place in the window | **One user could keep all others out.** They took back 450 places of a window of 100, and nobody got in until those jobs had run. The excess is now that user's debt. |
 | Access rules and `pg_catalog` | 297 queries under four rules showed nothing hidden. `has_table_privilege` is true of any name, which shows nothing. |
-| Access rules and a project's views | **A refusal quoted 24 characters of a hidden definition,** with its codes. No refusal quotes a view now. A `WITH` query that the view never uses is still shown, like a comment. |
+| Access rules and a project's views | **A refusal quoted 24 characters of a hidden definition,** with its codes. No refusal quotes a view now. A `WITH` query that the view never uses was still shown, like a comment, [until 0.7.0](bugs/hidden-names-in-views.md). |
 | The simulation's excuse for returned budget | It counted a project's whole reserve, though a part was spent. It now counts the rest, and 300 seeds pass. |
 | The security log | It holds. An export of 3,982 events had no token, and no count of a load's parts. |
 | The vault's pacing | It holds. The fence is tested after the wait. A store whose writes take 300 ms longer than its deletions would be cut to one call at a time, which was not tried. |

@@ -174,6 +174,9 @@ type Planning struct {
 	had    time.Duration // in whole slices
 }
 
+// User returns the user whom planning counts against.
+func (p *Planning) User() uint32 { return UserOf(p.ctx) }
+
 // Pause returns once planning may go on for a quantum.
 func (p *Planning) Pause() error {
 	if !p.placed {

@@ -354,6 +354,16 @@ func (d *Dataset) LoadedSince(version uint64) bool {
 	return len(d.Loads) > 0 && d.Loads[len(d.Loads)-1].Version > version
 }
 
+// HasChangedSince reports whether a load after a version may have changed what some tables hold on some days. Nil stands for all tables.
+func (d *Dataset) HasChangedSince(version uint64, tables []uint32, days day.Range) bool {
+	if newest, _ := d.Version(days); newest <= version || tables == nil || version < d.ForgottenUpTo() {
+		return newest > version
+	}
+	return slices.ContainsFunc(d.LoadsAfter(version), func(load Load) bool {
+		return load.Changed().Intersect(days).Len() > 0 && (load.Kind.Withdraws() || slices.Contains(tables, uint32(load.Table)))
+	})
+}
+
 // LoadsAfter returns the loads that follow a version, in order. Of those that are older than Loads, it has only
 // the ones that still matter to some day, without their parcels: its first, its last, and its last folds.
 func (d *Dataset) LoadsAfter(version uint64) []Load {

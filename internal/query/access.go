@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -14,8 +13,9 @@ import (
 // AccessDenied is the code of CheckAccess's refusals.
 const AccessDenied = "access_denied"
 
-// CheckAccess refuses a statement unless it means the same in a dataset with its hidden parts and without them.
-// Any other fault that it reports names only what is visible. journal/access.md has the argument.
+// CheckAccess refuses a statement unless it means the same in a dataset with its hidden parts and without them, and the
+// views that it names may be shown, as its receipt will do. Any other fault that it reports names only what is visible.
+// journal/access.md has the argument.
 func (s *Statement) CheckAccess(dataset *schema.Dataset, hidden schema.Hidden) (err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
 	hasHiddenColumns := false
@@ -29,14 +29,52 @@ func (s *Statement) CheckAccess(dataset *schema.Dataset, hidden schema.Hidden) (
 	}
 	switch {
 	case !hasHiddenColumns:
-	case s.asValueList(dataset.Without(hidden)) != nil: // which reads one visible column
+	case s.tree.Views == nil && s.asValueList(dataset.Without(hidden)) != nil: // which reads one visible column
 	case s.tree.Flat:
 		s.refuseHiddenNames(hidden)
 	default:
 		// The stand-ins come first, so that the outcome does not depend on the declared values of a hidden column.
-		return s.compareMeanings(dataset.Without(hidden), dataset.WithStandIns(hidden), dataset)
+		visible, blinded := dataset.Without(hidden), dataset.WithStandIns(hidden)
+		if s.tree.Views != nil {
+			s.refuseHiddenInViews(visible, blinded)
+		}
+		if s.asValueList(visible) == nil {
+			return s.compareMeanings(visible, blinded, dataset)
+		}
 	}
 	return nil
+}
+
+// refuseHiddenInViews refuses the statement unless each name in its views stands for the same column with the hidden ones
+// and without them. That includes the parts that no answer depends on. A fault could hide later names, so it is refused too.
+func (s *Statement) refuseHiddenInViews(visible, blinded *schema.Dataset) {
+	resolve := func(dataset *schema.Dataset) (found []tree.Reference, err error) {
+		defer syntax.Catch(s.tree.SQL, &err)
+		return tree.ReferencesIn(s.tree.Views, dataset, s.newRules(), (&pauser{sharer: s.sharer}).count), nil
+	}
+	without, first := resolve(visible)
+	with, second := resolve(blinded)
+	for _, err := range []error{first, second} {
+		if _, isFault := errors.AsType[*Error](err); !isFault {
+			syntax.Abandon(err)
+		}
+	}
+	if first != nil || second != nil || !slices.Equal(without, with) {
+		syntax.Refuse(AccessDenied, syntax.Nowhere, "you may not query a column that one of this query's views uses, "+
+			"or that view has a fault: read other views, or ask a steward for access")
+	}
+}
+
+// MayShow reports whether a view's definition may be shown, which is so only if access would not be denied to a job on it.
+func MayShow(view syntax.View, others syntax.Views, dataset *schema.Dataset, hidden schema.Hidden, sharer Sharer) (bool, error) {
+	statement, err := readingOf("COUNT(*)", view, others, sharer)
+	if err == nil {
+		err = statement.CheckAccess(dataset, hidden)
+	}
+	if fault, ok := errors.AsType[*Error](err); ok {
+		return statement != nil && fault.Code != AccessDenied, nil
+	}
+	return err == nil, err
 }
 
 // refuseHiddenNames checks a flat statement. That is planned without a tree, and can reach a column only by its name.
@@ -92,7 +130,7 @@ func (s *Statement) meaningIn(dataset *schema.Dataset) (m meaning) {
 	var err error
 	func() {
 		defer syntax.Catch(s.tree.SQL, &err)
-		m.form = tree.Bind(s.tree, dataset, &expr.Rules{Sampler: s.sampler}, (&pauser{sharer: s.sharer}).count).String()
+		m.form = tree.Bind(s.tree, dataset, s.newRules(), (&pauser{sharer: s.sharer}).count).String()
 	}()
 	if fault, ok := errors.AsType[*Error](err); ok {
 		return meaning{fault: *fault}

@@ -143,3 +143,36 @@ func TestHidingAColumnDeniesNoQueryThatLeavesItAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewIsShownOnlyIfItNamesNothingHidden(t *testing.T) {
+	const labs = "SELECT patient FROM labs WHERE patient IN "
+	for want, definitions := range map[bool][]string{
+		false: {
+			"SELECT patient FROM visits WHERE risk = 1",
+			"SELECT patient FROM notes",
+			labs + "(SELECT patient FROM visits WHERE risk = 1)",
+			labs + "(SELECT patient FROM (SELECT patient, risk = 1 AS unused FROM visits) v)",
+			labs + "(SELECT patient FROM (SELECT patient, c = 1 AS unused FROM visits v(patient, b, c)) v)",
+			"WITH unused AS (SELECT 1 FROM visits WHERE risk = 1) SELECT patient FROM labs",
+			"WITH unused AS (SELECT wrong FROM visits WHERE risk = 1) SELECT patient FROM labs",
+			labs + "(WITH unused AS (SELECT 1 FROM visits WHERE risk = 1) SELECT patient FROM visits)",
+		},
+		true: {
+			"SELECT * FROM visits",
+			"SELECT sex, COUNT(*) FROM visits GROUP BY sex",
+			"WITH unused AS (SELECT 1 FROM visits WHERE age = 1) SELECT patient FROM labs WHERE risk = 1",
+			labs + "(SELECT patient FROM visits WHERE labs.risk = 1)",
+		},
+	} {
+		for _, sql := range definitions {
+			view := syntax.View{Dataset: "health", Name: "saved", SQL: sql}
+			if got := must(MayShow(view, nil, guarded(), hiddenRisk, nil)); got != want {
+				t.Errorf("%s: shown is %v", sql, got)
+			}
+			unread := must(ParseSharing("WITH w AS (SELECT * FROM saved) SELECT COUNT(*) FROM labs", syntax.Among([]syntax.View{view}), nil))
+			if err := unread.CheckAccess(guarded(), hiddenRisk); (err == nil) != want {
+				t.Errorf("%s: a job that names it gets %v", sql, err)
+			}
+		}
+	}
+}

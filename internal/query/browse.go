@@ -34,5 +34,5 @@ func (s *Statement) bindPublic(dataset *schema.Dataset) *tree.Program {
 	if list := s.asValueList(dataset); list != nil {
 		q, dataset = list.asLookup(q, dataset)
 	}
-	return tree.BindPublic(q, dataset, (&pauser{sharer: s.sharer}).count)
+	return tree.BindPublic(q, dataset, s.audience, (&pauser{sharer: s.sharer}).count)
 }

@@ -34,7 +34,7 @@ type codeSet struct {
 }
 
 // codesIn returns the codes of a category that pass an In.
-func codesIn(c *schema.Column, in *expr.Node) codeSet {
+func codesIn(c *schema.Column, in *expr.Node, audience memo.Audience) codeSet {
 	find := func() (set codeSet, size int) {
 		set.codes = make([]scan.Span, 0, len(in.Set))
 		for _, value := range in.Set {
@@ -49,7 +49,7 @@ func codesIn(c *schema.Column, in *expr.Node) codeSet {
 	}
 	const longSet = 256
 	if len(in.Set) >= longSet {
-		return memoryOf(c).sets.Get(in.Name(), find)
+		return memoryOf(c).sets.Get(audience, in.Name(), find)
 	}
 	set, _ := find()
 	return set

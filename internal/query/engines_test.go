@@ -164,6 +164,8 @@ type pausesUntil struct{ left int }
 
 var errLastPause = errors.New("no more pauses")
 
+func (*pausesUntil) User() uint32 { return 0 }
+
 func (p *pausesUntil) Pause() error {
 	if p.left--; p.left < 0 {
 		return errLastPause

@@ -80,7 +80,7 @@ func (x *evaluator) listed(n *expr.Node) []scan.Span {
 		return slices.Clone(set)
 	}
 	c := &x.Schema.Columns[n.Reads-1]
-	set := codesIn(c, n)
+	set := codesIn(c, n, x.rules.Audience)
 	x.pauser.count(len(n.Set))
 	for _, value := range set.undeclared {
 		x.noteOf(c, "%.40q is not a declared value of %s, so no row has it.", value, c.Name)

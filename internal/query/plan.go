@@ -108,6 +108,11 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 	if err != nil || statement.bound.isPart {
 		return plan, err
 	}
+	former, err := statement.formerSearches(dataset, asked, ask)
+	if err != nil {
+		return nil, err
+	}
+	plan.Searches = append(plan.Searches, former...)
 	if plan.DailyCost = plan.Cost; !statement.daily {
 		plan.widen(dataset)
 	}

@@ -3,10 +3,14 @@ package query
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"strings"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/answer"
 	"ration/internal/query/expr"
+	"ration/internal/schema"
 )
 
 // A Search describes stored answers that a job would take free: those that are filed under one of
@@ -70,6 +74,25 @@ func (p *pricer) nameQuestion(ask privacy.Ask, measures []privacy.Sensitivity) {
 		}
 	}
 	p.Searches, p.Fingerprint = []Search{present, earlier}, p.fingerprint(p.Noises[0].Mechanism, own)
+}
+
+// formerSearches finds the answers that release 0.6.0 filed for a statement, if a comment made it choose the other planner.
+func (s *Statement) formerSearches(dataset *schema.Dataset, asked day.Range, ask privacy.Ask) ([]Search, error) {
+	if s.readsComments || !strings.Contains(s.tree.SQL, "--") && !strings.Contains(s.tree.SQL, "/*") {
+		return nil, nil
+	}
+	former := *s
+	former.readsComments, former.bound = true, nil
+	if former.onlyTable(dataset) == s.onlyTable(dataset) {
+		return nil, nil
+	}
+	plan, err := Prepare(&former, dataset, asked, ask)
+	if _, isRefused := errors.AsType[*Error](err); isRefused {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return plan.Searches, nil
 }
 
 // limitsOf returns, under each mechanism, the widest scales that are as accurate as some noises.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
 	"ration/internal/schema"
 	"ration/internal/testing/clinic"
 )
@@ -87,6 +88,29 @@ func TestARequestThatRelease030AnsweredStaysFree(t *testing.T) {
 			if err == nil && !privacy.ScalesOf(pinned.Noises).Within(plan.Searches[1].Limits) {
 				t.Errorf("%s for %v: %v is not within %v", pinned.SQL, pinned.Ask, pinned.Noises, plan.Searches[1].Limits)
 			}
+		}
+	}
+}
+
+func TestACommentMakesNoNewQuestion(t *testing.T) {
+	dataset := must(schema.ParseDataset([]byte(`
+name: births
+cap: {rho: 1000}
+unit: {column: patient, protect: day}
+tables:
+  visits: {day: {column: day}, rows_per_day: 1, columns: {age: {type: integer, min: 0, max: 9}, born: {type: date, min: 1900-01-02, max: 2039-12-31}}}
+`)))
+	const sql = "SELECT MEDIAN(age) FROM visits"
+	plan := func(sql string, sampler uint32) *Plan {
+		return must(Prepare(must(Parse(sql)).Under(sampler), dataset, clinic.Days, privacy.Ask{Rho: "3"}))
+	}
+	for _, commented := range []string{sql + " -- newborns", "/* BORN */ " + sql} {
+		now := plan(commented, Sampler)
+		if !answers(plan(sql, Sampler), now) || !answers(now, plan(sql, Sampler)) {
+			t.Errorf("%s is another question", commented)
+		}
+		if !answers(plan(commented, expr.Sampler060), now) {
+			t.Errorf("what release 0.6.0 paid for %s is not free", commented)
 		}
 	}
 }

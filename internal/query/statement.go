@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/query/expr"
+	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -20,11 +21,14 @@ type Statement struct {
 	tree     *syntax.Select
 	limits   Limits
 	sampler  uint32
+	audience memo.Audience
 	unsliced bool
 	daily    bool
 	lanes    Lanes           // nil if the job must not run in lanes
 	sharer   Sharer          // may be nil
 	bound    *boundStatement // see boundTo
+	// readsComments has it choose its planner as release 0.6.0 did. See formerSearches.
+	readsComments bool
 }
 
 // Under returns the statement as a sampler reads it. That of a new statement is Sampler.
@@ -34,6 +38,17 @@ func (s *Statement) Under(sampler uint32) *Statement {
 	}
 	other := *s
 	other.sampler, other.bound = sampler, nil
+	return &other
+}
+
+func (s *Statement) newRules() *expr.Rules {
+	return &expr.Rules{Sampler: s.sampler, Audience: s.audience}
+}
+
+// Shared returns the statement for a dataset whose analysts may learn what others ask. Until then, what is remembered of it is its user's alone.
+func (s *Statement) Shared() *Statement {
+	other := *s
+	other.audience = memo.Anyone
 	return &other
 }
 
@@ -63,7 +78,7 @@ func Parse(sql string) (*Statement, error) { return ParseSharing(sql, nil, nil) 
 
 // ParseSharing is Parse, for a statement that may read some views, and whose parsing and planning give way through sharer. Either may be nil.
 func ParseSharing(sql string, views syntax.Views, sharer Sharer) (*Statement, error) {
-	statement := &Statement{sampler: Sampler, sharer: sharer}
+	statement := &Statement{sampler: Sampler, audience: memo.Anyone, sharer: sharer}
 	var fault, ended error
 	parse := func() { statement.tree, fault = syntax.ParseWith(sql, views) }
 	bytes := len(sql)
@@ -73,6 +88,7 @@ func ParseSharing(sql string, views syntax.Views, sharer Sharer) (*Statement, er
 	if sharer == nil {
 		parse()
 	} else {
+		statement.audience = memo.Only(sharer.User())
 		ended = sharer.Compute(time.Duration(bytes)*byteTime, parse)
 	}
 	if err := cmp.Or(ended, fault); err != nil {
@@ -126,7 +142,7 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		return s.bound
 	}
 	bound := &boundStatement{flat: s.tree.Flat, dataset: dataset, limits: s.limits, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
-	bound.rules.Sampler, bound.statistic, bound.limit = s.sampler, s.tree.Statistic, s.tree.Limit
+	bound.rules, bound.statistic, bound.limit = *s.newRules(), s.tree.Statistic, s.tree.Limit
 	if bound.statistic != nil && !bound.rules.Mends(expr.Sampler060) {
 		syntax.Refuse(syntax.Unsupported, bound.statistic.Offset, "statistics need release 0.6.0 on every node")
 	}
@@ -167,12 +183,22 @@ func (s *Statement) onlyTable(dataset *schema.Dataset) *schema.Schema {
 	table := dataset.Table(s.tree.From.Table)
 	isOther := func(counted *syntax.Expr) bool { return !isUnitOrNull(counted, table) }
 	mayBeRead := func(c schema.Column) bool {
-		return (c.Type == schema.ID || c.Type == schema.Date || c.Type == schema.Concept) && strings.Contains(strings.ToLower(s.tree.SQL), c.Name)
+		return (c.Type == schema.ID || c.Type == schema.Date || c.Type == schema.Concept) && s.mentions(c.Name)
 	}
 	if table == nil || !table.HasEvents() || slices.ContainsFunc(s.tree.Counted, isOther) || slices.ContainsFunc(table.Columns, mayBeRead) {
 		return nil
 	}
 	return table
+}
+
+// mentions reports whether a name is anywhere in the statement's words. Before Sampler070, its comments counted too.
+func (s *Statement) mentions(name string) bool {
+	has := func(text string) bool { return strings.Contains(strings.ToLower(text), name) }
+	if inText := has(s.tree.SQL); !inText || s.sampler < expr.Sampler070 || s.readsComments {
+		return inText
+	}
+	tokens, err := syntax.Tokens(s.tree.SQL)
+	return err != nil || slices.ContainsFunc(tokens, func(t syntax.Token) bool { return has(t.Text) })
 }
 
 func isUnitOrNull(e *syntax.Expr, table *schema.Schema) bool {

@@ -29,7 +29,7 @@ func (x *evaluator) tabulate(n *expr.Node, most int) []piece {
 		return t.all()
 	}
 	stepsAfter := x.steps - n.Size*int(x.Size(n.Reads))
-	pieces := memoryOf(&x.Schema.Columns[n.Reads-1]).functions.Get(n.Name(), func() ([]piece, int) {
+	pieces := memoryOf(&x.Schema.Columns[n.Reads-1]).functions.Get(x.rules.Audience, n.Name(), func() ([]piece, int) {
 		t.most = math.MaxInt
 		pieces := t.all()
 		return pieces, len(pieces)

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
@@ -314,5 +316,36 @@ func BenchmarkPlanningConceptSets(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// userSharer plans for one user, and never waits.
+type userSharer uint32
+
+func (u userSharer) User() uint32                             { return uint32(u) }
+func (userSharer) Pause() error                               { return nil }
+func (userSharer) Compute(_ time.Duration, work func()) error { work(); return nil }
+
+// A remembered set needs fewer allocations, as it needs less time.
+func TestASetOfConceptsIsRememberedOnlyForItsAudience(t *testing.T) {
+	const sql = "SELECT COUNT(*) FROM conditions WHERE code IN (SELECT concept_id FROM concept WHERE concept_name LIKE '%')"
+	dataset := withConcepts(5_000)
+	allocations := func(user userSharer, isShared bool) uint64 {
+		statement := must(ParseSharing(sql, nil, user))
+		if isShared {
+			statement = statement.Shared()
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		statement.meaningIn(dataset)
+		runtime.ReadMemStats(&after)
+		return after.Mallocs - before.Mallocs
+	}
+	first := allocations(1, false)
+	if again, another := allocations(1, false), allocations(2, false); again > first/4 || another < first/2 {
+		t.Errorf("a set took %d allocations, then %d for the same user, and %d for another", first, again, another)
+	}
+	if once, again := allocations(3, true), allocations(4, true); again > once/4 {
+		t.Errorf("a shared set took %d allocations, and then %d", once, again)
 	}
 }

@@ -125,6 +125,8 @@ type Sharer interface {
 	Pause() error
 	// Compute runs work that cannot pause.
 	Compute(estimate time.Duration, work func()) error
+	// User returns whose work it is.
+	User() uint32
 }
 
 // stepsPerPause makes most queries need no pause.

@@ -135,6 +135,8 @@ type countingSharer struct{ pauses, computes, failAt int }
 
 var errInterrupted = errors.New("interrupted")
 
+func (*countingSharer) User() uint32 { return 0 }
+
 func (s *countingSharer) Pause() error {
 	s.pauses++
 	if s.pauses == s.failAt {

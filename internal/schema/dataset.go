@@ -28,6 +28,9 @@ type Dataset struct {
 	// MovesNoRows is only in the file of an update. It names the tables whose stored rows, on the steward's word,
 	// would get the same days, patients and keys from this file.
 	MovesNoRows []string
+
+	// hiddenVocabulary has the VocabularyTables that Without has left out.
+	hiddenVocabulary []string
 }
 
 // Of returns the dataset that has one table, and that table's name.

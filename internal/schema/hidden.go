@@ -34,6 +34,7 @@ func (d *Dataset) Without(hidden Hidden) *Dataset {
 	visible := *d
 	visible.Tables, visible.Unit.RowsPerDay = nil, 0
 	visible.Lookups = slices.DeleteFunc(slices.Clone(d.Lookups), func(l *Lookup) bool { return hidden.Covers(l.Name, "") })
+	visible.hiddenVocabulary = slices.DeleteFunc(slices.Clone(VocabularyTables), func(name string) bool { return !hidden.Covers(name, "") })
 	for _, whole := range d.Tables {
 		if hidden.Covers(whole.Name, "") {
 			continue

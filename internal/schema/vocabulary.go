@@ -71,15 +71,18 @@ func (d *Dataset) PublicTables() (names []string) {
 	for _, lookup := range d.Lookups {
 		names = append(names, lookup.Name)
 	}
-	if d.Vocabulary != nil {
-		names = append(names, VocabularyTables...)
+	for _, name := range VocabularyTables {
+		if d.IsVocabularyTable(name) {
+			names = append(names, name)
+		}
 	}
 	return names
 }
 
 // IsVocabularyTable reports whether a name is that of one of the dataset's VocabularyTables.
 func (d *Dataset) IsVocabularyTable(name string) bool {
-	return d.Vocabulary != nil && slices.Contains(VocabularyTables, strings.ToLower(name))
+	name = strings.ToLower(name)
+	return d.Vocabulary != nil && slices.Contains(VocabularyTables, name) && !slices.Contains(d.hiddenVocabulary, name)
 }
 
 func (p *parser) vocabulary(node *yaml.Node) *Vocabulary {

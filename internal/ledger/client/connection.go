@@ -19,6 +19,9 @@ func HasClosed(ctx context.Context) bool {
 	return isConnection && !isOpen()
 }
 
+// IsConnected reports whether a context is that of a connection which still wants its job.
+func IsConnected(ctx context.Context) bool { return ctx.Value(isOpenKey{}) != nil && !HasClosed(ctx) }
+
 // Desert is Cancel for a job whose last connection has left. Its record says so, in case another was just joining.
 func (c *Client) Desert(ctx context.Context, user *catalog.User, id string) (*Job, error) {
 	cancel := cancelRequest(user, id)

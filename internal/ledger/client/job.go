@@ -19,6 +19,10 @@ type Request struct {
 	Claim   budget.Claim
 	// Text is the request as the analyst made it. A retry must have the same bytes.
 	Text []byte
+	// Sent is Text without the days and the views that its node has filled in. If it is set, the ID is claimed for that.
+	Sent []byte
+	// IgnoresLimit lets a project's job be free though its analyst's limit is 0.
+	IgnoresLimit bool
 	// Fingerprint is equal for jobs that one draw can answer, if it is accurate enough.
 	Fingerprint []byte
 	// Searches describe the draws that the job would take free, and Scales the one that it would pay for.
@@ -188,6 +192,10 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
 		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings, Mark: r.Mark, Cells: uint32(r.Cells),
+		IgnoresLimit: r.IgnoresLimit,
+	}
+	if r.Sent != nil {
+		job.SentDigest = pb.DigestOf(r.Sent)
 	}
 	if r.Project != nil { // a job that waits must not outlast it, even if the catalog is too ill to end it
 		ends := r.Project.Ends.UnixMilli()
@@ -223,6 +231,7 @@ func requestOf(job *pb.Job) Request {
 		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
 		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
 		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark, Cells: int(job.Cells), Tables: job.Reads.GetPositions(),
+		IgnoresLimit: job.IgnoresLimit,
 	}
 }
 

@@ -43,6 +43,10 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	switch {
 	case err != nil:
 		return nil, err
+	case reply.Status == pb.Status_STATUS_CONFLICT && request.Sent != nil: // a try before the upgrade claimed the ID for Text
+		resolved := *request
+		resolved.Sent = nil
+		return c.submit(ctx, user, &resolved, dataless)
 	case reply.Status == pb.Status_STATUS_CONFLICT:
 		return nil, ErrConflict
 	case reply.Status == pb.Status_STATUS_QUEUE_FULL:
@@ -112,7 +116,7 @@ func (c *Client) Unplanned(
 
 // Await waits for a job to end, and for an answer that another node is computing to be stored.
 // If limit passes first it returns the job that it was given, which was true during this request.
-// It accepts the invitations of a connection's job, unless its context HasClosed.
+// It accepts the invitations of a connection's job only in the context of an open connection, so reading a job never makes it pay.
 func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit time.Duration) (*Job, error) {
 	if job.State != Waiting && !job.Draw.Elsewhere() || limit <= 0 {
 		return job, nil
@@ -124,7 +128,7 @@ func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit 
 		if catalog.IsOutOfStanding(err) {
 			return nil, err
 		}
-		if accepts = reply.GetInvitation(); accepts == 0 || ctx.Err() != nil || HasClosed(ctx) {
+		if accepts = reply.GetInvitation(); accepts == 0 || ctx.Err() != nil || !IsConnected(ctx) {
 			return cmp.Or(jobIn(reply, nil), job), nil
 		}
 	}

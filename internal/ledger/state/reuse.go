@@ -100,7 +100,7 @@ func (x *reuseIndex) mayReuse(job *pb.Job) bool {
 	}
 	// A limit of 0 allows nothing. Replicas of release 0.3.0 do not know this rule, so it waits for format 4.
 	limit, limited := x.catalogCopy.datasets[job.Claim.Dataset].book.Settings().Limit(budget.Analyst(job.Claim.Analyst))
-	return !limited || limit != 0 || x.WriteFormat() < FormatV4
+	return !limited || limit != 0 || job.IgnoresLimit || x.WriteFormat() < FormatV4
 }
 
 // OriginalFor returns an earlier draw that can answer the job, or nil.

@@ -1,5 +1,7 @@
 package expr
 
+import "ration/internal/query/memo"
+
 // A sampler is a numbered set of rules that turn a query, its rows and a seed into an answer's bytes.
 // Each is named for the release that brought it.
 const (
@@ -20,6 +22,8 @@ const (
 // because a job that was charged under an older sampler must keep its bytes.
 type Rules struct {
 	Sampler uint32
+	// Audience shares what is worked out for the query. It changes no plan.
+	Audience memo.Audience
 	// IsDoubtful says that the release which brought Sampler might refuse the query. Any answer that it gave is still right.
 	IsDoubtful bool
 	changed    [NewestSampler + 1]bool

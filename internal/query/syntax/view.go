@@ -130,7 +130,7 @@ func (p *parser) expand(view View) *Common {
 // addTo makes the views part of a statement.
 func (x *expansion) addTo(statement *Select) {
 	if statement.SQL = x.text; x.views != nil {
-		statement.NamedViews, statement.With = x.named, slices.Concat(x.commons, statement.With)
+		statement.NamedViews, statement.Views, statement.With = x.named, x.commons, slices.Concat(x.commons, statement.With)
 		statement.Digest = sha256.Sum256(append(x.digests, statement.Digest[:]...))
 	}
 }

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"ration/internal/query/expr"
+	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
@@ -23,7 +24,8 @@ type binder struct {
 	simplifier
 	dataset *schema.Dataset
 	// defined has the scope in which each WITH query stands.
-	defined map[*syntax.Common]*scope
+	defined    map[*syntax.Common]*scope
+	references *references // nil except in ReferencesIn
 }
 
 // Bind gives a statement its meaning in a dataset. It tells spent of its work as it goes, in steps of about 40 ns.
@@ -51,8 +53,8 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, rules *expr.Rules, 
 }
 
 // BindPublic is Bind for a statement that names no table of patients. It returns the program that gives its rows, and needs no Results.
-func BindPublic(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) *Program {
-	b := newBinder(dataset, &expr.Rules{Sampler: expr.NewestSampler}, spent)
+func BindPublic(statement *syntax.Select, dataset *schema.Dataset, audience memo.Audience, spent func(steps int)) *Program {
+	b := newBinder(dataset, &expr.Rules{Sampler: expr.NewestSampler, Audience: audience}, spent)
 	b.showsPublic, b.steps = true, maxPublicSteps
 	b.query.Outer = b.selection(statement, nil)
 	b.compute(b.query.Outer)
@@ -68,8 +70,8 @@ type Typed struct {
 }
 
 // Describe binds a statement as the subquery of another, and returns its columns.
-func Describe(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) (columns []Typed) {
-	b := newBinder(dataset, &expr.Rules{Sampler: expr.NewestSampler}, spent)
+func Describe(statement *syntax.Select, dataset *schema.Dataset, audience memo.Audience, spent func(steps int)) (columns []Typed) {
+	b := newBinder(dataset, &expr.Rules{Sampler: expr.NewestSampler, Audience: audience}, spent)
 	for _, item := range b.selection(statement, nil).Items {
 		columns = append(columns, Typed{item.Name, b.variableFor(item.Expr)})
 	}
@@ -90,6 +92,7 @@ func refuseOnlyPublic(offset int) {
 // selection binds any query. Its expressions may read the columns of outer, which is nil at the top.
 func (b *binder) selection(s *syntax.Select, outer *scope) (result *Result) {
 	b.addTerms(syntax.Nowhere, 1+len(s.With))
+	b.references.define(s.With)
 	for _, common := range s.With {
 		b.defined[common] = outer
 	}

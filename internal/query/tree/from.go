@@ -21,6 +21,7 @@ func (b *binder) source(s *syntax.FromItem, outer, beside *scope) (*Relation, *s
 		}
 		result = &Result{joined, names.columns}
 	case s.Common != nil:
+		b.references.read(s.Common)
 		result = b.selection(s.Common.Query, b.defined[s.Common])
 		result.rename(s.Common.Columns, s.Offset)
 	case s.Query != nil && s.Lateral:

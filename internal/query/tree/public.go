@@ -208,7 +208,7 @@ func (sim *simplifier) computed(r *Relation) *Relation {
 		public.Rows = run()
 		return public
 	}
-	public.lookup = whole.filtered.Get(string(name[:]), func() (*parsedLookup, int) {
+	public.lookup = whole.filtered.Get(sim.rules.Audience, string(name[:]), func() (*parsedLookup, int) {
 		rows := run()
 		return newParsedLookup(rows, whole.variables), len(rows)
 	})

@@ -51,8 +51,9 @@ func (b *binder) named(columns []syntax.Item, name string, offset int) (found *E
 // column resolves a name, in the innermost scope that has it.
 func (b *binder) column(innermost *scope, e *Expr) *Expr {
 	var nearest []syntax.Item
-	for s := innermost; s != nil && (nearest == nil || e.Table == ""); s = s.outer {
+	for s, depth := innermost, 0; s != nil && (nearest == nil || e.Table == ""); s, depth = s.outer, depth+1 {
 		if found := b.named(s.own(e), e.Text, e.Offset); found != nil {
+			b.references.add(e, depth, found)
 			return b.useAt(found, e.Offset)
 		}
 		if nearest == nil {

@@ -78,7 +78,7 @@ func (b *binder) vocabularyTable(s *syntax.FromItem) *Relation {
 	return r
 }
 
-// conceptSet is the result of a subquery of the vocabulary, which all queries share.
+// conceptSet is the result of a subquery of the vocabulary, which the queries of one audience share.
 type conceptSet struct {
 	*index
 	steps int        // of vocabularyUse
@@ -100,9 +100,9 @@ func (sim *simplifier) indexOfResult(rows *Result) *index {
 	name := sha256.Sum256(fmt.Append(nil, sim.rules.Sampler, names.relation(rows.Input), names.items(rows.Items, false)))
 	set := sim.vocabulary.sets[string(name[:])]
 	if set == nil {
-		set = conceptSets(sim.vocabulary.file).Get(string(name[:]), func() (*conceptSet, int) {
+		set = conceptSets(sim.vocabulary.file).Get(sim.rules.Audience, string(name[:]), func() (*conceptSet, int) {
 			own := &simplifier{builder: sim.builder, replaced: map[*Column]*Expr{}, vocabulary: sim.vocabulary}
-			own.compiler = compiler{rules: &expr.Rules{Sampler: sim.rules.Sampler}, spent: sim.spent, steps: maxSteps}
+			own.compiler = compiler{rules: &expr.Rules{Sampler: sim.rules.Sampler, Audience: sim.rules.Audience}, spent: sim.spent, steps: maxSteps}
 			own.relations, own.terms, own.vocabulary.steps = 0, maxTerms, 0
 			x := own.indexBy(own.compute(rows))
 			return &conceptSet{x, own.vocabulary.steps, *own.rules}, len(x.rows)
@@ -225,7 +225,7 @@ func (v *resolver) ofDomains(domains []string) (ids []vocabulary.Span) {
 	}
 	file := v.vocabulary.open(v.query)
 	for _, domain := range slices.Compact(slices.Sorted(slices.Values(domains))) {
-		own := conceptDomains(file).Get(domain, func() (found []vocabulary.Span, _ int) {
+		own := conceptDomains(file).Get(v.rules.Audience, domain, func() (found []vocabulary.Span, _ int) {
 			syntax.Abandon(file.Use(func() { found = file.OfDomain(domain) }))
 			return found, 1 + len(found)
 		})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -174,13 +173,18 @@ func (c Checks) QueryOf(ctx context.Context, view *catalog.View, saved syntax.Vi
 	if view.ViewsFor(user).Projects.Named(saved.Dataset, saved.Name) == nil || view.Dataset(saved.Dataset).HiddenFrom(user) == nil {
 		return saved.SQL, nil
 	}
-	_, err := c.DescribeView(ctx, view, saved)
-	if _, isRefused := errors.AsType[*query.Error](err); isRefused || errors.Is(err, errNoAccess) {
+	dataset, mayShow := view.Dataset(saved.Dataset), false
+	if dataset.VisibleTo(user) == nil {
 		return hiddenQuery, nil
-	} else if err != nil {
-		return "", err
 	}
-	return saved.SQL, nil
+	err := c.Admission.Plan(ctx, func(planning *admission.Planning) (err error) {
+		mayShow, err = query.MayShow(saved, viewsOf(view, user), dataset.Schema, dataset.HiddenFrom(user), planning)
+		return err
+	})
+	if !mayShow {
+		return hiddenQuery, err
+	}
+	return saved.SQL, err
 }
 
 // DescribeRows is Describe for a query that shows no row. So it may select patients' own, and a star stands for the columns that the caller may see.

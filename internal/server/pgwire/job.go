@@ -67,6 +67,25 @@ func (s *session) checkDescribed(q question, described []query.Column, meanings 
 	return err
 }
 
+// checkAnswered is checkDescribed for a job that has paid. A job keeps its views and its schema, so its columns
+// can differ only if those changed just before it was made. A whole number is checked as it is sent.
+func (s *session) checkAnswered(outcome pipeline.Outcome, described []query.Column) error {
+	fits := func(own, told query.Column) bool {
+		if own.Type == expr.Bigint && told.Type == expr.Integer || own.Type == expr.Integer && told.Type == expr.Bigint {
+			own.Type = told.Type
+		}
+		return own == told
+	}
+	columns, err := s.Jobs.ColumnsOf(s.request.ctx, outcome)
+	if err == nil && !slices.EqualFunc(columns, described, fits) {
+		err = errOtherColumns
+	}
+	if err != nil {
+		s.notice("Job %s is answered, and has paid rho %v. Read it at no cost with: ration jobs get %[1]s", outcome.ID, outcome.Charged)
+	}
+	return err
+}
+
 func (s *session) answer(q question, columns []query.Column, meanings meanings) ([]row, error) {
 	wanted, interrupt := context.WithCancel(s.wanted)
 	defer interrupt()
@@ -87,10 +106,11 @@ func (s *session) answer(q question, columns []query.Column, meanings meanings) 
 		outcome, err = s.runJob(wanted, c.request)
 	}
 	if door.IsForBrowsing(err) {
-		outcome, err = s.Browse(s.request.ctx, q.sql)
-	}
-	if err == nil {
-		err = s.checkDescribed(q, columns, meanings)
+		if outcome, err = s.Browse(s.request.ctx, q.sql); err == nil {
+			err = s.checkDescribed(q, columns, meanings)
+		}
+	} else if err == nil && s.meanings(s.Catalog.View()) != meanings {
+		err = s.checkAnswered(outcome, columns)
 	}
 	hasIntervals := false
 	if err == nil {
@@ -142,6 +162,9 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 	if errors.Is(err, pipeline.ErrClosed) {
 		return outcome, refuse(stateCancelled, "%s", pipeline.ErrClosed.Message)
 	}
+	if isFinishing(err) || err == nil && outcome.State == apitypes.Waiting {
+		s.noteOnce(apitypes.EventRead) // the connection or the node may not outlast the wait
+	}
 	if isFinishing(err) {
 		outcome, err = s.await(wanted, outcome.ID, true)
 	} else if err == nil && outcome.State == apitypes.Waiting {
@@ -161,9 +184,7 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 	if outcome.State == apitypes.Refused {
 		ended.detail += s.advice(request)
 	}
-	if outcome.State != apitypes.Abandoned {
-		ended.detail += " Sending the query again makes a new job."
-	}
+	ended.detail += " Sending the query again makes a new job."
 	return outcome, ended
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query"
 	"ration/internal/query/free"
@@ -73,7 +74,7 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 		if whole.ReuseOnly {
 			whole = s.Jobs.AtLeastCost(ctx, s.user, whole)
 		}
-	} else if limited.SQL += " LIMIT 1"; request.Error == "" || !q.isSorted {
+	} else if limited.SQL += " LIMIT 1"; request.Error == "" || !s.maySort(q) {
 		return cut{request: request}, nil
 	}
 	if c.top, err = s.Jobs.Plan(ctx, s.user, limited); err == nil {
@@ -97,6 +98,11 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 	}
 	c.whole, err = s.Jobs.Plan(ctx, s.user, c.request)
 	return c, err
+}
+
+// maySort reports whether a question may have an ORDER BY, in its own text or in a view's. If so, its plan decides.
+func (s *session) maySort(q question) bool {
+	return q.isSorted || s.Catalog.View().ViewsFor(s.user) != catalog.Scope{}
 }
 
 // eitherError returns a whole query at its own error, or with the lesser noise that its top rows need. It takes the one

@@ -55,12 +55,15 @@ func (s *session) event(kind string) securitylog.Event {
 
 // noteRun records a command that has run, unless it concerns only the session, as SET does.
 func (s *session) noteRun(ran command) {
-	kind := apitypes.EventRead
 	if strings.HasSuffix(ran.tag, " VIEW") {
-		kind = apitypes.EventChange
-	} else if ran.columns == nil {
-		return
+		s.noteOnce(apitypes.EventChange)
+	} else if ran.columns != nil {
+		s.noteOnce(apitypes.EventRead)
 	}
+}
+
+// noteOnce records an event of the message that is being answered, unless that has had one of its kind.
+func (s *session) noteOnce(kind string) {
 	if !slices.Contains(s.trail.noted, kind) {
 		s.trail.noted = append(s.trail.noted, kind)
 		s.SecurityLog.Note(s.event(kind))

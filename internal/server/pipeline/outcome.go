@@ -14,6 +14,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/scheduler"
 )
@@ -34,6 +35,7 @@ type Outcome struct {
 
 	dataset *catalog.Dataset
 	claim   budget.Claim
+	stored  *client.Job
 }
 
 // states gives each state of a job its name in the API.
@@ -75,6 +77,18 @@ func (s *Service) withNewReason(ctx context.Context, user *catalog.User, waiting
 	return waiting
 }
 
+// lookOn waits for a connection's job from elsewhere. It polls, since a home keeps room for a job that has a watcher.
+func (s *Service) lookOn(ctx context.Context, user *catalog.User, waiting *client.Job, until time.Time) (*client.Job, error) {
+	const pause = 500 * time.Millisecond
+	for waiting.State == client.Waiting && time.Until(until) > 0 && admission.Sleep(ctx, min(pause, time.Until(until))) == nil {
+		if err := s.Catalog.View().CheckStanding(user); err != nil {
+			return nil, err
+		}
+		waiting = s.withNewReason(ctx, user, waiting)
+	}
+	return waiting, nil
+}
+
 // outcomeBy waits for a job to end, and says where it stands then or at until. It does not wait without room.
 func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job, until time.Time) (Outcome, error) {
 	if stored.State == client.Waiting && len(stored.Text) > shortTextBytes {
@@ -86,7 +100,11 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	}
 	var err error
 	wait := time.Until(until)
-	stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, wait)
+	if stored.State == client.Waiting && stored.Mark == ledger.ConnectionMark && !client.IsConnected(ctx) {
+		stored.Job, err = s.lookOn(ctx, user, stored.Job, until)
+	} else {
+		stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, wait)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -107,7 +125,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		return Outcome{}, err
 	}
 	claim := stored.Claim
-	outcome := Outcome{dataset: dataset, claim: claim, Deserted: stored.Obstacle.Deserted, Job: apitypes.Job{
+	outcome := Outcome{dataset: dataset, claim: claim, stored: stored.Job, Deserted: stored.Obstacle.Deserted, Job: apitypes.Job{
 		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
 		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset),
 	}}

@@ -92,6 +92,14 @@ func (p *plans) keep(key planKey, r resolved) {
 	}
 }
 
+// sharedIfAllowed lets all users share what is worked out for a statement, such as its sets of concepts, if they share its plan.
+func sharedIfAllowed(statement *query.Statement, dataset *catalog.Dataset) *query.Statement {
+	if statement != nil && dataset != nil && sharesPlans(dataset) {
+		return statement.Shared()
+	}
+	return statement
+}
+
 // A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
 func sharesPlans(dataset *catalog.Dataset) bool {
 	return dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE

@@ -190,6 +190,18 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 	return claim
 }
 
+// ignoresLimit returns a job's client.Request.IgnoresLimit.
+func (p prepared) ignoresLimit() bool { return p.project != nil && p.release >= catalog.Release070 }
+
+// asSent returns a job's client.Request.Sent. A connection's job needs none, since its ID follows from its days and its views.
+func (p prepared) asSent(request apitypes.JobRequest) []byte {
+	if p.release < catalog.Release070 || request.Mark == ledger.ConnectionMark || !lacksRange(request) && p.asked.Views == nil {
+		return nil
+	}
+	request.Views = nil
+	return identityOf(request)
+}
+
 // tablesRead returns a job's client.Request.Tables.
 func (p prepared) tablesRead() (positions []uint32) {
 	if p.release < catalog.Release060 {
@@ -220,7 +232,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 		}
 	}
 	return &client.Request{
-		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: giantCells(p.Plan),
+		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: giantCells(p.Plan), IgnoresLimit: p.ignoresLimit(),
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings, Project: p.project,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset), Tables: p.tablesRead(),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
@@ -272,7 +284,7 @@ func planCharged(draw *client.Draw, dataset *catalog.Dataset, sharer query.Share
 	if err != nil {
 		return nil, err
 	}
-	plan, err := query.PrepareCharged(statement.Within(limitsOf(request)), dataset.Schema, charge)
+	plan, err := query.PrepareCharged(sharedIfAllowed(statement, dataset).Within(limitsOf(request)), dataset.Schema, charge)
 	if err != nil {
 		return nil, err
 	}

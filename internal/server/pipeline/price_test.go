@@ -22,6 +22,8 @@ func TestAnyNodeGivesAJobTheJitterThatItPaidFor(t *testing.T) {
 // unshared plans without giving way.
 type unshared struct{}
 
+func (unshared) User() uint32 { return 0 }
+
 func (unshared) Pause() error { return nil }
 
 func (unshared) Compute(_ time.Duration, work func()) error {

@@ -58,7 +58,7 @@ func (pl *planner) resolve(ctx context.Context, view *catalog.View, user *catalo
 			r = kept.as(request)
 			return nil
 		}
-		if r.asked, r.followsLoads, err = withRange(request, statement, r.dataset, nil); err != nil {
+		if r.asked, r.followsLoads, err = withRange(request, sharedIfAllowed(statement, r.dataset), r.dataset, nil); err != nil {
 			return err
 		}
 		r.Plan, err = planStatement(view, statement, r.dataset, r.asked)
@@ -96,7 +96,8 @@ func (pl *planner) planOn(ctx context.Context, dataset *catalog.Dataset, request
 }
 
 func planStatement(view *catalog.View, statement *query.Statement, dataset *catalog.Dataset, request apitypes.JobRequest) (*query.Plan, error) {
-	if statement = asNewJob(statement, view.DatasetByID(dataset.ID), request); !client.ShowsCounters(dataset) {
+	current := view.DatasetByID(dataset.ID)
+	if statement = asNewJob(sharedIfAllowed(statement, current), current, request); !client.ShowsCounters(dataset) {
 		statement = statement.Unsliced() // the ledger would charge the base anyway
 	}
 	plan, err := query.Prepare(statement.Under(newestSampler(view)), dataset.Schema, request.Days(), askOf(request))
@@ -147,7 +148,7 @@ func Permitted(
 		}
 		return err
 	})
-	return statement, dataset, err
+	return sharedIfAllowed(statement, dataset), dataset, err
 }
 
 // DatasetWith returns the one dataset that a query's tables and lookups belong to, or tells a user why there is none.

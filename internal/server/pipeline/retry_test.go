@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/schema"
@@ -30,5 +31,40 @@ func TestACancelledIDStaysCancelledThoughAnUpdateMovesItsRequest(t *testing.T) {
 	f.must(err)
 	if outcome, err := f.submit(1, "job", request); outcome.State != apitypes.Cancelled {
 		t.Errorf("the retry is %+v, with %v", outcome.Job, err)
+	}
+}
+
+// The first try claims its ID, and its home never logs it. New days then move the end of its range, and perhaps its home.
+func TestAnOpenRangeIsRetriedAfterALoad(t *testing.T) {
+	for _, newDays := range []day.Day{1, day.RunDays, 2 * day.RunDays} {
+		for _, isUpgraded := range []bool{true, false} {
+			f, request := newFixture(t, 3, immediate()), count()
+			request.To = apitypes.FromWhere
+			p, err := f.nodes[0].planner.prepare(t.Context(), f.user, request)
+			f.must(err)
+			first := p.request(f.user, "job")
+			if first.Derived = new(client.Derived); isUpgraded {
+				first.Sent = p.asSent(request)
+			}
+			if _, err := f.nodes[0].Ledger.Submit(t.Context(), f.user, first); err != client.ErrBehind {
+				t.Fatalf("got %v", err)
+			}
+			last := loaded.Last
+			if isUpgraded { // release 0.6.0 claimed an ID for the days, so only a retry with those can have it
+				last += newDays
+				load := catalog.Load{ID: 2, Days: day.Range{First: loaded.Last + 1, Last: last}}
+				_, err = f.catalog.CommitLoad(t.Context(), "admin", "visits", load, catalog.LoadBase{})
+				f.must(err)
+			}
+			if outcome := f.answered(1, "job", request); outcome.To == nil || *outcome.To != last {
+				t.Errorf("after %d new days, the retry is %+v", newDays, outcome.Job)
+			}
+			f.answered(2, "job", request)
+			f.wantSpent("0.5")
+			request.Rho = "0.25"
+			if _, err := f.submit(0, "job", request); codeOf(err) != "id_reused" {
+				t.Errorf("another request got %v", err)
+			}
+		}
 	}
 }

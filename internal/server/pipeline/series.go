@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
@@ -20,9 +21,9 @@ import (
 )
 
 // A PostgreSQL client cannot name its jobs, so a request has a series of IDs, numbered from 0, that follow from the
-// request alone. A job is obsolete once it has ended uncharged, its days have been loaded again since its charge, its text
-// has come to mean something else, or a later release mends its answer. A request runs under the first ID whose job is not
-// obsolete.
+// request alone. A job is obsolete once it has ended with no answer, its tables have been loaded again on its days since
+// its charge, its text has come to mean something else, or a later release mends its answer. A request runs under the first
+// ID whose job is not obsolete.
 //
 // An obsolete job stays so, unless its meaning comes back, and no node uses an ID before it has seen that the
 // previous one is obsolete. So a series pays once at most for each version of the data and of the schema.
@@ -134,8 +135,8 @@ func (s *Service) firstLive(ctx context.Context, user *catalog.User, asked apity
 }
 
 func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *client.Job, request apitypes.JobRequest) (bool, error) {
-	if s.isOver(stored) {
-		return true, nil
+	if isOver, err := s.isOver(ctx, user, stored, request); isOver || err != nil {
+		return isOver, err
 	}
 	if sampler := samplerOf(stored); stored.State != client.Waiting && sampler < newestSampler(s.Catalog.View()) { // one that waits is planned again
 		if now, err := s.planner.resolve(ctx, s.Catalog.View(), user, request); apitypes.HasCode(err, syntax.NoRows) {
@@ -189,21 +190,25 @@ func obsoleteIfRefused(err error, differs bool) (bool, error) {
 	return differs, err
 }
 
-// isOver reports whether a job has ended uncharged, or its days have been loaded again.
-func (s *Service) isOver(stored *client.Job) bool {
-	if stored.State == client.Refused || stored.State == client.Cancelled || stored.State == client.Expired {
-		return true
+// isOver reports whether a job has ended with no answer, or the tables that it read have been loaded again on its days.
+func (s *Service) isOver(ctx context.Context, user *catalog.User, stored *client.Job, request apitypes.JobRequest) (bool, error) {
+	if states[stored.State] != apitypes.Answered {
+		return stored.State != client.Waiting, nil
 	}
-	dataset := s.Catalog.View().DatasetByID(stored.Dataset)
-	if stored.State == client.Waiting || dataset == nil {
-		return false
-	}
-	pinned := stored.Data
+	view, pinned := s.Catalog.View(), stored.Data
 	if stored.Draw != nil {
 		pinned = stored.Draw.Data
 	}
-	version, _ := dataset.Version(stored.Claim.Days)
-	return version > pinned.Version
+	dataset := view.DatasetByID(stored.Dataset)
+	if dataset == nil || !dataset.HasChangedSince(pinned.Version, nil, stored.Claim.Days) {
+		return false, nil
+	}
+	// A record keeps no list of tables. If the request now reads others, its job is obsolete for that.
+	now, err := s.planner.resolve(ctx, view, user, request)
+	if err != nil {
+		return obsoleteIfRefused(err, false)
+	}
+	return dataset.HasChangedSince(pinned.Version, prepared{resolved: now, release: view.Release}.tablesRead(), stored.Claim.Days), nil
 }
 
 // firstFailing returns the first number that fails a test, which all numbers up to some point pass.
@@ -226,6 +231,22 @@ func firstFailing(passing int, test func(int) (bool, error)) (int, error) {
 		}
 	}
 	return failing, nil
+}
+
+// ColumnsOf describes an answered job under the views and the schema that it was planned under, whatever has become of those.
+func (s *Service) ColumnsOf(ctx context.Context, answered Outcome) (columns []query.Column, err error) {
+	dataset, err := s.planner.datasetAsPlanned(ctx, answered.stored)
+	if err != nil {
+		return nil, err
+	}
+	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := parse(askedOf(&answered.stored.Request), planning)
+		if err == nil {
+			columns, err = statement.Describe(dataset.Schema)
+		}
+		return err
+	})
+	return columns, err
 }
 
 // AtLeastCost gives a request so low a rho that any earlier answer to the same question is as accurate.

@@ -8,6 +8,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/ledger/client"
 	"ration/internal/schema"
 	"ration/internal/trim"
 )
@@ -84,5 +85,22 @@ func TestACopyThatWasPlannedBeforeItsHomeMovedPaysNothingMore(t *testing.T) {
 	}))
 	if late := f.unnamed(0, request); late != paid {
 		t.Errorf("one copy became the job %s, and the other %s", paid, late)
+	}
+}
+
+func TestAnAbandonedJobIsOver(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.lost.Store(1)
+	f.unaware.Store(true)
+	first := f.unnamed(0, count())
+	stored, err := f.nodes[0].Ledger.Find(t.Context(), f.user, first)
+	f.must(err)
+	var stuck client.Stuck
+	stuck.ID, stuck.Claim = stored.ID, stored.Claim
+	_, err = f.nodes[0].Ledger.Abandon(t.Context(), f.user, []client.Stuck{stuck})
+	f.must(err)
+	f.lost.Store(0)
+	if again := f.unnamed(1, count()); again == first {
+		t.Errorf("the query still has the abandoned job %s", first)
 	}
 }

@@ -46,7 +46,7 @@ func (p prepared) sharedQuestion(user *catalog.User, request apitypes.JobRequest
 
 func (p prepared) mayShare(user *catalog.User, request apitypes.JobRequest) bool {
 	limit, isLimited := p.dataset.Settings.Limit(budget.Analyst(user.ID))
-	return p.dataset.Settings.GetSharing().GetHasOrdered() && request.MayReuse() && !p.isForfeited && (!isLimited || limit > 0)
+	return p.dataset.Settings.GetSharing().GetHasOrdered() && request.MayReuse() && !p.isForfeited && (!isLimited || limit > 0 || p.ignoresLimit())
 }
 
 // sharedTables answers jobs from the tables that were bought, and weighs the demand for more.

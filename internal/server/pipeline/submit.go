@@ -104,7 +104,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
 	planned := p.request(user, id(p.asked))
-	planned.Mark = request.Mark
+	planned.Mark, planned.Sent = request.Mark, p.asSent(request)
 	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
 	defer cancel()
 	if err := s.ruleOutEarlierHomes(deciding, user, request, p, planned); err != nil {

@@ -465,7 +465,12 @@ type Job struct {
 	// The version of the catalog that last changed its project, which its home must have. Only a job that is new to its home needs it.
 	ProjectVersion uint64 `protobuf:"varint,120,opt,name=project_version,json=projectVersion,proto3" json:"project_version,omitempty"`
 	// Those that its answer follows from. Absent if any load of its days may change that, and while some node has release 0.5.0.
-	Reads         *Tables `protobuf:"bytes,170,opt,name=reads,proto3" json:"reads,omitempty"`
+	Reads *Tables `protobuf:"bytes,170,opt,name=reads,proto3" json:"reads,omitempty"`
+	// The digest under which it claims its ID, if its node has filled in days or views that the request left open. A later
+	// try may fill in others. Absent while some node has release 0.6.0.
+	SentDigest []byte `protobuf:"bytes,190,opt,name=sent_digest,json=sentDigest,proto3" json:"sent_digest,omitempty"`
+	// It may be free though its analyst's limit is 0, since it is a project's. Absent while some node has release 0.6.0.
+	IgnoresLimit  bool `protobuf:"varint,191,opt,name=ignores_limit,json=ignoresLimit,proto3" json:"ignores_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +706,20 @@ func (x *Job) GetReads() *Tables {
 		return x.Reads
 	}
 	return nil
+}
+
+func (x *Job) GetSentDigest() []byte {
+	if x != nil {
+		return x.SentDigest
+	}
+	return nil
+}
+
+func (x *Job) GetIgnoresLimit() bool {
+	if x != nil {
+		return x.IgnoresLimit
+	}
+	return false
 }
 
 // Derived is an answer that was worked out from released ones.
@@ -4698,7 +4717,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x82\b\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xca\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4732,7 +4751,10 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04mark\x18< \x01(\rR\x04mark\x12\x14\n" +
 	"\x05cells\x18> \x01(\rR\x05cells\x12'\n" +
 	"\x0fproject_version\x18x \x01(\x04R\x0eprojectVersion\x12,\n" +
-	"\x05reads\x18\xaa\x01 \x01(\v2\x15.ration.ledger.TablesR\x05readsB\r\n" +
+	"\x05reads\x18\xaa\x01 \x01(\v2\x15.ration.ledger.TablesR\x05reads\x12 \n" +
+	"\vsent_digest\x18\xbe\x01 \x01(\fR\n" +
+	"sentDigest\x12$\n" +
+	"\rignores_limit\x18\xbf\x01 \x01(\bR\fignoresLimitB\r\n" +
 	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xc7\x02\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +

@@ -39,7 +39,15 @@ func (s *Original) Key() Key { return Key{s.Analyst, s.Id} }
 
 // Digest stands for the request in an index. It is short, as it only tells one analyst's requests apart.
 func (j *Job) Digest() []byte {
-	digest := sha256.Sum256(j.Request)
+	if len(j.SentDigest) > 0 {
+		return j.SentDigest
+	}
+	return DigestOf(j.Request)
+}
+
+// DigestOf names a request in the claims of its ID.
+func DigestOf(request []byte) []byte {
+	digest := sha256.Sum256(request)
 	return digest[:16]
 }
 
