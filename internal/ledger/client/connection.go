@@ -19,8 +19,8 @@ func HasClosed(ctx context.Context) bool {
 	return isConnection && !isOpen()
 }
 
-// IsConnected reports whether a context is that of a connection which still wants its job.
-func IsConnected(ctx context.Context) bool { return ctx.Value(isOpenKey{}) != nil && !HasClosed(ctx) }
+// HasConnection reports whether a context is that of a connection, open or not.
+func HasConnection(ctx context.Context) bool { return ctx.Value(isOpenKey{}) != nil }
 
 // Desert is Cancel for a job whose last connection has left. Its record says so, in case another was just joining.
 func (c *Client) Desert(ctx context.Context, user *catalog.User, id string) (*Job, error) {

@@ -128,7 +128,7 @@ func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit 
 		if catalog.IsOutOfStanding(err) {
 			return nil, err
 		}
-		if accepts = reply.GetInvitation(); accepts == 0 || ctx.Err() != nil || !IsConnected(ctx) {
+		if accepts = reply.GetInvitation(); accepts == 0 || ctx.Err() != nil || !HasConnection(ctx) || HasClosed(ctx) {
 			return cmp.Or(jobIn(reply, nil), job), nil
 		}
 	}

@@ -100,7 +100,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	}
 	var err error
 	wait := time.Until(until)
-	if stored.State == client.Waiting && stored.Mark == ledger.ConnectionMark && !client.IsConnected(ctx) {
+	if stored.State == client.Waiting && stored.Mark == ledger.ConnectionMark && !client.HasConnection(ctx) {
 		stored.Job, err = s.lookOn(ctx, user, stored.Job, until)
 	} else {
 		stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, wait)

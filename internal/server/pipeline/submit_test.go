@@ -404,9 +404,13 @@ func TestAJobThatNoConnectionAwaitsKeepsItsIDAndPaysOnlyOnceItIsAwaited(t *testi
 	if _, err := f.nodes[0].SubmitUnnamed(closed, f.user, count()); !errors.Is(err, ErrClosed) {
 		t.Errorf("a closed connection's query got %v", err)
 	}
+	if read, err := f.nodes[0].Get(t.Context(), f.user, queued.ID, time.Second); read.State != apitypes.Waiting {
+		t.Errorf("a reader with no connection finds it %+v, with %v", read.Job, err)
+	}
 	f.wantSpent("0")
+	open := client.WithConnection(t.Context(), func() bool { return true })
 	f.await("the job's answer", func() bool {
-		outcome, _ := f.nodes[0].Get(t.Context(), f.user, queued.ID, time.Second)
+		outcome, _ := f.nodes[0].Get(open, f.user, queued.ID, time.Second)
 		return outcome.State == apitypes.Answered
 	})
 }
