@@ -79,10 +79,18 @@ type JobRequest struct {
 	Views []syntax.View `json:"-"`
 	// Today is what CURRENT_DATE is to stand for, or 0 for the node's date in UTC. If the query reads it, its definition is among the Views.
 	Today day.Day `json:"-"`
+	// Pinned, unless it is nil, has each saved view that SQL read when a connection gave it its meaning.
+	// If the query has come to read others, it fails with pipeline.ErrViewsChanged.
+	Pinned []PinnedView `json:"-"`
 	// MaxCost, if above 0, has a new job refused that would cost more. It travels as the parameter max_cost.
 	MaxCost privacy.Rho `json:"-"`
 	// Mark, if above 0, lets the sender cancel the job only if its own copy got the ID. It travels as the parameter mark.
 	Mark uint32 `json:"-"`
+}
+
+// A PinnedView is a saved view, and the definition that means by itself what the view means in a connection's time zone.
+type PinnedView struct {
+	Saved, Local syntax.View
 }
 
 // Days returns the range that r asks about.

@@ -63,7 +63,7 @@ func (s *SavedViews) Finder() syntax.Views {
 	if s == nil {
 		return nil
 	}
-	return func(dataset, name string) (found []syntax.View) {
+	return func(_ syntax.View, dataset, name string) (found []syntax.View) {
 		for _, saved := range s.byName[name] {
 			if dataset == "" || dataset == saved.Dataset {
 				found = append(found, saved.View)

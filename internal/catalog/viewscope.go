@@ -71,13 +71,17 @@ func (s Scope) Version() ScopeVersion { return ScopeVersion{s.Own.Version(), s.P
 
 // Finder returns the views for the parser, or nil if there have never been any.
 // Neither owner's hides the other's: if their definitions of a name differ, it finds both, and the parser refuses the query.
+// A name in a project's view means none of the user's own, so that view is the same for all members.
 func (s Scope) Finder() syntax.Views {
 	own, projects := s.Own.Finder(), s.Projects.Finder()
 	if projects == nil {
 		return own
 	}
-	return func(dataset, name string) []syntax.View {
-		found := projects(dataset, name)
+	return func(reader syntax.View, dataset, name string) []syntax.View {
+		found := projects.Find(dataset, name)
+		if s.Projects.Named(reader.Dataset, reader.Name) != nil {
+			return found
+		}
 		for _, view := range own.Find(dataset, name) {
 			if !slices.Contains(found, view) {
 				found = append(found, view)

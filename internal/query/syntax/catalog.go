@@ -11,7 +11,7 @@ package syntax
 //	a = ANY (b)                 a Call of "any" or "all" with a, b and the operator as a String
 //	a::text[]                   a Cast to "_text"
 //	string_agg(a, b ORDER BY c) a Call whose Over is OfGroup
-func ParseCatalog(sql string, views Views) (*Select, error) { return parse(sql, views, true) }
+func ParseCatalog(sql string, views Views) (*Select, error) { return parse(sql, views, nil, true) }
 
 // arrayValue reads what follows the word ARRAY.
 func (p *parser) arrayValue(offset int) *Expr {

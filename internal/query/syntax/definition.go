@@ -8,6 +8,8 @@ import (
 // A Definition is a CREATE VIEW, which has one name and a Query, or a DROP VIEW.
 type Definition struct {
 	Names []ViewName
+	// Offsets has the place of each name.
+	Offsets []int
 	// Query is the view's own, with its list of columns applied. Located is the query in its place in the
 	// statement, with spaces for the words before it, so that a refusal points at the right character.
 	Query, Located string
@@ -52,14 +54,16 @@ func (p *parser) expectView() {
 	}
 }
 
-func (p *parser) viewName() (name ViewName) {
+func (p *parser) viewName(d *Definition) {
+	var name ViewName
+	d.Offsets = append(d.Offsets, p.peek().offset)
 	if name.Name = p.name("the name of a view"); p.accept(".") {
 		name.Dataset, name.Name = name.Name, p.name("the name of a view")
 	}
 	if name.Dataset == publicSchema {
 		name.Dataset = ""
 	}
-	return name
+	d.Names = append(d.Names, name)
 }
 
 func (p *parser) dropView(d *Definition) {
@@ -67,7 +71,7 @@ func (p *parser) dropView(d *Definition) {
 	if d.IfExists = p.second().is("exists") && p.accept("if"); d.IfExists {
 		p.take()
 	}
-	p.terms(func() { d.Names = append(d.Names, p.viewName()) })
+	p.terms(func() { p.viewName(d) })
 	d.Cascade = !p.accept("restrict") && p.accept("cascade")
 }
 
@@ -77,7 +81,7 @@ func (p *parser) createView(d *Definition, sql string) {
 		p.expect("replace")
 	}
 	p.expectView()
-	d.Names = []ViewName{p.viewName()}
+	p.viewName(d)
 	columns := p.names()
 	p.expect("as")
 

@@ -94,6 +94,9 @@ func (p *parser) table(source *FromItem) {
 			return
 		}
 	}
+	if path := p.expansion.path; path != nil && source.Dataset == "" && p.dataset == "" {
+		source.Dataset = path(source.Alias, source.Offset)
+	}
 	if source.Dataset == publicSchema || source.Dataset == "" {
 		source.Dataset = p.dataset
 	}

@@ -11,10 +11,15 @@ import (
 func Parse(sql string) (*Select, error) { return ParseWith(sql, nil) }
 
 // ParseWith is Parse for a query that may read views. Each becomes one of its WITH queries.
-func ParseWith(sql string, views Views) (*Select, error) { return parse(sql, views, false) }
+func ParseWith(sql string, views Views) (*Select, error) { return parse(sql, views, nil, false) }
 
-func parse(sql string, views Views, ofCatalog bool) (statement *Select, err error) {
-	p := parser{flat: true, ofCatalog: ofCatalog, expansion: expansion{find: views, text: sql}}
+// ParseOnPath is ParseWith for a query whose own names are first given their datasets by a path, which may be nil.
+func ParseOnPath(sql string, views Views, path Path) (*Select, error) {
+	return parse(sql, views, path, false)
+}
+
+func parse(sql string, views Views, path Path, ofCatalog bool) (statement *Select, err error) {
+	p := parser{flat: true, ofCatalog: ofCatalog, expansion: expansion{find: views, path: path, text: sql}}
 	defer func() { report(recover(), p.expansion.text, &err) }()
 	p.tokens = lex(sql)
 	statement = p.wholeQuery()

@@ -54,9 +54,21 @@ var (
 func Tokens(sql string) (tokens []Token, err error) {
 	defer Catch(sql, &err)
 	checkText(sql)
+	return tokensOf(sql, func(int) {}), nil
+}
+
+// Tokens splits the definition, and gives each token's offset in Select.SQL.
+func (e Expanded) Tokens() (tokens []Token, offsets []int, err error) {
+	defer Catch(e.SQL, &err)
+	tokens = tokensOf(e.SQL, func(start int) { offsets = append(offsets, e.Offset+start) })
+	return tokens, offsets, nil
+}
+
+func tokensOf(sql string, noteStart func(int)) (tokens []Token) {
 	lower := lowerASCII(sql)
 	for at, start := 0, skipSpace(sql, 0); start < len(sql); start = skipSpace(sql, at) {
 		next := Token{Spaced: start > at}
+		noteStart(start)
 		at = start + 1
 		switch c, digitFollows := sql[start], at < len(sql) && isDigit(sql[at]); {
 		case strings.HasPrefix(lower[start:], "e'"):
@@ -89,7 +101,7 @@ func Tokens(sql string) (tokens []Token, err error) {
 		}
 		tokens = append(tokens, next)
 	}
-	return tokens, nil
+	return tokens
 }
 
 var (

@@ -21,8 +21,9 @@ type Select struct {
 	SQL string
 	// NamedViews are the views that its own text names.
 	NamedViews []string
-	// Views are those of With that stand for views. Each reads only earlier ones.
-	Views []*Common
+	// Views are those of With that stand for views. Each reads only earlier ones. Definitions has their texts, in the same order.
+	Views       []*Common
+	Definitions []Expanded
 	// Digest is the same for statements that differ only in spacing, comments
 	// and the case of keywords and names. A subquery in an expression has one too.
 	Digest [32]byte

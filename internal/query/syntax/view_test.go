@@ -59,3 +59,20 @@ func TestOnlyTheFirstWordMakesADefinition(t *testing.T) {
 		}
 	}
 }
+
+// A job keeps one definition for each name, so it could not be parsed again.
+func TestANameIsNotBothATableAndAView(t *testing.T) {
+	own, shared := View{"d", "labs", "SELECT * FROM visits"}, View{"d", "tested", "SELECT * FROM labs"}
+	views := Views(func(reader View, dataset, name string) []View {
+		if reader == shared {
+			return nil
+		}
+		return Among([]View{own, shared}).Find(dataset, name)
+	})
+	if tree, err := ParseWith("SELECT * FROM tested", views); err != nil || tree.Tables[0].Table != "labs" {
+		t.Errorf("got %v", err)
+	}
+	if _, err := ParseWith("SELECT * FROM tested, labs", views); err == nil {
+		t.Error("one name had two meanings")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"ration/internal/admission"
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
 	"ration/internal/server/pipeline"
@@ -13,8 +14,10 @@ import (
 // Each door names the caller in its context, with catalog.WithActor.
 
 // permitted parses a query, and returns it with its dataset if the caller may query all that it reads.
-func (c Checks) permitted(ctx context.Context, sql string, planning *admission.Planning) (*query.Statement, *catalog.Dataset, error) {
-	return pipeline.Permitted(ctx, c.Catalog, catalog.ActorOf(ctx), sql, planning)
+func (c Checks) permitted(
+	ctx context.Context, request apitypes.JobRequest, planning *admission.Planning,
+) (*query.Statement, *catalog.Dataset, error) {
+	return pipeline.Permitted(ctx, c.Catalog, catalog.ActorOf(ctx), request, planning)
 }
 
 // DatasetWith finds the one dataset that has some tables or lookups. It says that there is none only once the catalog's majority agrees.

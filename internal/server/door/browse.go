@@ -19,14 +19,14 @@ func IsForBrowsing(err error) bool {
 }
 
 // Browse answers a query of lookups alone, if the caller may query them. It charges and stores nothing, and the outcome has no ID or days.
-func (c Checks) Browse(ctx context.Context, sql string) (pipeline.Outcome, error) {
+func (c Checks) Browse(ctx context.Context, request apitypes.JobRequest) (pipeline.Outcome, error) {
 	if err := c.ConfirmStanding(ctx, catalog.ActorOf(ctx)); err != nil {
 		return pipeline.Outcome{}, err
 	}
 	var answer func() []byte
 	var work query.Work
 	err := c.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, dataset, err := c.permitted(ctx, sql, planning)
+		statement, dataset, err := c.permitted(ctx, request, planning)
 		if err == nil {
 			answer, work, err = statement.Browse(dataset.Schema)
 		}

@@ -4,6 +4,7 @@ package door
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
+	"ration/internal/query/syntax"
 	"ration/internal/server/pipeline"
 )
 
@@ -78,9 +80,21 @@ func unknownDataset(name string) error {
 }
 
 // Describe returns the columns of a query's result. It needs no cost and no range, and charges nothing.
-func (c Checks) Describe(ctx context.Context, sql string) (columns []query.Column, err error) {
+// It says that there is no such column only once the catalog's majority agrees.
+func (c Checks) Describe(ctx context.Context, sql string) ([]query.Column, error) {
+	columns, err := c.describe(ctx, sql)
+	if fault, ok := errors.AsType[*query.Error](err); !ok || fault.Code != syntax.UnknownColumn {
+		return columns, err
+	}
+	if doubt := c.Catalog.Recheck(ctx, "column"); doubt != nil {
+		return nil, doubt
+	}
+	return c.describe(ctx, sql)
+}
+
+func (c Checks) describe(ctx context.Context, sql string) (columns []query.Column, err error) {
 	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, dataset, err := c.permitted(ctx, sql, planning)
+		statement, dataset, err := c.permitted(ctx, apitypes.JobRequest{SQL: sql}, planning)
 		if err != nil {
 			return err
 		}

@@ -94,6 +94,20 @@ func viewsOf(view *catalog.View, user *catalog.User) syntax.Views {
 	return view.ViewsFor(user).Finder().On(pipeline.Today().String())
 }
 
+// viewsToSaveWith returns those that a new definition can read. In a project's, no view of its author's own hides a table.
+func viewsToSaveWith(view *catalog.View, user *catalog.User) syntax.Views {
+	all := viewsOf(view, user)
+	if user.ProjectName() == "" {
+		return all
+	}
+	return func(reader syntax.View, dataset, name string) []syntax.View {
+		return slices.DeleteFunc(all(reader, dataset, name), func(found syntax.View) bool {
+			isOwn := view.ViewsFor(user).Projects.Named(found.Dataset, name) == nil
+			return isOwn && view.DatasetsWith(found.Dataset+"."+name) != nil
+		})
+	}
+}
+
 // checkView returns what to save of a CREATE VIEW, if its query makes sense in what the user may see of its dataset.
 func (c Checks) checkView(ctx context.Context, view *catalog.View, user *catalog.User, d *syntax.Definition) (save *catalogpb.SaveView, err error) {
 	name := d.Names[0]
@@ -110,7 +124,7 @@ func (c Checks) checkView(ctx context.Context, view *catalog.View, user *catalog
 			return errNoAccess
 		}
 		// The first pass points at a fault in the statement itself, and the second meets what only a reader would.
-		find, saved := viewsOf(view, user).Within(dataset.Schema.Name), syntax.View{Dataset: dataset.Schema.Name, Name: name.Name, SQL: d.Query}
+		find, saved := viewsToSaveWith(view, user).Within(dataset.Schema.Name), syntax.View{Dataset: dataset.Schema.Name, Name: name.Name, SQL: d.Query}
 		statement, err := query.ParseSharing(d.Located, find, planning)
 		if err == nil {
 			_, err = statement.DescribeRows(visible)
@@ -133,7 +147,7 @@ func datasetOfView(view *catalog.View, user *catalog.User, d *syntax.Definition,
 		}
 		return nil, unknownDataset(name)
 	}
-	statement, err := query.ParseSharing(d.Located, viewsOf(view, user), planning)
+	statement, err := query.ParseSharing(d.Located, viewsToSaveWith(view, user), planning)
 	if err != nil {
 		return nil, err
 	}

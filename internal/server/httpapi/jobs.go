@@ -92,7 +92,7 @@ func (h *jobRoutes) submitJob(c *call) error {
 	}
 	outcome, err := h.jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {
-		outcome, err = c.server.checks().Browse(c.inProject(request.Project), request.SQL)
+		outcome, err = c.server.checks().Browse(c.inProject(request.Project), request)
 		outcome.ID = id
 	}
 	return c.replyOutcome(outcome, err)

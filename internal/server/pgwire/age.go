@@ -21,10 +21,13 @@ type lateStarts [][2][]time.Time
 
 func isAge(sql tokens, i int) bool { return sql[i].Is("age") && sql.at(i+1).Is("(") }
 
-func lateStartsOf(sql tokens, ages map[int][2]typing.Dates, zone *time.Location) (late lateStarts) {
+func lateStartsOf(p passage, ages map[int][2]typing.Dates, zone *time.Location) (late lateStarts) {
+	if zone == nil || len(ages) == 0 {
+		return nil
+	}
 	everyDay, skipped := day.Range{First: expr.FirstDay, Last: expr.LastDay}, skippedMidnights(zone)
-	for i, offset := range sql.offsets() {
-		if !isAge(sql, i) {
+	for i, offset := range p.offsets {
+		if !isAge(p.tokens, i) {
 			continue
 		}
 		var own [2][]time.Time

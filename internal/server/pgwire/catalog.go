@@ -42,7 +42,10 @@ func (s *session) catalogQuery(sql tokens) (tree *syntax.Select, err error) {
 	if !isOfCatalog && ended == nil && (err != nil || tree.Tables != nil || tree.Statistic != nil) {
 		return nil, nil
 	}
-	return tree, cmp.Or(ended, err)
+	if err = cmp.Or(ended, err); err != nil {
+		return nil, err
+	}
+	return tree, s.checkClock(tree)
 }
 
 // namesTable spares most jobs a second parse. It is true only if the outermost query has FROM and then a name that no WITH can have defined.
@@ -105,7 +108,7 @@ func (s *session) facts(need pgcatalog.Need) (facts *pgcatalog.Facts, err error)
 	view := s.Catalog.View()
 	facts = &pgcatalog.Facts{
 		User: s.user.Name, Version: "PostgreSQL " + serverVersion + " (Ration)", ProcessID: binary.BigEndian.Uint32(s.key[:]), Now: s.now(),
-		Settings: s.settings.all, Set: s.settings.set,
+		Settings: s.settings.all, Set: s.settings.set, Reset: s.settings.reset,
 	}
 	if need != pgcatalog.NoRelations {
 		if view, err = s.confirmedView(); err != nil {

@@ -52,7 +52,7 @@ func (s *session) asPaidFor(q question) question {
 		return q
 	}
 	for _, sql := range slices.Compact([]string{q.earlier.whole, q.earlier.sql}) {
-		if request, err := s.requestOf(sql); err == nil {
+		if request, err := s.requestOf(sql, q.views); err == nil {
 			if state, _ := s.Jobs.StateOfUnnamed(s.request.ctx, s.user, request); state == apitypes.Answered {
 				q.sql, q.whole = q.earlier.sql, q.earlier.whole
 				break

@@ -21,7 +21,7 @@ import (
 )
 
 func (s *session) jobCommand(q question) (command, error) {
-	meanings := s.meanings(s.Catalog.View())
+	known := s.meanings(s.Catalog.View())
 	described, err := s.Describe(s.request.ctx, q.sql)
 	if q.limit == 0 && err != nil { // by such a query tools learn the columns of a table, whose rows no job may show
 		if columns, refusal := s.DescribeRows(s.request.ctx, q.sql); refusal == nil {
@@ -32,10 +32,10 @@ func (s *session) jobCommand(q question) (command, error) {
 		return command{}, err
 	}
 	job := command{tag: selectTag}
-	q.withIntervals = isOn(s.settings.get("ration.intervals"))
+	withIntervals := isOn(s.settings.get("ration.intervals"))
 	for _, c := range described {
 		job.columns = append(job.columns, column{c.Name, pgcatalog.TypeOf(c.Type)})
-		if q.withIntervals && c.HasInterval {
+		if withIntervals && c.HasInterval {
 			job.columns = append(job.columns, column{c.Name + "_low", pgtype.NumericOID}, column{c.Name + "_high", pgtype.NumericOID})
 		}
 	}
@@ -43,10 +43,15 @@ func (s *session) jobCommand(q question) (command, error) {
 		if q.limit == 0 {
 			return nil, nil
 		}
-		if err := s.checkDescribed(q, described, meanings); err != nil {
-			return nil, err
-		}
-		return s.answer(q, described, meanings)
+		return s.ask(q, func(q question, isNew bool) ([]row, error) {
+			if q.withIntervals = withIntervals; isNew {
+				known = meanings{}
+			}
+			if err := s.checkDescribed(q, described, known); err != nil {
+				return nil, err
+			}
+			return s.answer(q, described, known)
+		})
 	}
 	return job, nil
 }
@@ -95,7 +100,7 @@ func (s *session) answer(q question, columns []query.Column, meanings meanings) 
 	q = s.asPaidFor(q)
 	var c cut
 	var outcome pipeline.Outcome
-	request, err := s.requestOf(q.sql)
+	request, err := s.requestOf(q.sql, q.views)
 	if err == nil && q.moves.from != nil {
 		err = s.checkMoves(q.moves, request)
 	}
@@ -106,7 +111,7 @@ func (s *session) answer(q question, columns []query.Column, meanings meanings) 
 		outcome, err = s.runJob(wanted, c.request)
 	}
 	if door.IsForBrowsing(err) {
-		if outcome, err = s.Browse(s.request.ctx, q.sql); err == nil {
+		if outcome, err = s.Browse(s.request.ctx, request); err == nil {
 			err = s.checkDescribed(q, columns, meanings)
 		}
 	} else if err == nil && s.meanings(s.Catalog.View()) != meanings {
@@ -123,10 +128,10 @@ func (s *session) answer(q question, columns []query.Column, meanings meanings) 
 }
 
 // requestOf gives a query the session's cost. Without one, the request can only reuse an answer.
-func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
+func (s *session) requestOf(sql string, views []apitypes.PinnedView) (apitypes.JobRequest, error) {
 	get := s.settings.get
 	request := apitypes.JobRequest{
-		SQL: sql, Today: s.today(), From: endOfRange(get("ration.from")), To: endOfRange(get("ration.to")),
+		SQL: sql, Pinned: views, Today: s.today(), From: endOfRange(get("ration.from")), To: endOfRange(get("ration.to")),
 		Rho: json.Number(get("ration.rho")), Epsilon: json.Number(get("ration.epsilon")), Error: json.Number(get("ration.error")),
 	}
 	if request.Error != "" {

@@ -24,6 +24,8 @@ type question struct {
 	// earlier has only those three, as release 0.4.0 may have written them. It is nil if that makes no difference.
 	earlier *question
 
+	written                 tokens
+	views                   []apitypes.PinnedView
 	implied                 implied
 	moves                   moves
 	isSorted, withIntervals bool

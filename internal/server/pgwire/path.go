@@ -1,15 +1,18 @@
 package pgwire
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 
 	"ration/internal/catalog"
 	"ration/internal/query/syntax"
+	"ration/internal/server/pgwire/pgcatalog"
+	"ration/internal/server/pipeline"
 )
 
-// A search_path lists schemas. Each dataset is one, and public has every table that its name alone finds.
+// A search_path lists schemas. Each dataset is one, and public has every table and view that its name alone finds.
 
 var pathEntry = regexp.MustCompile(`^\s*(?:"((?:[^"]|"")*)"|([^\s",]+))\s*,`)
 
@@ -62,19 +65,25 @@ func qualified(namespace, name string) string {
 	return namespace + "." + name
 }
 
-// namespaceOf returns the first schema of the path that has a table. Like PostgreSQL, it skips one that the user may not use.
-func (s *session) namespaceOf(view *catalog.View, table string) (string, error) {
-	hasPublic := false
-	for _, name := range s.path() {
-		if name == publicNamespace {
-			if hasPublic = true; len(view.DatasetsWith(table)) == 1 {
-				return name, nil
-			}
-		} else if dataset := view.Dataset(name); dataset != nil && dataset.VisibleTo(s.user) != nil && holds(dataset.Schema, table) {
-			return name, nil
-		}
+// has reports whether a name finds a table or a view in a schema. Like PostgreSQL, it skips a schema that the user may not use.
+func (s *session) has(view *catalog.View, namespace, name string) bool {
+	views := view.ViewsFor(s.user).Finder().Find(datasetIn(namespace), name)
+	if namespace != publicNamespace {
+		dataset := view.Dataset(namespace)
+		return dataset != nil && dataset.VisibleTo(s.user) != nil && (views != nil || holds(dataset.Schema, name))
+	} else if views == nil {
+		return len(view.DatasetsWith(name)) == 1
 	}
-	if hasPublic { // the query's other tables may tell which is meant
+	return !slices.ContainsFunc(views, func(other syntax.View) bool { return other.Dataset != views[0].Dataset })
+}
+
+// namespaceOf returns the first schema of the path that has a table or a view.
+func (s *session) namespaceOf(view *catalog.View, table string) (string, error) {
+	path := s.path()
+	if at := slices.IndexFunc(path, func(namespace string) bool { return s.has(view, namespace, table) }); at >= 0 {
+		return path[at], nil
+	}
+	if slices.Contains(path, publicNamespace) { // the query's other tables may tell which is meant
 		return publicNamespace, nil
 	}
 	return "", refuse(stateNoTable, "no schema of the search_path has a table %.80q: add public or its dataset to the path, or write DATASET.%.80[1]s", table)
@@ -88,37 +97,113 @@ func (s *session) namespacesOnPath(view *catalog.View) []string {
 	})
 }
 
-// findTables looks for a query's tables on the path. It notes namespaces only if the names alone would
-// mean something else, so that a query of the same tables is the same job under any path.
-func (s *session) findTables(q *parsedQuery) error {
-	view, isConfirmed, offsets := s.Catalog.View(), false, q.offsets()
-	namespaces, written := map[int]string{}, slices.Clone(q.tables)
-	for i, source := range q.tree.Tables {
-		at, _ := slices.BinarySearch(offsets, source.Offset)
-		if source.Dataset != "" || q.at(at+1).Is(".") { // as every table of a view has
-			continue
-		}
-		namespace, err := s.namespaceOf(view, source.Table)
-		if (err != nil || namespace != s.path()[0]) && !isConfirmed { // this node may not have heard of a table that comes first
-			if view, err = s.confirmedView(); err == nil {
-				namespace, err = s.namespaceOf(view, source.Table)
+func (s *session) hasPath() bool { return s.settings.get("search_path") != publicNamespace }
+
+// parseOnPath parses a query whose own names, of tables and views alike, are looked for on the path.
+func (s *session) parseOnPath(sql tokens) (parsedQuery, error) {
+	q, isSure, err := s.parseIn(s.Catalog.View(), sql)
+	if isSure {
+		return q, err
+	}
+	view, err := s.confirmedView()
+	if err == nil {
+		q, _, err = s.parseIn(view, sql)
+	}
+	return q, err
+}
+
+// parseIn is not sure if a name is not in the path's first schema, since the node may not have heard of one that is.
+// It notes namespaces only if the names alone would mean something else, so that a query of the same tables is the same job under any path.
+func (s *session) parseIn(view *catalog.View, sql tokens) (q parsedQuery, isSure bool, _ error) {
+	q.tokens, isSure = sql, true
+	views := view.ViewsFor(s.user).Finder()
+	var path syntax.Path
+	var missing, fault error
+	chosen, needsNamespaces := map[int]string{}, false // by a name's offset
+	if s.hasPath() {
+		path = func(name string, offset int) string {
+			namespace, err := s.namespaceOf(view, name)
+			missing, isSure = cmp.Or(missing, err), isSure && err == nil && namespace == s.path()[0]
+			if datasetIn(namespace) != "" {
+				chosen[offset] = namespace
+				needsNamespaces = needsNamespaces || !slices.Equal(views.Find("", name), views.Find(namespace, name))
 			}
-			isConfirmed = true
-		}
-		if err != nil {
-			return err
-		}
-		if namespace != publicNamespace {
-			namespaces[at], q.tables[i] = namespace, qualified(namespace, source.Table)
+			return datasetIn(namespace)
 		}
 	}
-	for _, namespace := range namespaces {
-		if q.implied = (implied{namespace, written}); !q.implied.holdsIn(view) {
-			q.implied, q.namespaces = implied{}, namespaces
+	ended := s.compute(sql, func() { q.tree, fault = syntax.ParseOnPath(sql.String(), views.On(s.today().String()), path) })
+	if err := cmp.Or(ended, missing, fault); err != nil {
+		return q, isSure, err
+	}
+	var written []string
+	for _, source := range q.tree.Tables {
+		q.tables = append(q.tables, qualified(source.Dataset, source.Table))
+		if chosen[source.Offset] != "" {
+			written = append(written, source.Table)
+		} else {
+			written = append(written, qualified(source.Dataset, source.Table))
+		}
+	}
+	for _, namespace := range chosen {
+		if written != nil {
+			q.implied = implied{namespace, written}
+		}
+		if needsNamespaces || !q.implied.holdsIn(view) {
+			q.implied, q.namespaces = implied{}, sql.byIndex(chosen)
 			break
 		}
 	}
-	return nil
+	return q, isSure, nil
+}
+
+// onPath writes the dataset that the path gives before each name of a CREATE VIEW or a DROP VIEW that has none.
+// The tables are those that a new view reads.
+func (s *session) onPath(sql tokens, d *syntax.Definition, tables []string) (tokens, error) {
+	view, err := s.confirmedView()
+	if err != nil {
+		return nil, err
+	}
+	namespaces, offsets := map[int]string{}, sql.offsets()
+	for i, name := range d.Names {
+		at, _ := slices.BinarySearch(offsets, d.Offsets[i])
+		if sql.at(at + 1).Is(".") {
+			continue
+		}
+		var namespace string
+		if d.Query != "" {
+			if namespace, err = s.homeOf(view, name.Name, tables); err != nil {
+				return nil, err
+			}
+		} else if namespace, err = s.namespaceOf(view, name.Name); err != nil {
+			namespace = pgcatalog.CatalogSchema // which has no view to drop
+		}
+		if datasetIn(namespace) != "" {
+			namespaces[at] = namespace
+		}
+	}
+	return withNamespaces(sql, namespaces), nil
+}
+
+// homeOf returns the schema of a new view, which is the dataset that it reads. It refuses a view that its name would not find.
+func (s *session) homeOf(view *catalog.View, name string, tables []string) (string, error) {
+	path := s.namespacesOnPath(view)
+	if tables == nil && len(path) > 0 {
+		return path[0], nil
+	}
+	dataset, refusal := pipeline.DatasetWith(view, s.user, tables...)
+	if refusal != nil {
+		return "", refusal
+	}
+	home := dataset.Schema.Name
+	for _, namespace := range path {
+		if namespace == home || namespace == publicNamespace {
+			return home, nil
+		} else if s.has(view, namespace, name) {
+			break
+		}
+	}
+	return "", refuse(stateUnsupported, "a view belongs to the dataset that it reads, where the search_path would not find it: "+
+		"write CREATE VIEW %s.%.80s", home, name)
 }
 
 // implied is a dataset that the path chose, and that a query's text leaves to the names of its tables.
@@ -132,7 +217,7 @@ func (i implied) holdsIn(view *catalog.View) bool {
 	return i.dataset == "" || len(found) == 1 && found[0].Schema.Name == i.dataset
 }
 
-// withNamespaces writes a dataset before the tables at some indexes.
+// withNamespaces writes a dataset before the names at some indexes.
 func withNamespaces(plain tokens, namespaces map[int]string) (sql tokens) {
 	for at, token := range plain {
 		if namespace, ok := namespaces[at]; ok {

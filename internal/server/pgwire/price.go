@@ -19,8 +19,8 @@ func (s *session) explainCommand(q question) (command, error) {
 	if _, err := s.Describe(s.request.ctx, q.sql); err != nil {
 		return command{}, err
 	}
-	explain := func() (rows []row, err error) {
-		request, err := s.requestOf(q.sql)
+	explain := func(q question, _ bool) (rows []row, err error) {
+		request, err := s.requestOf(q.sql, q.views)
 		if err != nil {
 			return nil, err
 		}
@@ -48,7 +48,8 @@ func (s *session) explainCommand(q question) (command, error) {
 		}
 		return rows, nil
 	}
-	return command{"EXPLAIN", []column{{"quote", pgtype.TextOID}, {"value", pgtype.TextOID}}, explain}, nil
+	run := func() ([]row, error) { return s.ask(q, explain) }
+	return command{"EXPLAIN", []column{{"quote", pgtype.TextOID}, {"value", pgtype.TextOID}}, run}, nil
 }
 
 // asRepeat turns a new job's quote into that of a query which repeats the user's own job, and so pays nothing.

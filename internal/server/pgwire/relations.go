@@ -43,9 +43,11 @@ func (s *session) relations(view *catalog.View, withViewsColumns bool) (all []pg
 		if r.Definition, err = s.QueryOf(s.request.ctx, view, saved.View); err != nil {
 			return nil, err
 		}
-		if r.IsOnPath = len(views.Finder().Find("", saved.Name)) == 1; r.IsOnPath {
+		if len(views.Finder().Find("", saved.Name)) == 1 {
 			r.Namespace = publicNamespace
 		}
+		namespace, _ := s.namespaceOf(view, saved.Name)
+		r.IsOnPath = namespace == r.Namespace || namespace == r.Dataset
 		if withViewsColumns {
 			columns, err := s.DescribeView(s.request.ctx, view, saved.View)
 			if _, isBroken := errors.AsType[*query.Error](err); err != nil && !isBroken { // one that reads a hidden column has none

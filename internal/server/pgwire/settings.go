@@ -193,26 +193,32 @@ func errNoSetting(name string) error {
 var startOption = regexp.MustCompile(`(?:\\.|\S)+`)
 
 // start takes the settings of a startup message, and those in its options, such as "-c ration.rho=0.001".
+// As in PostgreSQL, the options come first, and the last value of a setting holds.
 func (s *settings) start(parameters map[string]string) error {
+	var given [][2]string
 	for _, option := range startOption.FindAllString(parameters["options"], -1) {
 		if option != "-c" {
 			name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "--"), "-c"), "=")
-			parameters[strings.ReplaceAll(name, "-", "_")] = strings.NewReplacer(`\\`, `\`, `\`, "").Replace(value)
+			given = append(given, [2]string{strings.ReplaceAll(name, "-", "_"), strings.NewReplacer(`\\`, `\`, `\`, "").Replace(value)})
 		}
 	}
-	costs := 0
-	for name, value := range parameters {
-		if name = strings.ToLower(name); name == "user" || name == "database" || name == "options" {
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		given = append(given, [2]string{name, parameters[name]})
+	}
+	costs := map[string]bool{}
+	for _, setting := range given {
+		name, value := strings.ToLower(setting[0]), setting[1]
+		if name == "user" || name == "database" || name == "options" {
 			continue
 		}
 		if err := s.set(name, value, false); err != nil {
 			return err
 		}
 		if slices.Contains(costSettings, name) {
-			costs++
+			costs[name] = true
 		}
 	}
-	if s.connected = s.lasting; costs > 1 {
+	if s.connected = s.lasting; len(costs) > 1 {
 		return refuse(stateBadValue, "give only one of ration.rho, ration.epsilon and ration.error")
 	}
 	return nil

@@ -19,13 +19,12 @@ import (
 
 // moves is what a query does with days that may start late.
 type moves struct {
-	from []typing.Move // the instants to which it adds an interval
-	ages lateStarts
-	zone *time.Location
+	from []typing.Move  // the instants to which it adds an interval
+	zone *time.Location // nil if no day that the query moves can start late
 }
 
 // movesIn lets through a zone that is given as an offset. Any other must be known.
-func movesIn(name string, sql tokens, found typing.Types) (moves, error) {
+func movesIn(name string, found typing.Types) (moves, error) {
 	if len(found.Moved) == 0 && len(found.Ages) == 0 {
 		return moves{}, nil
 	}
@@ -35,7 +34,7 @@ func movesIn(name string, sql tokens, found typing.Types) (moves, error) {
 	} else if err != nil {
 		return moves{}, err
 	}
-	return moves{found.Moved, lateStartsOf(sql, found.Ages, zone), zone}, nil
+	return moves{found.Moved, zone}, nil
 }
 
 func (s *session) checkMoves(m moves, request apitypes.JobRequest) error {

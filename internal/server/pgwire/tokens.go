@@ -73,6 +73,17 @@ func (t tokens) offsets() []int {
 	return offsets
 }
 
+// byIndex returns a map by tokens' offsets as one by their indexes.
+func (t tokens) byIndex(byOffset map[int]string) map[int]string {
+	byIndex := map[int]string{}
+	for i, offset := range t.offsets() {
+		if value, ok := byOffset[offset]; ok {
+			byIndex[i] = value
+		}
+	}
+	return byIndex
+}
+
 func (t tokens) bytes() (size int) {
 	for _, token := range t {
 		size += tokenBytes + len(token.Text)

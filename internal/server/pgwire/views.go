@@ -9,25 +9,34 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// definitionCommand makes a CREATE VIEW or a DROP VIEW. A view's query is respelled as a job's is, since it too outlasts the session.
+// definitionCommand makes a CREATE VIEW or a DROP VIEW. A view outlasts the session, so its names are given their datasets.
+// Its instants keep their zones, since the days that they select depend on the session that reads it.
 func (s *session) definitionCommand(sql tokens) (command, error) {
 	definition, err := syntax.ParseDefinition(sql.String())
 	if err != nil {
 		return command{}, err
 	}
-	tag, text := "DROP VIEW", sql.String()
+	tag, parsed := "DROP VIEW", parsedQuery{}
 	if definition.Query != "" {
 		start := 1 + slices.IndexFunc(sql, func(t syntax.Token) bool { return t.Is("as") })
-		q, err := s.questionIn(sql[start:])
+		if parsed, err = s.parseOnPath(forPlanner(sql[start:])); err != nil {
+			return command{}, err
+		}
+		query, err := s.inAnyZone(parsed)
 		if err != nil {
 			return command{}, err
 		}
-		if q.moves.from != nil {
-			return command{}, refuse(stateUnsupported, "this view would depend on the session's time zone: cast its timestamps to date, or SET timezone = 'UTC'")
-		}
-		tag, text = "CREATE VIEW", sql[:start].String()+" "+q.sql
+		query[0].Spaced = true
+		tag, sql = "CREATE VIEW", slices.Concat(sql[:start], query)
 	}
 	return command{tag: tag, run: func() ([]row, error) {
+		named := sql
+		if s.hasPath() {
+			if named, err = s.onPath(sql, definition, parsed.tables); err != nil {
+				return nil, err
+			}
+		}
+		text := named.String()
 		if s.inTransaction || s.hasMoreStatements || s.drafts != nil {
 			return nil, s.draft(text)
 		}

@@ -34,6 +34,7 @@ type planKey struct {
 	// viewsOf and viewsVersion name the views of a user who has had any, unless the definitions are given.
 	viewsOf      uint32
 	viewsVersion catalog.ScopeVersion
+	pins         string
 	today        day.Day
 	definitions  string
 }

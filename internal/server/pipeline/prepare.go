@@ -174,12 +174,16 @@ func refusal(err error) error {
 		return ErrNoVocabulary
 	}
 	if fault, ok := errors.AsType[*query.Error](err); ok {
-		return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
+		return explained(fault)
 	}
 	if bug.In(err) { // every try would meet it
 		return apitypes.Errorf(http.StatusBadRequest, syntax.Unsupported, "this query meets %v: write it another way, and please report this", err)
 	}
 	return err
+}
+
+func explained(fault *query.Error) *apitypes.Error {
+	return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
 }
 
 func (p prepared) claim(user *catalog.User) budget.Claim {

@@ -42,12 +42,13 @@ func (pl *planner) resolve(ctx context.Context, view *catalog.View, user *catalo
 	key.today = request.Today
 	if user = user.InProject(request.Project); hasHadViews(view, user) {
 		key.viewsOf, key.viewsVersion = user.ID, view.ViewsFor(user).Version()
+		key.pins = digestOfPins(request)
 	}
 	if kept := pl.plans.find(view, key); kept != nil && kept.dataset.HiddenFrom(user) == nil {
 		return kept.as(request), nil
 	}
 	err := pl.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, views, err := parseFor(view, user, request.SQL, request.Today, planning)
+		statement, views, err := parseFor(view, user, request, planning)
 		if request.Views, r.asked.Views = views, views; err != nil {
 			return err
 		}
@@ -118,8 +119,12 @@ func permitted(view *catalog.View, user *catalog.User, statement *query.Statemen
 	if err := denial(user, dataset, statement); err != nil {
 		return nil, err
 	}
-	if visible := dataset.VisibleTo(user); visible != dataset.Schema {
-		if _, err := statement.Describe(visible); err != nil { // so that the refusal of a wrong name lists no hidden one
+	lacksTable := slices.ContainsFunc(statement.Tables(), func(name string) bool { return !slices.Contains(view.DatasetsWith(name), dataset) })
+	if visible := dataset.VisibleTo(user); visible != dataset.Schema || lacksTable {
+		_, err := statement.Describe(visible)                                // so that the refusal of a wrong name lists no hidden one
+		if fault, ok := errors.AsType[*query.Error](err); ok && lacksTable { // which may be a view or a table that this node has missed
+			return nil, notInCatalog{version: view.Version, refusal: explained(fault)}
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -129,10 +134,10 @@ func permitted(view *catalog.View, user *catalog.User, statement *query.Statemen
 // Permitted is the start of resolve, for a query that makes no job. It refuses one for its dataset or
 // for a steward's rules only once the catalog's majority agrees.
 func Permitted(
-	ctx context.Context, from *catalog.Catalog, user *catalog.User, sql string, sharer query.Sharer,
+	ctx context.Context, from *catalog.Catalog, user *catalog.User, request apitypes.JobRequest, sharer query.Sharer,
 ) (statement *query.Statement, dataset *catalog.Dataset, err error) {
 	try := func(view *catalog.View) (err error) {
-		if statement, _, err = parseFor(view, user, sql, Today(), sharer); err == nil {
+		if statement, _, err = parseFor(view, user, request, sharer); err == nil {
 			dataset, err = permitted(view, user, statement)
 		}
 		return err

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -22,24 +23,52 @@ func parse(request apitypes.JobRequest, sharer query.Sharer) (*query.Statement, 
 	return query.ParseSharing(request.SQL, syntax.Among(request.Views), sharer)
 }
 
-// parseFor reads a user's query with their views as they are, and with a date for CURRENT_DATE. It returns the definitions that it has met, even with an error.
-func parseFor(view *catalog.View, user *catalog.User, sql string, today day.Day, sharer query.Sharer) (_ *query.Statement, met []syntax.View, _ error) {
+// ErrViewsChanged turns back a request whose pinned views are no longer those that it reads. Nothing has been charged.
+var ErrViewsChanged error = &catalog.Error{Code: catalog.CodeStale, Message: "a view changed while this query was read: send it again"}
+
+// parseFor reads a user's query with their views as they are, and with the request's date for CURRENT_DATE.
+// It returns the definitions that it has met, even with an error.
+func parseFor(
+	view *catalog.View, user *catalog.User, request apitypes.JobRequest, sharer query.Sharer,
+) (_ *query.Statement, met []syntax.View, _ error) {
 	find := view.ViewsFor(user).Finder()
-	if find == nil && !syntax.MayReadClock(sql) {
-		statement, err := query.ParseSharing(sql, nil, sharer)
+	if find == nil && len(request.Pinned) == 0 && !syntax.MayReadClock(request.SQL) {
+		statement, err := query.ParseSharing(request.SQL, nil, sharer)
 		return statement, nil, err
 	}
-	find = find.On(today.String())
-	statement, err := query.ParseSharing(sql, func(dataset, name string) []syntax.View {
-		found := find(dataset, name)
-		for _, saved := range found {
-			if !slices.Contains(met, saved) {
-				met = append(met, saved)
+	find = find.On(cmp.Or(request.Today, Today()).String())
+	hasChanged := false
+	statement, err := query.ParseSharing(request.SQL, func(reader syntax.View, dataset, name string) []syntax.View {
+		found := find(reader, dataset, name)
+		for i, saved := range found {
+			if at := slices.IndexFunc(request.Pinned, func(p apitypes.PinnedView) bool { return p.Saved == saved }); at >= 0 {
+				found[i] = request.Pinned[at].Local
+			} else if request.Pinned != nil && isSaved(saved) {
+				hasChanged = true
+			}
+			if !slices.Contains(met, found[i]) {
+				met = append(met, found[i])
 			}
 		}
 		return found
 	}, sharer)
+	isGone := func(p apitypes.PinnedView) bool { return !slices.Contains(met, p.Local) }
+	if hasChanged || err == nil && slices.ContainsFunc(request.Pinned, isGone) {
+		return nil, nil, ErrViewsChanged
+	}
 	return statement, met, err
+}
+
+// digestOfPins is empty for a request that has none.
+func digestOfPins(request apitypes.JobRequest) string {
+	if request.Pinned == nil {
+		return ""
+	}
+	views := []syntax.View{}
+	for _, pin := range request.Pinned {
+		views = append(views, pin.Saved, pin.Local)
+	}
+	return digestOfViews(views)
 }
 
 // requestOf returns the request that identityOf wrote.

@@ -105,7 +105,14 @@ var functions = map[string]function{
 	"set_config": {[]uint32{text, text, boolean}, 3, text, NoRelations, func(m *machine, args []expr.Value) any {
 		m.spend(stepsPerPace / 10)
 		name := strings.ToLower(args[0].Text())
-		syntax.Abandon(m.Set(name, args[1].Text(), args[2].IsTrue()))
+		switch {
+		case args[0].IsNull() || name == "all":
+			syntax.Refuse(syntax.WrongType, syntax.Nowhere, "set_config needs the name of a setting")
+		case args[1].IsNull():
+			syntax.Abandon(m.Reset(name, args[2].IsTrue()))
+		default:
+			syntax.Abandon(m.Set(name, args[1].Text(), args[2].IsTrue()))
+		}
 		return m.Settings()[name]
 	}},
 
@@ -180,7 +187,9 @@ func (m *machine) call(e *syntax.Expr, in *scope) term {
 			}
 			args[i] = m.compileAs(arg, in, f.takes[i])
 		}
-		m.need = max(m.need, f.need)
+		if m.need = max(m.need, f.need); e.Text == "set_config" { // the only one that runs for NULL
+			return m.closure(e.Offset, f.result, func() expr.Value { return valueOf(f.of(m, m.values(args))) })
+		}
 		return m.applied(e.Offset, f.result, args, func(values []expr.Value) expr.Value { return valueOf(f.of(m, values)) })
 	}
 	for kind, names := range absent {

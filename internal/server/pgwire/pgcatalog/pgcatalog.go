@@ -36,9 +36,10 @@ type Facts struct {
 	// Path has those schemas of the search_path that exist.
 	Path      []string
 	Relations []Relation
-	// Settings returns every setting's value, and Set changes one.
+	// Settings returns every setting's value, Set changes one, and Reset undoes that.
 	Settings func() map[string]string
 	Set      func(name, value string, isLocal bool) error
+	Reset    func(name string, isLocal bool) error
 }
 
 // Need says how much of the Relations a query reads.
