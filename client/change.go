@@ -33,3 +33,16 @@ func order[Out any](ctx context.Context, c *Client, r request) (out Out, err err
 		}
 	}
 }
+
+// catalogVersion returns the version that a change of views is made against.
+func (s *submitter) catalogVersion(ctx context.Context) (uint64, error) {
+	reply, err := s.sender.send(ctx, request{method: http.MethodGet, path: "/v1/catalog", hedgeAfter: hedgeAfter})
+	if err == nil {
+		err = reply.Err()
+	}
+	var seen apitypes.Catalog
+	if err == nil {
+		err = decode(reply.Body, &seen)
+	}
+	return seen.Version, err
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/query/syntax"
 )
 
 const (
@@ -115,7 +116,7 @@ func (s *submitter) submit(ctx context.Context, id string, job JobRequest, wait 
 }
 
 func submission(job JobRequest, sent *delivery) request {
-	r := request{method: http.MethodPut, body: jobBody(job), delivery: sent}
+	r := request{method: http.MethodPut, body: jobBody(job), delivery: sent, changesViews: syntax.IsDefinition(job.SQL)}
 	if job.MaxCost > 0 {
 		r.query = url.Values{"max_cost": {job.MaxCost.String()}}
 	}
@@ -154,6 +155,13 @@ func (s *submitter) Cancel(ctx context.Context, id string) (*Job, error) {
 func (s *submitter) sendJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
 	if err := apitypes.CheckID(id); err != nil {
 		return Reply{}, err
+	}
+	if r.changesViews { // so that a copy which arrives late undoes no later change
+		seen, err := s.catalogVersion(ctx)
+		if err != nil {
+			return Reply{}, r.delivery.explain(err)
+		}
+		r.query = url.Values{"seen": {strconv.FormatUint(seen, 10)}}
 	}
 	r.path, r.isJob = "/v1/jobs/"+id, true
 	reply, err := s.sender.send(ctx, r.offering(wait))

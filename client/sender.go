@@ -57,6 +57,8 @@ type request struct {
 	// hedgeAfter, if set, is when an unanswered attempt may also go to a second
 	// node. call sets it for every GET.
 	hedgeAfter time.Duration
+	// changesViews is set for a job's text that is CREATE VIEW or DROP VIEW.
+	changesViews bool
 	// hedges counts the copies of the request that went before this one.
 	hedges int
 	// arrival, if set, learns when each part of the reply's body came.

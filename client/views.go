@@ -20,13 +20,27 @@ func (c *Client) ForViewsOf(project string) *Client {
 }
 
 // SaveView saves a query on a dataset as one of the caller's views. With replace, it may take the place of another definition.
+// The name is read as SQL reads one that has no quotes.
 func (c *Client) SaveView(ctx context.Context, dataset, name, sql string, replace bool) error {
-	quoted := func(name string) string { return syntax.Token{Kind: syntax.QuotedNameToken, Text: name}.String() }
+	return c.define(ctx, createView(dataset, name, sql, replace))
+}
+
+// FoldName puts a name's ASCII letters in lower case, as SQL does.
+func FoldName(name string) string { return syntax.Fold(name) }
+
+func createView(dataset, name, sql string, replace bool) string {
+	quoted := func(name string) string {
+		return syntax.Token{Kind: syntax.QuotedNameToken, Text: FoldName(name)}.String()
+	}
 	statement := "CREATE VIEW "
 	if replace {
 		statement = "CREATE OR REPLACE VIEW "
 	}
-	_, err := c.Query(ctx, JobRequest{SQL: statement + quoted(dataset) + "." + quoted(name) + " AS\n" + sql, From: FromWhere, To: FromWhere, Project: c.viewsProject})
+	return statement + quoted(dataset) + "." + quoted(name) + " AS\n" + sql
+}
+
+func (c *Client) define(ctx context.Context, sql string, then ...string) error {
+	_, err := c.Query(ctx, JobRequest{SQL: sql, Then: then, From: FromWhere, To: FromWhere, Project: c.viewsProject})
 	return err
 }
 
@@ -55,10 +69,7 @@ func (c *Client) CompileAtlas(ctx context.Context, dataset string, definition []
 }
 
 // SaveCohort saves a compiled definition as a view, and its attrition as a second one whose name ends in AttritionSuffix.
-// If it fails, it may have saved the first. It is safe to repeat.
+// It saves both or neither, and is safe to repeat.
 func (c *Client) SaveCohort(ctx context.Context, dataset, name string, cohort AtlasCohort, replace bool) error {
-	if err := c.SaveView(ctx, dataset, name, cohort.SQL, replace); err != nil {
-		return err
-	}
-	return c.SaveView(ctx, dataset, name+AttritionSuffix, cohort.AttritionSQL, replace)
+	return c.define(ctx, createView(dataset, name, cohort.SQL, replace), createView(dataset, name+AttritionSuffix, cohort.AttritionSQL, replace))
 }

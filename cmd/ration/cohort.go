@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +28,7 @@ func newCohortCreate() *cobra.Command {
 	onlyPrints := command.Flags().Bool("sql", false, "print the cohort's SQL, and save nothing")
 	_ = command.MarkFlagRequired("atlas") // it fails only for an unknown flag
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		dataset, name := args[0], strings.ToLower(args[1]) // as SQL reads a name that has no quotes
+		dataset, name := args[0], client.FoldName(args[1])
 		definition, err := os.ReadFile(*path)
 		if err != nil {
 			return err

@@ -48,7 +48,7 @@ func newViewShow() *cobra.Command {
 		if !isQualified {
 			dataset, name = "", dataset
 		}
-		view, err := cluster.ForViewsOf(*project).View(command.Context(), dataset, name)
+		view, err := cluster.ForViewsOf(*project).View(command.Context(), nameInSQL(dataset), nameInSQL(name))
 		if err != nil {
 			return err
 		}
@@ -61,4 +61,12 @@ func newViewShow() *cobra.Command {
 			}
 		})
 	})
+}
+
+// nameInSQL reads a name that may have quotes.
+func nameInSQL(written string) string {
+	if strings.HasPrefix(written, `"`) {
+		return strings.Trim(written, `"`)
+	}
+	return client.FoldName(written)
 }

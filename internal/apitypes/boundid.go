@@ -34,11 +34,16 @@ func BindID(name string, request JobRequest) string {
 
 // CheckBinding refuses a request under an ID that is bound to another.
 func CheckBinding(id string, request JobRequest) error {
-	name := id[:max(0, len(id)-len(bindingMark)-bindingDigits)]
-	hash, marked := strings.CutPrefix(id[len(name):], bindingMark)
-	isBound := marked && len(hash) == bindingDigits && strings.Trim(hash, "0123456789abcdef") == ""
-	if isBound && id != BindID(name, request) {
+	if IsBound(id) && id != BindID(nameIn(id), request) {
 		return Errorf(http.StatusConflict, CodeIDReused, "This ID was made for a different request. Repeat its sql, from and to exactly, or use a new ID.")
 	}
 	return nil
 }
+
+// IsBound reports whether an ID has the form that BindID gives.
+func IsBound(id string) bool {
+	hash, marked := strings.CutPrefix(id[len(nameIn(id)):], bindingMark)
+	return marked && len(hash) == bindingDigits && strings.Trim(hash, "0123456789abcdef") == ""
+}
+
+func nameIn(id string) string { return id[:max(0, len(id)-len(bindingMark)-bindingDigits)] }

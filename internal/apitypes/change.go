@@ -23,6 +23,7 @@ type Change struct {
 	// A steward says whose patient IDs some sources use with declare_shared_ids and declare_own_ids.
 	// A stopped load of a source's own user is hold_load. A steward then loads it, or gives it up with dismiss_load.
 	// An analyst changes their own views with save_view and drop_views.
+	// A transaction that saves any is one save_view, with all the views that it names.
 	// A project has create_project, then open_project or withdraw_project, and then set_project_members and end_project.
 	// The kinds about access are set_access, set_roles, set_groups, set_roles_and_groups, admit_user, set_sign_on and sign_on_keys.
 	Kind string `json:"kind"`

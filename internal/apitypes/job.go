@@ -75,6 +75,7 @@ type JobRequest struct {
 	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
 	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier answer to the same question, free. Default: true."`
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
+	Then          []string    `json:"then,omitempty" doc:"After a CREATE VIEW or DROP VIEW: more such statements. All of them apply, or none."`
 	// Views has the definitions of the views that SQL reads. No client sends them: a node adds them, and the job keeps them.
 	Views []syntax.View `json:"-"`
 	// Today is what CURRENT_DATE is to stand for, or 0 for the node's date in UTC. If the query reads it, its definition is among the Views.

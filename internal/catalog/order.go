@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
 )
 
@@ -125,11 +126,17 @@ func (s subjects) note(entry *catalogpb.Entry) {
 	for _, subject := range viewSubjects(entry) {
 		s[hashOf(subject)] = entry.Version
 	}
+	if subject := requestSubject(entry); subject != "" {
+		s[hashOf(subject)] = entry.Version
+	}
 }
 
 // check refuses a proposal that has been overtaken. One that has seen more than the newest
 // version is from a history that was lost, and could overtake anything.
 func (s subjects) check(proposal *catalogpb.Entry, view *View) error {
+	if subject := requestSubject(proposal); subject != "" && s[hashOf(subject)] != 0 { // a retry would have had the first one's outcome
+		return refuse(apitypes.CodeIDReused, "This ID has made another change of views. Nothing was changed: use a new ID.")
+	}
 	for _, subject := range viewSubjects(proposal) {
 		if seen := proposal.GetSeen(); seen > view.Version || s[hashOf(subject)] > seen {
 			return errOvertaken(subject)

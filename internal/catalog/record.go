@@ -146,12 +146,14 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 	case *catalogpb.Entry_DeclineVault:
 		r.Kind = "decline_vault"
 	case *catalogpb.Entry_ChangeViews:
-		r.Kind, r.Views = "drop_views", viewNames(change.ChangeViews)
-		if save := change.ChangeViews.Save; save != nil {
-			r.Kind, r.Dataset = "save_view", c.View().DatasetByID(save.Dataset).Schema.Name
-		}
-		if id := change.ChangeViews.Project; id != 0 {
-			r.Project = &apitypes.ChangedProject{ID: id, Name: change.ChangeViews.ProjectName}
+		r.Kind = "drop_views"
+		for _, step := range stepsOf(change.ChangeViews) {
+			if r.Views = append(r.Views, viewNames(step)...); step.Save != nil {
+				r.Kind, r.Dataset = "save_view", c.View().DatasetByID(step.Save.Dataset).Schema.Name
+			}
+			if step.Project != 0 {
+				r.Project = &apitypes.ChangedProject{ID: step.Project, Name: step.ProjectName}
+			}
 		}
 	case *catalogpb.Entry_ChangeProject:
 		describeProjectChange(&r, change.ChangeProject)

@@ -40,6 +40,9 @@ func (v *View) Allows(release Release) bool { return v.Release >= release }
 // releaseOf returns the oldest release that may run beside this one and knows an entry's kind of change.
 // A kind that is not listed counts as new.
 func releaseOf(entry *catalogpb.Entry) Release {
+	if views := entry.GetChangeViews(); len(views.GetSteps()) > 0 || views.GetRequestId() != "" {
+		return Release070
+	}
 	if len(entry.GetAttachVault().GetOtherUrls()) > 0 {
 		return Release060
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -222,15 +223,33 @@ func unknownView(name string) error {
 
 // viewSubjects names the views that a change is about. Two of one name count as one, since a drop need not give a dataset.
 func viewSubjects(entry *catalogpb.Entry) (subjects []string) {
-	change := entry.GetChangeViews()
-	for _, name := range viewNames(change) {
+	for _, step := range stepsOf(entry.GetChangeViews()) {
 		owner := entry.Actor
-		if change.Project != 0 {
-			owner = "the project " + change.ProjectName
+		if step.GetProject() != 0 {
+			owner = "the project " + step.ProjectName
 		}
-		subjects = append(subjects, "the view "+name+" of "+owner)
+		for _, name := range viewNames(step) {
+			subjects = append(subjects, "the view "+name+" of "+owner)
+		}
 	}
 	return subjects
+}
+
+// requestSubject is empty unless an entry changes views under an ID that its client chose.
+func requestSubject(entry *catalogpb.Entry) string {
+	change := entry.GetChangeViews()
+	if change.GetRequestId() == "" {
+		return ""
+	}
+	return fmt.Sprintf("the request %q of user %d", change.RequestId, change.User)
+}
+
+// stepsOf returns the changes that one is made of. Each saves a view, or drops some.
+func stepsOf(change *catalogpb.ChangeViews) []*catalogpb.ChangeViews {
+	if len(change.GetSteps()) > 0 {
+		return change.Steps
+	}
+	return []*catalogpb.ChangeViews{change}
 }
 
 func viewNames(change *catalogpb.ChangeViews) (names []string) {

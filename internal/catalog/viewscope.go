@@ -1,10 +1,10 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
@@ -60,7 +60,7 @@ func (v *View) ViewsFor(user *User) Scope {
 }
 
 func (v *View) viewsOf(user *User, owner viewOwner) *SavedViews {
-	return cmp.Or(user.draft[owner], v.savedViews[owner])
+	return user.draft[owner].over(v.savedViews[owner])
 }
 
 // A ScopeVersion changes whenever its Scope does. It is zero if there have never been any views in that.
@@ -110,38 +110,6 @@ func (s Scope) MayHaveChanged(view syntax.View) bool {
 	return !isSaved
 }
 
-// A Draft has some owners' views as changes that are not yet saved would leave them.
-type Draft map[viewOwner]*SavedViews
-
-// Len returns the number of views in it.
-func (d Draft) Len() (count int) {
-	for _, views := range d {
-		count += views.count
-	}
-	return count
-}
-
-// drafts numbers them downwards from the top, so that none has the version of another, or of any saved views.
-var drafts atomic.Uint64
-
-// DraftViews returns a user's draft with one more change. It saves nothing.
-func (v *View) DraftViews(user *User, change *catalogpb.ChangeViews) (Draft, error) {
-	next, err := v.viewsAfter(v.viewsOf(user, ownerOf(change)), change, -drafts.Add(1))
-	if err != nil {
-		return nil, err
-	}
-	draft := cloned(user.draft)
-	draft[ownerOf(change)] = next
-	return draft, nil
-}
-
-// WithDraft returns a copy of the user for whom a draft, which may be nil, takes the place of saved views.
-func (u *User) WithDraft(draft Draft) *User {
-	own := *u
-	own.draft = draft
-	return &own
-}
-
 // NewViewChange returns a change that is yet to be filled in: of the views of a user's project, or else of their own.
 func (v *View) NewViewChange(user *User) (*catalogpb.ChangeViews, error) {
 	change := &catalogpb.ChangeViews{User: user.ID}
@@ -160,18 +128,41 @@ func notInProject(name string) error {
 	return refuse(CodeUnknownProject, "You are in no project named %.80q. List yours with: ration project list", name)
 }
 
-// ChangeViews saves or drops some views. The caller has checked a saved view's definition.
-func (c *Catalog) ChangeViews(ctx context.Context, user *User, change *catalogpb.ChangeViews) (version uint64, err error) {
-	return c.obey(ctx, user.Name, c.View(), &catalogpb.Entry{Change: &catalogpb.Entry_ChangeViews{ChangeViews: change}})
+// ChangeViews makes some changes of a user's views, all or none. The caller has checked each definition.
+// The ID is the one that a client chose, if any.
+func (c *Catalog) ChangeViews(ctx context.Context, user *User, id string, steps []*catalogpb.ChangeViews) (version uint64, err error) {
+	view, change := c.View(), &catalogpb.ChangeViews{User: user.ID, Steps: steps}
+	if len(steps) == 1 {
+		change = proto.CloneOf(steps[0])
+	}
+	if view.Allows(Release070) {
+		change.RequestId = id
+	}
+	return c.obey(ctx, user.Name, view, &catalogpb.Entry{Change: &catalogpb.Entry_ChangeViews{ChangeViews: change}})
 }
 
 func (v *draft) changeViews(change *catalogpb.ChangeViews) error {
-	next, err := v.viewsAfter(v.savedViews[ownerOf(change)], change, v.Version)
-	if err == nil {
-		v.savedViews = cloned(v.savedViews)
-		v.savedViews[ownerOf(change)] = next
+	owners := cloned(v.savedViews)
+	for _, step := range stepsOf(change) {
+		next, err := v.viewsAfter(owners[ownerOf(step)], step, v.Version)
+		if err != nil {
+			return err
+		}
+		owners[ownerOf(step)] = next
 	}
-	return err
+	v.savedViews = owners
+	return nil
+}
+
+// StillHas reports whether the views that a change names are as it left them.
+func (v *View) StillHas(change *catalogpb.ChangeViews) bool {
+	views := v.savedViews[ownerOf(change)]
+	if save := change.Save; save != nil {
+		saved := views.Named(v.DatasetByID(save.Dataset).Schema.Name, save.Name)
+		return saved != nil && saved.SQL == save.Sql
+	}
+	exists := func(name *catalogpb.ViewName) bool { return views.Finder().Find(name.Dataset, name.Name) != nil }
+	return !slices.ContainsFunc(change.Drop.Names, exists)
 }
 
 func (v *View) viewsAfter(views *SavedViews, change *catalogpb.ChangeViews, version uint64) (*SavedViews, error) {

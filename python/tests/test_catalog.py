@@ -117,7 +117,13 @@ def test_an_analyst_imports_a_cohort_from_atlas(
     path = tmp_path / "cohort.json"
     path.write_text('{"PrimaryCriteria": {"CriteriaList": [{"Death": {}}]}}')
     assert "FROM death" in client.create_cohort("cdm", "died", atlas=path)
+    client.create_cohort("cdm", "DIED", atlas=path, replace=True)
     assert list(client.views()["name"]) == ["died", "died_attrition"]
+
+    client.run("CREATE VIEW cdm.taken_attrition AS SELECT 1 AS one")
+    with pytest.raises(ration.RefusedError, match="already a view"):
+        client.create_cohort("cdm", "taken", atlas=path)
+    assert "taken" not in list(client.views()["name"])
 
     path.write_text('{"PrimaryCriteria": {"CriteriaList": [{"Specimen": {}}]}}')
     with pytest.raises(ration.RefusedError, match="needs the table specimen"):

@@ -163,3 +163,24 @@ def test_a_reply_that_is_arriving_is_not_hedged(monkeypatch: pytest.MonkeyPatch)
         assert turns.take() is None
     now += 5
     assert turns.take() == 1
+
+
+def test_a_late_copy_of_a_view_statement_undoes_no_later_one(
+    client: ration.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    define = "/* a /* b */ */ -- c\n CREATE OR REPLACE VIEW chosen AS SELECT {} FROM visits.visits"
+    send, held = client._nodes.send, []
+
+    def hold(method: str, path: str, body: bytes | None = None, *_: object, **__: object) -> bytes:
+        if method != "PUT":
+            return send(method, path)
+        held.append((method, path, body))
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(client._nodes, "send", hold)
+    with pytest.raises(KeyboardInterrupt):
+        client.run(define.format("patient_id"))
+    monkeypatch.undo()
+    client.run(define.format("visit_date"))
+    with pytest.raises(ration.RefusedError, match="changed after this request was made"):
+        send(*held[0])

@@ -2,7 +2,12 @@ package jobs
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"syscall"
 	"testing"
@@ -88,7 +93,7 @@ func TestAViewIsItsAnalystsAloneAndRulesBindThroughIt(t *testing.T) {
 	s := startSeasonal(t)
 	s.Run("query", "CREATE VIEW coded AS SELECT patient_id FROM visits WHERE code = 'B'")
 	s.Run("query", "CREATE VIEW whole AS SELECT * FROM visits")
-	if shown := s.Run("view", "show", "health.whole"); !strings.Contains(shown, "-- day date\n") || !strings.HasSuffix(shown, "SELECT * FROM visits\n") {
+	if shown := s.Run("view", "show", "health.Whole"); !strings.Contains(shown, "-- day date\n") || !strings.HasSuffix(shown, "SELECT * FROM visits\n") {
 		t.Errorf("the view is shown as %s", shown)
 	}
 	coded := overBothDays("SELECT COUNT(*) FROM coded")
@@ -138,4 +143,51 @@ func TestAViewIsCheckedWhenItIsSaved(t *testing.T) {
 	if clustertest.Must(t, err); len(views) != 2 {
 		t.Errorf("the views are %v", views)
 	}
+}
+
+func TestAnIDNamesOneChangeOfViews(t *testing.T) {
+	s := startSeasonal(t)
+	const one, both = "CREATE OR REPLACE VIEW chosen AS SELECT day FROM visits WHERE code = 'B'", "CREATE OR REPLACE VIEW chosen AS SELECT day FROM visits"
+	s.define("cohort", one, http.StatusOK)
+	s.define("cohort", both, http.StatusConflict)
+	s.want("report", overBothDays("SELECT COUNT(*) FROM chosen"), "[[1]]", true)
+	s.define("report", "DROP VIEW chosen", http.StatusConflict)
+	s.define("later", both, http.StatusOK)
+	if reply := s.define("cohort", one, http.StatusOK); strings.Contains(reply, "Saved") {
+		t.Errorf("a retry of a change that has been undone got %s", reply)
+	}
+
+	swap := client.JobRequest{SQL: "DROP VIEW chosen", From: client.FromWhere, To: client.FromWhere}
+	swap.Then = []string{"CREATE VIEW a AS SELECT day FROM visits", "CREATE VIEW b AS SELECT * FROM a", "DROP VIEW absent"}
+	submit(t, s.Admin, "failed", swap, http.StatusNotFound)
+	swap.Then = swap.Then[:2]
+	submit(t, s.Admin, "swap", swap, http.StatusOK)
+	submit(t, s.Admin, "swap", swap, http.StatusOK)
+}
+
+func TestALateCopyOfAStatementUndoesNoLaterOne(t *testing.T) {
+	s := startSeasonal(t)
+	target, err := url.Parse(s.Node(1).URL)
+	clustertest.Must(t, err)
+	ctx, interrupt := context.WithCancel(t.Context())
+	node, held := httputil.NewSingleHostReverseProxy(target), make(chan *http.Request, 10)
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut {
+			node.ServeHTTP(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		late := r.Clone(t.Context())
+		late.Body = io.NopCloser(bytes.NewReader(body))
+		held <- late
+		interrupt()
+	}))
+	defer relay.Close()
+	slow, err := client.New(client.Config{URLs: []string{relay.URL}, Token: s.AdminToken})
+	clustertest.Must(t, err)
+	_ = slow.SaveView(ctx, "health", "chosen", "SELECT day FROM visits", true) // which is interrupted
+
+	clustertest.Must(t, s.Admin.SaveView(t.Context(), "health", "chosen", "SELECT day FROM visits WHERE code = 'B'", true))
+	node.ServeHTTP(httptest.NewRecorder(), <-held)
+	s.want("count", overBothDays("SELECT COUNT(*) FROM chosen"), "[[1]]", true)
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"ration/internal/lab/synth"
-	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -90,7 +90,6 @@ func TestEveryQueryHasTheSessionsDate(t *testing.T) {
 		"tables": {"calls": {"day": {"column": "day"}, "rows_per_day": 1, "columns": {"sex": {"type": "category", "values": ["F"]}}}},
 		"lookups": {"calendar": {"file": "calendar.csv", "columns": {"d": "date"}}}}`), func(string) ([]byte, error) { return []byte(calendar), nil })
 	clustertest.Must(t, err)
-	clinic.Cap = privacy.Cap{Rho: privacy.One}
 	_, err = f.Admin.CreateDataset(t.Context(), clinic)
 	clustertest.Must(t, err)
 	c := f.connect(1, "BEGIN") // so the clock stands still
@@ -148,4 +147,36 @@ func TestAProjectsViewReadsNoMembersOwn(t *testing.T) {
 		t.Errorf("the project's view has %d rows for one member, and %d for another", hers, his)
 	}
 	f.expect(bob, "SELECT COUNT(*) FROM base", "42702")
+}
+
+func TestABatchBeforeSyncIsOneTransaction(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "CREATE VIEW a AS SELECT age"+week)
+	for _, step := range [][2]string{{"absent", "a"}, {"age", "b"}} {
+		var batch pgconn.Batch
+		batch.ExecParams("DROP VIEW a", nil, nil, nil, nil)
+		batch.ExecParams("CREATE VIEW b AS SELECT "+step[0]+week, nil, nil, nil, nil)
+		_, err := c.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
+		if views := f.texts(f.connect(1, ""), "SELECT viewname FROM pg_views"); views != step[1] {
+			t.Errorf("after a batch that gave %v, the views are %q", err, views)
+		}
+	}
+}
+
+func TestATransactionSeesOthersChangesAndCommitsWhole(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	own := f.connect(1, "SET ration.rho = 100; CREATE VIEW cohort AS SELECT age"+week+"; CREATE VIEW old AS SELECT age"+week)
+	f.expect(own, "BEGIN; DROP VIEW old; CREATE VIEW taken AS SELECT age"+week, "")
+	other := f.connect(1, "CREATE OR REPLACE VIEW cohort AS SELECT age"+week+"AND sex = 'F'; CREATE VIEW taken AS SELECT sex"+week)
+	if got, want := f.number(own, "SELECT COUNT(*) FROM cohort"), f.number(own, count+"AND sex = 'F'"); got != want {
+		t.Errorf("the replaced view has %d rows, and not %d", got, want)
+	}
+	const listed = "SELECT viewname FROM pg_views ORDER BY 1"
+	inside := f.texts(own, listed)
+	f.expect(own, "COMMIT", "42P07")
+	if after := f.texts(other, listed); inside != "cohort taken" || after != "cohort old taken" {
+		t.Errorf("the views were %q in the transaction, and are %q after it failed", inside, after)
+	}
 }

@@ -1274,8 +1274,12 @@ type ChangeViews struct {
 	Save  *SaveView              `protobuf:"bytes,2,opt,name=save,proto3" json:"save,omitempty"`
 	Drop  *DropViews             `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
 	// Both are unset if the views are the user's own.
-	Project       uint64 `protobuf:"varint,4,opt,name=project,proto3" json:"project,omitempty"`
-	ProjectName   string `protobuf:"bytes,5,opt,name=project_name,json=projectName,proto3" json:"project_name,omitempty"`
+	Project     uint64 `protobuf:"varint,4,opt,name=project,proto3" json:"project,omitempty"`
+	ProjectName string `protobuf:"bytes,5,opt,name=project_name,json=projectName,proto3" json:"project_name,omitempty"`
+	// From release 7: changes that apply in turn, all or none, in place of fields 2 to 5.
+	Steps []*ChangeViews `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	// From release 7: the ID that its client chose, which no other change of the user's views may have.
+	RequestId     string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1345,20 @@ func (x *ChangeViews) GetProject() uint64 {
 func (x *ChangeViews) GetProjectName() string {
 	if x != nil {
 		return x.ProjectName
+	}
+	return ""
+}
+
+func (x *ChangeViews) GetSteps() []*ChangeViews {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *ChangeViews) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -5206,13 +5224,16 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\f\n" +
 	"\bWITHDRAW\x10\x02\x12\x0f\n" +
 	"\vSET_MEMBERS\x10\x03\x12\a\n" +
-	"\x03END\x10\x04\"\xbb\x01\n" +
+	"\x03END\x10\x04\"\x8d\x02\n" +
 	"\vChangeViews\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12,\n" +
 	"\x04save\x18\x02 \x01(\v2\x18.ration.catalog.SaveViewR\x04save\x12-\n" +
 	"\x04drop\x18\x03 \x01(\v2\x19.ration.catalog.DropViewsR\x04drop\x12\x18\n" +
 	"\aproject\x18\x04 \x01(\x04R\aproject\x12!\n" +
-	"\fproject_name\x18\x05 \x01(\tR\vprojectName\"z\n" +
+	"\fproject_name\x18\x05 \x01(\tR\vprojectName\x121\n" +
+	"\x05steps\x18\x06 \x03(\v2\x1b.ration.catalog.ChangeViewsR\x05steps\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\tR\trequestId\"z\n" +
 	"\bSaveView\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -5647,36 +5668,37 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	1,  // 40: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
 	9,  // 41: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
 	10, // 42: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
-	11, // 43: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	44, // 44: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	18, // 45: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	13, // 46: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	16, // 47: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	17, // 48: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	19, // 49: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	20, // 50: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	20, // 51: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	24, // 52: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	35, // 53: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	58, // 54: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
-	17, // 55: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	38, // 56: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	58, // 57: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	42, // 58: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	38, // 59: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	37, // 60: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
-	36, // 61: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
-	41, // 62: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	55, // 63: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	56, // 64: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	60, // 65: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	47, // 66: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	2,  // 67: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	8,  // 43: ration.catalog.ChangeViews.steps:type_name -> ration.catalog.ChangeViews
+	11, // 44: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
+	44, // 45: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	18, // 46: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	13, // 47: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	16, // 48: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	17, // 49: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	19, // 50: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	20, // 51: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	20, // 52: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	24, // 53: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	35, // 54: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	58, // 55: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	17, // 56: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	38, // 57: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	58, // 58: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	42, // 59: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	38, // 60: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	37, // 61: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
+	36, // 62: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
+	41, // 63: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	55, // 64: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	56, // 65: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	60, // 66: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	47, // 67: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 68: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }

@@ -27,6 +27,9 @@ type Token struct {
 	Text string
 }
 
+// Fold returns a name that has no quotes as SQL reads it.
+func Fold(name string) string { return lowerASCII(name) }
+
 // Is reports whether t is the given keyword or symbol.
 func (t Token) Is(text string) bool {
 	return t.Text == text && (t.Kind == WordToken || t.Kind == SymbolToken)

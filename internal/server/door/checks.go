@@ -50,6 +50,9 @@ func CheckFields(request apitypes.JobRequest) error {
 	if request.SQL == "" {
 		return apitypes.Errorf(http.StatusBadRequest, "no_sql", "give the query in the field sql")
 	}
+	if request.Then != nil && !syntax.IsDefinition(request.SQL) {
+		return apitypes.Errorf(http.StatusBadRequest, syntax.BadSyntax, "then is only for CREATE VIEW and DROP VIEW: send each query as a job of its own")
+	}
 	if p := request.Patience; p != nil && (*p < 0 || *p > apitypes.MaxPatience.Seconds()) {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
 	}

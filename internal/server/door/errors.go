@@ -27,6 +27,7 @@ var catalogStatuses = map[string]int{
 	catalog.CodeUnknownProject: http.StatusNotFound,
 	catalog.CodeProjectExists:  http.StatusConflict,
 	catalog.CodeViewExists:     http.StatusConflict,
+	apitypes.CodeIDReused:      http.StatusConflict,
 	catalog.CodeViewInUse:      http.StatusConflict,
 	catalog.CodeUnknownNode:    http.StatusNotFound,
 	catalog.CodeNoRollback:     http.StatusNotFound,

@@ -1,12 +1,15 @@
 package door
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
@@ -19,25 +22,80 @@ import (
 
 var errNoAccess = apitypes.Errorf(http.StatusForbidden, apitypes.CodeAccessDenied, "you may not query this dataset: ask a steward for access")
 
-// Define runs a CREATE VIEW or a DROP VIEW of the caller's, or of their project's. It charges nothing, and its outcome has no days and no rows.
-// Statements with the same ID and text apply once. It changes nothing unless isWanted says that its caller is still there.
-func (c Checks) Define(ctx context.Context, id, sql string, isWanted func() bool) (pipeline.Outcome, error) {
-	view, change, err := c.changeOf(ctx, sql)
+// One entry of the catalog has all of a transaction, so that is bounded.
+const maxStatements, maxTransactionBytes = 1000, 8 << 20
+
+// A Statement is a CREATE VIEW or a DROP VIEW of the caller's views, or of a project's.
+type Statement struct{ SQL, Project string }
+
+// A Transaction has statements that apply all or none.
+type Transaction struct {
+	Statements []Statement
+	// ID is the one that its client chose, if any. Transactions with the same ID and statements apply once, and others are refused.
+	ID string
+	// Seen is the version of the catalog that it was made against. Without one it counts as made now, for as long as IsWanted.
+	Seen     *uint64
+	IsWanted func() bool
+}
+
+// Define changes views. It charges nothing, and its outcome has no days and no rows.
+func (c Checks) Define(ctx context.Context, t Transaction) (pipeline.Outcome, error) {
+	user := catalog.ActorOf(ctx)
+	hash, bytes := sha256.New(), 0
+	for _, statement := range t.Statements {
+		fmt.Fprintf(hash, "%d %q %q%s", user.ID, cmp.Or(t.ID, rand.Text()), statement.SQL, strings.ToLower(statement.Project))
+		bytes += len(statement.SQL)
+	}
+	if len(t.Statements) > maxStatements || bytes > maxTransactionBytes {
+		return pipeline.Outcome{}, apitypes.Errorf(http.StatusBadRequest, syntax.TooLong,
+			"one transaction may have %d changes of views, and %d MiB: commit them in parts", maxStatements, maxTransactionBytes>>20)
+	}
+	view, err := c.viewToChange(ctx)
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
-	user := catalog.ActorOf(ctx)
-	if !isWanted() { // its caller may since have made a later change, which the view has
+	changes, err := c.changesOf(ctx, view, t.Statements)
+	if err != nil {
+		return pipeline.Outcome{}, err
+	}
+	if !t.IsWanted() { // its caller may since have made a later change, which the view has
 		return pipeline.Outcome{}, context.Canceled
 	}
-	order := sha256.Sum256(fmt.Appendf(nil, "%d %q %q%s", user.ID, id, sql, change.ProjectName))
-	version, err := c.Catalog.ChangeViews(catalog.WithOrder(ctx, catalog.Order{ID: order[:], Seen: view.Version}), user, change)
+	order := catalog.Order{ID: hash.Sum(nil), Seen: *cmp.Or(t.Seen, &view.Version)}
+	version, err := c.Catalog.ChangeViews(catalog.WithOrder(ctx, order), user, t.ID, changes)
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
-	c.Admission.Stored(ctx, len(sql))
-	answer, _ := json.Marshal(map[string][]string{"columns": {}, "rows": {}, "intervals": {}, "notes": {noteOn(change)}}) // texts can't fail
-	return pipeline.Outcome{Job: apitypes.Job{ID: id, State: apitypes.Answered}, Answer: answer}, c.Witness.AwaitViews(ctx, version)
+	c.Admission.Stored(ctx, bytes)
+	var notes []string
+	for _, change := range changes {
+		if notes = append(notes, noteOn(change)); version < view.Version && !view.StillHas(change) {
+			notes[len(notes)-1] = "An earlier request with this ID made this change, and a later one has undone it. Use a new ID to make it again."
+		}
+	}
+	answer, _ := json.Marshal(map[string][]string{"columns": {}, "rows": {}, "intervals": {}, "notes": notes}) // texts can't fail
+	return pipeline.Outcome{Job: apitypes.Job{ID: t.ID, State: apitypes.Answered}, Answer: answer}, c.Witness.AwaitViews(ctx, version)
+}
+
+// changesOf checks statements in turn, each with the views that the earlier ones leave.
+func (c Checks) changesOf(ctx context.Context, view *catalog.View, statements []Statement) (changes []*catalogpb.ChangeViews, _ error) {
+	user := catalog.ActorOf(ctx)
+	var refusal error // it is for the catalog to give, since a retry meets what its first copy has done
+	for i, statement := range statements {
+		change, err := c.changeOf(catalog.WithActor(ctx, user.InProject(statement.Project)), view, statement.SQL)
+		if err != nil {
+			return nil, cmp.Or(refusal, err)
+		}
+		if changes = append(changes, change); i == len(statements)-1 {
+			break
+		}
+		if draft, err := view.DraftViews(user, change); err == nil {
+			user = user.WithDraft(draft)
+		} else {
+			refusal = cmp.Or(refusal, err)
+		}
+	}
+	return changes, nil
 }
 
 func noteOn(change *catalogpb.ChangeViews) string {
@@ -54,39 +112,45 @@ func noteOn(change *catalogpb.ChangeViews) string {
 
 // Draft returns the caller's views as Define would leave them. It saves nothing.
 func (c Checks) Draft(ctx context.Context, sql string) (catalog.Draft, error) {
-	view, change, err := c.changeOf(ctx, sql)
+	view, err := c.viewToChange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	change, err := c.changeOf(ctx, view, sql)
 	if err != nil {
 		return nil, err
 	}
 	return view.DraftViews(catalog.ActorOf(ctx), change)
 }
 
-// changeOf checks a CREATE VIEW or a DROP VIEW against a current view of the catalog.
-func (c Checks) changeOf(ctx context.Context, sql string) (*catalog.View, *catalogpb.ChangeViews, error) {
-	definition, err := syntax.ParseDefinition(sql)
-	if err == nil {
-		err = c.Admission.MayStore(ctx)
-	}
+// viewToChange returns a current view of the catalog, if the caller may store more.
+func (c Checks) viewToChange(ctx context.Context) (*catalog.View, error) {
+	err := c.Admission.MayStore(ctx)
 	if err == nil {
 		err = c.Catalog.Confirm(ctx)
 	}
+	return c.Catalog.View(), err
+}
+
+// changeOf checks a CREATE VIEW or a DROP VIEW.
+func (c Checks) changeOf(ctx context.Context, view *catalog.View, sql string) (*catalogpb.ChangeViews, error) {
+	definition, err := syntax.ParseDefinition(sql)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	view := c.Catalog.View()
 	change, err := view.NewViewChange(catalog.ActorOf(ctx))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if definition.Query != "" {
 		change.Save, err = c.checkView(ctx, view, catalog.ActorOf(ctx), definition)
-		return view, change, err
+		return change, err
 	}
 	change.Drop = &catalogpb.DropViews{IfExists: definition.IfExists, Cascade: definition.Cascade}
 	for _, name := range definition.Names {
 		change.Drop.Names = append(change.Drop.Names, &catalogpb.ViewName{Dataset: name.Dataset, Name: name.Name})
 	}
-	return view, change, nil
+	return change, nil
 }
 
 // viewsOf returns a user's views for a query that is only checked or described, where any date can be today's.

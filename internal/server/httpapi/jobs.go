@@ -33,7 +33,7 @@ func (h *jobRoutes) addJobRoutes(s *Server) {
 		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost or its answer cannot be computed.",
 	}
 	s.handle(route{
-		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: append(wait, maxCost, mark), witness: nobody,
+		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: append(wait, maxCost, mark, seenByViews), witness: nobody,
 		summary: "Submit a job, or retry it at no new cost",
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
 	}, h.submitJob)
@@ -88,7 +88,7 @@ func (h *jobRoutes) submitJob(c *call) error {
 		return err
 	}
 	if syntax.IsDefinition(request.SQL) {
-		return c.replyOutcome(c.server.checks().Define(c.inProject(request.Project), id, request.SQL, func() bool { return c.request.Context().Err() == nil }))
+		return c.replyOutcome(h.define(c, id, request))
 	}
 	outcome, err := h.jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {

@@ -116,7 +116,7 @@ func (s *session) facts(need pgcatalog.Need) (facts *pgcatalog.Facts, err error)
 		}
 		facts.Relations, err = s.relations(view, need == pgcatalog.Columns)
 	}
-	facts.Path = s.namespacesOnPath(view)
+	facts.Path = s.pathIn(view).existing()
 	return facts, err
 }
 

@@ -40,15 +40,25 @@ func pathText(list tokens) string {
 	return names.String()
 }
 
-func (s *session) path() []string {
+// A searchPath is a session's, in one view of the catalog.
+type searchPath struct {
+	names []string
+	user  *catalog.User
+	view  *catalog.View
+}
+
+func (s *session) pathIn(view *catalog.View) searchPath {
 	names, _ := pathOf(s.settings.get("search_path")) // SET has checked it
 	for i, name := range names {
 		if name == "$user" {
 			names[i] = s.user.Name
 		}
 	}
-	return names
+	return searchPath{names, s.user, view}
 }
+
+// hasDefaultPath reports whether each name is left to find its own dataset.
+func (s *settings) hasDefaultPath() bool { return s.get("search_path") == publicNamespace }
 
 // datasetIn returns the dataset that a schema's name gives, which is none for public.
 func datasetIn(namespace string) string {
@@ -66,38 +76,35 @@ func qualified(namespace, name string) string {
 }
 
 // has reports whether a name finds a table or a view in a schema. Like PostgreSQL, it skips a schema that the user may not use.
-func (s *session) has(view *catalog.View, namespace, name string) bool {
-	views := view.ViewsFor(s.user).Finder().Find(datasetIn(namespace), name)
+func (p searchPath) has(namespace, name string) bool {
+	views := p.view.ViewsFor(p.user).Finder().Find(datasetIn(namespace), name)
 	if namespace != publicNamespace {
-		dataset := view.Dataset(namespace)
-		return dataset != nil && dataset.VisibleTo(s.user) != nil && (views != nil || holds(dataset.Schema, name))
+		dataset := p.view.Dataset(namespace)
+		return dataset != nil && dataset.VisibleTo(p.user) != nil && (views != nil || holds(dataset.Schema, name))
 	} else if views == nil {
-		return len(view.DatasetsWith(name)) == 1
+		return len(p.view.DatasetsWith(name)) == 1
 	}
 	return !slices.ContainsFunc(views, func(other syntax.View) bool { return other.Dataset != views[0].Dataset })
 }
 
 // namespaceOf returns the first schema of the path that has a table or a view.
-func (s *session) namespaceOf(view *catalog.View, table string) (string, error) {
-	path := s.path()
-	if at := slices.IndexFunc(path, func(namespace string) bool { return s.has(view, namespace, table) }); at >= 0 {
-		return path[at], nil
+func (p searchPath) namespaceOf(table string) (string, error) {
+	if at := slices.IndexFunc(p.names, func(namespace string) bool { return p.has(namespace, table) }); at >= 0 {
+		return p.names[at], nil
 	}
-	if slices.Contains(path, publicNamespace) { // the query's other tables may tell which is meant
+	if slices.Contains(p.names, publicNamespace) { // the query's other tables may tell which is meant
 		return publicNamespace, nil
 	}
 	return "", refuse(stateNoTable, "no schema of the search_path has a table %.80q: add public or its dataset to the path, or write DATASET.%.80[1]s", table)
 }
 
-// namespacesOnPath returns the schemas of the path that exist for the user.
-func (s *session) namespacesOnPath(view *catalog.View) []string {
-	return slices.DeleteFunc(s.path(), func(name string) bool {
-		dataset := view.Dataset(name)
-		return name != publicNamespace && (dataset == nil || dataset.VisibleTo(s.user) == nil)
+// existing returns the schemas of the path that exist for the user.
+func (p searchPath) existing() []string {
+	return slices.DeleteFunc(slices.Clone(p.names), func(name string) bool {
+		dataset := p.view.Dataset(name)
+		return name != publicNamespace && (dataset == nil || dataset.VisibleTo(p.user) == nil)
 	})
 }
-
-func (s *session) hasPath() bool { return s.settings.get("search_path") != publicNamespace }
 
 // parseOnPath parses a query whose own names, of tables and views alike, are looked for on the path.
 func (s *session) parseOnPath(sql tokens) (parsedQuery, error) {
@@ -120,10 +127,11 @@ func (s *session) parseIn(view *catalog.View, sql tokens) (q parsedQuery, isSure
 	var path syntax.Path
 	var missing, fault error
 	chosen, needsNamespaces := map[int]string{}, false // by a name's offset
-	if s.hasPath() {
+	if !s.settings.hasDefaultPath() {
+		search := s.pathIn(view)
 		path = func(name string, offset int) string {
-			namespace, err := s.namespaceOf(view, name)
-			missing, isSure = cmp.Or(missing, err), isSure && err == nil && namespace == s.path()[0]
+			namespace, err := search.namespaceOf(name)
+			missing, isSure = cmp.Or(missing, err), isSure && err == nil && namespace == search.names[0]
 			if datasetIn(namespace) != "" {
 				chosen[offset] = namespace
 				needsNamespaces = needsNamespaces || !slices.Equal(views.Find("", name), views.Find(namespace, name))
@@ -156,13 +164,9 @@ func (s *session) parseIn(view *catalog.View, sql tokens) (q parsedQuery, isSure
 	return q, isSure, nil
 }
 
-// onPath writes the dataset that the path gives before each name of a CREATE VIEW or a DROP VIEW that has none.
+// qualify writes the dataset that the path gives before each name of a CREATE VIEW or a DROP VIEW that has none.
 // The tables are those that a new view reads.
-func (s *session) onPath(sql tokens, d *syntax.Definition, tables []string) (tokens, error) {
-	view, err := s.confirmedView()
-	if err != nil {
-		return nil, err
-	}
+func (p searchPath) qualify(sql tokens, d *syntax.Definition, tables []string) (_ tokens, err error) {
 	namespaces, offsets := map[int]string{}, sql.offsets()
 	for i, name := range d.Names {
 		at, _ := slices.BinarySearch(offsets, d.Offsets[i])
@@ -171,10 +175,10 @@ func (s *session) onPath(sql tokens, d *syntax.Definition, tables []string) (tok
 		}
 		var namespace string
 		if d.Query != "" {
-			if namespace, err = s.homeOf(view, name.Name, tables); err != nil {
+			if namespace, err = p.homeOf(name.Name, tables); err != nil {
 				return nil, err
 			}
-		} else if namespace, err = s.namespaceOf(view, name.Name); err != nil {
+		} else if namespace, err = p.namespaceOf(name.Name); err != nil {
 			namespace = pgcatalog.CatalogSchema // which has no view to drop
 		}
 		if datasetIn(namespace) != "" {
@@ -185,12 +189,12 @@ func (s *session) onPath(sql tokens, d *syntax.Definition, tables []string) (tok
 }
 
 // homeOf returns the schema of a new view, which is the dataset that it reads. It refuses a view that its name would not find.
-func (s *session) homeOf(view *catalog.View, name string, tables []string) (string, error) {
-	path := s.namespacesOnPath(view)
+func (p searchPath) homeOf(name string, tables []string) (string, error) {
+	path := p.existing()
 	if tables == nil && len(path) > 0 {
 		return path[0], nil
 	}
-	dataset, refusal := pipeline.DatasetWith(view, s.user, tables...)
+	dataset, refusal := pipeline.DatasetWith(p.view, p.user, tables...)
 	if refusal != nil {
 		return "", refusal
 	}
@@ -198,7 +202,7 @@ func (s *session) homeOf(view *catalog.View, name string, tables []string) (stri
 	for _, namespace := range path {
 		if namespace == home || namespace == publicNamespace {
 			return home, nil
-		} else if s.has(view, namespace, name) {
+		} else if p.has(namespace, name) {
 			break
 		}
 	}

@@ -45,11 +45,11 @@ func (s *session) simpleQuery(message *pgproto3.Query) error {
 		err = waiting.add(s, tokenBytes*len(message.String))
 	}
 	for i := 0; i < len(statements) && err == nil; i++ {
-		s.hasMoreStatements = i+1 < len(statements)
+		s.endsMessage = i+1 == len(statements)
 		err = s.runWhole(statements[i])
 	}
-	if s.hasMoreStatements = false; err == nil && !s.inTransaction {
-		err = s.saveDrafts()
+	if s.endsMessage = false; err == nil {
+		err = s.endBatch()
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func holds(dataset *schema.Dataset, name string) bool {
 // relations lists the tables, lookups and views that the user may query, by namespace and name.
 // One is in public if its name alone finds it, and otherwise under its dataset's name.
 func (s *session) relations(view *catalog.View, withViewsColumns bool) (all []pgcatalog.Relation, err error) {
-	views := view.ViewsFor(s.user)
+	views, path := view.ViewsFor(s.user), s.pathIn(view)
 	for _, dataset := range view.Datasets() {
 		visible := dataset.VisibleTo(s.user)
 		for _, name := range namesIn(visible) {
@@ -30,7 +30,7 @@ func (s *session) relations(view *catalog.View, withViewsColumns bool) (all []pg
 			if found := view.DatasetsWith(name); len(found) == 1 && found[0] == dataset && views.Finder().Find("", name) == nil {
 				r.Namespace = publicNamespace
 			}
-			namespace, _ := s.namespaceOf(view, name)
+			namespace, _ := path.namespaceOf(name)
 			r.IsOnPath = namespace == r.Namespace || namespace == r.Dataset
 			all = append(all, r)
 		}
@@ -46,7 +46,7 @@ func (s *session) relations(view *catalog.View, withViewsColumns bool) (all []pg
 		if len(views.Finder().Find("", saved.Name)) == 1 {
 			r.Namespace = publicNamespace
 		}
-		namespace, _ := s.namespaceOf(view, saved.Name)
+		namespace, _ := path.namespaceOf(saved.Name)
 		r.IsOnPath = namespace == r.Namespace || namespace == r.Dataset
 		if withViewsColumns {
 			columns, err := s.DescribeView(s.request.ctx, view, saved.View)

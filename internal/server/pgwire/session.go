@@ -105,7 +105,7 @@ func (s *session) handlerOf(kind byte) (pgproto3.FrontendMessage, func() error) 
 	case 'H':
 		return &pgproto3.Flush{}, func() error { s.flush(); return nil }
 	case 'S':
-		return &pgproto3.Sync{}, func() error { return nil }
+		return &pgproto3.Sync{}, s.endBatch
 	}
 	return nil, nil
 }

@@ -15,12 +15,12 @@ type transaction struct {
 	// hasFailed is set by an error once those have changed, and bars all but the transaction's end. PostgreSQL sets it after
 	// any error, but a transaction that has nothing to undo may as well go on.
 	hasFailed bool
-	// hasMoreStatements says that the message which is being answered has some after this one.
-	hasMoreStatements bool
-	began             time.Time // see now
-	drafts            []*draft
-	atBegin           settings
-	savepoints        []*savepoint
+	// endsMessage is set during the last statement of a simple query. Any other may be followed by one that fails.
+	endsMessage bool
+	began       time.Time // see now
+	drafts      []*draft
+	atBegin     settings
+	savepoints  []*savepoint
 }
 
 type savepoint struct {

@@ -1,12 +1,11 @@
 package pgwire
 
 import (
-	"crypto/rand"
-	"fmt"
 	"slices"
 
 	"ration/internal/catalog"
 	"ration/internal/query/syntax"
+	"ration/internal/server/door"
 )
 
 // definitionCommand makes a CREATE VIEW or a DROP VIEW. A view outlasts the session, so its names are given their datasets.
@@ -31,39 +30,43 @@ func (s *session) definitionCommand(sql tokens) (command, error) {
 	}
 	return command{tag: tag, run: func() ([]row, error) {
 		named := sql
-		if s.hasPath() {
-			if named, err = s.onPath(sql, definition, parsed.tables); err != nil {
+		if !s.settings.hasDefaultPath() {
+			view, err := s.confirmedView()
+			if err == nil {
+				named, err = s.pathIn(view).qualify(sql, definition, parsed.tables)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
-		text := named.String()
-		if s.inTransaction || s.hasMoreStatements || s.drafts != nil {
-			return nil, s.draft(text)
+		statement := door.Statement{SQL: named.String(), Project: s.user.ProjectName()}
+		if s.inTransaction || !s.endsMessage || s.drafts != nil {
+			return nil, s.draft(statement)
 		}
-		return nil, s.define(text, s.user.ProjectName())
+		return nil, s.define(statement)
 	}}, nil
 }
 
-func (s *session) define(sql, project string) error {
-	ctx := catalog.WithActor(s.request.ctx, s.user.InProject(project))
-	_, err := s.Define(ctx, rand.Text(), sql, func() bool { return s.wanted.Err() == nil && !s.counted.HasHungUp() })
+func (s *session) define(statements ...door.Statement) error {
+	isWanted := func() bool { return s.wanted.Err() == nil && !s.counted.HasHungUp() }
+	_, err := s.Define(s.request.ctx, door.Transaction{Statements: statements, IsWanted: isWanted})
 	return err
 }
 
 // A draft is a change of views that waits for its transaction to commit. Until then only its own session sees it.
 type draft struct {
 	kept
-	sql, project string
-	views        catalog.Draft // with this change and the earlier ones
+	door.Statement
+	views catalog.Draft // with this change and the earlier ones
 }
 
-func (s *session) draft(sql string) (err error) {
-	d := &draft{sql: sql, project: s.user.ProjectName()}
-	if d.views, err = s.Draft(s.request.ctx, sql); err != nil {
+func (s *session) draft(statement door.Statement) (err error) {
+	d := &draft{Statement: statement}
+	if d.views, err = s.Draft(s.request.ctx, d.SQL); err != nil {
 		return err
 	}
 	const bytesPerView = 64
-	if err := d.add(s, len(sql)+bytesPerView*d.views.Len()); err != nil {
+	if err := d.add(s, len(d.SQL)+bytesPerView*d.views.Len()); err != nil {
 		return err
 	}
 	s.drafts = append(s.drafts, d)
@@ -105,20 +108,24 @@ func (s *session) keepDrafts(count int) {
 	s.showDrafts()
 }
 
-// saveDrafts makes the transaction's changes for good, one by one.
+// saveDrafts makes the transaction's changes for good, all or none.
 func (s *session) saveDrafts() error {
-	drafts := s.drafts
-	s.keepDrafts(0)
-	for i, d := range drafts {
-		if err := s.define(d.sql, d.project); err != nil {
-			told := *s.explain(err)
-			if i > 0 {
-				told.message += fmt.Sprintf(" (the transaction's first %d changes of views are saved, and the rest may not be)", i)
-			}
-			return &told
-		}
+	var statements []door.Statement
+	for _, d := range s.drafts {
+		statements = append(statements, d.Statement)
 	}
-	return nil
+	if s.keepDrafts(0); statements == nil {
+		return nil
+	}
+	return s.define(statements...)
+}
+
+// endBatch commits the implicit transaction, if the session is in that one.
+func (s *session) endBatch() error {
+	if s.inTransaction {
+		return nil
+	}
+	return s.saveDrafts()
 }
 
 // meanings changes whenever one of the session's queries may come to mean something else.

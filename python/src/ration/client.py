@@ -9,6 +9,7 @@ import logging
 import math
 import operator
 import os
+import re
 import secrets
 from collections.abc import Iterator, Sequence
 from datetime import UTC, date, datetime, timedelta
@@ -164,6 +165,10 @@ class Client:
         self, id: str, body: bytes, wait_seconds: float, finish_seconds: float, delivery: Delivery
     ) -> Job:
         path = _job_path(id, wait_seconds)
+        if _is_definition(
+            json.loads(body)["sql"]
+        ):  # so that a copy which arrives late undoes no later change
+            path += f"&seen={json.loads(self._nodes.send('GET', '/v1/catalog'))['version']}"
         return Job.of(
             self._nodes.send(
                 "PUT", path, body, wait_seconds, finish_seconds=finish_seconds, delivery=delivery
@@ -248,15 +253,19 @@ class Client:
     ) -> str:
         """Saves the ATLAS definition in a JSON file as the views name and name_attrition. It is free.
 
-        Returns the cohort's SQL.
+        It saves both or neither, and reads the name as SQL does, in lower case. Returns the cohort's SQL.
         """
         body = json.dumps({"definition": Path(atlas).read_text(encoding="utf-8")}).encode()
         cohort = json.loads(self._nodes.send("POST", f"/v1/datasets/{quote(dataset, safe='')}/atlas", body))
         for note in cohort.get("notes", []):
             _log.warning("%s", note)
-        for view, sql in ((name, cohort["sql"]), (f"{name}_attrition", cohort["attrition_sql"])):
-            names = ".".join('"' + part.replace('"', '""') + '"' for part in (dataset, view))
-            self.run(f"CREATE {'OR REPLACE ' if replace else ''}VIEW {names} AS\n{sql}", project=project)
+        verb = "CREATE OR REPLACE" if replace else "CREATE"
+        views = {name: cohort["sql"], f"{name}_attrition": cohort["attrition_sql"]}
+        first, *then = (
+            f"{verb} VIEW {_name(dataset)}.{_name(view)} AS\n{sql}" for view, sql in views.items()
+        )
+        body = json.dumps({"sql": first, "then": then, "project": project or ""}).encode()
+        self._submit(_bound_id(body), body, 0, 0, Delivery())
         return str(cohort["sql"])
 
     def _datasets(self) -> list[Dataset]:
@@ -300,6 +309,28 @@ class Client:
     def _read_days(self, dataset: str, part: str, start: Day | None, end: Day | None) -> Any:
         query = urlencode({name: _day(day) for name, day in [("from", start), ("to", end)] if day})
         return json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(dataset, safe='')}/{part}?{query}"))
+
+
+def _name(name: str) -> str:
+    """Quotes a name as SQL reads it without quotes, which folds only ASCII letters."""
+    return '"' + name.encode().lower().decode().replace('"', '""') + '"'
+
+
+_COMMENT_MARK = re.compile(r"/\*|\*/")
+_SPACE = re.compile(r"(?:\s|--[^\r\n]*)*")
+
+
+def _is_definition(sql: str) -> bool:
+    """Tells whether a text's first word, after any comments, is CREATE or DROP."""
+    at, depth = 0, 0
+    while True:
+        if depth == 0 and (space := _SPACE.match(sql, at)):
+            at = space.end()
+            if not sql.startswith("/*", at):
+                return re.match(r"(?i)(create|drop)\b", sql[at : at + 7]) is not None
+        if not (mark := _COMMENT_MARK.search(sql, at)):
+            return False
+        at, depth = mark.end(), depth + (1 if mark[0] == "/*" else -1)
 
 
 def _job_path(id: str, wait_seconds: float) -> str:
