@@ -102,6 +102,7 @@ type Request struct {
 	deadline   *time.Timer
 	expiry     *time.Timer // nil if its token never expires
 	prepaid    int64       // the pace that Reserve has counted for the reply
+	received   int64       // what Receiving has counted
 	outlives   bool        // it is from Outlive
 	memory     *int64      // how much of Memory it has taken and still holds, with the work that outlives it; guarded by that pool
 
@@ -178,9 +179,14 @@ func (r *Request) Revoked(view *catalog.View) error {
 }
 
 // Receiving counts more bytes of the request's body. It fails with ErrTooManyOpen.
+// One body counts as no more than its user may have, so that any which a route allows can come alone.
 func (r *Request) Receiving(ctx context.Context, bytes int64) error {
+	const mostTakes = largestTakeParts / 2
 	r.slow(bytes / requestBytesPerPace)
-	return r.controller.Grow(ctx, bodyCopies*bytes)
+	largest := r.controller.open.LargestTake()
+	counted := min(bodyCopies*bytes, largest, mostTakes*largest-r.received)
+	r.received += counted
+	return r.controller.Grow(ctx, counted)
 }
 
 // Streaming waits until the user's pace allows more bytes of a long reply.

@@ -150,3 +150,23 @@ func TestStorageRefillsWithTimeForEachUser(t *testing.T) {
 		}
 	})
 }
+
+func TestABodyOfAnySizeCanComeAloneButNotTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController()
+		for _, want := range []error{nil, ErrTooManyOpen} {
+			ctx, request, err := c.Enter(t.Context(), Arrival{User: 1, Timeout: time.Hour})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer request.Leave()
+			for size := int64(4 << 10); size <= 256<<20 && err == nil; size *= 2 {
+				err = request.Receiving(ctx, size)
+			}
+			if err != want {
+				t.Errorf("got %v, want %v", err, want)
+			}
+			time.Sleep(10 * time.Minute) // for its user's pace
+		}
+	})
+}

@@ -60,6 +60,11 @@ func Compile(definition []byte, dataset *schema.Dataset) (*Cohort, error) {
 // decode also takes a definition as ATLAS's web service sends it, which is inside a field named expression.
 func decode(text []byte) (map[string]any, error) {
 	text = bytes.TrimPrefix(text, []byte("\xef\xbb\xbf"))
+	// A view has room for about 2,500 concepts, of two objects and sixteen values each. Those of unused sets come on top.
+	const mostObjects, mostValues = 50_000, 400_000
+	if bytes.Count(text, []byte("{"))+bytes.Count(text, []byte("[")) > mostObjects || bytes.Count(text, []byte(",")) > mostValues {
+		return nil, fmt.Errorf("the definition has over %d objects and lists, or %d values: leave out the concept sets that it does not use", mostObjects, mostValues)
+	}
 	var fields map[string]any
 	if err := json.Unmarshal(text, &fields); err != nil {
 		return nil, fmt.Errorf("the definition is not a JSON object: %w", err)

@@ -207,6 +207,7 @@ func TestWhatCannotBeCompiledIsRefusedByName(t *testing.T) {
 		within(`{"DrugExposure": {"Refills": {"Op": "gt", "Value": 0}}}`):             "Refills needs the column drug_exposure.refills",
 		within(`{"VisitOccurrence": {"PlaceOfService": [{"CONCEPT_ID": 1}]}}`):        "PlaceOfService needs the table care_site",
 		within(strings.Repeat(aCondition+",", 500) + aCondition):                      "is a criterion too many",
+		within(strings.Repeat("{},", 50_000) + "{}"):                                  "has over 50000 objects",
 		within(nested): "lies within too many",
 		string(defined(aCondition, "All", member(aCondition, `{"Start": {"Coeff": 1, "TimeUnit": "hour"}, "End": {"Coeff": 1}}`, atLeastOnce))): "Start.TimeUnit is not a field",
 	} {

@@ -58,7 +58,7 @@ type PackedTable struct {
 
 // Pack leaves a small schema of one table as every release can read it.
 func (d *Dataset) Pack() *Packed {
-	if d.valueBytes() > maxPackedBytes {
+	if d.ValueBytes() > maxPackedBytes {
 		d = d.withListsShared()
 	}
 	return d.inFull()
@@ -132,14 +132,15 @@ func (d *Dataset) UnmarshalJSON(text []byte) error {
 
 // CheckSize refuses code lists that are too long to send or to serve.
 func (d *Dataset) CheckSize() error {
-	if d.valueBytes() > maxUnpackedBytes || d.valueBytes() > maxPackedBytes && d.withListsShared().valueBytes() > maxPackedBytes {
+	if d.ValueBytes() > maxUnpackedBytes || d.ValueBytes() > maxPackedBytes && d.withListsShared().ValueBytes() > maxPackedBytes {
 		return fmt.Errorf("the categories' values are too long: the different code lists and the lookups may take %d MiB together, and %d MiB "+
 			"if each list is counted for every column that has it; leave out some columns, or use shorter lists", maxPackedBytes>>20, maxUnpackedBytes>>20)
 	}
 	return nil
 }
 
-func (d *Dataset) valueBytes() (size int) {
+// ValueBytes returns what the code lists and the lookups take in JSON.
+func (d *Dataset) ValueBytes() (size int) {
 	add := func(values []string) {
 		for _, value := range values {
 			size += len(value) + len(`"",`)

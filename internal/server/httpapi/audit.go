@@ -101,33 +101,6 @@ func (h *auditRoutes) exportAudit(c *call) error {
 		return err
 	}
 	defer turn.Release()
-	body := &exportBody{call: c}
+	body := &streamedBody{call: c, contentType: []string{jsonLines}}
 	return body.finish(h.accounts.Export(c.context(), dataset, c.request.URL.Query().Get("partial") == "true", body))
-}
-
-// exportBody commits to a 200 only with its first byte.
-type exportBody struct {
-	*call
-	started bool
-}
-
-func (b *exportBody) Write(data []byte) (int, error) {
-	if err := b.admitted.Streaming(b.ctx, len(data)); err != nil {
-		return 0, err
-	}
-	if !b.started {
-		b.started = true
-		header := b.writer.Header()
-		header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{jsonLines}, noSniff, noStore
-	}
-	return b.writer.Write(data)
-}
-
-// finish returns an export's error, unless it is too late for a 503. A broken connection is how HTTP says that a body is not whole.
-func (b *exportBody) finish(err error) error {
-	if err != nil && b.started {
-		b.server.Logger.Warn("an export was cut short", "path", b.request.URL.Path, "error", err)
-		panic(http.ErrAbortHandler)
-	}
-	return err
 }

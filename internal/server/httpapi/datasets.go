@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 
 	"ration/internal/apitypes"
@@ -29,8 +30,8 @@ func (h *datasetRoutes) addDatasetRoutes(s *Server) {
 		name: "updateDataset", method: http.MethodPut, path: "/v1/datasets/{name}/schema", roles: catalog.Steward,
 		summary: "Add values, columns, tables and lookups to a dataset",
 	}, h.updateDataset)
-	handleJSON(s, route{
-		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody,
+	s.handle(route{
+		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody, response: apitypes.DatasetList{},
 		summary: "List the datasets",
 		query:   []parameter{{"loaded", "If true, only those with a loaded day, which can be listed while the catalog has no majority.", false}},
 	}, h.listDatasets)
@@ -105,24 +106,56 @@ func (h *datasetRoutes) updateDataset(c *call, packed schema.Packed) (apitypes.S
 	return apitypes.SchemaUpdate{Name: file.Name, Changes: dataset.Schema.ChangesSince(before)}, nil
 }
 
-func (h *datasetRoutes) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {
-	var err error
+// listDatasets sends one schema at a time, since each may have many megabytes of codes.
+func (h *datasetRoutes) listDatasets(c *call) error {
+	var listed []*catalog.Dataset
+	err := c.read(func() (err error) {
+		if listed, err = h.visibleDatasets(c); err != nil {
+			return err
+		}
+		return c.reserveToDescribe(listed...)
+	})
+	if err != nil {
+		return err
+	}
+	body := &streamedBody{call: c, contentType: jsonType}
+	_, err = io.WriteString(body, `{"datasets":[`)
+	for i := 0; i < len(listed) && err == nil; i++ {
+		described := apitypes.NewReply(http.StatusOK, describeDataset(listed[i], c.hiddenIn(listed[i]))).Body
+		if i+1 < len(listed) {
+			described = append(described, ',')
+		}
+		_, err = body.Write(described)
+	}
+	if err == nil {
+		_, err = io.WriteString(body, "]}")
+	}
+	return body.finish(err)
+}
+
+func (h *datasetRoutes) visibleDatasets(c *call) (visible []*catalog.Dataset, err error) {
 	onlyLoaded := c.request.URL.Query().Get("loaded") == "true"
 	if onlyLoaded {
 		err = c.confirmDays(allDays)
 	} else {
 		err = c.hear(route{witness: catalogMajority}) // no shard need know of a dataset with no days
 	}
-	list := apitypes.DatasetList{Datasets: []apitypes.Dataset{}}
-	if err != nil {
-		return list, err
-	}
 	for _, dataset := range h.catalog.View().Datasets() {
 		if (!onlyLoaded || dataset.HasDays()) && !c.hiddenIn(dataset).CoversAll(dataset.Schema) {
-			list.Datasets = append(list.Datasets, describeDataset(dataset, c.hiddenIn(dataset)))
+			visible = append(visible, dataset)
 		}
 	}
-	return list, nil
+	return visible, err
+}
+
+// reserveToDescribe waits for the memory to encode any one of some datasets.
+func (c *call) reserveToDescribe(datasets ...*catalog.Dataset) error {
+	const encodedCopies = 6
+	largest := 0
+	for _, dataset := range datasets {
+		largest = max(largest, dataset.Schema.ValueBytes())
+	}
+	return c.server.Admission.Reserve(c.context(), encodedCopies*int64(largest))
 }
 
 func (h *datasetRoutes) getDataset(c *call, _ none) (apitypes.Dataset, error) {
@@ -133,7 +166,7 @@ func (h *datasetRoutes) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
-	return describeDataset(dataset, c.hiddenIn(dataset)), nil
+	return describeDataset(dataset, c.hiddenIn(dataset)), c.reserveToDescribe(dataset)
 }
 
 func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Dataset {

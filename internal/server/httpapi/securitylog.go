@@ -115,6 +115,6 @@ func exportSecurityLog(c *call) error {
 		return err
 	}
 	defer turn.Release()
-	body := &exportBody{call: c}
+	body := &streamedBody{call: c, contentType: []string{jsonLines}}
 	return body.finish(securitylog.Export(c.context(), s.Nodes, s.Catalog.View().Nodes, filter, query.Get("partial") == "true", body))
 }

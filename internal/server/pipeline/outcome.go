@@ -60,7 +60,7 @@ func known(err error) error {
 	return apitypes.Errorf(http.StatusServiceUnavailable, "interrupted", "The request was interrupted (%v). Retry with the same ID.", err)
 }
 
-// A request that waits keeps its job's text, and gets it again when the job ends. That of a short one
+// A request that waits keeps its job's text, gets it again when the job ends, and copies it into a receipt. That of a short one
 // is within what every open request counts for.
 const textCopies, shortTextBytes = 3, 4 << 10
 
@@ -91,10 +91,12 @@ func (s *Service) lookOn(ctx context.Context, user *catalog.User, waiting *clien
 
 // outcomeBy waits for a job to end, and says where it stands then or at until. It does not wait without room.
 func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job, until time.Time) (Outcome, error) {
-	if stored.State == client.Waiting && len(stored.Text) > shortTextBytes {
+	if len(stored.Text) > shortTextBytes {
 		room := s.Admission.Keep(ctx, textCopies*len(stored.Text))
 		defer room.Release()
-		if room == nil {
+		if room == nil && states[stored.State] == apitypes.Answered {
+			return Outcome{}, client.ErrFinishing
+		} else if room == nil {
 			until = time.Now()
 		}
 	}
