@@ -7,7 +7,7 @@ func availableKernels() []*kernels {
 	switch x := &cpu.X86; {
 	case !x.HasAVX2 || !x.HasBMI2:
 		return []*kernels{&portable}
-	case !x.HasAVX512BW || !x.HasAVX512VPOPCNTDQ || !x.HasAVX512GFNI:
+	case !x.HasAVX512BW || !x.HasAVX512DQ || !x.HasAVX512VPOPCNTDQ || !x.HasAVX512GFNI:
 		return []*kernels{&avx2, &portable}
 	}
 	return []*kernels{&avx512, &avx2, &portable}

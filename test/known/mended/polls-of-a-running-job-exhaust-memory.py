@@ -44,7 +44,8 @@ for _ in range(POLLS):
     with contextlib.suppress(OSError):
         link = socket.create_connection(("127.0.0.1", PORT + 2), 200)
         link.sendall(
-            f"GET /v1/jobs/slow?wait=180 HTTP/1.1\r\nHost: ration\r\nAuthorization: Bearer {ada}\r\n\r\n".encode()
+            "GET /v1/jobs/slow?wait=180 HTTP/1.1\r\n"
+            f"Host: ration\r\nAuthorization: Bearer {ada}\r\n\r\n".encode()
         )
         polls.append(link)
 statuses = collections.Counter()
