@@ -11,7 +11,12 @@ func storesEntry(urls []string) *catalogpb.Entry {
 }
 
 // CheckThreeStores returns the reason why a vault cannot have three stores yet, or nil.
-func CheckThreeStores(view *View) error { return view.checkProposable(storesEntry(nil)) }
+func CheckThreeStores(view *View) error {
+	if view.Vault != nil && len(view.Vault.URLs) == 1 && !view.Allows(Release070) {
+		return errUpgrading // an older node goes on confirming writes to the first store alone
+	}
+	return view.checkProposable(storesEntry(nil))
+}
 
 // CheckStores returns the reason why these cannot be the vault's three stores, in this order, or nil.
 func (v *Vault) CheckStores(urls []string) error {

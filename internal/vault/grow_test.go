@@ -7,53 +7,75 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-// growingFolders returns a vault of one that has written "one" and been given two more stores, and a process that knows only the first.
-func growingFolders(t *testing.T) (_ *folders, alone *Vault) {
+// growingFolders returns a vault of one that has written "one", and has been given two more stores.
+func growingFolders(t *testing.T) *folders {
 	f := newFolders(t)
-	alone = must(Open(must(NewConfig("file://"+f.paths[0])), keyOf(1)))
-	must(alone.Claim(t.Context()))
-	f.Vault = alone
+	f.Vault = must(Open(must(NewConfig("file://"+f.paths[0])), keyOf(1)))
+	must(f.Claim(t.Context()))
 	f.write("one")
 	f.Vault = f.open()
-	expect(t, "enrolling", f.Enrol(t.Context(), func(store int) bool { return store > 0 }), nil)
+	f.enrolTwo()
+	return f
+}
+
+func (f *folders) enrolTwo() {
+	expect(f.t, "enrolling", f.Enrol(f.t.Context(), func(store int) bool { return store > 0 }), nil)
 	f.expectConditions(Sound, Joins, Joins)
-	return f, alone
+}
+
+// growingDistant is growingFolders on a simulated clock, with no files. It also returns a process that knows only the first store.
+func growingDistant(t *testing.T) (_ *folders, first *Memory, alone *Vault) {
+	first = NewMemory()
+	alone = newVault([]Store{distantStore{first, time.Second}}, "", keyOf(1))
+	id := must(alone.Claim(t.Context()))
+	stores := []Store{distantStore{first, 0}, distantStore{NewMemory(), 0}, distantStore{NewMemory(), 0}}
+	f := &folders{t: t, Vault: newVault(stores, id, keyOf(1))}
+	f.enrolTwo()
+	t.Cleanup(func() { time.Sleep(time.Minute) })
+	return f, first, alone
 }
 
 func TestANewStoreIsJoiningUntilItHasTheLastFilesOfTheFirst(t *testing.T) {
-	f, alone := growingFolders(t)
-	expect(t, "growing", f.three.grow(t.Context()), nil)
-	f.expectConditions(Behind, Joins, Joins)
-	var confirmed []string
-	for i := 0; ; i++ {
-		name := fmt.Sprint("answers/1/", i)
-		if alone.alone.Put(t.Context(), name, nil) != nil { // as by a call that was under way
-			break
-		} else if i > 1000 {
-			t.Fatal("writes to the first store alone are still confirmed")
+	synctest.Test(t, func(t *testing.T) {
+		f, first, alone := growingDistant(t)
+		var confirmed [20]bool
+		var writers sync.WaitGroup
+		for i := range confirmed { // whose writes are under way as the vault grows, and land later and later
+			writers.Go(func() {
+				slow := &soleStore{Store: encrypted{distantStore{first, time.Duration(i) * time.Second / 4}, alone}, check: alone.confirmAlone}
+				slow.isWhole.renew(time.Now())
+				confirmed[i] = slow.Put(t.Context(), fmt.Sprint("answers/1/", i), nil) == nil
+			})
 		}
-		confirmed = append(confirmed, name)
-		time.Sleep(20 * time.Millisecond)
-	}
-	f.catchUp()
-	f.empty(0)
-	for _, name := range confirmed {
-		_, _, err := f.open().Get(t.Context(), name)
-		expect(t, "reading "+name, err, nil)
-	}
+		time.Sleep(100 * time.Millisecond)
+		expect(t, "growing", f.three.grow(t.Context()), nil)
+		f.expectConditions(Behind, Joins, Joins)
+		f.catchUp()
+		writers.Wait()
+		for i, isConfirmed := range confirmed {
+			_, _, err := f.three.getFrom(t.Context(), f.three.members[1], fmt.Sprint("answers/1/", i))
+			if isConfirmed && err != nil || i < 4 && !isConfirmed {
+				t.Errorf("file %d: confirmed %v, and in the second store: %v", i, isConfirmed, err)
+			}
+		}
+	})
 }
 
 func TestAVaultThatLosesItsFirstStoreWhileItGrowsIsFilledFromTheNodes(t *testing.T) {
-	f, _ := growingFolders(t)
-	expect(t, "growing", f.three.grow(t.Context()), nil)
-	f.empty(0)
-	f.catchUp()
-	if f.expectWhole("one"); f.backfills == 0 {
-		t.Error("the files that only the first store had were given up")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f, first, _ := growingDistant(t)
+		expect(t, "growing", f.three.grow(t.Context()), nil)
+		for _, name := range namesIn(t, first, "") {
+			expect(t, "emptying", first.Delete(t.Context(), name), nil)
+		}
+		if f.catchUp(); f.backfills == 0 {
+			t.Error("the files that only the first store had were given up")
+		}
+	})
 }
 
 // failingStore fails for good at its first swap of some file.
@@ -75,10 +97,11 @@ func TestGrowthGoesOnWithoutANewStoreThatFails(t *testing.T) {
 	for _, store := range []int{1, 2} {
 		for _, suffix := range []string{"/record", labelName} {
 			t.Run(fmt.Sprint(store, suffix), func(t *testing.T) {
-				f, _ := growingFolders(t)
-				m := f.three.members[store]
-				m.plain = failingStore{m.plain, suffix, sync.OnceFunc(func() { f.takeDown(store) })}
-				m.common.Store = m.plain
+				f := growingFolders(t)
+				stores := []Store{newFolder(f.paths[0]), newFolder(f.paths[1]), newFolder(f.paths[2])}
+				stores[store] = failingStore{stores[store], suffix, sync.OnceFunc(func() { f.takeDown(store) })}
+				f.Vault = newVault(stores, "", keyOf(1))
+				f.conditions()
 				_ = f.three.grow(t.Context()) // which names that store
 				f.Vault = f.open()
 				f.write("two")
@@ -93,7 +116,7 @@ func TestGrowthGoesOnWithoutANewStoreThatFails(t *testing.T) {
 }
 
 func TestTheFirstStoreServesAndRestoresIfBothNewOnesFailWhileTheyAreFilled(t *testing.T) {
-	f, _ := growingFolders(t)
+	f := growingFolders(t)
 	ctx, putBack := t.Context(), f.backUp(0)
 	f.takeDown(1)
 	f.takeDown(2)
