@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -40,7 +39,7 @@ func growingDistant(t *testing.T) (_ *folders, first *Memory, alone *Vault) {
 }
 
 func TestANewStoreIsJoiningUntilItHasTheLastFilesOfTheFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onOneThread(t, func(t *testing.T) {
 		f, first, alone := growingDistant(t)
 		var confirmed [20]bool
 		var writers sync.WaitGroup
@@ -66,7 +65,7 @@ func TestANewStoreIsJoiningUntilItHasTheLastFilesOfTheFirst(t *testing.T) {
 }
 
 func TestAVaultThatLosesItsFirstStoreWhileItGrowsIsFilledFromTheNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onOneThread(t, func(t *testing.T) {
 		f, first, _ := growingDistant(t)
 		expect(t, "growing", f.three.grow(t.Context()), nil)
 		for _, name := range namesIn(t, first, "") {

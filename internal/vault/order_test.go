@@ -3,7 +3,6 @@ package vault
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -37,7 +36,7 @@ func foundDistant(t *testing.T, putTimes ...time.Duration) *Vault {
 }
 
 func TestADeletionDoesNotOvertakeAWriteToASlowStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onOneThread(t, func(t *testing.T) {
 		v := foundDistant(t, 0, 0, 8*time.Second)
 		expect(t, "writing", v.Put(t.Context(), "segments/1/a", nil), nil)
 		expect(t, "deleting", v.Delete(t.Context(), "segments/1/a"), nil)
@@ -49,7 +48,7 @@ func TestADeletionDoesNotOvertakeAWriteToASlowStore(t *testing.T) {
 }
 
 func TestAWriteThatItsCallerGivesUpStillReachesEachStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onOneThread(t, func(t *testing.T) {
 		v := foundDistant(t, 0, 8*time.Second, 8*time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

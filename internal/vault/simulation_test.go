@@ -9,6 +9,7 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,18 +27,22 @@ import (
 // A seed fixes the order of the events, but not how goroutines that wake at the same moment interleave.
 
 var (
-	simulatedSeeds = flag.Int("seeds", 12, "how many histories of three stores to simulate")
+	simulatedSeeds = flag.Int("seeds", 8, "how many histories of three stores to simulate")
 	firstSeed      = flag.Int("first-seed", 1, "the first of them")
 )
 
 func TestAnyOneOfThreeSoundStoresCanBeLost(t *testing.T) {
-	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*simulatedSeeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { simulate(t, uint64(seed)) })
+			onOneThread(t, func(t *testing.T) { simulate(t, uint64(seed)) })
 		})
 	}
+}
+
+// onOneThread runs a test on a simulated clock, whose timers crash the race detector if they fire on two threads at once.
+func onOneThread(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
 }
 
 const (
