@@ -20,7 +20,8 @@ Release 0.6.0 copied the first store's files twice, changed its label, and gave 
 The label therefore changed later than `LeaseTime` before the file was there. Step 4 lists the first store at least `LeaseTime` after it saw the changed label, and so after the file was there.
 This needs only that clocks run at about the same rate. A node reads the label every second anyway, so a write makes no extra call, except in a cluster of over 40 nodes.
 
-**One new store may count without the other.** All three cells start as the same copy, so a store that gets it late is only a slow acceptor. A store is given the copy only while the first store's cell is untouched. Otherwise it is revived from both others, like any lost store.
+**One new store may count without the other.** All three cells start as the same copy, so a store that gets it late is only a slow acceptor. A later cell of the first store will do too, since a store that has promised nothing may accept any proposal that was made.
+That holds only if nothing has counted in its place. So its label must be the very one that the first store's label names, and no cell may have seen it write. Otherwise it is revived from both others, like any lost store.
 
 **In step 1, the first store needs no witness.** Its label alone could be from a backup, so a process used to need a new store's word that the growth was unfinished. If both had failed, no node could start and nothing could be restored.
 The leader now leaves a note in the first store before it copies. Only a backup from during the copying has both the old label and that note. Nodes catch such a backup as they catch any old vault of one, and a restore needs `--without-store`.
@@ -41,3 +42,6 @@ So the loss of *both* new stores from step 2 on is the loss of two of three, as 
 `TestAnyOneOfThreeSoundStoresCanBeLost` runs real `Vault`s on simulated stores and a simulated clock. Two processes write files and records while a vault grows, and then through six faults: a store is down, emptied, rolled back or replaced, and processes die.
 One call in a hundred fails, one is slow, one write lands up to 15 seconds after it has failed, and one lands twice. Whenever both processes call all stores sound, each two stores must have every confirmed file and record.
 A seed fixes the events, but not the order of goroutines that wake together, so a failure may need a few runs to repeat.
+
+Of the first 700 seeds, none lost anything, and four got stuck. In one, a label of a failed order landed late, and each repeat of the order took it for that of a rebuilt vault. Such a label is now replaced.
+In three, one new store had been left behind by a passing fault, and the other then failed for good. The label's write is now repeated, and a store may join late. But if its revival has begun, that is the loss of two stores, which the simulation no longer causes.

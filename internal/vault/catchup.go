@@ -207,9 +207,9 @@ func (m *member) labelAsLost(ctx context.Context, model storeLabel, replaces boo
 	return m.writeLabel(ctx, tag, model)
 }
 
-// isLeftOver reports whether a store has the label of another place, from a growth that was refused. It then has nothing of its own.
+// isLeftOver reports whether a store has the label of another place or time, from a growth that was refused. It then has nothing of its own.
 func isLeftOver(label storeLabel, fault error) bool {
-	return errors.Is(fault, errOtherPlace) && label.Joins && label.Life == 0
+	return (errors.Is(fault, errOtherPlace) || fault == errRebuilt) && label.Joins && label.Life == 0
 }
 
 // fill catches up a store that is behind. It deletes nothing, since only a file's owner knows whether a lone copy is needed.

@@ -128,6 +128,7 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 	}
 	if first := kept.seen[0]; first.err == nil && first.label.isAlone && !now.hasGrown {
 		model = storeLabel{Vault: first.label.Vault, Born: cmp.Or(now.born, first.growsTo, time.Now().UnixNano()), Joins: true}
+		model.Joiners[1], model.Joiners[2] = mathrand.Uint64(), mathrand.Uint64()
 	} else if err := kept.lacksMajority(); err != nil {
 		return err
 	}
@@ -139,8 +140,9 @@ func (t *trio) enrolNew(ctx context.Context, isNew func(store int) bool) error {
 			}
 		}
 		// A new store that has a label may be a copy of the one that it replaces, and the two must never both count.
-		if errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) || isLeftOver(now.seen[m.index].label, fault) || fault == nil && isNew(m.index) {
-			return errIfSame(m.enrol(ctx, model, isNew(m.index)))
+		replaces := isLeftOver(now.seen[m.index].label, fault) || fault == nil && isNew(m.index)
+		if replaces || errors.Is(fault, ErrNoLabel) || errors.Is(fault, fs.ErrNotExist) {
+			return errIfSame(m.enrol(ctx, model, replaces || isNew(m.index)))
 		}
 		if now.isAlone() && m.index > 0 && !isNew(m.index) { // so that both can be replaced, one after the other
 			return nil
@@ -191,14 +193,19 @@ func (t *trio) endSoleStore(ctx context.Context) error {
 	label := storeLabel{Vault: old.Vault, Born: now.born, Life: foundingLife}
 	for store, m := range t.members {
 		label.Lives[store], label.Mounts[store], label.Lags[store].Wanted = foundingLife, m.mountPoint(), 1
+		label.Joiners[store] = now.seen[store].label.Joiners[store]
 	}
 	return t.members[0].writeLabel(ctx, tag, label)
 }
 
-// awaitsRecords reports whether a store is in reach, and has been given only files of a vault of one.
+// hasOnlyFiles reports whether a label is still the one with which its store was to join a vault of one.
+func (l storeLabel) hasOnlyFiles() bool { return l.Joins && l.Lives == [register.Stores]uint64{} }
+
+// awaitsRecords reports whether a store is in reach, and nothing has ever counted in its place.
 func (s *standing) awaitsRecords(store int) bool {
 	label := s.seen[store].label
-	return s.unreachable(store) == nil && label.Joins && label.Life == 0 && s.lives[store] <= foundingLife
+	isExpected := label.Joiners[store] == s.seen[0].label.Joiners[store] && s.lives[store] <= foundingLife
+	return s.unreachable(store) == nil && label.hasOnlyFiles() && isExpected
 }
 
 // isHalfGrown reports whether the first store is no longer a vault alone, and no other counts yet.
@@ -209,9 +216,9 @@ func (s *standing) isHalfGrown() bool {
 // joinPatience is how long jobs stay paused for the slower of two new stores. It is then revived like a lost one.
 const joinPatience = 2 * time.Second
 
-var errRecordsMoved = errors.New("the records have changed since the vault grew, so it must catch up from both other stores")
+var errHasCounted = errors.New("it has counted before, and was rolled back, so it must catch up from both other stores")
 
-// shareRecords lets the new stores count. Any process may do it, again and at once: no register changes until a second store counts.
+// shareRecords lets the new stores count. Any process may do it, again and at once.
 func (t *trio) shareRecords(ctx context.Context) error {
 	now := t.now()
 	t, err := t.withStoredKeys(ctx)
@@ -237,17 +244,19 @@ func (t *trio) shareRecords(ctx context.Context) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, labelTimeout)
 		defer cancel()
-		_, err := m.editLabel(ctx, now.born, func(label *storeLabel) {
-			if label.Joins && label.Life == 0 && label.Lives[m.index] <= foundingLife {
-				*label = now.seen[0].label
-				label.Life, label.Joins = foundingLife, true
-			}
+		return repeat(ctx, patientTries, func() error {
+			_, err := m.editLabel(ctx, now.born, func(label *storeLabel) {
+				if label.hasOnlyFiles() {
+					*label = now.seen[0].label
+					label.Life, label.Joins = foundingLife, true
+				}
+			})
+			return err
 		})
-		return err
 	})
 }
 
-// giveRecords copies the first store's cells to a new one, provided that nobody has written to them yet.
+// giveRecords copies the first store's cells to a new one, as if it had been sent each message that the first one got.
 func (t *trio) giveRecords(ctx context.Context, now standing, m *member) error {
 	if !now.awaitsRecords(m.index) {
 		return now.unusable(m.index)
@@ -259,9 +268,11 @@ func (t *trio) giveRecords(ctx context.Context, now standing, m *member) error {
 		if err != nil {
 			return err
 		}
-		if cell.Marks != firstCell(nil).Marks {
-			return errRecordsMoved
+		copied := firstCell(nil).Marks[m.index]
+		if mark := cell.Marks[m.index]; mark.Life > copied.Life || mark.Writes > copied.Writes {
+			return errHasCounted
 		}
+		cell.Marks[m.index] = copied
 		if _, err := t.swapCell(ctx, m, name, Absent, cell); !errors.Is(err, ErrChanged) {
 			return err
 		}

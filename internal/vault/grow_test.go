@@ -144,3 +144,12 @@ func TestTheFirstStoreServesAndRestoresIfBothNewOnesFailWhileTheyAreFilled(t *te
 		t.Error("a backup from before the growth passes for the vault")
 	}
 }
+
+func TestAnOrderToGrowCanBeRepeatedAfterLabelsOfTwoTimesHaveLanded(t *testing.T) {
+	onOneThread(t, func(t *testing.T) {
+		f, _, _ := growingDistant(t)
+		must(f.three.members[2].editLabel(t.Context(), f.three.now().born, func(label *storeLabel) { label.Born++ }))
+		f.enrolTwo()
+		f.catchUp()
+	})
+}

@@ -36,6 +36,8 @@ type storeLabel struct {
 	// Joins is set on the two stores that a vault of one is growing to, until they have all its files.
 	// They count from when they have its records, and so a Life.
 	Joins bool
+	// Joiners has a random number for each of those two, which tells it from a store that was given its place.
+	Joiners [register.Stores]uint64 `json:",omitzero"`
 	// isAlone says that the file is the label of a vault of one store, which has only the ID.
 	isAlone bool
 }

@@ -374,13 +374,20 @@ func (w *world) strike(store int, files map[string][]byte) {
 	w.await("a notice", func() bool { return !w.allAre(Sound, Behind, Joins, Down) })
 }
 
+func (w *world) counts(store int) bool {
+	label, _, _ := readLabel(w.t.Context(), encrypted{w.stores[store].Memory, firstKey(keyOf(1).first)}, "")
+	return label.Life > 0
+}
+
 func (w *world) grow() {
 	w.note("the vault grows")
 	w.change(func(store int) bool { return store > 0 })
 	switch w.events.below(4) {
 	case 0: // a new store fails for good at any step
 		time.Sleep(w.events.upTo(4 * time.Second))
-		w.replace(1 + w.events.below(2))
+		store := 1 + w.events.below(2)
+		w.await("a moment with no other store lost", func() bool { return !w.counts(store) || w.counts(3-store) })
+		w.replace(store)
 	case 1: // the first is lost as soon as the status says that it may be
 		w.await("growth", func() bool { return w.allAre(Sound, Behind) })
 		w.strike(0, map[string][]byte{})
