@@ -32,7 +32,6 @@ type s3Store struct {
 	// keepsVersions says that the last write got a version's ID, and saidVersioned that this store has written versionedName.
 	keepsVersions, saidVersioned atomic.Bool
 	hasHidden                    *atomic.Bool // the transport's
-	lacksParts                   atomic.Bool  // the store takes no file in parts
 }
 
 func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
@@ -68,18 +67,10 @@ func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	if isLarge := len(data) > s.partBytes; isLarge || isGuarded(ctx) && len(data) > 0 && !s.lacksParts.Load() {
-		err := errDraftGone
-		for errors.Is(err, errDraftGone) {
-			err = s.putInParts(ctx, name, data)
-		}
-		if isLarge || !errors.Is(err, errNoParts) {
+	for len(data) > s.partBytes {
+		if err := s.putInParts(ctx, name, data); !errors.Is(err, errDraftGone) {
 			return err
 		}
-		s.lacksParts.Store(true)
-	}
-	if err := passGuard(ctx); err != nil {
-		return err
 	}
 	_, err := s.put(ctx, name, data, minio.PutObjectOptions{})
 	return err

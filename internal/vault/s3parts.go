@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -17,21 +16,16 @@ import (
 
 // S3 takes at most 5 GiB in one request. It keeps the parts of an unfinished upload for good, and not every store
 // can list those. So each upload has a draft, which holds its ID, and whose deletion aborts it.
-// A Guarded file goes this way at any size, since nothing else can stop a request that has yet to arrive.
 
 const (
 	defaultPartBytes = 1 << 30
 	abortTimeout     = 10 * time.Second
 )
 
-var errNoParts = errors.New("the vault's S3 bucket takes no file in parts")
-
 // putInParts fails with errDraftGone if somebody deletes its draft.
 func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) (err error) {
 	upload, err := s.client.NewMultipartUpload(ctx, s.name, s.prefix+name, minio.PutObjectOptions{ServerSideEncryption: s.encryption})
-	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed {
-		return errNoParts
-	} else if err != nil {
+	if err != nil {
 		return translate(err)
 	}
 	draft := Drafts + rand.Text() + "/" + name

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -48,6 +49,12 @@ func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // send gives net/http a body that it knows to be in memory, since it sends the headers of any other ahead.
 func (t s3Transport) send(request *http.Request) (*http.Response, error) {
+	isSwap := request.Header.Get("If-Match") != "" || request.Header.Get("If-None-Match") != ""
+	if isGuarded(request.Context()) && request.ContentLength > 0 && !isSwap {
+		guarded := *request
+		guarded.Body = &guardedBody{request.Body, request.Context(), request.ContentLength}
+		return t.Transport.RoundTrip(&guarded)
+	}
 	if request.ContentLength <= 0 || request.ContentLength > wholeWriteBytes {
 		return t.Transport.RoundTrip(request)
 	}
@@ -59,4 +66,25 @@ func (t s3Transport) send(request *http.Request) (*http.Response, error) {
 	whole := *request
 	whole.Body = io.NopCloser(bytes.NewReader(body))
 	return t.Transport.RoundTrip(&whole)
+}
+
+// A guardedBody passes its context's guard after the request's headers have left, and only then gives its last byte. So a process
+// that is paused before the guard fails it, and one that is paused for long after it finds that the store has closed the connection.
+type guardedBody struct {
+	io.ReadCloser
+	ctx       context.Context
+	leftBytes int64
+}
+
+func (b *guardedBody) Read(into []byte) (int, error) {
+	if b.leftBytes > 1 {
+		into = into[:min(int64(len(into)), b.leftBytes-1)]
+	} else if b.leftBytes == 1 {
+		if err := passGuard(b.ctx); err != nil {
+			return 0, err
+		}
+	}
+	count, err := b.ReadCloser.Read(into)
+	b.leftBytes -= int64(count)
+	return count, err
 }

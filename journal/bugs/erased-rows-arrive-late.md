@@ -6,10 +6,20 @@
 |---|---|---|---|---|
 | `erased-rows-reach-the-vault-after-complete` | A slow upload of a backfill landed after "Complete", and stayed for an hour. | The erasure waited for tasks, and that copy was none. | Each copy is a task, and does not begin if rows were purged since its list was made. | `TestAnErasureWaitsForAFileThatIsBeingCopiedToTheVault` |
 | `slow-store-keeps-erased-rows-for-an-hour` | A slow third store got a file after its deletion. The erasure stayed incomplete for an hour. | A deletion overtook the write, and only a restored cluster looked for files that came back. | A process's deletion waits for its writes of that name, store by store. Every listing of the rows, each 30 seconds, has any dead file deleted. | `TestADeletionDoesNotOvertakeAWriteToASlowStore`, `TestAListingFindsAFileThatWasOverwrittenOrHasComeBack` |
-| A paused old machine | It outlived a restore, woke after an erasure, and finished its upload to S3. | A single request can't be called back. | Rows go as a multipart upload with a draft, and the fence is checked once the draft exists. An erasure aborts every draft's upload. | `TestAGuardedWriteThatIsPausedOnItsWayToS3LeavesNothing` |
+| A paused old machine | It outlived a restore, woke after an erasure, and finished its upload to S3. | It looked for a restore only before the upload. | It looks again before it sends the last byte. If it is paused for long after that, the store has closed the connection. | `TestAGuardedWriteThatIsPausedOnItsWayToS3LeavesNothing` |
 | Versioning that no write saw | The erasure was complete, though old versions were left that the nodes may not list. | Only a write's reply was examined for a version. | A version outlives its file only if the write or the deletion met versioning, and both replies now leave the note. The bucket's own setting counts too, if the nodes may read it. | `TestVersionsThatNoWriteHasShownAndNoNodeMayListHoldUpAnErasure` |
 
-**Cost.** A file of rows takes five calls to S3 in place of one. Loading 200,000 rows of 29 days into three nodes with a local MinIO took a median of 0.72 s, and 0.60 s with 0.6.0, in 12 loads each on a busy machine.
-Records and answers, which jobs wait for, still take one.
+**Cost.** A small file of rows leaves in two packets. No call is added.
 
-**What is left.** A store that answers a multipart upload with 501 or 405 gets single requests, as before. A paused machine's file can then still arrive, and is deleted as any dead file is.
+## What is left, and the fix that failed
+
+A request that has wholly left an old machine can still land late, if a proxy holds it through a restore and an erasure. `TestKnownAGuardedWriteThatAProxyHoldsBackLands` shows that. The same goes for a pause just before the last byte, at a store that never times a request out.
+
+Only a multipart upload can be called back. So every file of rows was first sent as one, with a draft that an erasure aborts. That closed the case on MinIO, but took five calls in place of one.
+
+| | With drafts | With single requests |
+|---|---|---|
+| A load of 200,000 rows into one local MinIO, median of 12 | 0.72 s | 0.60 s, with 0.6.0 |
+| `test/together` with three stores, at a load of 170 to 220 on 32 cores | 64 loads in 11 minutes | 333 loads in 8 minutes |
+
+Merges fell behind, and the test failed, in both runs with drafts. At that load it also failed in the one run without them. By reading, the pacer also takes four round trips to a distant store for queueing, and would slow to one upload at a time. So the drafts were taken out again.
