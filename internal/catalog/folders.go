@@ -107,6 +107,9 @@ func (d *Dataset) IsAmidFolder(days day.Range, version uint64, tables func() []u
 // noteFolder records what a load leaves unfinished.
 func (d *Dataset) noteFolder(load Load) {
 	left := d.Unfinished.after(load)
+	if d.Retired != nil && load.Later != nil { // a held load may have named days that are retired by now
+		left = left.after(Load{Days: day.Range{First: d.Oldest, Last: *d.Retired}, Delivery: Delivery{Kind: bucket.Retire}})
+	}
 	if slices.ContainsFunc(d.Unfinished, func(t laterTable) bool { return !slices.Contains(left, t) }) {
 		d.lastFinishing = load.Version
 	}

@@ -43,3 +43,12 @@ func TestOnlyALoadOfItsDaysFinishesAFoldersTable(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderWaitsForNoRetiredDay(t *testing.T) {
+	d := new(Dataset)
+	d.Schema, d.Retired = &schema.Dataset{Tables: []*schema.Schema{{Name: "visits"}, {Name: "labs"}}}, new(day.Day(18))
+	d.noteFolder(Load{Delivery: Delivery{Later: LaterTables{{table: 1, days: day.Range{First: 10, Last: 20}}}}})
+	if left := fmt.Sprint(d.StoppedFolders(time.Unix(61, 0))); left != "[labs for 1970-01-20 to 1970-01-21]" {
+		t.Errorf("it waits for %s", left)
+	}
+}

@@ -74,7 +74,7 @@ func HeldLoads(dataset *catalog.Dataset) apitypes.HeldLoadList {
 			Number: held.Version, Source: held.SourceName, User: held.Steward, Table: dataset.Schema.Tables[held.Table].Name, Kind: kindNames[held.Kind],
 			Received: held.Received.UTC(), Stop: apitypes.Reason{Code: held.Reason.Code, Message: held.Reason.Message},
 		}
-		if days := cmp.Or(held.Load.Received, &held.Days); !held.IsUndated() {
+		if days := cmp.Or(held.Load.Received, &held.Days).Intersect(held.Days); !held.IsUndated() {
 			described.From, described.To = &days.First, &days.Last
 		}
 		if err := held.CheckAcceptable(dataset); err != nil {
