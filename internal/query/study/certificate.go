@@ -67,7 +67,7 @@ func (m *model) certify(passes []Noisy) *certificate {
 	cert := &certificate{fit: f, straight: c.inverse(f.score, c.edge)}
 	if m.ratio != "" {
 		cert.meanDecay = 1
-		cert.curving = c.total * square(c.spreadOf(cert.straight)) / float64(2*len(m.terms))
+		cert.curving = c.total * square(cert.spreadOfStep()) / float64(2*len(m.terms))
 	}
 	isSettled := isMeasurable(estimate{value: f.freedom(), noise: f.patients.noise}) && (m.ratio == "" || m.isSettled(cert))
 	for j := 1; j < len(m.terms); j++ {
@@ -91,12 +91,20 @@ func (m *model) certify(passes []Noisy) *certificate {
 	return cert
 }
 
+// spreadOfStep returns the variance of the straight step in the predictor. It is cut along each axis, since noise alone makes it long where there is next to nobody.
+func (cert *certificate) spreadOfStep() (variance float64) {
+	for _, a := range cert.curvature.axes {
+		variance += float64(max(a.value, 0) * min(square(dot(a.direction, cert.straight[1:])), square(cert.length)))
+	}
+	return variance / cert.curvature.total
+}
+
 // isSettled reports whether the outcomes as a whole stand clear of the noise, and the step moves the usual patient's predictor only a little.
 func (m *model) isSettled(cert *certificate) bool {
 	const mostMove = 0.7
 	c := &cert.curvature
 	meanMove := math.Abs(cert.meanOf(cert.straight)) + Deviations*math.Sqrt(cert.noise)/(c.constant*c.total)
-	if !(c.total > 1 && meanMove < mostMove && c.spreadOf(cert.straight) < square(mostMove)) {
+	if !(c.total > 1 && meanMove < mostMove && cert.spreadOfStep() < square(mostMove)) {
 		return false
 	}
 	// The steeper a logistic curve is, the fewer patients it leaves undecided. So the whole predictor's scale must stand clear of the noise too.

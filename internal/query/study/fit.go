@@ -200,9 +200,9 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	}
 
 	// A step is short along an axis whose curvature is lost in the noise, or along which noise would throw it far, and leaves the rest to later ones.
-	// The last is whole, or it would shrink every effect.
+	// The last is whole, or it would shrink every effect. That is the certificate's, except under release 0.6.0.
 	const mostNoise = 0.2 // in the predictor, for each deviation of a term
-	least, isLast := max(c.edge, c.reach, math.Sqrt(part*noise)/(mostNoise*f.length)), 1+number == closingPass-1
+	least, isLast := max(c.edge, c.reach, math.Sqrt(part*noise)/(mostNoise*f.length)), m.is060 && number == len(m.scoreWeights)-1
 	if isLast {
 		least = c.edge
 	}
@@ -232,6 +232,9 @@ func (m *model) restrain(f *fit, step []float64) {
 	mostForTest := 6.0         // in the predictor, before the step is bent
 	if m.is060 {
 		mostForTest = 2
+	} else { // the constant made up for each whole step, so it must follow what is cut
+		meanMove := f.meanOf(step)
+		defer func() { step[0] += (meanMove - f.meanOf(step)) / f.curvature.constant }()
 	}
 	ofNumbers := make([]float64, len(step))
 	for j, t := range m.terms {

@@ -70,7 +70,7 @@ func (p *patients) vector(pass study.Pass, row study.Row) []float64 {
 	totals, isRead := make([]int64, pass.Cells*pass.Measures()), make([]bool, pass.Measures())
 	row.Weigh(func(_, total int, _ int64) { isRead[total%len(isRead)] = true })
 
-	// Only a pass of one cell has partial sums. If all patients are in it, those of packed tests come from crossings.
+	// If all patients are in one cell, the partial sums of packed tests come from crossings.
 	isOneCell := cell.isConstant && cell.low == 0
 	crossings, crossingOf, unpacked := map[crossing]*[packKinds][packKinds]int64{}, map[int]crossing{}, []int(nil)
 	testsOf := func(partial study.PartialSum) (first, last *value) {
@@ -103,7 +103,9 @@ func (p *patients) vector(pass study.Pass, row study.Row) []float64 {
 		for _, i := range unpacked {
 			first, last := testsOf(pass.Partial[i])
 			for patient, amount := range values[pass.Partial[i].Value].block {
-				totals[pass.Total(0, len(values)+i)] += truth(places[patient] >= 0) * amount * first.block[patient] * last.block[patient]
+				if first.block[patient] != 0 && places[patient] >= 0 {
+					totals[places[patient]+1+len(values)+i] += amount * last.block[patient]
+				}
 			}
 		}
 		for c, sums := range crossings {
