@@ -98,7 +98,7 @@ func try(t *testing.T, statistic string, number int) (records [len(familyCosts)]
 	return records
 }
 
-// The manual's figures are those of -worlds 60 -cohorts 50.
+// The manual's figures are those of -worlds 30 -cohorts 20.
 func TestIntervalsHoldInAFamilyOfHardWorlds(t *testing.T) {
 	t.Parallel()
 	for _, statistic := range slices.Sorted(maps.Keys(questions)) {

@@ -188,3 +188,33 @@ func TestStrataKeepTheirDeclaredOrder(t *testing.T) {
 		t.Errorf("the first is %s, and the standardised rate %v", first, result.At(1, "rate").Value.Float())
 	}
 }
+
+// scoredArms have a drug that does nothing. A disease confounds it, or decides it if isDecided.
+func scoredArms(score func(sick float64) float64, isDecided bool) hardCohort {
+	return hardCohort{statistic: "adjusted_effect", patient: func(d dice) []float64 {
+		sick := d.chance(0.3)
+		drug := d.odds(sick - 0.5)
+		if isDecided {
+			drug = sick
+		}
+		return append([]float64{score(sick), drug}, d.until(0.2*math.Exp(sick), 365)...)
+	}, columns: columns(numberAs("log_odds", "score", -9, 9), testAs("treatment", "drug"), daysColumn, eventColumn)}
+}
+
+func TestAGivenScoreWhoseArmsDoNotOverlapGivesNoEffect(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 11))
+	call := scoredArms(func(sick float64) float64 { return 6*sick - 3 }, true).draw(20_000, random)
+	if got := call.Run(1, random, nil).At(0, "rate_ratio"); !got.Value.IsNull() {
+		t.Errorf("the ratio is from %v to %v", got.Low, got.High)
+	}
+}
+
+func TestKnownAnEffectCannotSeeThatAGivenScoreMisjudgedACovariate(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 12))
+	// A cheap fit could have given this score, in which noise has hidden the disease.
+	got := scoredArms(func(float64) float64 { return 0 }, false).draw(20_000, random).Run(1, random, nil).At(0, "rate_ratio")
+	if got.Low <= 1 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skipf("KNOWN BUG: a ratio of 1 is from %.2f to %.2f", got.Low, got.High)
+}

@@ -202,7 +202,7 @@ func (m *model) Row(earlier []Noisy) Row {
 	f := m.fitTo(earlier)
 	s, values, weight, predictor := m.predicted(f)
 	residual, curvature := m.fit(predictor, f.room, f.magnified, s)
-	if f.forExposure > 1 {
+	if m.mostExposure > 1 && !m.is060 {
 		curvature = times(curvature, number(f.forExposure))
 	}
 	weighted := s.let(m.weighted(weight, residual, -mostResidual, mostResidual), m.weighted(weight, curvature, 0, mostCurvature))

@@ -98,11 +98,12 @@ var questions = map[string]func(w world, population func(world) []person) questi
 		w.AlreadyHadIt = 0
 		return w.regression(usualAmount, amountByEffect, "glm(amount ~ %s, gaussian, d)", w.amountAs("outcome"))
 	},
-	"poisson_regression": func(w world, _ func(world) []person) question {
+	"poisson_regression": func(w world, population func(world) []person) question {
 		outcome := eventAs("outcome")
 		if w.Hazard, w.BySick = "constant", min(w.BySick, -2.5*w.ByAge-max(0, w.ByDrug)-math.Log(w.dailyHazard())); w.CountsEvents {
 			w.BySick, w.ByDrug = min(w.BySick, 2), min(w.ByDrug, 0.7)
-			outcome = worldColumn{numberAs("outcome", "event", 0, int64(min(1000, 10+2000*w.Risk))), func(p person) int64 { return p.count }}
+			most := slices.MaxFunc(population(w), func(a, b person) int { return int(a.count - b.count) }).count
+			outcome = worldColumn{numberAs("outcome", "event", 0, min(1000, 2*most)), func(p person) int64 { return p.count }}
 		}
 		return w.regression(math.Log(365.25*w.dailyHazard()), 1, "glm(event ~ %s, quasipoisson, subset(d, days > 0), offset = log(days / 365.25))", outcome, w.time())
 	},
