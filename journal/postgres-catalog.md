@@ -38,7 +38,7 @@ It was refused for a chart with no time range, for "Current month", which ends o
 ## Views in a transaction
 
 Refusing `CREATE VIEW` after `BEGIN` would shut out psycopg, which always sends that. Saving at once and restoring on `ROLLBACK` would keep the view if the node died.
-So a change is a draft, and `COMMIT` replays the statements. Several are not one entry of the catalog, so an outage can part them.
+So a change is a draft, and `COMMIT` replays the statements. They are [one entry of the catalog](a-connections-meaning.md).
 
 ## Arguments
 

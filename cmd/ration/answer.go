@@ -71,8 +71,8 @@ func printAnswer(w io.Writer, job *client.Job, price *client.Price) {
 	var noisy []int
 	for c := range job.Columns {
 		if !isNoisy(job, c) {
-			for r, row := range job.Rows {
-				rows[r][c] = cellText(row[c], "NULL")
+			for r := range job.Rows {
+				rows[r][c] = keyText(job, r, c)
 			}
 			continue
 		}
@@ -181,7 +181,11 @@ func describeEstimate(cell any, interval *client.Interval) (value, margin string
 		return value, fmt.Sprintf("[%s, %s]", cmp.Or(interval[0], "-∞"), cmp.Or(interval[1], "∞"))
 	}
 	given := max(decimals(e.value), decimals(e.low), decimals(e.high))
-	places := int(min(max(math.Ceil(1-math.Log10((e.high-e.low)/2)), 0), float64(given)))
+	finest := (e.high - e.low) / 2
+	if e.low >= 0 && e.value > 0 && e.high-e.value > 1.5*(e.value-e.low) { // as for a ratio, whose width says little about the digits that matter
+		finest = min(finest, cmp.Or(e.low, e.value))
+	}
+	places := int(min(max(math.Ceil(1-math.Log10(finest)), 0), float64(given)))
 	if given > 0 { // an integer keeps its text, which may have more digits than a float
 		value = strconv.FormatFloat(e.value, 'f', places, 64)
 	}

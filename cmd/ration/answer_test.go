@@ -55,6 +55,8 @@ func TestAnEstimateShowsOnlyMeaningfulDigits(t *testing.T) {
 		{json.Number("1540.27"), client.Interval{"1527.1", "1553.4"}, "1540 ± 14"},
 		{json.Number("10"), client.Interval{"-0.04", "30.48"}, "10 [-1, 31]"},
 		{json.Number("25.2"), client.Interval{"23.484", "27.429"}, "25.2 [23.4, 27.5]"},
+		{json.Number("3.174"), client.Interval{"0.911", "25.29"}, "3.17 [0.91, 25.29]"},
+		{json.Number("0.412"), client.Interval{"0", "25.29"}, "0.41 [0.00, 25.29]"},
 		{json.Number("0.7"), client.Interval{"0", "1.4"}, "0.7 ± 0.7"},
 		{json.Number("1.25e-9"), client.Interval{"1e-9", "1.5e-9"}, "0.00000000125 ± 0.00000000025"},
 		{json.Number("9007199254740993"), client.Interval{"9007199254740993", "9007199254740993"}, "9007199254740993 ± 0"},
@@ -62,6 +64,23 @@ func TestAnEstimateShowsOnlyMeaningfulDigits(t *testing.T) {
 	} {
 		if value, margin := describeEstimate(test.cell, &test.interval); value+" "+margin != test.want {
 			t.Errorf("got %s %s, want %s", value, margin, test.want)
+		}
+	}
+}
+
+func TestAStatisticsKeysAreNotMisread(t *testing.T) {
+	for want, answer := range map[string]string{
+		"< 1e-20": `{"columns": ["coefficient", "p_value"], "rows": [[1, 0]]}`,
+		"0":       `{"columns": ["n", "p_value"], "rows": [[1, 0]]}`,
+		"(all) (all) NULL (all)": `{"columns": ["arm", "band", "standardised", "person_years"],
+			"rows": [["a", null, false, 1], ["a", null, true, 1], ["a", null, false, 1], [null, null, false, 1]]}`,
+	} {
+		job, texts := parseJob(t, answer), []string(nil)
+		for row := range job.Rows {
+			texts = append(texts, keyText(job, row, 1))
+		}
+		if got := strings.Join(texts, " "); got != want {
+			t.Errorf("got %s, want %s", got, want)
 		}
 	}
 }

@@ -180,3 +180,20 @@ func TestATransactionSeesOthersChangesAndCommitsWhole(t *testing.T) {
 		t.Errorf("the views were %q in the transaction, and are %q after it failed", inside, after)
 	}
 }
+
+func TestANodeThatIsCutOffDeniesNoName(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 1")
+	states := map[string]string{"SELECT COUNT(*) FROM visits JOIN absent USING (patient_id)": "42P01", count + "AND absent > 1": "42703"}
+	for sql, state := range states {
+		f.expect(c, sql, state)
+	}
+	f.Kill(2)
+	f.Kill(3)
+	for sql := range states {
+		if _, err := c.Exec(t.Context(), sql); stateOf(err) != "58000" {
+			t.Errorf("%s got %v", sql, err)
+		}
+	}
+}

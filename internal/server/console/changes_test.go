@@ -114,10 +114,14 @@ func TestChangesUnderAnOpenTab(t *testing.T) {
 		other.await(fmt.Sprintf(`document.querySelector("#sql").value === %q && location.hash === "#/query"`, sql))
 	})
 
-	for name, provoke := range map[string]string{"download": `document.querySelector("#csv").click()`, "focus": `dispatchEvent(new Event("focus"))`} {
+	for name, provoke := range map[string]string{
+		"download": `document.querySelector("#csv").click()`, "focus": `dispatchEvent(new Event("focus"))`, "pause": "0",
+		// It takes the card's name away, so that the check which follows a pause can't find it.
+		"new-chart": `(field.id = "", field.querySelector("select").dispatchEvent(new Event("change")))`,
+	} {
 		run("reads-an-answer-again-at-a-"+name, func(f *form, _ *gateway) {
-			column := map[string]string{"download": "sex", "focus": "region"}[name]
-			f.set("#sql", "SELECT "+column+", COUNT(*) FROM visits GROUP BY 1")
+			column := map[string]string{"download": "sex", "focus": "region", "pause": "sex", "new-chart": "region"}[name]
+			f.set("#sql", "SELECT "+column+", COUNT(*), COUNT(*) FILTER (WHERE age > 50) AS older FROM visits GROUP BY 1")
 			f.run()
 			f.expect("#price", "Ask again")
 			_, err := cluster.Admin.SetAccess(f.t.Context(), "visits", client.Rule{Column: column})

@@ -3,6 +3,8 @@ package console_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"ration/client"
 	"ration/internal/lab/synth"
 	"ration/internal/testing/clustertest"
@@ -21,6 +23,16 @@ func TestAMemberPaysFromAProjectUntilItEnds(t *testing.T) {
 	b.expect("#price", "of the reserve of statins")
 	b.run()
 	b.expect("#result", "of the reserve of statins")
+
+	b.click(`a[href="#/budget"]`)
+	b.expect(".figures", "is reserved for projects")
+	b.await(`/Left\s*(50|4\d(\.\d)?)%/.test(document.querySelector(".figures").innerText)`)
+	b.expect("#budget .u-legend", "Reserved for projects")
+
+	// This is what a link to another node has.
+	b.do(chromedp.Evaluate[chromedp.Void](`{ const { draft } = JSON.parse(sessionStorage.getItem("ration-work"));
+		location.hash = "#/query//" + encodeURIComponent(JSON.stringify({ ...draft, amount: "70" })); }`))
+	b.await(`document.querySelector("#amount")?.value === "70" && document.querySelector("#project").value === "statins"`)
 	cluster.Run("project", "end", "statins")
 	b.set("#amount", "50")
 	b.expect("#price", "The project statins ended")

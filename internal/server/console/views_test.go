@@ -56,13 +56,26 @@ func TestACohortIsImportedFromAtlas(t *testing.T) {
 	b.click("#atlas > summary")
 	b.set("#atlas-name", "Died")
 
-	for _, c := range [][2]string{{"Specimen", "needs the table specimen"}, {"Death", "Saved the views died and died_attrition"}} {
-		definition := fmt.Sprintf(`{"PrimaryCriteria": {"CriteriaList": [{%q: {}}]}}`, c[0])
+	save := func(domain, outcome string) {
+		definition := fmt.Sprintf(`{"PrimaryCriteria": {"CriteriaList": [{%q: {}}]}}`, domain)
 		b.onceVisible("#atlas-file", fmt.Sprintf(`((chosen) => (chosen.items.add(new File([%q], "cohort.json")), field.files = chosen.files))(new DataTransfer())`, definition))
 		b.click("#atlas-save")
-		b.expect("#atlas-outcome", c[1])
+		b.expect("#atlas-outcome", outcome)
 	}
-	if views, err := cluster.Admin.Views(t.Context()); len(views) != 2 {
-		t.Errorf("the views are %v, %v", views, err)
+	wantViews := func(count int) {
+		if views, err := cluster.Admin.Views(t.Context()); len(views) != count {
+			t.Errorf("the views are %v, %v", views, err)
+		}
 	}
+	save("Specimen", "needs the table specimen")
+	cluster.Run("query", "CREATE VIEW died_attrition AS SELECT person_id FROM death")
+	save("Death", "already a view named died_attrition")
+	wantViews(1)
+
+	b.set("#sql", "SELECT COUNT(*) FROM died")
+	b.expect("#sql-problem", "FROM must name a dataset")
+	b.click("#atlas-replace")
+	save("Death", "Saved the views died and died_attrition")
+	wantViews(2)
+	b.await(`!document.querySelector("#sql-problem").innerText.includes("FROM must name a dataset")`) // the price is read again
 }

@@ -1,17 +1,18 @@
 // One job: its answer, or why it has none.
 
-import { inConsoleWords, sleep } from "./api.js";
+import { get, inConsoleWords, sleep } from "./api.js";
 import { badge, button, download, el, fill, notice, select, table } from "./dom.js";
 import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
 import { paidPrice } from "./price.js";
-import { figuresOf } from "./study.js";
+import { figuresOf, keyTexts } from "./study.js";
 import { askLedger, cancelJob, retryMillis, whyUnreadable } from "./verdict.js";
 import { currentMark, ownCopiesOf, recall } from "./work.js";
 
 const mostRows = 1000;
 const resendMillis = 20000;
+const watchMillis = 10000;
 const tones = { answered: "good", waiting: "warn" };
 
 export const stateBadge = (state) => badge(tones[state] ?? "", state);
@@ -112,7 +113,25 @@ async function reread(shown, signal) {
   }
 }
 
-// recheckAnswer does that for the answer that a place shows, once a node can tell.
+// isReadable is reread, but fetches no answer while the catalog, which withdraws them, is as it was at the last time.
+async function isReadable(shown) {
+  const { version } = await get("/v1/catalog", undefined, 5).catch(() => ({}));
+  if (version !== undefined && version === shown.checkedAt) return true;
+  const stays = await reread(shown);
+  shown.checkedAt = version;
+  return stays;
+}
+
+// watchAnswers keeps checking any answer that is on show in a place, for as long as the page is open.
+export async function watchAnswers(place) {
+  for (;;) {
+    await sleep(watchMillis);
+    const shown = place.querySelector("#answer");
+    if (shown && !document.hidden) await isReadable(shown).catch(() => {});
+  }
+}
+
+// recheckAnswer does reread for the answer that a place shows, once a node can tell.
 export async function recheckAnswer(place, signal) {
   const shown = place.querySelector("#answer");
   while (shown?.isConnected) {
@@ -142,7 +161,7 @@ export function answerCard(job, dummy) {
   const problem = el("div.stack");
   // The analyst may have lost the right to read the answer since the page did.
   const save = (extension, content) => reread(shown).then(
-    (isReadable) => isReadable && fill(problem) && download(`${job.id}.${extension}`, content()),
+    (stays) => stays && fill(problem) && download(`${job.id}.${extension}`, content()),
     (error) => fill(problem, notice("bad", `Nothing was saved, since the answer can't be read again. ${error.message}`)));
 
   const cost = job.reused ? "An earlier answer, free" : `Charged ${describeCharge(job.charged, job)}`;
@@ -156,9 +175,23 @@ export function answerCard(job, dummy) {
     describeQuestion(sql, job),
     (job.notes ?? []).map((note) => notice("info", note)),
     picture,
-    answerTable(job, measures),
+    answerTable(job, keys, measures),
     job.rows.length > mostRows && el("p.muted.small", `The first ${number(mostRows)} of ${count(job.rows.length, "row")}. The CSV has them all.`),
     !dummy && el("p.muted.small", `${cost}. `, !job.reused && paidPrice(job.id), `Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
+  // The same holds when they choose another chart, or another page of one.
+  async function chooseChart(event) {
+    event.stopPropagation();
+    picture.hidden = true;
+    try {
+      if (!(await isReadable(shown))) return;
+      fill(problem);
+      picture.hidden = false;
+      event.target.onchange();
+    } catch (error) {
+      fill(problem, notice("bad", `Nothing was drawn, since the answer can't be read again. ${error.message}`));
+    }
+  }
+  if (!dummy) shown.addEventListener("change", chooseChart, { capture: true });
   return shown;
 }
 
@@ -174,11 +207,11 @@ const marksOf = (job) => [
   { rows: new Set(mayBeEmpty(job)), label: "may be empty", column: "may_be_empty" },
 ].filter((mark) => mark.rows.size > 0);
 
-function answerTable(job, measures) {
-  const marks = marksOf(job);
+function answerTable(job, keys, measures) {
+  const [marks, textOf] = [marksOf(job), keyTexts(job, keys)];
   const headers = job.columns.flatMap((name, index) => (measures.includes(index) ? [[name, "number"], ["95% interval", "muted"]] : [name]));
   const rows = job.rows.slice(0, mostRows).map((row, r) => {
-    const cells = row.flatMap((cell, index) => (measures.includes(index) ? estimate(cell, job.intervals[r][index]) : String(cell ?? "NULL")));
+    const cells = row.flatMap((cell, index) => (measures.includes(index) ? estimate(cell, job.intervals[r][index]) : textOf(r, index)));
     const badges = marks.filter((mark) => mark.rows.has(r)).flatMap((mark) => [" ", badge("warn", mark.label)]);
     if (badges.length > 0) cells[0] = [cells[0], ...badges];
     return cells;

@@ -1,7 +1,7 @@
 // Signing in, and the choice of page. A page is an async function of
 // { user, argument, handed, signal } that returns its content; signal aborts when the user leaves it.
 
-import { recheckAnswer } from "./answer.js";
+import { recheckAnswer, watchAnswers } from "./answer.js";
 import { currentToken, get, onRefusedToken, retryPauseMillis, signedIn, signIn, signOut } from "./api.js";
 import { budgetPage } from "./budget.js";
 import { clusterPage } from "./cluster.js";
@@ -108,6 +108,7 @@ onRefusedToken((failure) => {
 });
 addEventListener("hashchange", show);
 addEventListener("focus", () => recheckAnswer(main, visit.signal));
+watchAnswers(main);
 // The browser may keep a page that was left, and bring it back when somebody else has signed in.
 addEventListener("pagehide", clear);
 addEventListener("pageshow", show);

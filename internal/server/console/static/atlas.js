@@ -1,12 +1,12 @@
 // Save a cohort definition of OHDSI's ATLAS as two views.
 
-import { call, jobPath, newID } from "./api.js";
+import { call, changeViews } from "./api.js";
 import { button, el, fill, notice, select, showFailure } from "./dom.js";
-import { quotedName } from "./format.js";
+import { foldName, quotedName } from "./format.js";
 import { tablesOf } from "./schema.js";
 
-// atlasImport returns a form, or nothing unless some dataset has OMOP's tables.
-export function atlasImport(datasets, signal) {
+// atlasImport returns a form, or nothing unless some dataset has OMOP's tables. It calls changed after each try.
+export function atlasImport(datasets, changed, signal) {
   const names = datasets.filter((dataset) => tablesOf(dataset.schema).some((table) => table.name === "observation_period")).map(({ name }) => name);
   if (names.length === 0) return [];
   const dataset = select(names, undefined, { id: "atlas-dataset" });
@@ -16,12 +16,11 @@ export function atlasImport(datasets, signal) {
   const outcome = el("div.stack", { id: "atlas-outcome" });
 
   async function save() {
-    const [chosen, view, verb] = [dataset.value, name.value.trim().toLowerCase(), replace.checked ? "CREATE OR REPLACE" : "CREATE"];
+    const [chosen, view, verb] = [dataset.value, foldName(name.value.trim()), replace.checked ? "CREATE OR REPLACE" : "CREATE"];
     if (!view || file.files.length === 0) return fill(outcome, notice("bad", "Choose a file, and give the cohort a name."));
     const cohort = await call("POST", `/v1/datasets/${encodeURIComponent(chosen)}/atlas`, { body: { definition: await file.files[0].text() }, signal });
-    for (const [saved, sql] of [[view, cohort.sql], [`${view}_attrition`, cohort.attrition_sql]]) {
-      await call("PUT", jobPath(newID()), { body: { sql: `${verb} VIEW ${quotedName(chosen)}.${quotedName(saved)} AS\n${sql}` }, signal });
-    }
+    const create = (saved, sql) => `${verb} VIEW ${quotedName(chosen)}.${quotedName(saved)} AS\n${sql}`;
+    await changeViews([create(view, cohort.sql), create(`${view}_attrition`, cohort.attrition_sql)], signal).finally(changed);
     fill(outcome,
       notice("info", `Saved the views ${view} and ${view}_attrition.`),
       (cohort.notes ?? []).map((note) => notice("warn", note)),

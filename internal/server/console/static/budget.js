@@ -132,7 +132,8 @@ function figures(blocks, { cap: declared, unit }, ...more) {
   return el("div.figures",
     figure("Days in view", number(blocks.length), range({ from: blocks[0].day, to: blocks.at(-1).day })),
     figure("Cap on each day", `ρ = ${rough(cap)}`, `${stated} for ${unit.days_per_year ? "a year of a patient's history" : "one patient-day"}`),
-    figure("Left", percent(1 - mean((block) => Math.min(cap, block.spent + block.held))), `on average; ${percent(mean(locked))} of the cap unlocks later`),
+    figure("Left", percent(1 - mean((block) => Math.min(cap, block.spent + block.held + reserved(block)))),
+      `on average; ${percent(mean(locked))} of the cap unlocks later${hasReserves(blocks) ? `, and another ${percent(mean(reserved))} is reserved for projects` : ""}`),
     figure("Most spent", percent(fullest.spent / cap), `on ${fullest.day}; ${percent(mean((block) => block.spent))} on average`),
     more);
 }
@@ -140,8 +141,12 @@ function figures(blocks, { cap: declared, unit }, ...more) {
 // daysTable has the chart's numbers, for the keyboard and for narrow windows.
 function daysTable(blocks, hasShare) {
   const details = el("details", { id: "days" }, el("summary", "Each day's numbers"));
-  const headers = ["Day", ...["Spent", "Held", "Free", "Locked", "Open to you", ...(hasShare ? ["Wide"] : [])].map((title) => [`${title} (ρ)`, "number"])];
-  const row = (block) => [block.day, ...[block.spent, block.held, free(block), locked(block), block.available, ...(hasShare ? [block.wide ?? 0] : [])].map(rho)];
+  const columns = Object.entries({
+    Spent: (block) => block.spent, Held: (block) => block.held, Free: free, Locked: locked, Reserved: hasReserves(blocks) && reserved,
+    "Open to you": (block) => block.available, Wide: hasShare && ((block) => block.wide ?? 0),
+  }).filter(([, read]) => read);
+  const headers = ["Day", ...columns.map(([title]) => [`${title} (ρ)`, "number"])];
+  const row = (block) => [block.day, ...columns.map(([, read]) => rho(read(block)))];
   details.addEventListener("toggle", () => details.append(table(headers, blocks.map(row))), { once: true });
   return details;
 }
@@ -155,13 +160,16 @@ async function wholeExport(path, signal) {
 }
 
 const free = (block) => Math.max(0, block.unlocked - block.held - block.spent);
-const locked = (block) => block.cap - block.unlocked;
+const reserved = (block) => block.reserved ?? 0;
+const hasReserves = (blocks) => blocks.some(reserved);
+const locked = (block) => Math.max(0, block.cap - reserved(block) - block.unlocked);
 
 function blocksChart(blocks, zoomTo) {
   const cap = blocks[0].cap;
   // Each layer is filled from 0 to its top, and the later ones cover the earlier.
   const layers = [
-    { label: "Locked", fill: color("locked"), size: locked, top: (block) => block.cap },
+    ...(hasReserves(blocks) ? [{ label: "Reserved for projects", fill: color("reserved"), size: reserved, top: (block) => block.cap }] : []),
+    { label: "Locked", fill: color("locked"), size: locked, top: (block) => block.cap - reserved(block) },
     { label: "Unlocked and free", fill: color("free"), size: free, top: (block) => block.unlocked },
     { label: "Held", fill: color("held"), size: (block) => block.held, top: (block) => block.spent + block.held },
     { label: "Spent", fill: color("spent"), size: (block) => block.spent, top: (block) => block.spent },

@@ -14,6 +14,8 @@ export const rho = formatter({ maximumFractionDigits: 12, useGrouping: false });
 
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+// foldName reads a name as SQL does, which leaves other alphabets alone.
+export const foldName = (name) => name.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
 export const quotedName = (name) => `"${name.replaceAll('"', '""')}"`;
 export const quotedText = (text) => `'${text.replaceAll("'", "''")}'`;
 
@@ -37,7 +39,10 @@ export function duration(seconds) {
 export function estimate(value, interval) {
   const [low, high] = interval ?? [];
   const halfWidth = low == null || high == null ? 0 : (high - low) / 2;
-  const places = Math.max(Math.ceil(1 - Math.log10(halfWidth)), 0);
+  const placesFor = (size) => Math.ceil(1 - Math.log10(size));
+  // A ratio's interval reaches far above its value, so the width says little about the digits that matter.
+  const least = low >= 0 && value > 0 && high - value > 1.5 * (value - low) ? low || value : Infinity;
+  const places = Math.max(placesFor(halfWidth), placesFor(least), 0);
   const round = (x) => (places > 100 ? x : Number(x.toFixed(places)));
   const roundUp = (x) => (round(x) < x ? round(round(x) + 10 ** -places) : round(x));
   const ends = [low == null ? "−∞" : exact(-roundUp(-low)), high == null ? "∞" : exact(roundUp(high))];

@@ -1,7 +1,7 @@
 // Write a query, see its price, and run it.
 
 import { answerCard, describeCharge, follow, recheckAnswer } from "./answer.js";
-import { call, listDatasets, retryPauseMillis, sleep } from "./api.js";
+import { call, changeViews, listDatasets, retryPauseMillis, sleep } from "./api.js";
 import { atlasImport } from "./atlas.js";
 import { conceptSearch } from "./concepts.js";
 import { watchReadability } from "./dates.js";
@@ -147,8 +147,7 @@ export async function queryPage({ argument, handed, signal }) {
   async function define() {
     runButton.disabled = true;
     const current = takeResult();
-    await call("PUT", `/v1/jobs/${crypto.randomUUID()}`, { body: { sql: draft.sql }, signal: current })
-      .then(({ notes }) => fill(result, notice("info", notes.join(" "))), showFailure(result));
+    await changeViews([draft.sql], current).then(({ notes }) => fill(result, notice("info", notes.join(" "))), showFailure(result));
     requote();
   }
 
@@ -255,7 +254,7 @@ export async function queryPage({ argument, handed, signal }) {
           el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience), payer.label),
         problems.from, problems.to, problems.amount, problems.size,
         conceptSearch(datasets, insert, signal),
-        atlasImport(datasets, signal),
+        atlasImport(datasets, () => requote(0), signal),
         datasets.map(describeDataset)),
       card("Before you pay", price)),
     replaced,
@@ -296,13 +295,14 @@ function request({ sql, from, to, kind, amount, size, patience, daily, project }
   return { sql, from: from || undefined, to: to || undefined, [kind]: readNumber(amount), min_group_size: least, patience: Number(patience), daily: daily || undefined, project: project || undefined };
 }
 
-const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", size: "", patience: "86400" };
+const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", size: "", patience: "86400", project: "" };
 
 // readDraft takes from a link only what the form shows. Anybody can write one.
 function readDraft(text) {
   try {
     const given = JSON.parse(text);
     const draft = Object.fromEntries(Object.entries(blank).map(([name, usual]) => [name, typeof given[name] === "string" ? given[name] : usual]));
+    draft.daily = given.daily === true;
     return Object.hasOwn(costKinds, draft.kind) && Object.hasOwn(patiences, draft.patience) ? draft : undefined;
   } catch {
     return undefined;
