@@ -74,5 +74,5 @@ Random small limits, with patients far above them, were checked against plain sc
 
 ## What is left
 
-- Circuits trust that stored rows are within the schema's limits, and `slab.Build` does not check that. Rows past them would skip a job's own limits, which the other executor applies to any rows.
+- Circuits trust that stored rows are within the schema's limits. A build [has since come to check that](what-the-planner-assumes.md).
 - The cap on a recording is for each class. An accepted program took 4 s to compile for all of them, with no pause.

@@ -178,7 +178,7 @@ func describeEstimate(cell any, interval *client.Interval) (value, margin string
 	}
 	e, ok := readEstimate(cell, interval)
 	if !ok {
-		return value, fmt.Sprintf("[%s, %s]", cmp.Or(interval[0], "-∞"), cmp.Or(interval[1], "∞"))
+		return printable(value), printable(fmt.Sprintf("[%s, %s]", endText(interval, 0, "-∞"), endText(interval, 1, "∞")))
 	}
 	given := max(decimals(e.value), decimals(e.low), decimals(e.high))
 	finest := (e.high - e.low) / 2
@@ -197,6 +197,13 @@ func describeEstimate(cell any, interval *client.Interval) (value, margin string
 	}
 	reach := slices.MaxFunc([]*big.Rat{low.Sub(middle, low), high.Sub(high, middle)}, (*big.Rat).Cmp)
 	return value, "± " + roundUp(reach, places).FloatString(places)
+}
+
+func endText(interval *client.Interval, end int, unbounded string) string {
+	if text, isBounded := interval.Text(end); isBounded {
+		return text
+	}
+	return unbounded
 }
 
 // exactly reads a number that is known to be valid.
@@ -263,7 +270,13 @@ func writeAnswerCSV(w io.Writer, job *client.Job) error {
 				cells[0] = defuseFormula(text)
 			}
 			if interval := job.Intervals[r][c]; interval != nil {
-				cells = append(cells, string(interval[0]), string(interval[1]))
+				for end := range interval {
+					text, _ := interval.Text(end)
+					if text != string(interval[end]) { // it is no number
+						text = defuseFormula(text)
+					}
+					cells = append(cells, text)
+				}
 			} else if noisy {
 				cells = append(cells, "", "")
 			}

@@ -61,6 +61,7 @@ func TestAnEstimateShowsOnlyMeaningfulDigits(t *testing.T) {
 		{json.Number("1.25e-9"), client.Interval{"1e-9", "1.5e-9"}, "0.00000000125 ± 0.00000000025"},
 		{json.Number("9007199254740993"), client.Interval{"9007199254740993", "9007199254740993"}, "9007199254740993 ± 0"},
 		{nil, client.Interval{"0", ""}, "NULL [0, ∞]"},
+		{"2026-03-01", client.Interval{`"2026-02-11"`, ""}, "2026-03-01 [2026-02-11, ∞]"},
 	} {
 		if value, margin := describeEstimate(test.cell, &test.interval); value+" "+margin != test.want {
 			t.Errorf("got %s %s, want %s", value, margin, test.want)

@@ -185,8 +185,9 @@ ration_frame <- function(reply) {
     add(name, lapply(reply$rows, function(row) fill(row[[i]], NA)))
     intervals <- lapply(reply$intervals, `[[`, i)
     if (any(lengths(intervals) > 0) || (i - 1) %in% unlist(reply$noisy)) {
-      add(paste0(name, "_low"), lapply(intervals, function(ends) fill(ends[[1]], -Inf)))
-      add(paste0(name, "_high"), lapply(intervals, function(ends) fill(ends[[2]], Inf)))
+      open <- if (is.character(unlist(c(lapply(reply$rows, `[[`, i), intervals)))) NA else Inf
+      add(paste0(name, "_low"), lapply(intervals, function(ends) fill(ends[[1]], -open)))
+      add(paste0(name, "_high"), lapply(intervals, function(ends) fill(ends[[2]], open)))
     }
   }
   if (length(reply$partial) > 0) add("partial_period", (seq_along(reply$rows) - 1) %in% unlist(reply$partial))

@@ -110,7 +110,28 @@ func (r JobRequest) MayReuse() bool { return r.Reuse == nil || *r.Reuse }
 
 // Interval holds the low and high ends of a 95% interval. An end that is
 // unbounded, as for a ratio whose divisor may be 0, is empty, and null in JSON.
+// An end of a date or a text is held as a JSON string, with its quotes. See Text.
 type Interval [2]json.Number
+
+// Text returns an end as its cell would be shown, and false if it is unbounded.
+func (i Interval) Text(end int) (text string, isBounded bool) {
+	if !strings.HasPrefix(string(i[end]), `"`) || json.Unmarshal([]byte(i[end]), &text) != nil {
+		text = string(i[end])
+	}
+	return text, i[end] != ""
+}
+
+// UnmarshalJSON keeps each end as it is written.
+func (i *Interval) UnmarshalJSON(text []byte) error {
+	var ends [2]json.RawMessage
+	err := json.Unmarshal(text, &ends)
+	for at, end := range ends {
+		if i[at] = json.Number(end); i[at] == "null" {
+			i[at] = ""
+		}
+	}
+	return err
+}
 
 // MarshalJSON writes an unbounded end as null, where json.Number would write 0.
 func (i Interval) MarshalJSON() ([]byte, error) {

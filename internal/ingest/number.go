@@ -141,10 +141,11 @@ func (r *numberReader) readSlowly(text []byte, f *field, line int64) (value int6
 	if !ok {
 		return 0, false
 	}
-	if kept := n.wholeDigits + n.exponent + f.column.Places; f.column.Literal {
-		value, r.isRounded = roundToOdd(r.buffer, kept)
+	if point := n.wholeDigits + n.exponent; f.column.Literal {
+		digits, point := shortestDigits(r.buffer, point)
+		value, r.isRounded = roundToOdd(digits, point+f.column.Places)
 	} else {
-		value = round(r.buffer, kept)
+		value = round(r.buffer, point+f.column.Places)
 	}
 	if n.isNegative {
 		value = -value
@@ -227,20 +228,33 @@ func round(digits []byte, count int) (value int64) {
 }
 
 // roundToOdd is round for a literal column. A number between two whole ones becomes the odd one, so it stays on its side of
-// every even number, and so of every threshold that has fewer places than the column. Digits after the fifteenth are only
-// rounded off, since 5.0999999999999996 is how some programs write 5.1.
+// every even number, and so of every threshold that has fewer places than the column.
 func roundToOdd(digits []byte, count int) (value int64, isRounded bool) {
-	const floatDigits = 15
-	sure := min(len(digits), len(digits)-len(bytes.TrimLeft(digits, "0"))+floatDigits)
-	cut := min(max(count, 0), sure)
-	value = round(digits[:cut], count)
-	switch rest, carries := digits[cut:sure], sure < len(digits) && digits[sure] >= '5'; {
-	case !carries && len(bytes.Trim(rest, "0")) == 0:
+	cut := min(max(count, 0), len(digits))
+	if value = round(digits[:cut], count); len(bytes.Trim(digits[cut:], "0")) == 0 {
 		return value, false
-	case carries && count >= 0 && len(bytes.Trim(rest, "9")) == 0:
-		return value + 1, false
 	}
 	return value | 1, true
+}
+
+// shortestDigits takes digits of which so many stand before the point. If they spell a float with more digits than it needs,
+// as some programs write 5.0999999999999996 for 5.1, it returns those that it needs. 7.000000000000001 is another float than 7, and stays.
+func shortestDigits(digits []byte, point int) (_ []byte, newPoint int) {
+	const floatDigits = 15
+	significant := bytes.Trim(digits, "0")
+	if len(significant) <= floatDigits {
+		return digits, point
+	}
+	float, err := strconv.ParseFloat("0."+string(digits)+"e"+strconv.Itoa(point), 64)
+	spell := func(precision int) ([]byte, int) {
+		mantissa, exponent, _ := bytes.Cut(strconv.AppendFloat(nil, float, 'e', precision, 64), []byte("e"))
+		power, _ := strconv.Atoi(string(exponent))
+		return bytes.Replace(mantissa, []byte("."), nil, 1), power + 1
+	}
+	if written, _ := spell(len(significant) - 1); err != nil || !bytes.Equal(written, significant) {
+		return digits, point
+	}
+	return spell(-1)
 }
 
 // cutZeroFraction turns 17.0 into 17. Data frames write whole numbers in that

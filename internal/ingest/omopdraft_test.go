@@ -135,7 +135,10 @@ func TestALiteralNumberStaysOnItsSideOfEveryThreshold(t *testing.T) {
 			}
 		}
 	}
-	for text, want := range map[string]int64{"5.0999999999999996": 5100, "0.30000000000000004": 300, "6.400000095367432": 6401, "9.9999999999999999e-05": 1} {
+	for text, want := range map[string]int64{
+		"5.0999999999999996": 5100, "9.949999999999999": 9950, "5.099999999999999645e+00": 5100, "6.400000095367432": 6401, "9.9999999999999999e-05": 1,
+		"0.30000000000000004": 301, "7.000000000000001": 7001, "6.999999999999999": 6999, "7.00000000000000000001": 7001,
+	} {
 		if code, _ := new(numberReader).code(&field{column: column}, []byte(text), 1); column.Min+int64(code) != want {
 			t.Errorf("%s became %d", text, column.Min+int64(code))
 		}

@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -133,5 +134,120 @@ func TestAnOuterQueryKeepsAGroupThatOnlyEmptyValuesReach(t *testing.T) {
 		"CASE WHEN age < 65 THEN 'young' WHEN age >= 65 THEN 'old' ELSE 'unknown' END": "[[3 3]]",
 	} {
 		wantMended(t, dataset, rows, "SELECT COUNT(*), SUM(n) FROM (SELECT "+key+", COUNT(*) n FROM t WHERE age >= 65 OR payer = 'public' GROUP BY 1) s", want)
+	}
+}
+
+func TestALongRangeFrameKeepsItsDistance(t *testing.T) {
+	dataset := eventsOf("copies: {type: integer, min: 0, max: 3999999999}")
+	rows := rowsOf(dataset, "1,100", "1,3900000000", "2,100", "2,2900000000")
+	const count = "SELECT COUNT(*) FROM (SELECT COUNT(*) OVER (PARTITION BY patient_id ORDER BY copies RANGE BETWEEN %s) n FROM t) s WHERE n > 1"
+	for _, frame := range []string{"3000000000 PRECEDING AND CURRENT ROW", "CURRENT ROW AND 3000000000 FOLLOWING"} {
+		wantMended(t, dataset, rows, fmt.Sprintf(count, frame), "[[1]]")
+	}
+	wantRefused(t, dataset, fmt.Sprintf(count, "5000000000000 PRECEDING AND CURRENT ROW"), syntax.Unsupported)
+}
+
+func TestAnOpenSpanMatchesEveryPublicRowThatItReaches(t *testing.T) {
+	const date = "{type: date, min: 2000-01-01, max: 2049-12-31}"
+	dataset := datasetOf("t: {span: {start: s, end: e}, rows_per_year: 1, columns: {s: " + date + ", e: " + date + "}}")
+	const sql = "SELECT label, COUNT(*) FROM t JOIN (VALUES ('a', DATE '2027-01-01'), ('b', DATE '9999-12-31')) g(label, since) ON e >= since GROUP BY 1"
+	wantMended(t, dataset, rowsOf(dataset, "1,2026-01-01,2049-12-31", "2,2026-01-01,2028-01-01"), sql, "[[a 2] [b 1]]")
+}
+
+func TestOnlyAnIntervalMovesATimeOfDay(t *testing.T) {
+	const moment, due = "TIMESTAMP '2026-12-10 09:13'", "(day + INTERVAL '30 days')"
+	dataset := eventsOf("age: {type: integer, min: 0, max: 110}")
+	for _, sql := range []string{
+		"SELECT EXTRACT(day FROM " + moment + " - " + due + "), COUNT(*) FROM t GROUP BY 1",
+		"SELECT COUNT(*) FROM t WHERE date_part('epoch', " + moment + " + INTERVAL '1 day' - " + due + ") > 0",
+		"SELECT COUNT(*) FROM t JOIN t u USING (patient_id, day) WHERE EXTRACT(day FROM " + moment + " - GREATEST(day, " + due + ")) > u.age",
+	} {
+		wantRefused(t, dataset, sql, syntax.Unsupported)
+		if older, err := Prepare(must(Parse(sql)).Under(expr.Sampler060), dataset, year2026, hugeRho); err != nil || !older.IsOutdated() {
+			t.Errorf("%s: sampler 5 is not outdated: %v", sql, err)
+		}
+	}
+	must(Prepare(must(Parse("SELECT COUNT(*) FROM t WHERE day > "+moment+" - age * INTERVAL '1 day'")), dataset, year2026, hugeRho))
+}
+
+func TestAPercentileIsPreciseNearZeroUnderWideBounds(t *testing.T) {
+	dataset := eventsOf("value: {type: decimal, min: -1000000, max: 2000000, places: 3}")
+	for _, value := range []float64{6.5, -2.25, 0.04, 140, 250000, -999999} {
+		rows := rowsOf(dataset, fmt.Sprintf("1,%.3f", value))
+		for _, where := range []string{"", " WHERE value > 0 OR value < -1", " WHERE value < 500000"} {
+			plan := must(Prepare(must(Parse("SELECT MEDIAN(value) FROM t"+where)), dataset, year2026, hugeRho))
+			if ends := runExactly(plan, dataset, rows).Intervals[0][0]; *ends[0] > value || *ends[1] < value || *ends[1]-*ends[0] > math.Abs(value)/50 {
+				t.Errorf("%v%s lies between %v and %v", value, where, *ends[0], *ends[1])
+			}
+		}
+	}
+}
+
+func TestAPercentileOfADateOrATextHasAnInterval(t *testing.T) {
+	dataset := eventsOf("born: {type: date, min: 2020-01-01, max: 2020-12-31}, grade: {type: category, values: [c, a, b]}")
+	rows := rowsOf(dataset, "1,2020-03-01,a", "2,2020-04-01,b", "3,2020-05-01,c")
+	const born, grade = "PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY born)", "PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY grade)"
+	for sql, want := range map[string]string{
+		"SELECT " + born + " FROM t":                                             `"2020-04-01","2020-04-01"`,
+		"SELECT " + born + " + 1 FROM t":                                         `"2020-04-02","2020-04-02"`,
+		"SELECT " + grade + " FROM t":                                            `"b","b"`,
+		"SELECT " + grade + " FROM t UNION ALL SELECT MIN(grade) FROM t LIMIT 1": `"b","b"`,
+	} {
+		statement := must(Parse(sql))
+		plan := must(Prepare(statement, dataset, year2026, hugeRho))
+		answer := silenced(plan).release(runParts(plan, dataset, rows), clinic.SeedOf(0), nil, nil)
+		if !strings.Contains(string(answer), `"intervals":[[[`+want+`]]]`) || !must(statement.Describe(dataset))[0].HasInterval || !plan.Mends(expr.Sampler060) {
+			t.Errorf("%s: got %s", sql, answer)
+		}
+	}
+}
+
+func TestNoAnswerOfSampler4IsReusedIfATotalMovedItsDate(t *testing.T) {
+	dataset := eventsOf("age: {type: integer, min: 0, max: 110}")
+	for _, sql := range []string{
+		"SELECT EXTRACT(year FROM day + COUNT(*)::int) FROM t GROUP BY day",
+		"SELECT RANK() OVER (ORDER BY day + n::int) FROM (SELECT day, COUNT(*) n FROM t GROUP BY 1) s",
+	} {
+		if !must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho)).Mends(expr.Sampler050) {
+			t.Errorf("%s may reuse it", sql)
+		}
+	}
+}
+
+// Each of these needs a fact that is not stored, or that is private. See journal/what-the-planner-assumes.md.
+func TestKnownAnswersThatDifferFromPostgreSQLs(t *testing.T) {
+	spans := func(last string) *schema.Dataset {
+		date := "{type: date, min: 2000-01-01, max: " + last + "}"
+		return datasetOf("t: {span: {start: s, end: e}, rows_per_year: 1, columns: {s: " + date + ", e: " + date + ", died: " + date + "}}")
+	}
+	flags := eventsOf("x: {type: boolean}")
+	for name, c := range map[string]struct {
+		dataset        *schema.Dataset
+		row, sql, want string
+	}{
+		"an empty value is in no group": {flags, "1,", "SELECT x, COUNT(*) FROM t GROUP BY 1 HAVING COUNT(*) > 0", "[[<nil> 1]]"},
+		"a real end on a far max is open": {
+			spans("2049-12-31"), "1,2026-01-01,2049-12-31,", "SELECT COUNT(*) FROM t WHERE e - s > 10000", "[[0]]",
+		},
+		"no other date lies on a near max": {
+			spans("2027-12-31"), "1,2026-01-01,2027-12-31,2027-12-31", "SELECT COUNT(*) FROM t WHERE e <= died", "[[1]]",
+		},
+		"an outer count has a group that the limits rule out": {
+			datasetOf("t: {day: {column: day}, rows_per_day: 1, columns: {x: {type: boolean}}}"), "1,true",
+			"SELECT COUNT(*), SUM(n) FROM (SELECT a.x = b.x, COUNT(*) n FROM t a JOIN t b USING (patient_id, day) GROUP BY 1) s", "[[1 1]]",
+		},
+		"a total rounds each quotient": {
+			eventsOf("x: {type: integer, min: 1, max: 99}"), "1,97",
+			"SELECT SUM(share) * 97 FROM (SELECT 1.0 / SUM(x) share FROM t GROUP BY patient_id) s", "[[1]]",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan := must(Prepare(must(Parse(c.sql)), c.dataset, year2026, hugeRho))
+			got := fmt.Sprint(runExactly(plan, c.dataset, rowsOf(c.dataset, c.row)).Rows)
+			if got == c.want {
+				t.Fatal("the bug has gone, so take it out of the README's known issues")
+			}
+			t.Skipf("KNOWN BUG: got %s, where PostgreSQL gives %s", got, c.want)
+		})
 	}
 }

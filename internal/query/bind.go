@@ -185,7 +185,9 @@ func (b *selectBinder) bindResult() (keys []*expr.Node) {
 	for i := range b.result.Columns {
 		o := &b.result.Columns[i]
 		o.Noisy = o.Value.Find(func(n *expr.Node) bool { return n.Reads >= b.FirstSlot() }) != nil
-		o.Value = b.grouped(o.Value, keys)
+		if o.Value = b.grouped(o.Value, keys); o.Noisy && answer.IsRanked(o.Value) {
+			b.rules.ChangedIn(expr.Sampler070)
+		}
 	}
 	for i := range b.result.Order {
 		b.result.Order[i].Value = b.grouped(b.result.Order[i].Value, keys)
@@ -206,6 +208,9 @@ func (b *selectBinder) bindsWhole(n *expr.Node) {
 
 // grouped makes n read the keys in place of the columns.
 func (b *selectBinder) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
+	if n.MovesDateBy(func(part *expr.Node) bool { return part.Reads >= b.FirstSlot() }) { // a total can take it past the year 9999
+		b.rules.ChangedIn(expr.Sampler060)
+	}
 	b.bindsWhole(n)
 	b.spend(n, n.Size*max(1, len(keys)))
 	return n.Rewrite(func(part *expr.Node) *expr.Node {

@@ -24,6 +24,9 @@ func TestADomainGivesTheGroupsOfAQueryThatNamesNone(t *testing.T) {
 		"SELECT drug, COUNT(*) FROM drugs GROUP BY 1":                                                                                                40_000 + 2, // with 0 and NULL
 		"SELECT drug, COUNT(*) FROM drugs WHERE drug IN (#0, #1, 5) GROUP BY 1":                                                                      3,
 		"SELECT source, COUNT(*) FROM conditions WHERE source = #1 GROUP BY 1":                                                                       1,
+		"SELECT CASE WHEN drug IN (501, 502) THEN drug ELSE 0 END, COUNT(*) FROM drugs GROUP BY 1":                                                   3,
+		"SELECT CASE WHEN drug NOT IN (501, 502) OR drug IS NULL THEN 0 ELSE drug END, COUNT(*) FROM drugs GROUP BY 1":                               3,
+		"SELECT c, COUNT(*) FROM (SELECT DISTINCT patient_id, CASE drug WHEN 501 THEN drug ELSE 0 END c FROM drugs) d GROUP BY 1":                    2,
 		"SELECT source, COUNT(*) FROM conditions GROUP BY 1":                                                                                         0,
 		"SELECT c, COUNT(*) FROM (SELECT patient_id, day, code AS c FROM conditions UNION ALL SELECT patient_id, day, drug FROM drugs) u GROUP BY 1": 80_000 + 2,
 	} {

@@ -49,23 +49,49 @@ func (s *Statement) days(dataset *schema.Dataset) (first, last *day.Day, err err
 		return s.daysOfParts()
 	}
 	defer syntax.Catch(s.tree.SQL, &err)
-	// An end in the outermost year comes from a test that recurs, such as one of the month.
-	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
-	allowed := s.bound.allowedDays(searched)
-	if plausible.Contains(allowed.First) {
+	allowed := s.bound.allowedDays(nil)
+	if !IsOpenEnd(allowed.First) {
 		first = &allowed.First
 	}
-	if plausible.Contains(allowed.Last) {
+	if !IsOpenEnd(allowed.Last) {
 		last = &allowed.Last
 	}
 	return first, last, nil
 }
 
-func (s *boundStatement) allowedDays(searched day.Range) day.Range {
-	if a := s.Aggregates[0]; s.needsProgram(a) {
-		return someDays(lower.Days(s.requestToLower(a, searched)), nil)
+// An end in the outermost year of searchedDays comes from no test, or from one that recurs, such as one of the month.
+var searchedDays = day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}
+
+// IsOpenEnd reports whether an end of a range of Reads is one that the statement leaves open.
+func IsOpenEnd(end day.Day) bool { return end < day.Date(1900, 1, 1) || end > day.Date(2199, 12, 31) }
+
+// Reads returns the days that WHERE allows for each use of a table.
+func (s *Statement) Reads(dataset *schema.Dataset) (reads []TableDays, err error) {
+	if s, err = s.boundTo(dataset); err != nil {
+		return nil, err
 	}
-	p := s.planner(searched)
+	defer syntax.Catch(s.tree.SQL, &err)
+	parts := []*Statement{s}
+	if s.bound.Outer != nil {
+		parts = s.parts()
+	}
+	for _, part := range parts {
+		days := part.bound.allowedDays(func(table int, days day.Range) { reads = append(reads, TableDays{table, days}) })
+		if a := part.bound.Aggregates[0]; !part.bound.needsProgram(a) {
+			reads = append(reads, TableDays{a.Input.Table.Position, days})
+		}
+	}
+	return reads, nil
+}
+
+// allowedDays tells reads, unless that is nil, of each table that a program reads.
+func (s *boundStatement) allowedDays(reads func(table int, days day.Range)) day.Range {
+	if a := s.Aggregates[0]; s.needsProgram(a) {
+		request := s.requestToLower(a, searchedDays)
+		request.Reads = reads
+		return someDays(lower.Days(request), nil)
+	}
+	p := s.planner(searchedDays)
 	p.unchecked, p.seeksDays = true, true
 	p.narrowDays(p.binding.rowBinder("WHERE").Condition(p.tree.Where))
 	return p.TableDays

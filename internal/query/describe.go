@@ -2,6 +2,7 @@ package query
 
 import (
 	"ration/internal/day"
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/study"
 	"ration/internal/query/syntax"
@@ -14,7 +15,7 @@ import (
 type Column struct {
 	Name string
 	Type expr.Type
-	// HasInterval is set for a noisy number.
+	// HasInterval is set for a noisy number or date, and for a percentile of a text.
 	HasInterval bool
 }
 
@@ -23,7 +24,7 @@ func describe(name string, value *expr.Node, noisy bool) Column {
 	if value.MayPassInt32() {
 		return Column{name, expr.Bigint, noisy}
 	}
-	return Column{name, value.Type, noisy && value.Type.IsNumber()}
+	return Column{name, value.Type, noisy && (value.Type.IsNumber() || answer.IsRanked(value))}
 }
 
 // valueOfSlot replaces an aggregate that gives one of its argument's values, such as MAX, by that argument.

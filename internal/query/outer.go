@@ -208,6 +208,9 @@ func (p *Plan) setOuter(outer *tree.Program, q *tree.Query, unitText string) {
 		if (!c.Noisy || c.Value.Find(isLong) != nil) && c.Value.MayPass(1<<53) && p.rules.Mends(expr.Sampler060) {
 			refuseLongKey(c.Value)
 		}
+		if c.Noisy && answer.IsRanked(c.Value) {
+			p.rules.ChangedIn(expr.Sampler070)
+		}
 		p.outer.Columns = append(p.outer.Columns, answer.Column{Name: c.Name, Value: c.Value, Noisy: c.Noisy})
 	}
 	p.weighParts(q.Terms)

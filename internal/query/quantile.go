@@ -3,12 +3,14 @@ package query
 import (
 	"math/bits"
 	"slices"
+	"sort"
 
 	"ration/internal/portable"
 	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
+	"ration/internal/schema"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	// 0.4% of its value wide. Many groups get fewer, down to minBins.
 	maxBins, minBins = 4608, 128
 	maxTreeCells     = 1 << 20
+	// A column that can be negative has bins of one width only if that is at most so many codes.
+	widestEvenBin = 16
 )
 
 func (p *statisticPlanner) planQuantile(index int, when *scan.Filter) {
@@ -30,7 +34,11 @@ func (p *statisticPlanner) planQuantile(index int, when *scan.Filter) {
 			p.rules.ChangedIn(expr.Sampler030)
 			a.Empty = p.rules.Has(expr.Sampler030)
 		}
-		key = bandedKey(codes, most, p.Schema.Columns[variable-1].Min >= 0)
+		column := &p.Schema.Columns[variable-1]
+		key = bandedKey(codes, most, column.Min >= 0)
+		if column.Min < 0 && column.Type != schema.Date && key.Bands[0].Width > widestEvenBin && p.rules.Mends(expr.Sampler070) {
+			key = keyAround(-column.Min, codes, most)
+		}
 		key.Column, t.Bands, t.Origin, t.Step = variable-1, key.Bands, form.constant, form.terms[0].factor
 		if slices.Contains(p.rounded, p.Schema.Columns[variable-1].Name) && p.rules.Mends(expr.Sampler050) {
 			t.Slack = form.terms[0].factor.Float() / 2
@@ -109,4 +117,39 @@ func bandedKey(codes scan.Span, most int, growing bool) (key scan.Key) {
 			return key
 		}
 	}
+}
+
+// keyAround is bandedKey for bins that widen on both sides of the code of zero, which may lie outside the codes.
+// The widest are those that half as many even bins would have, or wider if the narrow ones need the room.
+func keyAround(zero int64, codes scan.Span, most int) scan.Key {
+	widest := int64(bandedKey(codes, most/2, false).Bands[0].Width)
+	for widening(zero, codes, widest, 1).Groups > most {
+		widest *= 2
+	}
+	bins := sort.Search(most, func(fewer int) bool { return widening(zero, codes, widest, int64(fewer)+1).Groups > most })
+	return widening(zero, codes, widest, int64(bins))
+}
+
+// widening gives each width to the codes from about so many times that width from zero. A band starts at a multiple of its width.
+func widening(zero int64, codes scan.Span, widest, bins int64) (key scan.Key) {
+	add := func(first, end, width int64) {
+		first, last := max(first, int64(codes.First)), min(end-1, int64(codes.Last))
+		if first <= last {
+			first &^= width - 1
+			key.Bands = append(key.Bands, scan.Band{First: uint32(first), Last: uint32(last), Group: uint32(key.Groups), Width: uint32(width)})
+			key.Groups += int((last-first)/width) + 1
+		}
+	}
+	below := func(width int64) int64 { return (zero - bins*width) &^ (width - 1) }
+	above := func(width int64) int64 { return (zero + bins*width + width - 1) &^ (width - 1) }
+	add(0, below(widest), widest)
+	for width := widest / 2; width > 1; width /= 2 {
+		add(below(2*width), below(width), width)
+	}
+	add(below(2), above(2), 1)
+	for width := int64(2); width < widest; width *= 2 {
+		add(above(width), above(2*width), width)
+	}
+	add(above(widest), int64(codes.Last)+1, widest)
+	return key
 }

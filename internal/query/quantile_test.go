@@ -13,6 +13,9 @@ func TestBandsTileTheirCodes(t *testing.T) {
 		a, b := random.Uint32N(4e9)>>random.IntN(32), random.Uint32N(4e9)>>random.IntN(32)
 		codes, most := scan.Span{First: min(a, b), Last: max(a, b)}, minBins+random.IntN(maxBins-minBins)
 		key := bandedKey(codes, most, a%2 == 0)
+		if b%2 == 0 && codes.Last-codes.First > uint32(most) {
+			key = keyAround(random.Int64N(5e9)>>random.IntN(32), codes, most)
+		}
 		next, groups := min(key.Bands[0].First, codes.First), uint32(0)
 		for _, band := range key.Bands {
 			if band.First != next || band.Group != groups || band.First%band.Width != 0 {

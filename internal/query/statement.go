@@ -234,3 +234,6 @@ func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {
 	}
 	return p
 }
+
+// Sharer returns what the statement's planning gives way through.
+func (s *Statement) Sharer() Sharer { return s.sharer }

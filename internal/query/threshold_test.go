@@ -174,18 +174,21 @@ func countPassing(test string) (float64, error) {
 func TestAThresholdWithMoreDigitsThanAFunctionKeepsIsExactOrRefused(t *testing.T) {
 	want := must(countPassing("SUM(LN(amount)) < 0.7"))
 	for test, mayBeRefused := range map[string]bool{
-		"SUM(LN(amount)) < 0.69314718056":                false,
-		"SUM(LN(amount)) < 0.69314718055995":             true,
-		"SUM(LN(amount)) < 0.693147180559945309418":      true,
-		"SUM(LN(amount)) < '0.69314718055995'::float":    true,
-		"SUM(LN(amount)) - 0.69314718055995 < 0":         true,
-		"SUM(LN(amount)) * 1e6 < 693147.18055995":        true,
-		"SUM(LN(amount)) * 1.44269504088896 < 1":         true,
-		"FLOOR(SUM(LN(amount)) / 0.69314718055995) < 1":  true,
-		"SUM(LN(amount)) + 1000000 < 1000000.693147181":  true,
-		"SUM(LN(amount)) < 0.693147181":                  false,
-		"SUM(LN(amount)) <= LN(2)":                       false,
-		"SUM(LN(amount)) + 10000000 < 10000000.70000000": false,
+		"SUM(LN(amount)) < 0.69314718056":                       false,
+		"SUM(LN(amount)) < 0.69314718055995":                    true,
+		"SUM(LN(amount)) < 0.693147180559945309418":             true,
+		"SUM(LN(amount)) < '0.69314718055995'::float":           true,
+		"SUM(LN(amount)) - 0.69314718055995 < 0":                true,
+		"SUM(LN(amount)) * 1e6 < 693147.18055995":               true,
+		"SUM(LN(amount)) * 1.44269504088896 < 1":                true,
+		"FLOOR(SUM(LN(amount)) / 0.69314718055995) < 1":         true,
+		"SUM(LN(amount)) + 1000000 < 1000000.693147181":         true,
+		"SUM(LN(amount)) < 0.693147181":                         false,
+		"SUM(LN(amount)) < LN(2 + 1e-14::float)":                true,
+		"SUM(LN(amount)) < LN(2) * (1 + POWER(10::float, -14))": true,
+		"SUM(LN(amount)) - 1e-14 < LN(2)":                       true,
+		"SUM(LN(amount)) <= LN(2)":                              false,
+		"SUM(LN(amount)) + 10000000 < 10000000.70000000":        false,
 	} {
 		if got, err := countPassing(test); err == nil && got != want || err != nil && !mayBeRefused {
 			t.Errorf("%s counts %v, and not %v: %v", test, got, want, err)
@@ -194,7 +197,7 @@ func TestAThresholdWithMoreDigitsThanAFunctionKeepsIsExactOrRefused(t *testing.T
 }
 
 func TestKnownAComputedFloatTiesWithOneThatIsVeryNear(t *testing.T) {
-	if got, err := countPassing("SUM(LN(amount)) < LN(2 + 1e-14::float)"); err != nil || got == must(countPassing("SUM(LN(amount)) < 0.7")) {
+	if got, err := countPassing("SUM(LN(amount)) < LN(2) * EXP(1e-14::float)"); err != nil || got == must(countPassing("SUM(LN(amount)) < 0.7")) {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: two computed floats count as equal if they agree in 12 to 14 digits")

@@ -6,6 +6,6 @@
 
 **Cause.** The two tests of a `BETWEEN` share its left side, and `Expr.Find` followed each path to it.
 
-**Fix.** `Find` looks into each part once.
+**Fix.** At first `Find` looked into each part once. Now [the parser bounds the paths](../what-the-planner-assumes.md#walks-of-an-expression), which holds for every walk.
 
-**Test.** `TestFindLooksOnceIntoASharedPart`.
+**Test.** `TestNoStatementHasMorePartsThanAWalkCanVisit`.

@@ -63,7 +63,14 @@ type Column struct {
 	Noisy bool       // Value reads an aggregate
 }
 
-func (c Column) hasInterval() bool { return c.Noisy && c.Value.Type.IsNumber() }
+// IsRanked reports whether a noisy value is a date, or a text that an aggregate gives as it is. From sampler 6 on, it has an interval.
+func IsRanked(value *expr.Node) bool {
+	return value.Type == expr.Date || value.Type == expr.Text && value.Op == expr.Variable
+}
+
+func (h *Heading) hasInterval(c Column) bool {
+	return c.Noisy && (c.Value.Type.IsNumber() || IsRanked(c.Value) && h.Rules.Has(expr.Sampler070))
+}
 
 func (h *Heading) errors(errorOf func(column int) *float64) []ColumnError {
 	errors := []ColumnError{}

@@ -84,7 +84,7 @@ func (h *Heading) encode(count int, notes []string, write rowWriter) []byte {
 func (h *Heading) appendNoisyColumns(text []byte) []byte {
 	var noisy []byte
 	for i, o := range h.Columns {
-		if o.hasInterval() {
+		if h.hasInterval(o) {
 			noisy = append(strconv.AppendInt(noisy, int64(i), 10), ',')
 		}
 	}
@@ -116,7 +116,7 @@ func (r *result) appendRow(rows, intervals []byte, writers []cellWriter, group i
 				r.loadAggregates(group)
 				estimated = true
 			}
-			rows, intervals = r.appendDerived(rows, intervals, w.Value)
+			rows, intervals = r.appendDerived(rows, intervals, *w.Column)
 		default:
 			rows, intervals = w.appendKey(rows, w.Value.Eval(r.values)), append(intervals, "null"...)
 		}
@@ -148,19 +148,29 @@ func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []b
 // appendDerived gives n the interval of the values that it takes while each
 // aggregate stays within its own. In arithmetic their errors partly cancel, and for
 // anything else widenJointIntervals has made them hold together.
-func (r *result) appendDerived(rows, intervals []byte, n *expr.Node) ([]byte, []byte) {
+func (r *result) appendDerived(rows, intervals []byte, c Column) ([]byte, []byte) {
+	n := c.Value
 	value := n.Eval(r.values)
 	switch rows = r.appendValue(rows, value, n.Type); {
-	case !n.Type.IsNumber():
+	case !r.hasInterval(c):
 		return rows, append(intervals, "null"...)
 	case n.Op == expr.Variable:
-		return rows, r.appendRoundedEnds(intervals, r.ranges[n.Reads])
+		return rows, r.appendInterval(intervals, r.ranges[n.Reads], n.Type)
 	}
 	for slot := r.KeySlot(0); slot < len(r.values); slot++ {
 		r.ranges[slot] = expr.Only(r.values[slot])
 	}
 	// A float end and an exact value can round to different sides of a tie.
-	return rows, r.appendRoundedEnds(intervals, n.Bound(r.ranges).Union(expr.Only(value)))
+	return rows, r.appendInterval(intervals, n.Bound(r.ranges).Union(expr.Only(value)), n.Type)
+}
+
+// appendInterval writes the ends of a date or a text as its cells are written.
+func (h *Heading) appendInterval(text []byte, interval expr.Range, t expr.Type) []byte {
+	if t.IsNumber() {
+		return h.appendRoundedEnds(text, interval)
+	}
+	text = append(h.appendValue(append(text, '['), interval.Low, t), ',')
+	return append(h.appendValue(text, interval.High, t), ']')
 }
 
 // appendRoundedEnds rounds an interval outwards, by at most a thousandth of its

@@ -67,8 +67,8 @@ func (o *Outer) Release(job Job) []byte {
 	return o.encode(len(rows), notes, func(values, intervals []byte, index int) ([]byte, []byte, bool) {
 		row := rows[index]
 		for i, c := range o.Columns {
-			if values = append(o.appendValue(values, row.Values[i], c.Value.Type), ','); c.hasInterval() {
-				intervals = append(o.appendRoundedEnds(intervals, row.Intervals()[i]), ',')
+			if values = append(o.appendValue(values, row.Values[i], c.Value.Type), ','); o.hasInterval(c) {
+				intervals = append(o.appendInterval(intervals, row.Intervals()[i], c.Value.Type), ',')
 			} else {
 				intervals = append(intervals, "null,"...)
 			}

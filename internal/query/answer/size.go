@@ -36,18 +36,20 @@ func (h *Heading) mostBytes(rows int, notes []string, picksRows bool, isTotal fu
 	}
 	for _, c := range h.Columns {
 		heading += expr.TextWidth(c.Name) + cellPunctuation
-		row += c.cellBytes(isTotal(c)) + cellPunctuation
+		row += c.cellBytes(isTotal(c), h.hasInterval(c)) + cellPunctuation
 	}
 	return int64(heading) + int64(rows)*int64(row)
 }
 
-func (c Column) cellBytes(isTotal bool) int {
+func (c Column) cellBytes(isTotal, hasInterval bool) int {
 	const withInterval = 3
 	switch {
 	case isTotal:
 		return withInterval * totalBytes
-	case c.hasInterval():
+	case c.Noisy && c.Value.Type.IsNumber():
 		return withInterval * numberBytes
+	case hasInterval:
+		return withInterval * max(c.Value.Width, otherBytes)
 	case c.Value.Type.IsNumber():
 		return numberBytes
 	}

@@ -39,6 +39,9 @@ type Binder struct {
 func (b Binder) Bind(e *syntax.Expr) *Node {
 	before := *b.Steps
 	b.spend(e, 1)
+	if e.LacksTime && cmp.Or(b.OfQuery, b.Rules).Mends(Sampler070) {
+		refuseMoment(e.Offset)
+	}
 	inner := b
 	inner.cutToDate = textCutToDate(e)
 	n := inner.bind(e)

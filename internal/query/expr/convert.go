@@ -149,7 +149,7 @@ func (b Binder) cast(e *syntax.Expr) *Node {
 	case "interval":
 		syntax.Refuse(syntax.Unsupported, e.Offset, "an interval can only be added to a date or taken from one, as in visit_date - INTERVAL '1 month'")
 	case syntax.Moment:
-		syntax.Refuse(syntax.Unsupported, e.Offset, "rows have no time of day, so this can only be compared with a day, or be moved by whole days: cast it to date")
+		refuseMoment(e.Offset)
 	default:
 		syntax.Refuse(syntax.Unsupported, e.Offset, "casts go to int, bigint, numeric, float, text, boolean or date, not to %s", e.Text)
 	}
@@ -166,4 +166,8 @@ func (b Binder) cast(e *syntax.Expr) *Node {
 	}
 	syntax.Refuse(syntax.Unsupported, e.Offset, "only numeric and varchar take a size: leave it out")
 	return nil
+}
+
+func refuseMoment(offset int) {
+	syntax.Refuse(syntax.Unsupported, offset, "rows have no time of day, so this can only be compared with a day, or be moved by whole days: cast it to date")
 }

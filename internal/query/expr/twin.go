@@ -124,3 +124,10 @@ func (v Value) reach() float64 {
 func (n *Node) MayPass(bound float64) bool {
 	return n.Type.IsNumber() && n.Type != Float && n.reach >= bound
 }
+
+// MovesDateBy reports whether a part of n adds a number to a date, which reads a value that matches.
+func (n *Node) MovesDateBy(matches func(*Node) bool) bool {
+	return n.Find(func(part *Node) bool {
+		return (part.Function == addDays || part.Function == addMonths) && part.Args[1].Find(matches) != nil
+	}) != nil
+}

@@ -29,6 +29,7 @@ func (l *lowering) bind(e *tree.Expr) *expr.Node {
 			refuseDigits(e.Offset)
 		}
 		l.bound[e], l.hasLongNumber = n, l.hasLongNumber || l.places > 0 && e.Find(isLongNumber) != nil
+		l.hasTinyTerm = l.hasTinyTerm || l.places > 0 && e.Find(l.addsTinyTerm) != nil
 	}
 	return n
 }

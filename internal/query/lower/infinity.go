@@ -71,16 +71,21 @@ func tryBothEnds(request Request) (dependsOnTopCode func(bounding.Rows) bool) {
 
 // daysWithOpenEnds returns the days that a request reads.
 func daysWithOpenEnds(request Request) day.Range {
-	daysOf := func(l *lowering) day.Range {
+	rootOf := func(l *lowering) *cohort.Node {
 		l.seeksDays, l.analysis.SplitsNulls = true, true
-		return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
+		return l.root(request.Aggregate, needOf(request.Aggregate)).node
 	}
 	l := newLowering(request)
-	days := daysOf(l)
+	root := rootOf(l)
 	if l.seesOpenEnd && l.rules.Has(expr.Sampler060) {
-		return daysOf(newLowering(request).widening())
+		root = rootOf(newLowering(request).widening())
 	}
-	return days
+	for _, read := range bounding.Reads(root) {
+		if request.Reads != nil && read.Stored != noStoredRow {
+			request.Reads(read.Table, read.Days)
+		}
+	}
+	return daysRead(root)
 }
 
 func (l *lowering) widening() *lowering {

@@ -36,6 +36,8 @@ type Request struct {
 	// OmitsGroups asks to leave out the groups that the conditions rule out, since an outer query would count them.
 	OmitsGroups bool
 	Rules       *expr.Rules
+	// Reads, unless it is nil, is told by Days of the days that are read of each table, by its position.
+	Reads func(table int, days day.Range)
 	// Spend is told of each step of work.
 	Spend func(steps int)
 
@@ -92,7 +94,7 @@ type lowering struct {
 
 	undeclared Undeclared
 
-	hasLongNumber bool // among the expressions that have been bound; see refine.go
+	hasLongNumber, hasTinyTerm bool // among the expressions that have been bound; see refine.go
 
 	// See infinity.go.
 	widensEnds  bool           // or else the top code is taken for max

@@ -70,6 +70,25 @@ func isLongNumber(e *tree.Expr) bool {
 	return err == nil && strings.Contains(digits, ".") && len(strings.Trim(strings.Replace(digits, ".", "", 1), "+-0")) > mostDigits
 }
 
+// addsTinyTerm recognises a long number that is written as a sum, such as 2 + 1e-14.
+func (l *lowering) addsTinyTerm(e *tree.Expr) bool {
+	const least = 1e-11
+	if !isOperator(e, "+") && !isOperator(e, "-") {
+		return false
+	}
+	sizes := [2]float64{1, 1} // where a term is no constant
+	for i, term := range e.Args {
+		if term.Find(func(part *tree.Expr) bool { return part.Kind == syntax.Column || part.Text == "interval" }) != nil {
+			continue
+		}
+		if n := l.binder.Bind(term); n.Op == expr.Constant && n.Type.IsNumber() && !n.Value.IsNull() {
+			sizes[i] = math.Abs(n.Value.Float())
+		}
+	}
+	smaller, larger := min(sizes[0], sizes[1]), max(sizes[0], sizes[1])
+	return smaller > 0 && smaller < least*larger
+}
+
 // cutNumber names a value. Its other fields only describe it.
 type cutNumber struct {
 	number *cohort.Expr
@@ -112,7 +131,8 @@ func (r refiner) marginOf(a, b *precise) (relative, absolute float64) {
 	both := a.or(b.margin)
 	relative, absolute = a.relativeCut+b.relativeCut, a.cut+b.cut
 	cut, isLast := relative+absolute/max(1, a.nearest(), b.nearest()), r.places == mostPlaces
-	if r.hasLongNumber && (both.isRounded && cut > widestCut || both.ofFloats && both.isComputed) {
+	hasMargin := both.isRounded && cut > widestCut || both.ofFloats && both.isComputed
+	if hasMargin && (r.hasLongNumber || r.hasTinyTerm && r.rules.Mends(expr.Sampler070)) {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "in a join or a subquery, arithmetic on a function's result is tested to about 12 digits, and a constant here has more: "+
 			"shorten it, or write it as the function that it stands for, such as LN(2)")
 	}

@@ -65,16 +65,33 @@ func (l *lowering) window(relation *tree.Relation, above need) rows {
 		r = l.partitioned(relation, r, over.Partition)
 		place := func(n int) int { return min(max(n, -cohort.Unbounded), cohort.Unbounded) }
 		frame := cohort.Frame{From: place(over.From), To: place(over.To), Peers: !over.Rows}
+		from, to := l.distances(call)
 		switch {
 		case call.Text == "lag" || call.Text == "lead":
 			r = l.neighbour(r, column)
-		case frame.Peers && (frame.From%cohort.Unbounded != 0 || frame.To%cohort.Unbounded != 0) && functions[call.Text] < cohort.RowNumber:
-			r = l.withinDistance(r, column, frame)
+		case frame.Peers && (from%syntax.Unbounded != 0 || to%syntax.Unbounded != 0) && functions[call.Text] < cohort.RowNumber:
+			r = l.withinDistance(r, column, from, to)
 		default:
 			r = l.aggregated(l.sorted(cohort.Window, r, over.Partition, over.Order), l.width(r), l.on(r), []*tree.Column{column}, frame)
 		}
 	}
 	return r
+}
+
+// distances returns the ends of a RANGE frame. Sampler 5 took a long one for unbounded, which holds only of a number of rows.
+func (l *lowering) distances(call *tree.Expr) (from, to int) {
+	end := func(place int) int {
+		distance := max(place, -place)
+		switch {
+		case call.Over.Rows || distance < cohort.Unbounded || distance == syntax.Unbounded:
+		case !l.rules.Mends(expr.Sampler070):
+			return place / distance * syntax.Unbounded
+		case distance == syntax.Unbounded-1: // to which the parser has cut it
+			syntax.Refuse(syntax.Unsupported, call.Offset, "a RANGE reaches at most %d: divide the value in ORDER BY, or write UNBOUNDED", distance-1)
+		}
+		return place
+	}
+	return end(call.Over.From), end(call.Over.To)
 }
 
 // neighbour lowers LAG or LEAD, as the value in a frame of one row.
@@ -111,7 +128,7 @@ func (l *lowering) neighbour(r rows, column *tree.Column) rows {
 }
 
 // withinDistance lowers a frame such as RANGE BETWEEN 30 PRECEDING AND CURRENT ROW, by matching the rows with themselves.
-func (l *lowering) withinDistance(r rows, column *tree.Column, frame cohort.Frame) rows {
+func (l *lowering) withinDistance(r rows, column *tree.Column, from, to int) rows {
 	call, over := column.Value, column.Value.Over
 	if len(over.Order) != 1 || functions[call.Text] >= cohort.First || l.on(r).ordered(over.Order[0].Expr).texts != nil {
 		syntax.Refuse(syntax.Unsupported, call.Offset, "a RANGE with a distance needs one date or number in ORDER BY, and COUNT, SUM, AVG, MIN or MAX")
@@ -136,16 +153,16 @@ func (l *lowering) withinDistance(r rows, column *tree.Column, frame cohort.Fram
 	}
 	at := func(distance int) *cohort.Expr {
 		end := plus(key.number, cohort.Number(product(int64(distance), key.scale)))
-		if hasNull && (frame.From > 0 || frame.To < 0) && l.rules.Mends(expr.Sampler050) { // no distance leads away from NULL
+		if hasNull && (from > 0 || to < 0) && l.rules.Mends(expr.Sampler050) { // no distance leads away from NULL
 			return choose(absent, key.number, end)
 		}
 		return end
 	}
-	if frame.From > -cohort.Unbounded {
-		tests = append(tests, cohort.Apply(cohort.AtMost, at(frame.From), shifted(key.number, width)))
+	if from > -syntax.Unbounded {
+		tests = append(tests, cohort.Apply(cohort.AtMost, at(from), shifted(key.number, width)))
 	}
-	if frame.To < cohort.Unbounded {
-		tests = append(tests, cohort.Apply(cohort.AtMost, shifted(key.number, width), at(frame.To)))
+	if to < syntax.Unbounded {
+		tests = append(tests, cohort.Apply(cohort.AtMost, shifted(key.number, width), at(to)))
 	}
 	attached := r.under(matching{right: r, test: all(tests...)}.node(cohort.Attach))
 	return l.aggregated(attached, width, other, []*tree.Column{column}, cohort.Frame{})

@@ -34,6 +34,10 @@ func (p *parser) precedence() int {
 		return none
 	}
 	switch t.text {
+	case "operator":
+		if p.second().is("(") {
+			Refuse(Unsupported, t.offset, "OPERATOR() binds less tightly than arithmetic, and more than a comparison: write the bare operator, with parentheses")
+		}
 	case "or":
 		return lowest
 	case "and":
@@ -84,11 +88,13 @@ func (p *parser) deepen() {
 
 // expr reads an expression whose operators bind at least as tightly as least.
 func (p *parser) expr(least int) *Expr {
-	outer := p.depth
+	outer, before := p.depth, p.parts
 	p.deepen()
 	left := p.prefix()
+	p.count(left, before)
 	for level := p.precedence(); level >= least; level = p.precedence() {
 		left = p.infix(left, level)
+		p.count(left, before)
 		if level == comparison && p.precedence() == comparison {
 			Refuse(BadSyntax, p.peek().offset, "comparisons do not chain: use AND or BETWEEN")
 		}
@@ -250,7 +256,9 @@ func (p *parser) prefix() *Expr {
 // nested reads a subquery that stands in an expression.
 func (p *parser) nested(offset int, test string, args ...*Expr) *Expr {
 	first, e := p.next, p.node(Nested, offset, test, args...)
+	before := p.parts
 	e.Clauses = &Clauses{Query: p.subquery()}
+	e.size = sizeOf(e) + p.parts - before
 	e.Query.Digest = digestOf(p.tokens[first:p.next])
 	return e
 }

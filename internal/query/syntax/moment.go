@@ -94,6 +94,8 @@ var plainMidnight = regexp.MustCompile(`^.{10}[ T]00:00:00(\.0+)?$`)
 
 func isMoment(e *Expr) bool { return e.Kind == Cast && e.Text == Moment }
 
+func isInterval(e *Expr) bool { return e.Kind == Cast && e.Text == "interval" }
+
 // castOfTime respells the cast of a moment, or of a text with a time of day, to a date or a timestamp. The session's zone is UTC:
 // PostgreSQL's door has written the times of any other as local ones.
 func (p *parser) castOfTime(cast *Expr) *Expr {
@@ -140,8 +142,10 @@ func (p *parser) binary(offset int, operator string, left, right *Expr) *Expr {
 	}
 	switch {
 	case isMoment(left) == isMoment(right):
-	case isMoment(left) && (operator == "+" || operator == "-") && right.Find(func(e *Expr) bool { return e.Kind == Cast && e.Text == "interval" }) != nil:
-		return p.node(Cast, left.Offset, Moment, plain(operator, left.Args[0], right))
+	case isMoment(left) && (operator == "+" || operator == "-") && right.Find(isInterval) != nil:
+		date := *left.Args[0]
+		date.LacksTime = date.LacksTime || !isInterval(right) && (right.Kind != Operator || right.Text != "*" || !slices.ContainsFunc(right.Args, isInterval))
+		return p.node(Cast, left.Offset, Moment, plain(operator, &date, right))
 	case mirrored[operator] == "":
 	case isMoment(left):
 		return p.binary(offset, mirrored[operator], right, left)

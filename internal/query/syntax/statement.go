@@ -67,6 +67,7 @@ type input struct {
 type parser struct {
 	input
 	depth     int
+	parts     int32  // of the expressions so far; see mostParts
 	spare     []Expr // allocated in batches
 	expansion expansion
 	ofCatalog bool // see ParseCatalog

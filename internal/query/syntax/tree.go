@@ -143,6 +143,9 @@ type Expr struct {
 	heading string // of its column, if the parser has respelled it
 
 	*Clauses // nil unless it has any
+	// LacksTime marks the date of a moment that something other than an interval is taken from. Only samplers before 6 accept it.
+	LacksTime bool
+	size      int32 // see sizeOf
 }
 
 // Clauses are what only a subquery, or a call of an aggregate or a window function, may have.

@@ -2,22 +2,36 @@ package syntax
 
 import "slices"
 
+// Parts can be shared, as the two tests of a BETWEEN share its left side, so a short text can stand for a huge expression.
+// The parser counts a part once for each path to it, and refuses a statement that passes mostParts. So any walk is linear in that size.
+const mostParts = 1 << 18
+
+// sizeOf returns the number of e's parts, with those of its subqueries. It looks only into those that it has not met.
+func sizeOf(e *Expr) int32 {
+	if e.size == 0 {
+		e.size = 1
+		for _, part := range e.Parts() {
+			e.size = min(e.size+sizeOf(part), mostParts+1)
+		}
+	}
+	return e.size
+}
+
+// count takes an expression that was read since the statement had so many parts.
+func (p *parser) count(e *Expr, before int32) {
+	if p.parts = max(p.parts, before+sizeOf(e)); p.parts > mostParts {
+		Refuse(TooComplex, e.Offset, "the query has too many terms: simplify it, or split it in two")
+	}
+}
+
 // Find returns the first part of e, outermost first, that matches, or nil. It looks into a call's clauses too, but not into subqueries.
 // A nil e has no parts.
-func (e *Expr) Find(matches func(*Expr) bool) *Expr { return e.find(matches, map[*Expr]bool{}) }
-
-// find looks once into a part that several share, as the two tests of a BETWEEN share its left side.
-func (e *Expr) find(matches func(*Expr) bool, searched map[*Expr]bool) *Expr {
+func (e *Expr) Find(matches func(*Expr) bool) *Expr {
 	if e == nil || matches(e) {
 		return e
 	}
-	parts := e.Parts()
-	if len(parts) == 0 || searched[e] {
-		return nil
-	}
-	searched[e] = true
-	for _, part := range parts {
-		if found := part.find(matches, searched); found != nil {
+	for _, part := range e.Parts() {
+		if found := part.Find(matches); found != nil {
 			return found
 		}
 	}

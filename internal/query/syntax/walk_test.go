@@ -1,20 +1,26 @@
 package syntax
 
-import "testing"
+import (
+	"errors"
+	"fmt"
+	"testing"
+)
 
-func TestFindLooksOnceIntoASharedPart(t *testing.T) {
-	const levels = 20
-	test := "a"
-	for range levels {
-		test = "(" + test + ") BETWEEN b AND c"
-	}
-	statement, err := Parse("SELECT " + test + " FROM t")
-	if err != nil {
-		t.Fatal(err)
-	}
-	visits := 0
-	statement.Items[0].Expr.Find(func(*Expr) bool { visits++; return false })
-	if visits > 10*levels {
-		t.Errorf("%d levels took %d visits", levels, visits)
+func TestNoStatementHasMorePartsThanAWalkCanVisit(t *testing.T) {
+	for _, form := range []string{
+		"(%s) BETWEEN b AND c",
+		"CASE %s WHEN b THEN c WHEN c THEN b END",
+		"(%s) = ANY (ARRAY[b, c])",
+		"(SELECT %s) BETWEEN b AND c",
+		"(%s) = TIMESTAMP '2026-12-01 09:13'",
+	} {
+		test := "a"
+		for levels := 1; levels <= 20; levels++ {
+			test = fmt.Sprintf(form, test)
+			_, err := Parse("SELECT " + test + " FROM t")
+			if refusal, refused := errors.AsType[*Error](err); levels <= 10 && err != nil || levels == 20 && (!refused || refusal.Code != TooComplex) {
+				t.Errorf("%d levels of %s got %v", levels, form, err)
+			}
+		}
 	}
 }

@@ -82,5 +82,9 @@ func (cc *compiler) areDisjoint(tests []formula, column *Column) bool {
 		middle := low + (high-low)/2
 		return !overlap(expr.Fraction(low, unit), expr.Fraction(high, unit)) || low < high && within(low, middle) && within(middle+1, high)
 	}
-	return within(declared.Min, declared.Min+int64(declared.Size())-1)
+	if !within(declared.Min, declared.Min+int64(declared.Size())-1) {
+		return false
+	}
+	open := expr.Whole(int64(expr.LastDay))
+	return !isEnd(column.At(0)) || !overlap(open, open) || !cc.rules.Mends(expr.Sampler070)
 }

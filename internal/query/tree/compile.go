@@ -131,6 +131,9 @@ func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
 		if f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
 		} else if f.Find(isNoisy) != nil {
+			if cc.isOuter && f.MovesDateBy(isNoisy) { // which can pass the year 9999
+				cc.rules.ChangedIn(expr.Sampler060)
+			}
 			combines := f.Reads == expr.ManyVariables && f.Type.IsNumber()
 			f.noise, l.joint, cc.addsNoise = derived, l.joint || combines && !f.IsSmooth(isNoisy), cc.addsNoise || combines
 		}

@@ -40,7 +40,11 @@ func (v *resolver) possible(e *Expr, at *Relation) []vocabulary.Span {
 	case column == nil && choices[0] != e:
 		var ids []vocabulary.Span
 		for _, choice := range choices {
-			ids = unionOfSpans(ids, v.possible(choice, at))
+			own := v.possible(choice, at)
+			if named := v.namedFor(choice, e, own); named != nil {
+				own = named
+			}
+			ids = unionOfSpans(ids, own)
 		}
 		return ids
 	case column == nil:
@@ -53,15 +57,69 @@ func (v *resolver) possible(e *Expr, at *Relation) []vocabulary.Span {
 	return intersectionOfSpans(v.given(column), v.passing(column, at))
 }
 
+// namedFor takes a column that is among an expression's choices, and has too many possible IDs to list.
+// It returns those for which the conditions of CASE can choose it, if they are few enough. Otherwise it returns nil.
+func (v *resolver) namedFor(choice, e *Expr, possible []vocabulary.Span) []vocabulary.Span {
+	column := ColumnOf(choice)
+	if column == nil || !isWhole(column.Variable) || widthOfSpans(possible) <= MostConceptGroups {
+		return nil
+	}
+	var named []vocabulary.Span
+	for _, conditions := range v.conditionsFor(choice, e) {
+		ids := possible
+		for _, condition := range conditions {
+			ids = intersectionOfSpans(ids, v.allowedBy(condition, column, &Relation{}))
+		}
+		named = unionOfSpans(named, ids)
+	}
+	if named == nil || widthOfSpans(named) > MostConceptGroups || !v.rules.Mends(expr.Sampler070) {
+		return nil
+	}
+	return named
+}
+
+// conditionsFor returns, for each place where a part is among an expression's choices, the conditions that hold wherever it is chosen.
+func (v *resolver) conditionsFor(choice, e *Expr) (places [][]*Expr) {
+	if e == choice {
+		return [][]*Expr{nil}
+	}
+	var earlier []*Expr // that the arms so far were not taken
+	for i, arg := range e.Args {
+		v.spent(1 + len(earlier))
+		if !isChoice(e, i) {
+			continue
+		}
+		own := earlier
+		if e.Kind == syntax.Case && i%2 == 1 {
+			own, earlier = append(slices.Clip(earlier), e.Args[i-1]), append(earlier, notTrue(e.Args[i-1])...)
+		}
+		for _, inner := range v.conditionsFor(choice, arg) {
+			places = append(places, slices.Concat(own, inner))
+		}
+	}
+	return places
+}
+
+// notTrue returns conditions that hold of a row's ID if a test is false or NULL.
+func notTrue(test *Expr) (conditions []*Expr) {
+	switch {
+	case isOperator(test, "or"):
+		for _, option := range test.Args {
+			conditions = append(conditions, notTrue(option)...)
+		}
+		return conditions
+	case isOperator(test, "not"):
+		return []*Expr{operator("or", test.Args[0], operator("is null", test.Args[0]))}
+	}
+	return []*Expr{operator("or", operator("not", test), operator("is null", test))}
+}
+
 func isWhole(n *expr.Node) bool { return n.Type == expr.Integer || n.Type == expr.Bigint }
 
 // choicesOf returns some parts of an expression such that it always has the value of one of them, or NULL. That may be only the whole.
 func choicesOf(e *Expr) (choices []*Expr) {
 	for i, arg := range e.Args {
-		switch {
-		case e.Kind == syntax.Case && (i%2 == 1 || i == len(e.Args)-1),
-			e.Kind == syntax.Call && e.Clauses == nil && (e.Text == "coalesce" || e.Text == "least" || e.Text == "greatest" || e.Text == "nullif" && i == 0),
-			e.Kind == syntax.Cast && (e.Text == "int4" || e.Text == "int8") && ColumnOf(arg) != nil && isWhole(ColumnOf(arg).Variable):
+		if isChoice(e, i) {
 			choices = append(choices, choicesOf(arg)...)
 		}
 	}
@@ -69,6 +127,20 @@ func choicesOf(e *Expr) (choices []*Expr) {
 		return []*Expr{e}
 	}
 	return choices
+}
+
+// isChoice reports whether an expression can have the value of its argument at a position.
+func isChoice(e *Expr, i int) bool {
+	switch column := ColumnOf(e.Args[i]); e.Kind {
+	case syntax.Case:
+		return i%2 == 1 || i == len(e.Args)-1
+	case syntax.Call:
+		return e.Clauses == nil && (e.Text == "coalesce" || e.Text == "least" || e.Text == "greatest" || e.Text == "nullif" && i == 0)
+	case syntax.Cast:
+		return (e.Text == "int4" || e.Text == "int8") && column != nil && isWhole(column.Variable)
+	default:
+		return false
+	}
 }
 
 // resultsOf returns the IDs that a function which a public table gave can have, such as the ancestor of a row's concept.

@@ -189,6 +189,8 @@ func (l *conceptList) listed(key *Expr) *Expr {
 		possible := l.possible(part, l.result.Input)
 		if l.query.Vocabulary = l.vocabulary.declared; widthOfSpans(possible) <= MostConceptGroups {
 			l.conditions = append(l.conditions, operator("or", setOfSpans(possible).Of(part.Offset, part), operator("is null", part)))
+		} else if named := l.namedFor(part, key, possible); named != nil {
+			listed = withChoice(listed, part, onlyAmong(setOfSpans(named), part))
 		} else if ids, areFew := l.knownAmong(intersectionOfSpans(possible, l.ofDomains(domains))); areFew {
 			l.noteOthers(ColumnOf(part), domains)
 			known := onlyAmong(setOfSpans(unionOfSpans(ids, others)), part)
@@ -200,6 +202,24 @@ func (l *conceptList) listed(key *Expr) *Expr {
 		}
 	}
 	return listed
+}
+
+// withChoice replaces a part where it is among an expression's choices, and leaves it as it is in the conditions.
+func withChoice(e, choice, by *Expr) *Expr {
+	if e == choice {
+		return by
+	}
+	next := *e
+	next.Args = slices.Clone(e.Args)
+	for i, arg := range e.Args {
+		if isChoice(e, i) {
+			next.Args[i] = withChoice(arg, choice, by)
+		}
+	}
+	if slices.Equal(next.Args, e.Args) {
+		return e
+	}
+	return &next
 }
 
 func (l *conceptList) noteOthers(column *Column, domains []string) {

@@ -25,7 +25,7 @@ const openAPIPath = "/v1/openapi.json"
 type (
 	dateSchema     string
 	numberSchema   float64
-	intervalSchema [2]*float64
+	intervalSchema [2]any
 )
 
 func (dateSchema) Schema(huma.Registry) *huma.Schema {

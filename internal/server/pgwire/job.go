@@ -36,7 +36,11 @@ func (s *session) jobCommand(q question) (command, error) {
 	for _, c := range described {
 		job.columns = append(job.columns, column{c.Name, pgcatalog.TypeOf(c.Type)})
 		if withIntervals && c.HasInterval {
-			job.columns = append(job.columns, column{c.Name + "_low", pgtype.NumericOID}, column{c.Name + "_high", pgtype.NumericOID})
+			kind := uint32(pgtype.NumericOID)
+			if !c.Type.IsNumber() {
+				kind = pgcatalog.TypeOf(c.Type)
+			}
+			job.columns = append(job.columns, column{c.Name + "_low", kind}, column{c.Name + "_high", kind})
 		}
 	}
 	job.run = func() ([]row, error) {

@@ -120,7 +120,7 @@ func withoutDecoration(sql tokens) tokens {
 		collation, isCollation := sql.cut("collate")
 		collation, _ = collation.cut(pgcatalog.CatalogSchema, ".")
 		switch name := sql.at(2); {
-		case isOperator && operator.at(0).Kind == syntax.SymbolToken && operator.at(1).Is(")"):
+		case isOperator && operator.at(0).Kind == syntax.SymbolToken && operator.at(1).Is(")") && !regroups(operator[0], plain, operator[2:]):
 			plain, sql = append(plain, space, operator[0], space), operator[2:]
 		case isCollation && isName(collation.at(0)) && slices.Contains([]string{"default", "C", "POSIX"}, collation[0].Text):
 			plain, sql = append(plain, space), collation[1:]

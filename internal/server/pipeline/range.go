@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -51,7 +50,11 @@ func withRange(
 	}
 	hasFirst, hasLast := whole.From != apitypes.FromWhere, whole.To != apitypes.FromWhere
 	if stopsEarly := request.To == apitypes.FromWhere && readsClock(request); hasFirst != hasLast || hasLast && stopsEarly {
-		if loaded := cmp.Or(fixed, loadedDays(dataset, statement)); loaded != nil {
+		loaded := fixed
+		if fixed == nil {
+			loaded = loadedDays(dataset, statement, request)
+		}
+		if loaded != nil {
 			if followsLoads = true; !hasFirst {
 				whole.From = min(loaded.First, whole.To)
 			}
@@ -73,20 +76,64 @@ func withRange(
 	return whole, followsLoads, nil
 }
 
-// loadedDays returns the first and the last day that all of a statement's dated tables have, or nil if it names none that has any.
-func loadedDays(dataset *catalog.Dataset, statement *query.Statement) (loaded *day.Range) {
-	for _, name := range statement.Tables() {
-		table := dataset.Schema.Table(name[strings.Index(name, ".")+1:])
-		if table == nil || table.IsUndated() {
+// loadedDays returns the range to which a statement's open ends are cut, or nil if it reads no dated table that has any day.
+// That ends where the first table runs out that would be read further. But it keeps each loaded day that the statement names,
+// so a job that needs such a day of a table that lacks it is refused.
+func loadedDays(dataset *catalog.Dataset, statement *query.Statement, request apitypes.JobRequest) *day.Range {
+	reads, err := statement.Reads(dataset.Schema)
+	if err != nil { // only an earlier release accepts it
+		return nil
+	}
+	written := reads
+	if len(reads) > 1 && readsClock(request) {
+		written = readsYearsLater(dataset, statement, request)
+	}
+	cut, named, hasDays := day.Range{First: expr.FirstDay, Last: expr.LastDay}, day.Range{First: expr.LastDay, Last: expr.FirstDay}, false
+	for _, read := range reads {
+		table := dataset.Schema.Tables[read.Table]
+		runs := dataset.TableDays(read.Table, day.Range{First: max(expr.FirstDay, dataset.UnretiredDays().First), Last: dataset.Newest})
+		if table.IsUndated() || len(runs) == 0 {
 			continue
 		}
-		if runs := dataset.TableDays(table.Position, day.Range{First: max(expr.FirstDay, dataset.UnretiredDays().First), Last: dataset.Newest}); len(runs) > 0 {
-			own := day.Range{First: runs[0].First, Last: runs[len(runs)-1].Last}
-			loaded = cmp.Or(loaded, &own)
-			*loaded = day.Range{First: max(loaded.First, own.First), Last: min(loaded.Last, own.Last)}
+		first, last := runs[0].First, runs[len(runs)-1].Last
+		if hasDays = true; read.Days.First < first {
+			cut.First = max(cut.First, first)
+		}
+		if read.Days.Last > last {
+			cut.Last = min(cut.Last, last)
+		}
+		if !table.HasEvents() {
+			continue
+		}
+		if !query.IsOpenEnd(read.Days.First) {
+			named.First = min(named.First, max(read.Days.First, first))
+		}
+		isSame := func(other query.TableDays) bool {
+			return other.Table == read.Table && other.Days.Last == read.Days.Last
+		}
+		if !query.IsOpenEnd(read.Days.Last) && slices.ContainsFunc(written, isSame) {
+			named.Last = max(named.Last, min(read.Days.Last, last))
 		}
 	}
-	return loaded
+	if !hasDays {
+		return nil
+	}
+	return &day.Range{First: min(cut.First, named.First), Last: max(cut.Last, named.Last)}
+}
+
+// readsYearsLater returns what a statement would read on a later date. An end that is the same there does not follow the clock.
+func readsYearsLater(dataset *catalog.Dataset, statement *query.Statement, request apitypes.JobRequest) []query.TableDays {
+	const later = 800 // days
+	request.Views = slices.Clone(request.Views)
+	clock := &request.Views[slices.IndexFunc(request.Views, syntax.View.IsToday)]
+	today, _ := day.Parse(clock.SQL) // the statement was read with it
+	clock.SQL = (today + later).String()
+	statement, err := parse(request, statement.Sharer())
+	if err != nil {
+		return nil
+	}
+	reads, _ := statement.Reads(dataset.Schema) // if no day is left, its ends follow the clock
+	return reads
 }
 
 // followsTime reports whether a request that was sent under an ID of its client's may have had other days at an earlier try.

@@ -3,11 +3,13 @@ package pipeline
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/query/syntax"
 )
 
 func onDay(today day.Day) apitypes.JobRequest {
@@ -56,5 +58,33 @@ func TestAnOpenEndWaitsForEveryNodesRelease(t *testing.T) {
 	request.From = apitypes.FromWhere
 	if _, err := f.submit(0, "job", request); !errors.Is(err, errUpgrading) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARangeStopsEarlyOnlyWhereItsQueryLeavesThatOpen(t *testing.T) {
+	f := clinicAfter(t, []tableLoad{{table: 0, id: 11}})
+	const lastOfLabs = 5
+	f.loadDays(tableLoad{table: 1, id: 12}, day.Range{First: loaded.First, Last: lastOfLabs})
+	on := func(d day.Day) string { return "DATE '" + d.String() + "'" }
+	for days, want := range map[[2]string]day.Day{
+		{"<= " + on(9) + " AND CURRENT_DATE > " + on(0), "= " + on(2)}:  9,
+		{"<= " + on(9) + " AND CURRENT_DATE > " + on(0), "<= " + on(9)}: 9, // which is then refused
+		{"<= " + on(9), ">= " + on(2)}:                                  9,
+		{"<= CURRENT_DATE", "= " + on(2)}:                               10,
+		{">= " + on(2), "= " + on(2)}:                                   loaded.Last,
+		{"<= CURRENT_DATE", "<= CURRENT_DATE"}:                          lastOfLabs,
+		{">= " + on(2), ">= " + on(2)}:                                  lastOfLabs,
+	} {
+		request := onDay(10)
+		request.From = 2
+		request.SQL = "SELECT COUNT(*) FROM clinic.visits WHERE day " + days[0] + " AND patient IN (SELECT patient FROM clinic.labs WHERE day " + days[1] + ")"
+		if strings.Contains(request.SQL, "CURRENT_DATE") {
+			request.Views = syntax.Views(nil).On(day.Day(10).String()).Find("", "CURRENT_DATE()")
+		}
+		statement, err := parse(request, nil)
+		f.must(err)
+		if got, _, err := withRange(request, statement, f.catalog.View().Dataset("clinic"), nil); err != nil || got.To != want {
+			t.Errorf("%s ends on %v, and not %v: %v", request.SQL, got.To, want, err)
+		}
 	}
 }

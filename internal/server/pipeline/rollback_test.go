@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/client/clienttest"
 	"ration/internal/schema"
 	"ration/internal/server/account"
@@ -38,11 +39,13 @@ func clinicAfter(t *testing.T, loads []tableLoad) *fixture {
 	return f
 }
 
-func (f *fixture) loadTable(load tableLoad) {
+func (f *fixture) loadTable(load tableLoad) { f.loadDays(load, loaded) }
+
+func (f *fixture) loadDays(load tableLoad, days day.Range) {
 	view := f.catalog.View()
-	trial := catalog.Trial{Version: view.Version, Counted: view.Version, History: view.Dataset("clinic").History(view.Version), Tallies: make([]trim.Tally, loaded.Len())}
-	delivery := catalog.Delivery{Table: load.table, Kind: bucket.Append, Parcels: []catalog.Parcel{{LastHash: math.MaxUint64, Days: loaded}}}
-	_, err := f.catalog.CommitDelivery(f.t.Context(), "admin", "clinic", catalog.Load{ID: uint64(load.id), Days: loaded, Appends: true, Delivery: delivery}, trial)
+	trial := catalog.Trial{Version: view.Version, Counted: view.Version, History: view.Dataset("clinic").History(view.Version), Tallies: make([]trim.Tally, days.Len())}
+	delivery := catalog.Delivery{Table: load.table, Kind: bucket.Append, Parcels: []catalog.Parcel{{LastHash: math.MaxUint64, Days: days}}}
+	_, err := f.catalog.CommitDelivery(f.t.Context(), "admin", "clinic", catalog.Load{ID: uint64(load.id), Days: days, Appends: true, Delivery: delivery}, trial)
 	f.must(err)
 }
 

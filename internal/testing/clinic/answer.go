@@ -26,8 +26,21 @@ type Answer struct {
 func DecodeAnswer(text []byte) (a Answer) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&a); err != nil {
+	whole := struct {
+		*Answer
+		Intervals [][]json.RawMessage
+	}{Answer: &a}
+	if err := decoder.Decode(&whole); err != nil {
 		panic(fmt.Sprintf("%v in %s", err, text))
+	}
+	for _, row := range whole.Intervals {
+		intervals := make([]*[2]*float64, len(row))
+		for i, ends := range row {
+			if json.Unmarshal(ends, &intervals[i]) != nil { // those of a date or a text are left out
+				intervals[i] = nil
+			}
+		}
+		a.Intervals = append(a.Intervals, intervals)
 	}
 	return a
 }

@@ -254,6 +254,10 @@ class Job:
                 columns.append(cells)
                 continue
             names += [name, f"{name}_low", f"{name}_high"]
+            ends = [[pair and pair[end] for pair in bounds] for end in range(2)]
+            if any(isinstance(cell, str) for cell in cells + ends[0] + ends[1]):  # a date or a text
+                columns += [cells, *ends]
+                continue
             columns.append(np.array(cells, dtype=float if None in cells else None))
             for end, unbounded in enumerate([-math.inf, math.inf]):
                 columns.append(np.array([_bound(pair, end, unbounded) for pair in bounds]))

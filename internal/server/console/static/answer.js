@@ -149,11 +149,12 @@ export function answerCard(job, dummy) {
   const indexes = job.columns.map((_, index) => index);
   const measures = indexes.filter((index) => job.noisy?.includes(index) || job.intervals.some((row) => row[index]));
   const keys = indexes.filter((index) => !measures.includes(index));
+  const isNumber = (index) => !job.rows.some((row, r) => typeof (row[index] ?? job.intervals[r][index]?.[0]) === "string");
 
   const sql = dummy ?? job.receipt.request.sql;
   const picture = el("div");
   const figures = Object.entries(figuresOf(job, keys) ?? {});
-  if (figures.length === 0) figures.push(...measures.map((index) => [job.columns[index], () => plot(job, sql, keys, index)]));
+  if (figures.length === 0) figures.push(...measures.filter(isNumber).map((index) => [job.columns[index], () => plot(job, sql, keys, index)]));
   const choice = select(figures.map(([name]) => name), () => draw(), { ariaLabel: "Column to chart" });
   const draw = () => fill(picture, figures[choice.selectedIndex][1]());
   if (figures.length > 0 && job.rows.length > 0) draw();

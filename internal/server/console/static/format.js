@@ -38,6 +38,7 @@ export function duration(seconds) {
 // estimate formats a noisy value and its interval, without decimals far below the noise. The ends are rounded outwards.
 export function estimate(value, interval) {
   const [low, high] = interval ?? [];
+  if ([value, low, high].some((x) => typeof x === "string")) return [value ?? "NULL", interval ? `${low ?? "−∞"} to ${high ?? "∞"}` : ""];
   const halfWidth = low == null || high == null ? 0 : (high - low) / 2;
   const placesFor = (size) => Math.ceil(1 - Math.log10(size));
   // A ratio's interval reaches far above its value, so the width says little about the digits that matter.

@@ -50,6 +50,9 @@ func (m *machine) stage(call *syntax.Expr, in *scope) *name {
 	if !slices.Contains(aggregateNames, call.Text) || len(a.inputs) != 1+strings.Count(call.Text, "string_agg") {
 		refuseCall(call)
 	}
+	if first := a.inputs[0]; isOpaque(first.kind) && call.Text != "count" && (call.Text != "array_agg" || elementOf(first.kind) != 0 || a.isDistinct) {
+		a.inputs[0].node = m.bind(m.refusing(first, first.kind, call.Offset)).node
+	}
 	if clauses.Filter != nil {
 		a.filter = []formula{m.compileAs(clauses.Filter, ofRows, pgtype.BoolOID)}
 	}
@@ -57,7 +60,7 @@ func (m *machine) stage(call *syntax.Expr, in *scope) *name {
 		a.order = clauses.Over.Order
 	}
 	for _, term := range a.order {
-		a.inputs = append(a.inputs, m.compile(term.Expr, ofRows))
+		a.inputs = append(a.inputs, m.ordered(m.compile(term.Expr, ofRows)))
 	}
 	result := &name{slot: a.slot}
 	result.Type, a.of = m.fold(call.Text, a.inputs[0])
@@ -170,7 +173,7 @@ func (m *machine) window(call *syntax.Expr, in *scope) *name {
 	w := window{slot: m.newSlot(), partition: len(call.Over.Partition), function: call.Text, terms: m.compileAll(call.Over.Partition, in)}
 	w.order = append(make([]syntax.Order, w.partition), call.Over.Order...)
 	for _, term := range call.Over.Order {
-		w.terms = append(w.terms, m.compile(term.Expr, in))
+		w.terms = append(w.terms, m.ordered(m.compile(term.Expr, in)))
 	}
 	in.stages.windows = append(in.stages.windows, w)
 	return &name{Column: Column{Type: pgtype.Int8OID}, slot: w.slot}

@@ -91,6 +91,14 @@ func (m *machine) arrayCall(e *syntax.Expr, in *scope) term {
 		if at := slices.IndexFunc(items, func(f formula) bool { return f.kind != untyped }); at >= 0 {
 			kind = items[at].kind
 		}
+		for _, item := range items {
+			if classOf(kind).IsNumber() && classOf(item.kind).IsNumber() && classOf(item.kind) > classOf(kind) {
+				kind = item.kind
+			}
+		}
+		if elementOf(kind) != 0 {
+			syntax.Refuse(syntax.Unsupported, e.Offset, "an array has one dimension here: join arrays with ||")
+		}
 		for i := range items {
 			items[i].node = expr.Coerce(items[i].node, classOf(kind))
 		}

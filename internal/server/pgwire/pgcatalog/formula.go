@@ -118,8 +118,11 @@ func (m *machine) lower(e *syntax.Expr, in *scope) term {
 	}
 	plain, kind := *e, uint32(0)
 	plain.Args = make([]*syntax.Expr, len(e.Args))
+	args := make([]term, len(e.Args))
 	for i, arg := range e.Args {
-		lowered := m.lower(arg, in)
+		args[i] = m.lower(arg, in)
+	}
+	for i, lowered := range m.forExpr(e, args) {
 		if plain.Args[i] = lowered.Expr; mayBeResult(e, i) && lowered.kind != usualTypes[classOf(lowered.kind)] {
 			kind = cmp.Or(kind, lowered.kind)
 		}
@@ -201,6 +204,9 @@ func (m *machine) cast(e *syntax.Expr, in *scope) term {
 			}
 			return m.read(m.text(v[0], f.kind), to)
 		})
+	case isOpaque(to):
+		m.need = max(m.need, needOf(elementOf(to)))
+		return m.converted(value, to)
 	}
 	if plain.Text = types()[usualTypes[classOf(to)]].name; classOf(to) == expr.Text {
 		plain.Text = "varchar" // which may have a length

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -242,7 +243,39 @@ func (m *machine) match(e *syntax.Expr, in *scope) term {
 	})
 }
 
-var placeholder = regexp.MustCompile(`%[%sIL]`)
+var placeholder = regexp.MustCompile(`%%|%(?:([1-9]\d?)\$)?([sIL])|%`)
+
+// format knows no widths.
+func (m *machine) format(args []formula, values []expr.Value) expr.Value {
+	if values[0].IsNull() {
+		return expr.Null
+	}
+	at, bytes := 0, 0
+	return expr.String(placeholder.ReplaceAllStringFunc(values[0].Text(), func(form string) string {
+		if form == "%%" {
+			return "%"
+		}
+		parts := placeholder.FindStringSubmatch(form)
+		if at++; parts[1] != "" {
+			at, _ = strconv.Atoi(parts[1]) // the pattern has matched it
+		}
+		switch kind := parts[2]; {
+		case kind == "":
+			syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "format takes only %%s, %%I, %%L and %%%%, with a position as in %%1$s, and no width")
+		case at >= len(values):
+			syntax.Refuse(syntax.WrongType, syntax.Nowhere, "too few arguments for format()")
+		case values[at].IsNull() && kind == "I":
+			syntax.Refuse(syntax.WrongType, syntax.Nowhere, "null values cannot be formatted as an SQL identifier")
+		case values[at].IsNull():
+			return choose(kind == "L", "NULL", "")
+		}
+		written := m.text(values[at], args[at].kind)
+		written = map[string]string{"s": written, "I": quoted(written), "L": literals(written)}[parts[2]]
+		bytes += len(written)
+		checkLength(len(values[0].Text()) + bytes)
+		return written
+	}))
+}
 
 // writers make a text of values of any types, which may be NULL.
 var writers = map[string]func(m *machine, args []formula, values []expr.Value) expr.Value{
@@ -252,21 +285,7 @@ var writers = map[string]func(m *machine, args []formula, values []expr.Value) e
 	"concat_ws": func(m *machine, args []formula, values []expr.Value) expr.Value {
 		return choose(values[0].IsNull(), expr.Null, m.join(m.texts(values[1:], func(i int) uint32 { return args[i+1].kind }), values[0].Text()))
 	},
-	"format": func(m *machine, args []formula, values []expr.Value) expr.Value {
-		at, bytes := 0, 0
-		return expr.String(placeholder.ReplaceAllStringFunc(values[0].Text(), func(form string) (written string) {
-			if form == "%%" {
-				return "%"
-			} else if at++; at >= len(values) || values[at].IsNull() {
-				return choose(form == "%L", "NULL", "")
-			}
-			written = m.text(values[at], args[at].kind)
-			written = map[string]string{"%s": written, "%I": quoted(written), "%L": literals(written)}[form]
-			bytes += len(written)
-			checkLength(len(values[0].Text()) + bytes)
-			return written
-		}))
-	},
+	"format": (*machine).format,
 	"format_type": func(m *machine, args []formula, values []expr.Value) expr.Value { // no column has a modifier
 		if values[0].IsNull() {
 			return expr.Null

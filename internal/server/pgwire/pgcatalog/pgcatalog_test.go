@@ -60,6 +60,35 @@ func TestEveryTableCanBeRead(t *testing.T) {
 	}
 }
 
+func TestAValueIsPostgreSQLsOrRefused(t *testing.T) {
+	const refused = "refused"
+	for sql, want := range map[string]string{
+		"ARRAY[10] > ARRAY[9]":                "t",
+		"ARRAY[-1, 5] < ARRAY[-1, NULL]":      "t",
+		"ARRAY['a b'] < ARRAY['a', 'c']":      "f",
+		"ARRAY[1, 2] IN ('{ 1, 2 }', '{3}')":  "t",
+		"'{1, 02}'::int[]":                    "{1,2}",
+		"'{1, 2}'::int[] = '{1,2}'::int[]":    "t",
+		"ARRAY[1, 2.5]":                       "{1,2.5}",
+		"format('%2$s %1$L %s %%', 'a', 'b')": "b 'a' b %",
+		"(SELECT a FROM (SELECT ARRAY[10] a UNION ALL SELECT ARRAY[9]) t ORDER BY a LIMIT 1)": "{9}",
+
+		"format('%5s', 'a')":            refused,
+		"format('%s %s', 'a')":          refused,
+		"'{a}'::int[]":                  refused,
+		"ARRAY[ARRAY[1], ARRAY[2]]":     refused,
+		"GREATEST(ARRAY[10], ARRAY[9])": refused,
+		"'9:00'::time < '10:00'::time":  refused,
+		"length('\\x0102'::bytea)":      refused,
+		"(SELECT max(a) FROM (SELECT ARRAY[10] a UNION ALL SELECT ARRAY[9]) t)": refused,
+	} {
+		_, rows, err := ask("SELECT "+sql, someFacts(0))
+		if _, isRefusal := errors.AsType[*syntax.Error](err); isRefusal != (want == refused) || !isRefusal && fmt.Sprintf("%s", rows) != "[["+want+"]]" {
+			t.Errorf("%s: got %s, %v", sql, rows, err)
+		}
+	}
+}
+
 // FuzzQuery looks for a panic, and for an answer that depends on more than its query says that it needs.
 func FuzzQuery(f *testing.F) {
 	script, err := os.ReadFile("../../../../test/postgres/testdata/browse.sql")

@@ -161,9 +161,9 @@ func (m *machine) selectFrom(q *syntax.Select, f *from, in *scope) (r relation) 
 	}
 	for _, e := range terms {
 		if at := itemMeant(e, items); at >= 0 {
-			shown = append(shown, shown[at])
+			shown = append(shown, m.ordered(shown[at]))
 		} else {
-			shown = append(shown, m.compile(e, later))
+			shown = append(shown, m.ordered(m.compile(e, later)))
 		}
 	}
 	for _, e := range q.GroupBy {

@@ -1,0 +1,59 @@
+# What the planner assumes of stored rows
+
+## The problem
+
+The planner sees no row, so it reasons from the schema. Four wrong answers of 0.6.0 came from taking a schema's hopes for facts:
+[shared and empty IDs](bugs/ids-that-are-shared-or-empty.md), [empty values](bugs/outer-query-drops-a-group-of-empty-values.md) and
+[open ends](bugs/open-span-matches-one-band.md). The rule is now that it assumes only what a load enforces, and this page is the list.
+
+| Assumption | What makes it true |
+|---|---|
+| A row has a patient and a day, and a span has a start. | A load drops any other row (`ingest/coder.go`, `ingest/visits.go`). |
+| A value lies within its bounds, or is NULL. | A load clamps it, and a code can hold nothing else. |
+| A column that is not `nullable` has no NULL. | **Dropped.** Filters, bounds and the search for ruled-out groups allow NULL in any column. It only gets no group of its own. |
+| A span's end is at most `max`. | **Dropped.** The top code is 9999-12-31, also in a join to bands. |
+| An `id` belongs to one patient. | A load stops if many of its rows show otherwise (`ingest/sharedids.go`), and `shared: true` drops the assumption. Loads are not compared, so an answer has a note unless the ID is a key. |
+| An `id` that a subquery is grouped by has a value. | The program leaves out rows that lack one, and a load stops if they are many. |
+| A patient's rows keep to the limits. | A load trims them. Building a slab checks them again (`lanes/slab/limits.go`, `TestRowsPastTheSchemasLimitsAreRefused`), which 0.6.0 already did, though its journal said not. |
+| Spans with `overlap: false` don't overlap. | Nothing, so the join takes the earliest match, and its price holds either way. |
+| A concept is in the vocabulary. | **Not assumed.** Any other is NULL as a key, with a note, unless the query names it. |
+
+No check here lets one patient stop a load that the rule for bad values would let through.
+
+## Walks of an expression
+
+`BETWEEN`, a simple `CASE` and `ANY` share their left side, so a text of 1 KiB could stand for 2⁴⁵ parts. The first fix made one walk remember what it had met.
+That cost a map for each call, and left `Rewrite` and every other walk as they were. Now the parser counts a part once for each path to it, through subqueries too,
+and refuses a statement of over 262,144. The binder's own limits are lower. `TestNoStatementHasMorePartsThanAWalkCanVisit` tries each form.
+
+## What stays wrong
+
+`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first five. None of their options was built.
+
+**Empty values of a column that is not `nullable` are in no group.**
+
+| Option | Why not |
+|---|---|
+| A load stops at the first | One patient would decide whether a day is loaded. |
+| A load drops the row | Every other query would lose it. |
+| A load makes the column `nullable` | One patient would decide what analysts see of the schema. |
+| Always list a NULL group | Nearly every grouped answer gains rows of pure noise, and no stored answer or shared table could be reused. |
+| List it when its noisy count is large | This is private and would work, and is the fix that is left. It changes the cells of every grouped scan, and so the bytes of every such answer. |
+
+**A real end from `max` on counts as open, and two such ends tie.** The stored code is the same for both, so no query can tell them apart: any answer is wrong for one of two
+files. A code of its own would not help, since the date is still lost, as any clamped value is. That leaves refusal, [which is done where `max` is near](open-ends.md#real-ends-from-max-on).
+Under a far `max` it would take about one in seven queries of spans, for ends that the schema says don't occur.
+
+**Under a near `max`, no other date is taken to lie on it, and no span to end before it starts.** The same two files exist here. Refusing would take `end_date <= death_date`,
+and any test of a member's total length.
+
+**An outer mean counts an empty group that only the limits rule out.** PostgreSQL counts only groups that have rows, and which those are is private, so no list can match it.
+The list is defined by the schema's values and the conditions. Modelling the limits too would remove a few more groups, but would not close that gap.
+
+**A quotient keeps nine to twelve places in a total, a key or a sort, and a sum of them ties at 16 digits.** Noise is added to integers, so a total must have a last place. A sum of quotients has a
+denominator that grows with the rows, so no fixed circuit is exact for it, and PostgreSQL rounds there too.
+
+**An outer query's arithmetic is not checked against every digit.** Nothing may fail once a job is paid for, and its inputs are noisy. No wrong answer was found or sought this time.
+
+**A computed threshold can tie with a function's result.** A sum that hides a long constant, such as `LN(2 + 1e-14)`, is now refused, as the constant itself is. `LN(2) * EXP(1e-14)` still ties with
+`SUM(LN(x))` of a single 2. Tables of 32 digits would end that for any float. They need a portable logarithm and power of that length, and twice the limbs in each test, and were not built.
