@@ -158,7 +158,8 @@ func TestEnrolmentCountsEachSpanOnceAndMembersWithNoEvent(t *testing.T) {
 	p.refuses("start it on 2026-01-01", "query", "--from", "2026-02-01", "--to", "2026-03-01", "--rho", "1", count)
 	p.refuses("give --from 2025-01-01", "load", "plan", p.file(spans), "--table", "enrolment", "--from", "2025-02-01", "--to", "2026-12-31")
 	p.refuses("all of its loaded years", "load", "plan", p.file(spans), "--table", "enrolment", "--from", "2026-01-01", "--to", "2026-12-31")
-	p.refuses("without --append", "load", "plan", p.file(spans), "--table", "enrolment", "--from", "2024-01-01", "--to", "2026-12-31", "--append")
+	header, _, _ := strings.Cut(spans, "\n")
+	p.refuses("needs every span", "load", "plan", p.file(header+"\n"), "--table", "enrolment", "--from", "2024-01-01", "--to", "2026-12-31", "--append")
 	p.load("enrolment", strings.Replace(spans, "2026-06-30", "2025-12-15", 1), append(bothYears, "--allow-fewer")...)
 	p.expect(count, `[[3,3]]`, "--from", "2026-01-01", "--to", "2026-12-31")
 
