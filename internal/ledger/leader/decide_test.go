@@ -130,7 +130,7 @@ func TestAnEntryIsAppliedWhateverThePolicySays(t *testing.T) {
 func (c *cluster) askQuestion(id string, cost int64, reuse bool, want pb.State) *pb.Record {
 	c.t.Helper()
 	job := newJob(id, 0, 40, cost)
-	job.Fingerprint, job.Reuse = []byte("question"), reuse
+	job.Fingerprint, job.Reuse, job.Sampler = []byte("question"), reuse, 6
 	record := c.submit(job)
 	if reuse {
 		record = c.afterOutage(job, record)
@@ -287,4 +287,20 @@ func TestAJobWhoseOriginalALoadHasJustOutdatedIsSentAgainAndNotQueued(t *testing
 		t.Fatalf("it got %v, and is %v", reply.Status, pb.Decode[pb.Record](reply.Record).GetState())
 	}
 	c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+}
+
+func TestANewLeaderKnowsThatAnAnswerIsToBeReplaced(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	c.askQuestion("first", 20, true, pb.State_STATE_ANSWERED)
+	c.askQuestion("repeat", 10, false, pb.State_STATE_ANSWERED)
+	c.unreadable = true
+	c.askQuestion("cut off", 10, true, pb.State_STATE_REFUSED)
+	c.members[0].restart()
+	c.run(time.Second)
+	c.askQuestion("pays", 10, false, pb.State_STATE_ANSWERED)
+	c.askQuestion("pays again", 10, false, pb.State_STATE_ANSWERED)
+	c.unreadable = false
+	if original := c.askQuestion("later", 10, true, pb.State_STATE_REUSED).Original.Id; original != "pays" {
+		t.Errorf("a later job reuses %q", original)
+	}
 }

@@ -41,18 +41,3 @@ func TestKnownAHoldLastsWhileNoNodeCanWriteToTheVault(t *testing.T) {
 	}
 	t.Skip("KNOWN BUG: an abort binds only once the vault has it, so a hold outlasts its 30 seconds")
 }
-
-func TestKnownANewLeaderForgetsThatAnAnswerIsToBeReplaced(t *testing.T) {
-	c := newCluster(t, 1, immediate())
-	c.askQuestion("first", 20, true, pb.State_STATE_ANSWERED)
-	c.unreadable = true
-	c.askQuestion("cut off", 10, true, pb.State_STATE_REFUSED)
-	c.members[0].restart()
-	c.run(time.Second)
-	c.askQuestion("pays", 10, false, pb.State_STATE_ANSWERED)
-	c.unreadable = false
-	if c.askQuestion("later", 10, true, pb.State_STATE_REUSED).Original.Id == "pays" {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: only the leader that found an answer unreadable lets a newly paid one take its place")
-}

@@ -85,6 +85,9 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	case record.Obstacle == nil:
 		return Result{Charged: s.pin(record, decide, onBase)}
 	case record.Obstacle.Verdict.Final():
+		if decide.Unreadable {
+			s.noteUnreadable(job)
+		}
 		return Result{Record: s.finish(record, pb.State_STATE_REFUSED)}
 	case arrives:
 		stored = s.enqueue(record)

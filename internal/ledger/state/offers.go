@@ -18,6 +18,9 @@ const mostOffers = 900_000
 
 var offerSeed = maphash.MakeSeed()
 
+// forget makes the next offer under a key count as new.
+func (o offers) forget(key []byte) { delete(o, maphash.Bytes(offerSeed, key)) }
+
 // repeats records an offer, and reports whether it is known to equal the last under its key, with no erasure or fork between the two.
 func (o offers) repeats(key []byte, offered accuracy, lastErasure, lastFork uint64) bool {
 	var buffer [128]byte

@@ -16,6 +16,8 @@ const (
 	// maxPassedOver bounds the list of a question's draws, which each charge for that question may rewrite.
 	maxPassedOver = 63
 	questionBytes = 24
+	// samplerOf070 is that of release 0.7.0. No job has it before every replica does.
+	samplerOf070 = 6
 )
 
 // accuracy is what a job asks of a draw, or what one gives.
@@ -235,6 +237,30 @@ func (x *reuseIndex) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	return true
 }
 
+// noteUnreadable marks the draw that a refused job would have reused, so that any leader lets the next one take its place.
+// Only a key's newest draw can keep a new one out.
+func (x *reuseIndex) noteUnreadable(job *pb.Job) {
+	unread := x.OriginalFor(job)
+	if unread == nil || job.Sampler < samplerOf070 {
+		return
+	}
+	fingerprints := append([][]byte{job.Fingerprint}, job.Whole.GetFingerprints()...)
+	for _, fingerprint := range fingerprints {
+		shared, own := x.originalKeys(job, fingerprint)
+		for _, key := range [][]byte{shared, own} {
+			if key == nil {
+				continue
+			}
+			originals := x.originalsUnder(key)
+			if last := len(originals) - 1; last >= 0 && originals[last].Key() == unread.Key() {
+				originals[last].Unreadable, originals[last].PassedOver = true, originals[:last]
+				x.store.Set(key, pb.Encode(originals[last]))
+				x.offers.forget(key)
+			}
+		}
+	}
+}
+
 // offerForReuse notes a draw as an original for its question.
 func (x *reuseIndex) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 	x.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
@@ -279,7 +305,7 @@ func (x *reuseIndex) offerUnder(key []byte, job *pb.Job, offered accuracy, histo
 		x.jobTable.records.archive.Add(key, pb.Encode(original))
 		return
 	}
-	if newest := earlier[len(earlier)-1]; !unreadable && !rows.outdates(newest) && x.satisfies(x.accuracyOfOriginal(newest, offered), offered) {
+	if newest := earlier[len(earlier)-1]; !unreadable && !newest.Unreadable && !rows.outdates(newest) && x.satisfies(x.accuracyOfOriginal(newest, offered), offered) {
 		return
 	}
 	if x.format >= FormatV3 {

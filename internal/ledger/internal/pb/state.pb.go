@@ -2056,7 +2056,9 @@ type Original struct {
 	// That of the draw. See Pin.
 	DataHistory uint64 `protobuf:"fixed64,7,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
 	// That of the draw too, or 0 if its question names that version.
-	DataVersion   uint64 `protobuf:"varint,170,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	DataVersion uint64 `protobuf:"varint,170,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	// A job was refused because no node could read its answer, so the next draw takes its place. Absent while some node has release 0.6.0.
+	Unreadable    bool `protobuf:"varint,190,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2147,13 @@ func (x *Original) GetDataVersion() uint64 {
 		return x.DataVersion
 	}
 	return 0
+}
+
+func (x *Original) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
 }
 
 // Header is the state that a shard writes whole at each savepoint.
@@ -4866,7 +4875,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vtold_epochs\x18\x01 \x03(\x06R\n" +
 	"toldEpochs\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x06R\x06epochs\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x9d\x02\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xbe\x02\n" +
 	"\bOriginal\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -4877,7 +4886,10 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
 	"\fdata_history\x18\a \x01(\x06R\vdataHistory\x12\"\n" +
-	"\fdata_version\x18\xaa\x01 \x01(\x04R\vdataVersionJ\x04\b\x05\x10\x06\"\xa2\x06\n" +
+	"\fdata_version\x18\xaa\x01 \x01(\x04R\vdataVersion\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xbe\x01 \x01(\bR\n" +
+	"unreadableJ\x04\b\x05\x10\x06\"\xa2\x06\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +

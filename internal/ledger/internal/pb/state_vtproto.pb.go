@@ -1739,6 +1739,18 @@ func (m *Original) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unreadable {
+		i--
+		if m.Unreadable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DataVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataVersion))
 		i--
@@ -5130,6 +5142,9 @@ func (m *Original) SizeVT() (n int) {
 	}
 	if m.DataVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DataVersion))
+	}
+	if m.Unreadable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10954,6 +10969,26 @@ func (m *Original) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unreadable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
