@@ -230,8 +230,7 @@ func requestOf(job *pb.Job) Request {
 	return Request{
 		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
 		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
-		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark, Cells: int(job.Cells), Tables: job.Reads.GetPositions(),
-		IgnoresLimit: job.IgnoresLimit,
+		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark, Cells: int(job.Cells), IgnoresLimit: job.IgnoresLimit,
 	}
 }
 
@@ -242,6 +241,9 @@ func JobOf(record, original *pb.Record) *Job {
 		CatalogVersion: record.CatalogVersion, Revoked: record.Revoked, Obstacle: obstacleOf(record.Obstacle),
 		Head: Head{record.Head.GetCharges(), record.Head.GetChain()}, Unsent: record.Unsent(),
 		Unlisted: record.Job.Indexing == pb.Indexing_INDEXING_LATER, owner: record.Job.Owner,
+	}
+	if job.State == Waiting { // a record drops them once its answer is stored, and must read the same before and after
+		job.Tables = record.Job.Reads.GetPositions()
 	}
 	if paid := cmp.Or(original, record); paid.State == pb.State_STATE_ABANDONED {
 		job.State = Abandoned
