@@ -84,7 +84,7 @@ func (v *visitCoder) sampleIDs() {
 	const golden = 0x9e3779b97f4a7c15 // spreads numbers that follow each other
 	for position := range v.plan.schema.Columns {
 		column := &v.plan.schema.Columns[position]
-		if column.Type != schema.ID || column.Shared {
+		if column.Type != schema.ID || column.Shared || v.plan.schema.NumbersRowsOfEachPatient(column.Name) {
 			continue
 		}
 		samples := &v.idSamples[position]

@@ -40,3 +40,10 @@ func TestALoadStopsAtManyEmptyIDsThatAreNotNullable(t *testing.T) {
 	_, _, err := readDays(testSchema(t, "columns: {visit: {type: id}}"), file, Options{Days: december})
 	expectError(t, err, "nullable: true")
 }
+
+func TestAnIDMayNumberEachPatientsRowsIfTheKeyHasThePatient(t *testing.T) {
+	s := testSchema(t, "key: [id, visit]\ncolumns: {visit: {type: id}}")
+	if _, _, err := readDays(s, write(t, "id,date,visit\n"+repeated("%d,2026-12-02,1")), Options{Days: december}); err != nil {
+		t.Error(err)
+	}
+}

@@ -96,6 +96,7 @@ func TestASharedIDNeverStandsForItsPatient(t *testing.T) {
 }
 
 func TestAnAnswerSaysWhenItTakesAnIDForOnePatients(t *testing.T) {
+	numbered := datasetOf("t: {day: {column: day}, rows_per_day: 2, key: [patient_id, visit], columns: {visit: {type: id}}}")
 	plain, keyed := eventsOf("visit: {type: id}"), datasetOf("t: {day: {column: day}, rows_per_day: 2, key: visit, columns: {visit: {type: id}}}")
 	for sql, relies := range map[string]bool{
 		"SELECT COUNT(DISTINCT visit) FROM t":                                                                               true,
@@ -106,6 +107,9 @@ func TestAnAnswerSaysWhenItTakesAnIDForOnePatients(t *testing.T) {
 		"SELECT COUNT(*) FROM (SELECT DISTINCT patient_id, visit FROM t) s":                                                 false,
 		"SELECT COUNT(*) FROM t a WHERE (SELECT MAX(day) FROM t WHERE patient_id = a.patient_id AND visit = a.visit) > day": false,
 	} {
+		if _, err := Prepare(must(Parse(sql)), numbered, year2026, hugeRho); strings.Contains(fmt.Sprint(err), "patients can share") != relies {
+			t.Errorf("%s, with the patient in the key: got %v", sql, err)
+		}
 		for dataset, want := range map[*schema.Dataset]bool{plain: relies, keyed: false} {
 			if notes := must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho)).Notes; strings.Contains(fmt.Sprint(notes), "Each visit") != want {
 				t.Errorf("%s: got the notes %q", sql, notes)

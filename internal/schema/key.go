@@ -55,3 +55,8 @@ func (s *Schema) validateKey() error {
 	}
 	return nil
 }
+
+// NumbersRowsOfEachPatient reports whether a column is in a key that needs the patient too, so that patients may share its values.
+func (s *Schema) NumbersRowsOfEachPatient(column string) bool {
+	return slices.Contains(s.KeyNames(), column) && slices.Contains(s.KeyNames(), s.Unit.Column)
+}

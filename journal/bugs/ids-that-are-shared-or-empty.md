@@ -22,6 +22,9 @@ each value belongs to one patient and none is NULL. No load checked either, and 
 patients, have another patient's ID. That is the rule for any bad value, so it gives one patient no new power to stop a load. Two samples of at most 32,768 rows for each column
 and goroutine keep that check small, and it allows for hashes that are equal by chance.
 
+At first that also stopped a file whose visits are numbered for each patient, under the key that a draft gives it. A key that has the patient already says that the ID is shared,
+so such a load goes on, and a query that rests on the ID alone is refused.
+
 An `id` that is not `nullable` now stops a load at many empty values, as other columns do. The few that remain are in no group.
 
 **Left.** A load sees only its own rows, and none of those that 0.6.0 stored. IDs are hashed and rows are divided by patient, so a check across loads would need an index of all IDs.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
 )
@@ -11,7 +12,7 @@ import (
 // A load stops if patients share the values of an id that is not declared as shared. But it sees only its own rows, and release 0.6.0
 // did not look. So an answer says when it rests on an ID's belonging to one patient, unless the ID is a table's key.
 
-// noteTrustedID notes each stored column that gives an ID its values.
+// noteTrustedID notes each stored column that gives an ID its values. It refuses one whose table's key has the patient too.
 func (l *lowering) noteTrustedID(id *tree.Expr) {
 	for _, column := range identifiersOf(id) {
 		l.spend(1)
@@ -23,6 +24,9 @@ func (l *lowering) noteTrustedID(id *tree.Expr) {
 			for _, arm := range column.Of.Arms {
 				l.noteTrustedID(arm[column.Position])
 			}
+		case column.Of.Table.NumbersRowsOfEachPatient(column.Name) && l.rules.Mends(expr.Sampler070):
+			syntax.Refuse(syntax.CrossesPatients, id.Offset, "the key of %s says that patients can share a value of %s: join, group or count by %s too",
+				column.Of.Table.Name, column.Name, l.dataset.Unit.Column)
 		case !l.isKey(column.Name) && l.rules.Mends(expr.Sampler070):
 			l.note("Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several.", column.Name)
 		}
