@@ -144,7 +144,7 @@ func (k *curves) Result(passes []Noisy) (table Table) {
 		}
 		tests := slices.Repeat([]Cell{{Value: expr.Null}}, k.steps)
 		if group > 0 {
-			k.logRank(tests, arms[0], *a, noise)
+			k.logRank(tests, arms[0], *a, variances, noise)
 		}
 		for step, cells := range k.curveOf(*a, noise, &tally) {
 			row := slices.Concat(k.by.cells(group), []Cell{{Value: expr.Whole(k.dayOf(step))}}, cells)
@@ -224,10 +224,16 @@ func (k *curves) risingShares(a arm, estimates []estimate, biases []float64, qua
 	return cells
 }
 
-// logRank sets, for each step, the p-value of the test between two groups up to that step. It covers the places that are clear of the noise in both.
-func (k *curves) logRank(tests []Cell, first, own arm, noise float64) {
-	clear := min(len(first.entering), len(own.entering))
-	var firsts, owns []riskSet
+// logRank sets, for each step, the p-value of the test between two groups up to that step.
+func (k *curves) logRank(tests []Cell, first, own arm, variances []float64, noise float64) {
+	if first.entering == nil || own.entering == nil {
+		return
+	}
+	// It goes on while the two together are clear of the noise. A small group would be lost just where noise had added to its events.
+	firsts, owns, clear := k.riskSets(first.counts, evenly, nil), k.riskSets(own.counts, evenly, nil), 0
+	for clear < len(firsts) && isMeasurable(estimate{value: firsts[clear].entering + owns[clear].entering, noise: 2 * noise * variances[clear]}) {
+		clear++
+	}
 	// summed adds up a term of each place.
 	summed := func(firstOrder, ownOrder order, term func(first, own riskSet, atRisk float64) float64) outcome {
 		return func(values []float64, both histogram) []float64 {
@@ -257,11 +263,11 @@ func (k *curves) logRank(tests []Cell, first, own arm, noise float64) {
 	}
 	counts, smooth := slices.Concat(first.counts, own.counts), slices.Concat(first.smooth, own.smooth)
 	estimates := k.estimates(summed(evenly, evenly, excess), counts, smooth, noise)
-	variances, drifts := summed(evenly, evenly, variance)(nil, smooth), summed(evenly, evenly, shared)(nil, counts)
+	sampling, drifts := summed(evenly, evenly, variance)(nil, smooth), summed(evenly, evenly, shared)(nil, counts)
 	biases := biasesOf(summed(evenly, evenly, excess)(nil, smooth),
 		summed(beforeEvents, afterEvents, excess)(nil, smooth), summed(afterEvents, beforeEvents, excess)(nil, smooth))
 	for step, e := range estimates {
-		if deviation := math.Sqrt(variances[step] + e.noise); deviation > 0 {
+		if deviation := math.Sqrt(sampling[step] + e.noise); deviation > 0 {
 			z, bias := math.Abs(e.value-drifts[step])/deviation, biases[step]/deviation
 			tests[step].Value = expr.Real(beyond(z-bias) + beyond(z+bias))
 		}

@@ -37,9 +37,9 @@ type share struct{ some, of float64 }
 func (s *share) count(isOne bool) { s.some, s.of = s.some+is(isOne), s.of+1 }
 func (s share) value() float64    { return s.some / s.of }
 
-// isBelow reports whether a share is under a limit by more than chance explains. Cells of one cohort go together, so they count as half as many.
+// isBelow reports whether a share is under a limit by more than chance explains. Cells of one cohort go together, so they count as a quarter as many.
 func (s share) isBelow(limit float64) bool {
-	return s.value() < limit-2*math.Sqrt(2*limit*(1-limit)/s.of)
+	return s.value() < limit-2*math.Sqrt(4*limit*(1-limit)/s.of)
 }
 
 func (r *record) add(other record) {
@@ -98,7 +98,7 @@ func try(t *testing.T, statistic string, number int) (records [len(familyCosts)]
 	return records
 }
 
-// The manual's figures are those of -worlds 30 -cohorts 20.
+// The manual's figures are those of -worlds 30 -cohorts 15.
 func TestIntervalsHoldInAFamilyOfHardWorlds(t *testing.T) {
 	t.Parallel()
 	for _, statistic := range slices.Sorted(maps.Keys(questions)) {

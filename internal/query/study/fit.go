@@ -93,7 +93,9 @@ func (m *model) surveyFit(survey Noisy) *fit {
 	}
 
 	if m.surveysSpread() { // at its least, since an outcome may fill very little of its range
-		variance = max(0, float64(place()/4)-square(outcome-0.5)-math.Sqrt(noise)/patients-square(m.grain))
+		size := m.most * m.most
+		squares := 0.5 + (place()-0.5)*one/float64(2*size*(one/2/size)) // whose weight was rounded
+		variance = max(math.SmallestNonzeroFloat32, float64(squares/4)-square(outcome-0.5)-math.Sqrt(noise)/patients-square(m.grain))
 	}
 
 	// Where the last score's noise would be a small part of its sampling error, the bounds widen, and so weigh fewer patients down.

@@ -10,7 +10,7 @@ import (
 	"ration/internal/testing/studytest"
 )
 
-// A mendedCase is a kind of cohort whose intervals release 0.6.0 got wrong at some cost, as -release-0.6.0 shows.
+// A mendedCase is a kind of cohort whose intervals release 0.6.0 or a mend of it got wrong at some cost. The flag -release-0.6.0 shows the former.
 type mendedCase struct {
 	hardCohort
 	patients, cohorts int
@@ -128,7 +128,7 @@ func mendedDescriptions() []mendedCase {
 	}
 	var deaths, years float64
 	for band := range 20 {
-		daily := riskAt(0.02*math.Exp(0.45*float64(band-10)), 1)
+		daily := riskAt(0.02*math.Exp(0.7*float64(band-10)), 1)
 		risk := (1 - math.Pow(1-daily, 1000)) * math.Exp(math.Log(0.5)*19+logChoose(19, band))
 		deaths, years = deaths+risk, years+risk/daily/365.25
 	}
@@ -144,6 +144,8 @@ func mendedDescriptions() []mendedCase {
 		{followed("all leave early in a long step", "kaplan_meier", 365, nil, func(d dice, _ float64) []float64 { return d.until(2, 3+27*d.chance(0.3)) }, truth{0, "risk", riskAt(2, 30), bounded}), 10_000, 10, 0.1},
 		{followed("one arm leaves when a supply ends", "kaplan_meier", 360, nil, supplies(30), truth{14, "risk", riskAt(0.5, 90), bounded}, truth{row: 14, column: "log_rank_p"}), 20_000, 20, 0.1},
 		{followed("supplies are out of step", "kaplan_meier", 360, nil, supplies(28), truth{14, "risk", riskAt(0.5, 90), bounded}, truth{row: 14, column: "log_rank_p"}), 20_000, 20, 0.1},
+		{hardCohort{"a tiny arm is lost in the noise", "kaplan_meier", func(d dice) []float64 { return append(d.until(0.02, 1095), d.chance(0.02)) },
+			columns(numberAs("time", "days", 0, 1095), eventColumn, arm), nil, []truth{{row: 25, column: "log_rank_p"}}}, 6000, 300, 0.008},
 		{followed("some leave on day 0", "kaplan_meier", 5, nil, func(d dice, _ float64) []float64 { return d.until(20, 5*d.chance(0.7)) }, truth{0, "risk", riskAt(20, 1), bounded}), 20_000, 10, 100},
 		{followed("early events", "incidence_rate", 1825, nil, func(d dice, _ float64) []float64 { return d.until(0.01+12*d.chance(0.8), 1825) }, truth{1, "rate_ratio", 1, bounded}), 5000, 100, 1},
 		{hardCohort{"small strata have the highest rates", "incidence_rate", func(d dice) []float64 {
@@ -151,10 +153,10 @@ func mendedDescriptions() []mendedCase {
 			for range 19 {
 				band += d.chance(0.5)
 			}
-			return append(d.until(0.02*math.Exp(0.45*(band-10)), 1000), band)
-		}, columns(numberAs("time", "days", 0, 1825), eventColumn, bands), nil, []truth{{1, "rate", 1000 * deaths / years, bounded}}}, 8000, 100, 0.012},
+			return append(d.until(0.02*math.Exp(0.7*(band-10)), 1000), band)
+		}, columns(numberAs("time", "days", 0, 1825), eventColumn, bands), nil, []truth{{1, "rate", 1000 * deaths / years, bounded}}}, 10_000, 100, 0.012},
 		{table("a narrow number", 999, func(d dice, arm float64) float64 { return d.about(140+1.5*arm, 3) }, truth{3, "smd", 0.498, 0}), 20_000, 80, 0.006},
-		{table("a mean in a wide range", 43_200, func(d dice, _ float64) float64 { return float64(d.IntN(20)) }, truth{2, "value", 9.5, bounded}), 20_000, 10, 1e5},
+		{table("a mean in a wide range", 43_200, func(d dice, _ float64) float64 { return float64(d.IntN(20)) }, truth{2, "value", 9.5, bounded}), 20_000, 10, infinite},
 		{table("a long tail", 999, func(d dice, _ float64) float64 { return 500 + 100*d.chance(0.02)*(2*d.chance(0.5)-1) }, truth{2, "sd", math.Sqrt(200), bounded}), 5000, 40, 1000},
 	}
 }

@@ -171,10 +171,47 @@ func (p *program) apply(kind cohort.Kind, spans []cohort.Span, args ...*value) *
 			for i, arg := range args {
 				row[i] = arg.block[patient]
 			}
-			v.block[patient] = cohorttest.Value(shallow, row)
+			v.block[patient] = ofOnePatient(shallow, row)
 		}
 		v.hasNull = slices.Contains(v.block, cohort.Null)
 	})
+}
+
+// ofOnePatient is cohorttest.Value for an expression of a row's columns in their order. It allocates nothing for the usual kinds.
+func ofOnePatient(e *cohort.Expr, row []int64) int64 {
+	x, y, hasNull := row[0], row[len(row)-1], slices.Contains(row, cohort.Null)
+	switch kind := e.Kind; {
+	case kind == cohort.IsNull:
+		return truth(hasNull)
+	case kind == cohort.Same:
+		return truth(x == y)
+	case kind == cohort.Case && len(row) == 3 && x != 0 && x != cohort.Null:
+		return row[1]
+	case kind == cohort.Case && len(row) == 3:
+		return y
+	case kind == cohort.And && slices.Contains(row, 0):
+		return 0
+	case kind == cohort.Greatest: // Null is the least integer
+		return slices.Max(row)
+	case hasNull:
+	case kind == cohort.And:
+		return 1
+	case kind == cohort.Not:
+		return truth(x == 0)
+	case kind == cohort.Less:
+		return truth(x < y)
+	case kind == cohort.AtMost:
+		return truth(x <= y)
+	case kind == cohort.Add:
+		return x + y
+	case kind == cohort.FloorDivide && y == 1:
+		return x
+	case kind == cohort.Map:
+		if at, found := slices.BinarySearchFunc(e.Spans, x, func(s cohort.Span, x int64) int { return int(truth(s.First > x) - truth(s.Last < x)) }); found {
+			return e.Spans[at].Value
+		}
+	}
+	return cohorttest.Value(e, row)
 }
 
 // quickly computes the usual kinds of expression, of arguments that have no Null. It reports whether it did, and the result then has no Null either.
