@@ -1,5 +1,7 @@
 # Statistics of a study
 
+This is the design of release 0.6.0. [Intervals that are measured](measured-intervals.md) replaces its intervals, its curves' grid and the end of its fits.
+
 ## The problem
 
 A Table 1 in plain SQL divides its cost equally among 80 totals, and each pays for its own worst patient. There was no curve or regression, and intervals held only the noise.
