@@ -120,6 +120,9 @@ const BytesPerCell = 448
 // MostCells returns how many cells the node has memory for.
 func (c *Controller) MostCells() int { return int(c.config.MemoryBytes / BytesPerCell) }
 
+// MostViewBytes returns the memory that all saved views may take.
+func (c *Controller) MostViewBytes() int64 { return c.config.MemoryBytes / 16 }
+
 // MostScanBytes returns the memory that a scan should keep within. Twice that is what the stored columns and the kernel leave.
 func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 16 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"unique"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +37,8 @@ type SavedView struct {
 	syntax.View
 	// mayHaveChanged is false only if its name has never had another definition.
 	mayHaveChanged bool
+	// text lets the catalog's replica and the node's own copy share the memory of SQL.
+	text unique.Handle[string]
 
 	datasetID uint32
 	reads     []string // the names of the views that it reads itself, which are of the same dataset
@@ -47,6 +50,7 @@ type SavedViews struct {
 	version    uint64
 	byName     map[string][]SavedView // with at most one for each dataset
 	count      int
+	bytes      int64 // of memory
 	logBytes   int
 	hasDropped bool
 }
@@ -128,7 +132,8 @@ func (s *SavedViews) save(dataset *Dataset, change *catalogpb.SaveView) error {
 	if dataset == nil || dataset.IsDeleted() {
 		return refuse(CodeUnknownDataset, "the view's dataset has been deleted")
 	}
-	saved := SavedView{syntax.View{Dataset: dataset.Schema.Name, Name: change.Name, SQL: change.Sql}, s.hasDropped, dataset.ID, change.Reads}
+	text := unique.Make(change.Sql)
+	saved := SavedView{syntax.View{Dataset: dataset.Schema.Name, Name: change.Name, SQL: text.Value()}, s.hasDropped, text, dataset.ID, change.Reads}
 	earlier := s.Named(saved.Dataset, saved.Name)
 	switch {
 	case !savedViewName.MatchString(saved.Name):
@@ -149,7 +154,7 @@ func (s *SavedViews) save(dataset *Dataset, change *catalogpb.SaveView) error {
 		saved.mayHaveChanged = earlier.mayHaveChanged || earlier.SQL != saved.SQL
 		s.remove(*earlier)
 	}
-	s.byName[saved.Name], s.count = append(slices.Clip(s.byName[saved.Name]), saved), s.count+1
+	s.add(saved)
 	return nil
 }
 
@@ -191,9 +196,15 @@ func (s *SavedViews) drop(change *catalogpb.DropViews) error {
 	return nil
 }
 
+// add puts a view in a copy of byName, whose lists it leaves as they are.
+func (s *SavedViews) add(saved SavedView) {
+	s.count, s.bytes = s.count+1, s.bytes+bytesOfView(saved.SQL)
+	s.byName[saved.Name] = append(slices.Clip(s.byName[saved.Name]), saved)
+}
+
 // remove takes a view from a copy of byName, whose lists it leaves as they are.
 func (s *SavedViews) remove(gone SavedView) {
-	s.count--
+	s.count, s.bytes = s.count-1, s.bytes-bytesOfView(gone.SQL)
 	left := slices.DeleteFunc(slices.Clone(s.byName[gone.Name]), func(saved SavedView) bool { return saved.datasetID == gone.datasetID })
 	if s.byName[gone.Name] = left; len(left) == 0 {
 		delete(s.byName, gone.Name)

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"ration/internal/catalog/catalogpb"
@@ -43,7 +42,7 @@ func (o *overlay) over(live *SavedViews) *SavedViews {
 		if saved != nil {
 			own := *saved
 			own.mayHaveChanged = true
-			next.byName[name.Name], next.count = append(slices.Clip(next.byName[name.Name]), own), next.count+1
+			next.add(own)
 		}
 	}
 	o.last.Store(&overlaid{live, next})

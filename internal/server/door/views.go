@@ -58,6 +58,9 @@ func (c Checks) Define(ctx context.Context, t Transaction) (pipeline.Outcome, er
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
+	if err := view.CheckRoomForViews(changes, c.Admission.MostViewBytes()); err != nil {
+		return pipeline.Outcome{}, err
+	}
 	if !t.IsWanted() { // its caller may since have made a later change, which the view has
 		return pipeline.Outcome{}, context.Canceled
 	}
