@@ -25,7 +25,8 @@ const openAPIPath = "/v1/openapi.json"
 type (
 	dateSchema     string
 	numberSchema   float64
-	intervalSchema [2]any
+	intervalSchema [2]endSchema
+	endSchema      string
 )
 
 func (dateSchema) Schema(huma.Registry) *huma.Schema {
@@ -33,6 +34,10 @@ func (dateSchema) Schema(huma.Registry) *huma.Schema {
 }
 
 func (numberSchema) Schema(huma.Registry) *huma.Schema { return &huma.Schema{Type: huma.TypeNumber} }
+
+func (endSchema) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{AnyOf: []*huma.Schema{{Type: huma.TypeString}, {Type: huma.TypeNumber, Nullable: true}}}
+}
 
 // schemaName keeps the types of different packages apart.
 func schemaName(t reflect.Type, hint string) string {

@@ -47,7 +47,7 @@ func TestTheDocumentDescribesEveryRoute(t *testing.T) {
 			t.Errorf("%s is %v, want %v", name, got, want)
 		}
 	}
-	if !strings.Contains(text, `"type":["number","null"]},"maxItems":2`) {
+	if !strings.Contains(text, `{"type":"string"},{"type":["number","null"]}]},"maxItems":2`) {
 		t.Error("an interval's ends are not nullable")
 	}
 	if got := schemas["JobRequest"].Required; !slices.Equal(got, []string{"sql"}) {
