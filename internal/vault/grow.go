@@ -204,7 +204,8 @@ func (l storeLabel) hasOnlyFiles() bool { return l.Joins && l.Lives == [register
 // awaitsRecords reports whether a store is in reach, and nothing has ever counted in its place.
 func (s *standing) awaitsRecords(store int) bool {
 	label := s.seen[store].label
-	isExpected := label.Joiners[store] == s.seen[0].label.Joiners[store] && s.lives[store] <= foundingLife
+	named := s.seen[0].label.Joiners[store] // which is 0 if release 0.6.0 wrote that label
+	isExpected := (named == 0 || named == label.Joiners[store]) && s.lives[store] <= foundingLife
 	return s.unreachable(store) == nil && label.hasOnlyFiles() && isExpected
 }
 
