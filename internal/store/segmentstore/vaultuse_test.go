@@ -39,6 +39,7 @@ func TestTheParcelsOfALoadThatIsUnderWayAreNoStrays(t *testing.T) {
 		c.attachVault()
 		c.fill()
 		s := c.node(1).store
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
 		watch := s.NewVaultWatch()
 		must(watch.LacksFiles(s.ctx))
 		watch.FoundStray = false
