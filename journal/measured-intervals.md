@@ -69,6 +69,7 @@ A stratum whose time is lost in the noise keeps its events. Only the other group
 A step has up to twelve places and one for its last day, and the first days have narrower ones. In a place of several days, censored patients leave first and then last, and the gap counts as a possible bias.
 Joining the two intervals would have been simpler. By calculation it is 23% too wide under heavy censoring, where allowing for a bounded bias takes 10%. The log-rank test puts one arm first and the other last.
 A curve is NULL from the step in which its patients are lost in the noise, unless under a tenth had survived. Steps are pooled by their precision.
+The finer grid has more noise, and two arms at 5% and 2.5% were still reversed in 2 of 150 answers. The value that is shown now comes from running sums that were made to rise, which halved its variance there.
 The test first stopped where the smaller arm was lost, which is just where noise had added to its events. It raised 9.7% false alarms at the usual cost, and 6.1% once it went by both arms together.
 
 ## Effects
@@ -76,6 +77,7 @@ The test first stopped where the smaller arm was lost, which is just where noise
 The last pass releases the slope of each weighted rate in the score's coefficients. That gives the error from the score's noise, and for an arm's rate from its sampling too. It replaces a supposed spread of risk of 0.8.
 The first version took the slope as read along every axis. With one unused level, the README's ratio was 0.93 [0.47, 1.81], where 0.6.0 gave 0.84 [0.70, 1.01]. A slope that is only noise had been multiplied by an error that had no limit.
 But a term that noise hides has few patients. They are now all supposed to have the event, which gave 0.87 [0.72, 1.05].
+I first went back to the slope if it was three deviations from 0. Noise alone did that in 2 of 720 answers, whose intervals were then 2.5 times as wide.
 
 A given `log_odds` has no covariates to check. The pass measures the imbalance of the score itself, which shows arms that don't overlap. The noise of a cheap earlier fit stays unseen:
 to measure each covariate's imbalance as well as a fit would takes the cost of that fit, which is what `log_odds` is there to save. So the answer says that it takes the score as exact, and this stays a known issue.
@@ -112,5 +114,5 @@ These are widths at the usual cost against no noise, for 20,000 patients and 40 
 
 An effect with 40 covariates holds in 98.7%, so it is wider than it need be. Its slopes are mostly noise at that cost, and are taken at their upper limit.
 
-The usual costs stay, so a cap still buys 28 studies, with wider curves and effects. That count is 0.6.0's measurement: the README's job costs the same 2.25% as before, and the benchmark's first studies still got the wide charge.
-Its full run was not repeated. By calculation, the old widths would take 2.2 times the ρ for curves and up to 3.4 times for the effect, which leaves about 13 studies.
+The usual costs stay, and `bench/study` got 25 studies from a cap. The manual had said 28, which is what those costs give without the benchmark's second, plain Table 1. The README's job costs the same 2.25% as before.
+By calculation, the old widths would take 2.2 times the ρ for curves and up to 3.4 times for the effect, which leaves about 12 studies.

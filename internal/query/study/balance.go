@@ -194,9 +194,8 @@ func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampl
 	// add takes an independent error of some variance, the slope's part along it, and the squared number of patients that it leaves out of balance.
 	// If those are few, the slope is lost in the noise. They are then all taken to have the event.
 	add := func(variance, part, patients float64) {
-		const clear = 3
 		steepest = max(steepest, variance)
-		if most := float64(patients * square(s.ofEvent)); most < variance*s.noise && square(part) < clear*clear*s.noise {
+		if most := float64(patients * square(s.ofEvent)); most < variance*s.noise {
 			sum += most
 			return
 		}

@@ -170,8 +170,9 @@ func (k *curves) curveOf(a arm, noise float64, tally *noiseTally) (rows [][]Cell
 		}
 	}
 	estimates := k.estimates(under(evenly), a.counts, a.smooth, noise)
-	biases := biasesOf(under(evenly)(nil, a.smooth), under(beforeEvents)(nil, a.smooth), under(afterEvents)(nil, a.smooth))
-	failures, risks := k.risingShares(a, estimates, biases, failed), k.risingShares(a, estimates, biases, risk)
+	shown := under(evenly)(nil, a.smooth)
+	biases := biasesOf(slices.Clone(shown), under(beforeEvents)(nil, a.smooth), under(afterEvents)(nil, a.smooth))
+	failures, risks := k.risingShares(a, estimates, shown, biases, failed), k.risingShares(a, estimates, shown, biases, risk)
 	for step, last := range k.lastPlaces {
 		patients, failure, own := estimates[step*quantities+followed], failures[step], risks[step]
 		patients.sampling = 0 // it is a fact of these patients
@@ -197,8 +198,9 @@ func biasesOf(values, one, other []float64) []float64 {
 	return values
 }
 
-// risingShares returns a quantity's cells, whose values never fall. Each interval is about the raw estimate, whose errors are known.
-func (k *curves) risingShares(a arm, estimates []estimate, biases []float64, quantity int) []Cell {
+// risingShares returns a quantity's cells, whose values never fall. Those are from the smoothed counts, which have about half of the noise's variance
+// where events are few. Each interval is about the raw estimate, whose errors are known.
+func (k *curves) risingShares(a arm, estimates []estimate, shown, biases []float64, quantity int) []Cell {
 	cells := slices.Repeat([]Cell{unknown}, k.steps)
 	if a.entering == nil {
 		return cells
@@ -216,7 +218,7 @@ func (k *curves) risingShares(a arm, estimates []estimate, biases []float64, qua
 		ends := fieller(value, e.noise+float64(divisor*square(value)), 1/patients-float64(2*divisor*value), divisor-1/patients)
 		bias := biases[step*quantities+quantity]
 		cells[step].Low, cells[step].High = value-reachWith(value-ends.Low, bias), value+reachWith(ends.High-value, bias)
-		raw[step], precisions[step] = e.value, 1/(e.noise+e.sampling+square(1/started.value))
+		raw[step], precisions[step] = shown[step*quantities+quantity], 1/(e.noise+e.sampling+square(1/started.value))
 	}
 	for step, value := range rising(raw, precisions) {
 		cells[step] = between(min(max(value, 0), 1), cells[step].Low, cells[step].High).cut(0, 1)
@@ -277,7 +279,7 @@ func (k *curves) logRank(tests []Cell, first, own arm, variances []float64, nois
 // beyond returns the chance that a standard normal number is above z.
 func beyond(z float64) float64 {
 	if z < 0 {
-		return 1 - twoSided(z)/2
+		return 1 - float64(twoSided(z)/2)
 	}
-	return twoSided(z) / 2
+	return float64(twoSided(z) / 2)
 }

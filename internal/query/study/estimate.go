@@ -170,8 +170,8 @@ func upperLimit(variance, deviation, others float64) float64 {
 	if !(deviation > 0) {
 		return max(variance, 0)
 	}
-	margin := 1.5 * square(deviation) / (max(variance, 0) + others + deviation)
-	return max(variance+margin, margin/2)
+	margin := 1.5 * square(deviation) / (max(variance, 0) + float64(others) + float64(deviation))
+	return max(float64(variance)+margin, margin/2)
 }
 
 // reachWith returns how far a 95% interval must reach if its estimate may also have a bias of up to some size.

@@ -55,7 +55,7 @@ func (v scoreVariance) along(direction []float64, others float64) float64 {
 		factor /= weight * v.unit
 		sum, squares = sum+float64(factor*v.pass.Vector[released]), squares+square(factor)
 	}
-	scoreWeight, first, entry := float64(v.scoreWeights[variancePass-1]), v.constant*direction[0], v.firstEntry()
+	scoreWeight, first, entry := float64(v.scoreWeights[variancePass-1]), float64(v.constant*direction[0]), v.firstEntry()
 	add(1, square(first), scoreWeight*totalWeight)
 	for k := 1; k < len(direction); k++ {
 		add(v.firstMoment()+k-1, 2*first*direction[k], scoreWeight*momentWeight*radius)

@@ -83,8 +83,8 @@ func (c *characteristic) samplingOfSpread(sums []float64, noise float64, patient
 	}
 	u := 2 * place
 	polynomials := []float64{u, 2 * sums[1] / patients.value, sums[2] / (tailPart * patients.value), sums[3] / (tailPart * patients.value)}
-	second, third := (polynomials[1]+1)/2, (polynomials[2]+float64(3*u))/4
-	fourth := (polynomials[3]+float64(4*polynomials[1])+3)/8 - float64(4*u*third) + float64(6*square(u)*second) - float64(3*square(square(u)))
+	second, third := float64((polynomials[1]+1)/2), float64((polynomials[2]+float64(3*u))/4)
+	fourth := float64((polynomials[3]+float64(4*polynomials[1])+3)/8) - float64(4*u*third) + float64(6*square(u)*second) - float64(3*square(square(u)))
 	slopes := []float64{float64(u*(float64(12*(second-square(u)))-3)) - float64(4*third), 0.5 + float64(3*square(u)), -u, 0.125}
 	byNoise := []float64{2 * slopes[0], 2 * slopes[1], slopes[2] / tailPart, slopes[3] / tailPart}
 	deviation := math.Sqrt(float64(noise*dot(byNoise, byNoise))+float64(patients.noise*square(dot(slopes, polynomials))))/patients.value + 8.0/powerUnit
@@ -96,7 +96,7 @@ func (c *characteristic) samplingOfSpread(sums []float64, noise float64, patient
 func woundSpread(x, y, noise float64, patients estimate) (guess, least float64) {
 	const clear, rounding = 2.5, 0.6 / (turns * phases)
 	inside := 1 - portable.Hypot(x, y)/(tailPart*patients.value)
-	doubt := math.Sqrt((noise/square(tailPart)+patients.noise)/square(patients.value) + 2*max(inside, 0)/patients.value)
+	doubt := math.Sqrt((float64(noise/square(tailPart))+patients.noise)/square(patients.value) + 2*max(inside, 0)/patients.value)
 	// 1 − cos(angle) is at most angle²/2.
 	deviation := func(inside float64) float64 { return math.Sqrt(2*max(inside, 0)) / (2 * math.Pi * turns) }
 	if lowest := deviation(inside-float64(clear*doubt)) - rounding; lowest > 0 {

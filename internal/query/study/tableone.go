@@ -105,7 +105,7 @@ func (t *tableOne) addNumber(c *characteristic) (squaredBound float64) {
 	} else if c.Type != expr.Boolean {
 		own = append(own, t.addPowers(c, steps)...)
 	}
-	if squaredBound = float64(min(len(own), 2)) / 4; c.hasTails {
+	if squaredBound = float64(float64(min(len(own), 2)) / 4); c.hasTails {
 		squaredBound += tailBound
 	}
 	if c.MayBeNull {
