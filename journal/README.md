@@ -3,7 +3,7 @@
 Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the
 code as it was when the decision was made. The [manual](../README.md#the-manual) describes it as it is now.
 
-Start with [what is open](open-work.md), [what is left of the older bugs](left-of-the-bugs.md), the aims of [0.4.0](aims-of-0.4.0.md) and [0.5.0](aims-of-0.5.0.md), and [the contracts between the parts](contracts.md). A *trial* is a test of a
+Start with [what is open](open-work.md), [what is left of the older bugs](left-of-the-bugs.md), the aims of [0.4.0](aims-of-0.4.0.md), [0.5.0](aims-of-0.5.0.md) and [0.6.0](aims-of-0.6.0.md), and [the contracts between the parts](contracts.md). A *trial* is a test of a
 finished part on real processes, as its users would run it. The folder [bugs](bugs) has a note on each bug that was found
 before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 
@@ -41,6 +41,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Slabs for an erasure, before its commit](foreseen-erasures.md)
 - [A join to the span that holds a date](one-row-for-each-patient.md)
 - [Statistics of a study](statistics.md)
+- [Intervals that are measured, and not assumed](measured-intervals.md)
 - [Half a folder](half-a-folder.md)
 
 ## The ledger and the scheduler
@@ -76,6 +77,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Ceilings: what a shard may release before the vault has it](ceilings.md)
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [A vault of three stores](three-stores.md)
+- [Growing a vault from one store to three](growing-a-vault.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)
 - [Checking the vault](checking-the-vault.md)
@@ -87,6 +89,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [With no allowance, a restore is a failover](exact-restores.md)
 - [A busy or distant vault](swamping-the-vault.md)
 - [A slow vault is not an outage](slow-vaults.md)
+- [With a vault, the vault decides what happened](salvage-with-a-vault.md)
+- [Machines that boot while the vault is out of reach](booting-in-an-outage.md)
 
 ## Storing rows
 
@@ -96,6 +100,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Trying the store for segments, and the migration](trial-of-the-store.md)
 - [Erasing patients, days and datasets](erasure.md)
 - [Merging two IDs of one person](merges.md)
+- [One person has one history](one-history.md)
+- [A held load outlives an erasure](rewriting-held-loads.md)
 - [Paid totals through a night's upkeep](paid-totals.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [A trial of projects and upkeep](trial-of-projects-and-upkeep.md)
@@ -131,6 +137,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The top code of a span's end is infinity](open-ends.md)
 - [Tests of values that have no exact fraction](precise-tests.md)
 - [Which groups an outer query counts](ruled-out-groups.md)
+- [What the planner assumes of stored rows](what-the-planner-assumes.md)
 - [Can the planner stop forking for each sampler?](samplers.md)
 - [Splitting the planner, its answers and the catalog](split-of-query.md)
 - [How circuits run](circuits.md)
@@ -172,6 +179,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Whose patient IDs a sender uses](whose-ids.md)
 - [Limits on a patient's rows in a year, and in all](rows-per-year.md)
 - [Taking an OMOP folder as it is](omop.md)
+- [Who chooses the years of a load of spans](years-of-spans.md)
+- [Stating what files are like](stating-what-files-are-like.md)
 
 ## The cluster and its disks
 
@@ -193,6 +202,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A rollback or a reboot](rollback-or-reboot.md)
 - [Lost time](lost-time.md)
 - [A rollback that is proven afterwards](proven-rollback.md)
+- [A snapshot lists its terms](terms-in-snapshots.md)
+- [What a rollback or a lost record must cost](what-a-rollback-must-cost.md)
 - [A rollback that names deleted files](regaining-loads.md)
 - [Restoring lost days of several tables](restoring-several-tables.md)
 - [Two losses that no node can repair](what-no-node-can-know.md)
@@ -234,6 +245,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [What a statement means at PostgreSQL's door](postgres-meaning.md)
 - [PostgreSQL's catalog, and what dashboards send](postgres-catalog.md)
 - [Saved views](views.md)
+- [A connection's path and zone, and views](a-connections-meaning.md)
 - [A package, an image and Kubernetes](packages.md)
 
 ## Tests and measurements
