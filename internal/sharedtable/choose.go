@@ -40,6 +40,8 @@ type Request struct {
 	Plan    *query.Plan
 	// Newest was the dataset's newest day when it came.
 	Newest day.Day
+	// Original names the paid answer that it repeated or excerpted, if any.
+	Original string
 	// IsErased reports whether an erasure has ended one of its days' purchases of a shared table. It may be nil.
 	IsErased func(name string, of day.Day) bool
 }

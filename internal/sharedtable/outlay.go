@@ -53,6 +53,21 @@ func findPayers(dataset *schema.Dataset, candidates []*candidate) {
 			}
 		}
 	}
+	joinPayers(candidates)
+}
+
+// joinPayers gives one payer to the requests that took one answer. The job that paid for it need not be among the demand.
+func joinPayers(candidates []*candidate) {
+	byOriginal := map[string]payer{}
+	for _, c := range candidates {
+		for i, q := range c.requests {
+			if first, isKnown := byOriginal[q.Original]; isKnown {
+				c.requests[i].payer = first
+			} else if q.Original != "" {
+				byOriginal[q.Original] = q.payer
+			}
+		}
+	}
 }
 
 // An outlay is what some questions pay for: at most so much on each day of the ages that they read.

@@ -41,6 +41,31 @@ func TestRequestsThatPayOnceCountOnce(t *testing.T) {
 	}
 }
 
+func TestExcerptsCountOnceThoughTheJobThatPaidIsNoDemand(t *testing.T) {
+	regions := must(schema.ParseDataset([]byte(`name: visits
+cap: {rho: 1}
+unit: {column: id, rows_per_day: 1, protect: day}
+day: {column: date}
+columns: {region: {type: category, values: [A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P, Q, R, S, T]}}
+`)))
+	spend := func(original string) (cost privacy.Rho) {
+		var requests []Request
+		for i := range 20 {
+			statement := must(query.Parse(fmt.Sprintf("SELECT COUNT(*) FROM visits WHERE region = '%c'", 'A'+i)))
+			plan := must(query.Prepare(statement, regions, day.Range{Last: 6}, privacy.Ask{Rho: "0.001"}))
+			requests = append(requests, Request{Analyst: budget.Analyst(i % 5), Plan: plan, Newest: 6, Original: original})
+		}
+		orders, _ := Choose(regions, sharing, requests)
+		for _, order := range orders {
+			cost += privacy.Rho(order.Cost)
+		}
+		return cost
+	}
+	if paying, free := spend(""), spend("whole"); paying <= privacy.One/1000 || free > privacy.One/1000 {
+		t.Errorf("questions that each pay 0.001 buy %v, and as excerpts of one answer they buy %v", paying, free)
+	}
+}
+
 func TestPurchasesCostNoMoreThanFourWeeksOfTheirRequestsOnTheAgesThatThoseRead(t *testing.T) {
 	const newest = 999
 	withGaps := 0

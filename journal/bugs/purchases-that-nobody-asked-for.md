@@ -9,14 +9,15 @@
 **Fix.** One function, `candidate.affordable`, gives each chosen table its ages and its highest cost.
 
 - The ages are those that its requests read. An order lists the others as `unread`.
-- Requests that share an answer, or are excerpts of another request's, pay once.
+- Requests that share an answer, or are excerpts of one, pay once. A second tester found that this failed if the job that paid was no demand,
+  as when it was its analyst's seventeenth newest: 80 free excerpts had a week spend 71%. So the ledger's record of what each job took now joins them too.
 - The cost times all the days that pass through those ages in four weeks is at most four times what the requests pay in one.
 - If the requests that reach furthest back don't pay for their days at that cost, they are left out. If none do, the cost falls.
 - A project's jobs are no demand.
 
 Bounding the sum over all tables was the other choice. It would let a popular table pay for one that few ask for, which is the same fault on a smaller scale.
 
-**Tests.** `TestRequestsThatPayOnceCountOnce` and `TestPurchasesCostNoMoreThanFourWeeksOfTheirRequestsOnTheAgesThatThoseRead`.
+**Tests.** `TestRequestsThatPayOnceCountOnce`, `TestExcerptsCountOnceThoughTheJobThatPaidIsNoDemand` and `TestPurchasesCostNoMoreThanFourWeeksOfTheirRequestsOnTheAgesThatThoseRead`.
 The older tests of the choice had all analysts send one request, which now buys nothing. Each analyst now asks on another day, and the expected orders are unchanged.
 
 **Cost.** During a rolling upgrade, no table with unread ages is chosen. The share of jobs that is answered did not fall.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"ration/internal/apitypes"
@@ -154,6 +155,8 @@ type Listed struct {
 	ID  string
 	Job *Job
 	Err *apitypes.Error
+	// Original names the paid job whose answer it repeats or excerpts. It is empty if there is none.
+	Original string
 }
 
 // List returns up to limit of a user's jobs, newest first. before is zero, or the next of
@@ -180,10 +183,18 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 		}
 		// An ID may be claimed for a job that never reached its home's log.
 		if job := jobIn(reply, nil); job != nil && !job.Unsent && !job.isAnothers(user, c.host.View()) || unavailable {
-			jobs = append(jobs, Listed{index.Listings[i].Id, job, failure})
+			jobs = append(jobs, Listed{index.Listings[i].Id, job, failure, originalIn(reply, index.Listings[i].Home)})
 		}
 	}
 	return jobs, index.Next, nil
+}
+
+func originalIn(reply *pb.Reply, home uint32) string {
+	original := pb.Decode[pb.Record](reply.GetRecord()).GetOriginal()
+	if original == nil {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d/%s", home, original.Analyst, original.Id)
 }
 
 // ListIsWhole reports whether every shard says that it has told a user's index of all its jobs.

@@ -103,6 +103,7 @@ func (st *sharedTables) readDemand(ctx context.Context, dataset *catalog.Dataset
 					return entry.Err
 				}
 				if ask := st.demandOf(ctx, dataset, analyst, entry.Job); ask.Plan != nil {
+					ask.Original = entry.Original
 					mutex.Lock()
 					asks = append(asks, ask)
 					mutex.Unlock()
