@@ -44,7 +44,7 @@ The console's seven faults are mended too.
 
 **Mended by guards, and not yet by one rule:** a question still has more than one identity, the time zone is applied to tokens and not in the binder, and a store's tag can be empty.
 
-**Leads:** a project whose days end in 9999; a wide job that was offered 10⁻⁹; a vocabulary with no `invalid_reason`; 60 large schemas take 2.5 GB of an idle node; a backfill moves a shared table's ages;
+**Leads:** a wide job that was offered 10⁻⁹; a vocabulary with no `invalid_reason`; 60 large schemas take 2.5 GB of an idle node; a backfill moves a shared table's ages;
 waiting jobs skip the checks of spans and slabs; a cancellation races with its job's arrival; no health check compares lineages; dates as floats, a cut file filled with zeros, and `1130-1200` as an offset.
 
 ## What fixes cost

@@ -72,6 +72,9 @@ type Range struct {
 	First, Last Day
 }
 
+// All has every day that Parse can read.
+var All = Range{First: Date(0, time.January, 1), Last: Date(9999, time.December, 31)}
+
 // Len returns the number of days in r.
 func (r Range) Len() int { return max(0, int(r.Last)-int(r.First)+1) }
 

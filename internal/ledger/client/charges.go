@@ -14,9 +14,6 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
-// everyDay also covers the days that are loaded while an export is read.
-var everyDay = day.Range{First: day.Date(0, 1, 1), Last: day.Date(9999, 12, 31)}
-
 // ShardState is one shard's part of a dataset, as an audit needs it.
 type ShardState struct {
 	// Settled is how long the charge log was before any shard's Head was read.
@@ -37,7 +34,7 @@ type ShardState struct {
 func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardState {
 	// A shard that is silent now is asked again, and counts as having settled nothing.
 	before, _ := c.caller.askEach(ctx, c.everyShard(), required, headRequest(dataset))
-	read := readOf(dataset, everyDay, pb.Freshness_FRESHNESS_SETTLED)
+	read := readOf(dataset, day.All, pb.Freshness_FRESHNESS_SETTLED)
 	read.ListHolds = true
 	replies, err := c.caller.askEach(ctx, c.everyShard(), required, readRequest(read))
 	if !errors.Is(err, errSpendUnconfirmed) {
@@ -52,7 +49,7 @@ func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardSt
 		book := budget.Assemble(reply.Snapshot)
 		states[i] = ShardState{
 			Settled: before[i].GetHead().GetCharges(), Head: Head{reply.Head.Charges, reply.Head.Chain},
-			Blocks: slices.AppendSeq(book.Blocks(everyDay), book.Unloaded(everyDay)), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores, ExactRestores: reply.ExactRestores,
+			Blocks: slices.AppendSeq(book.Blocks(day.All), book.Unloaded(day.All)), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores, ExactRestores: reply.ExactRestores,
 		}
 		for _, hold := range reply.Holds {
 			states[i].Holds = append(states[i].Holds, hold.Charge())

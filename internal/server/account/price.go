@@ -6,6 +6,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/schema"
@@ -29,9 +30,15 @@ func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim, share priv
 		price.Slice = &apitypes.Slice{Column: dataset.Schema.NameOf(table, column), Values: valuesInWords(column, slice.Ranges()), Cost: claim.Sliced.Cost}
 	}
 	if claim.IsWide() {
-		price.Wide = &apitypes.WideCharge{From: claim.Wide.Days.First, To: claim.Wide.Days.Last, Cost: claim.Wide.Cost, Limit: wideLimit}
+		price.Wide = describeWide(claim.Wide, wideLimit)
 	}
 	return price
+}
+
+// describeWide leaves out the days beyond the calendar's ends, which no client could read and no load can fill.
+func describeWide(wide budget.Wide, limit privacy.Rho) *apitypes.WideCharge {
+	days := wide.Days.Intersect(day.All)
+	return &apitypes.WideCharge{From: days.First, To: days.Last, Cost: wide.Cost, Limit: limit}
 }
 
 // patientShareOf returns the most that wide charges may spend on one day of a dataset.

@@ -251,7 +251,7 @@ func DescribeProject(view *catalog.View, project *catalog.Project) apitypes.Proj
 		Approval: project.Approval, Steward: project.Steward, Created: project.Created, Ends: project.Ends,
 	}
 	if reserve.IsWide() {
-		shown.Wide = &apitypes.WideCharge{From: reserve.Wide.Days.First, To: reserve.Wide.Days.Last, Cost: reserve.Wide.Cost}
+		shown.Wide = describeWide(reserve.Wide, 0)
 	}
 	for _, id := range project.Members {
 		shown.Members = append(shown.Members, view.User(id).Name)

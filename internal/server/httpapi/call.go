@@ -132,7 +132,7 @@ func (c *call) askedDays() (*catalog.Dataset, day.Range, error) {
 	if err != nil {
 		return nil, day.Range{}, err
 	}
-	asked := allDays
+	asked := day.All
 	query := c.request.URL.Query()
 	for name, bound := range map[string]*day.Day{"from": &asked.First, "to": &asked.Last} {
 		if text := query.Get(name); text != "" && bound.UnmarshalText([]byte(text)) != nil {

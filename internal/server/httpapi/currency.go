@@ -30,8 +30,6 @@ var errCutOff = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale
 	"this node has not reached most of the catalog's nodes for over a minute, so it cannot know which tokens are revoked. "+
 		`Use another node, or run "ration status --config DIR" with this one's configuration folder`)
 
-var allDays = day.Range{First: day.Date(0, 1, 1), Last: day.Date(9999, 12, 31)}
-
 // hear has a route's witness speak, and then checks the token again.
 func (c *call) hear(r route) error {
 	if r.roles == public {

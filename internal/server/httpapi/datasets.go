@@ -7,6 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/server/upload"
 	"ration/internal/store/vocabularystore"
@@ -136,7 +137,7 @@ func (h *datasetRoutes) listDatasets(c *call) error {
 func (h *datasetRoutes) visibleDatasets(c *call) (visible []*catalog.Dataset, err error) {
 	onlyLoaded := c.request.URL.Query().Get("loaded") == "true"
 	if onlyLoaded {
-		err = c.confirmDays(allDays)
+		err = c.confirmDays(day.All)
 	} else {
 		err = c.hear(route{witness: catalogMajority}) // no shard need know of a dataset with no days
 	}
@@ -159,7 +160,7 @@ func (c *call) reserveToDescribe(datasets ...*catalog.Dataset) error {
 }
 
 func (h *datasetRoutes) getDataset(c *call, _ none) (apitypes.Dataset, error) {
-	if err := c.confirmDays(allDays); err != nil {
+	if err := c.confirmDays(day.All); err != nil {
 		return apitypes.Dataset{}, err
 	}
 	dataset, err := c.dataset()
@@ -170,7 +171,7 @@ func (h *datasetRoutes) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 }
 
 func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Dataset {
-	bound, _ := dataset.LossBound(allDays)
+	bound, _ := dataset.LossBound(day.All)
 	described := apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema.Without(hidden), Loaded: dataset.Loaded(), MaxLoss: bound}
 	if described.Engine, described.HasShapes = apitypes.EngineRows, dataset.ShapesFrom != 0; dataset.Lanes() != nil {
 		described.Engine = apitypes.EngineLanes

@@ -47,7 +47,7 @@ func (h *datasetRoutes) listSources(c *call, _ none) (apitypes.SourceList, error
 		if e := feed.Expected; e != nil {
 			source.Expected = &apitypes.Expectation{From: &e.Days.First, LateAfterHours: new(int(e.LateAfter.Hours()))}
 			source.LateDays = dataset.Late(*e, time.Now()).Days
-			if e.Days.Last < allDays.Last {
+			if e.Days.Last < day.All.Last {
 				source.Expected.To = &e.Days.Last
 			}
 		}
@@ -92,7 +92,7 @@ func (h *datasetRoutes) expectSources(c *call, in apitypes.ExpectedSources) (lis
 	if err != nil {
 		return list, err
 	}
-	days := day.Range{First: *cmp.Or(in.From, new(table.Day.Today())), Last: *cmp.Or(in.To, &allDays.Last)}
+	days := day.Range{First: *cmp.Or(in.From, new(table.Day.Today())), Last: *cmp.Or(in.To, &day.All.Last)}
 	hours := *cmp.Or(in.LateAfterHours, new(defaultLateAfterHours))
 	switch {
 	case len(in.Names) == 0:
