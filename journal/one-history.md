@@ -52,9 +52,13 @@ and they count towards the bound on losses, which stops the merge beyond 2%. A d
 
 ## Which ID a row came under
 
-A source still has one row of a person in a table of patients. Its key was the kept ID's hash. **A row that came under an old ID now has that pair's
-number as its key,** counted from 1 over all of the dataset's pairs. A hash is larger than any such number, and an ID that was merged later has a larger one.
-So the larger key wins, and a bucket needs nothing beyond its parcels.
+A source still has one row of a person in a table of patients. Its key was the kept ID's hash. **A row that came under an old ID now has that ID's
+rank as its key.** A hash is larger than any rank. So the larger key wins, and a bucket needs nothing beyond its parcels.
+
+The rank is 2³¹ plus the pair's number among all of the dataset's pairs, so an ID that was merged later wins. But a pair may name an ID that is merged already,
+as 1→2 does after 2→3. Then the number is subtracted, so that 1 ranks below 2. The log has each pair as it was stated, and a rank never changes, since rows store it.
+
+That leaves one case. If 1→2 and 3→4 are followed by 2→3, then 2 ranks above both 1 and 3. Their ranks are fixed, and there may be none between them.
 
 | The load | Its row's key is the stored one | It is larger | It is smaller |
 |---|---|---|---|

@@ -7,10 +7,10 @@ import (
 )
 
 // A source has one row of a person in a table of patients, and its key says which of their IDs it came under.
-// That is the kept ID's hash, or the number of the pair that merged an old ID. The larger key wins.
+// That is the kept ID's hash, or an old ID's rank. The larger key wins.
 // journal/one-history.md has the rules.
 
-// IsOldIDsKey reports whether a key is the number of a pair.
+// IsOldIDsKey reports whether a key is an old ID's rank.
 func IsOldIDsKey(key uint64) bool { return key != 0 && key < 1<<32 }
 
 // NumberOldIDs gives the rows that came under a leaving patient's own ID the key that they have from now on.

@@ -7,8 +7,8 @@
 **Cause.** Numbered parts were looked for only if no file had the table's bare name. Any other name, such as `visits-late.csv` or a misspelt one, was never suspected.
 
 **Fix.** Names can't cover that, so the command opens each file and subfolder that it would not read, and stops if one has every column that some table needs. It also stops at a numbered part, and at `visits.zip` or `visits.xlsx` if the table has no other file.
-Notes, lookups and the tables of a database that the schema leaves out are still ignored, since they lack those columns.
+Notes, lookups and the tables of a database that the schema leaves out are still ignored, if they lack those columns.
 
-**Cost.** One header is read for each table and unread file.
+**Cost.** One header is read for each table and unread file. Some that have the columns are no parts, and must be moved away: Synthea's `allergies.csv` has those of `conditions.csv`.
 
 **Test.** `TestAFolderPassesOverNoFileOfATable`.

@@ -27,6 +27,10 @@ func TestATableOfPatientsRemembersWhichIDARowCameUnder(t *testing.T) {
 		{"replace 2,2 = 2", "merge 2,1 = 2", "delete 1,0 =", "append 2,3 = 3", "append 1,4 = 4", "delete 2,0 = 4"},
 		{"replace 2,2 = 2", "merge 2,1 = 2", "replace 1,3 = 3", "replace 2,5 = 5", "correct 2,6 = 6", "correct 1,7 = 7", "correct 2,4 = 7"},
 		{"replace 3,3 = 3", "merge 3,2 = 3", "merge 2,1 = 3", "correct 3,4 = 4", "correct 2,5 = 5", "correct 3,6 = 5", "delete 3,0 2,0 ="},
+		{"replace 3,3 2,2 = 2 3", "merge 2,1 3,2 = 2", "correct 3,4 = 2", "correct 2,5 = 5"},
+		{"replace 3,3 2,2 = 2 3", "merge 2,1 = 2 3", "merge 3,2 = 2", "correct 3,4 = 2", "correct 2,5 = 5"},
+		{"replace 4,4 = 4", "merge 2,1 3,2 4,3 = 4", "correct 3,3 = 3", "correct 4,5 = 3", "correct 2,2 = 2", "merge 1,5 = 2", "correct 1,1 = 1"},
+		{"replace 3,3 = 3", "merge 3,1 = 3", "merge 2,1 = 3", "correct 2,2 = 2", "correct 3,4 = 2"},
 	} {
 		for _, source := range []string{"", "north"} {
 			c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))

@@ -150,7 +150,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 	maps.DeleteFunc(listed, func(patient uint64, _ bool) bool { return wasErased[patient] })
 	e.outcome.Erased, e.outcome.AlreadyErased = len(listed), e.outcome.Erased-len(listed)
 	e.planMerges(pairs, found, func(patient uint64) bool { return listed[patient] || wasErased[patient] })
-	e.planTotals(dataset, pairs.fresh, noisyPatients)
+	e.planTotals(dataset, pairs.stated, noisyPatients)
 	return nil
 }
 
@@ -166,7 +166,7 @@ func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased f
 		}
 	}
 	e.patients, e.outcome.MergedAndErased, e.rows = slices.AppendSeq(e.patients, maps.Keys(gone)), len(gone), bucket.Transfer{}
-	after := pairs.earlier.With(pairs.fresh, 0, true)
+	after := pairs.earlier.With(pairs.stated, 0, true)
 	for _, own := range found {
 		own.Rows.NumberOldIDs(func(from uint64) uint64 { return after.OriginOf(from).Key })
 		e.rows.Take(own.Rows, func(from uint64) (uint64, bool) { return pairs.kept(from), !gone[pairs.kept(from)] })

@@ -19,6 +19,8 @@ type pairing struct {
 	next map[uint64]uint64
 	// fresh has each of those, in the request's order, with the ID that is kept in the end.
 	fresh []catalog.Pair
+	// stated has the same pairs as the request gave them, since that decides how the old IDs rank.
+	stated []catalog.Pair
 	// unfinished has the request's old IDs that release 0.6.0 merged. Their days have stayed behind, unless the pair was repeated since.
 	unfinished []uint64
 }
@@ -46,6 +48,7 @@ func resolvePairs(earlier *catalog.Aliases, pairs []catalog.Pair) (*pairing, err
 				"if all three are one person, merge the two IDs that were to be kept")
 		}
 	}
+	p.stated = slices.Clone(p.fresh)
 	gained := map[uint64]int{}
 	for i := range p.fresh {
 		from, into := p.fresh[i].From, p.kept(p.fresh[i].From)
