@@ -12,10 +12,10 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
     def first(event: str, **fields: Any) -> dict[str, Any]:
         return next(e for e in record if e["event"] == event and fields.items() <= e.items())
 
+    # A cancellation has the status 200 too.
+    answers = [e for e in record if e["event"] == "reply" and e["status"] == 200 and e["method"] != "DELETE"]
     # A retry gets other bytes.
-    reply = next(
-        e for e in record if e["event"] == "reply" and e["status"] == 200 and e["request"]["rho"] == LAST_COST
-    )
+    reply = next(e for e in answers if e["request"]["rho"] == LAST_COST)
     record.append(reply | {"text": reply["text"] + " ", "sent": float("inf")})
     # A load stores other rows than it was given.
     load = first("change", dataset="wide", table="labs")
@@ -51,7 +51,7 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
         }
     )
     # A job joins one folder's patients to another's calls.
-    joined = first("reply", dataset="folders", status=200)
+    joined = next(e for e in answers if e["dataset"] == "folders")
     mixture = json.loads(joined["text"]) | {"rows": [[False, 200], [True, 200]]}
     record.append(joined | {"job": "mixed", "text": json.dumps(mixture)})
     # A job is never resolved.
