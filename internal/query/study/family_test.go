@@ -38,8 +38,11 @@ func (s *share) count(isOne bool) { s.some, s.of = s.some+is(isOne), s.of+1 }
 func (s share) value() float64    { return s.some / s.of }
 
 // isBelow reports whether a share is under a limit by more than chance explains. Cells of one cohort go together, so they count as a quarter as many.
-func (s share) isBelow(limit float64) bool {
-	return s.value() < limit-2*math.Sqrt(4*limit*(1-limit)/s.of)
+func (s share) isBelow(limit float64) bool { return s.isBelowBy(4, limit) }
+
+// isBelowBy allows for a multiple of the variance that independent cells would have.
+func (s share) isBelowBy(variances, limit float64) bool {
+	return s.value() < limit-2*math.Sqrt(variances*limit*(1-limit)/s.of)
 }
 
 func (r *record) add(other record) {

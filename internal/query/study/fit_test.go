@@ -36,7 +36,7 @@ func TestAHighCostLeavesAFitNearWhatItIsWithNoNoise(t *testing.T) {
 func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 	t.Parallel()
 	const cohorts, rare = 120, 2
-	for _, name := range []string{"logistic_regression", "poisson_regression"} {
+	for name, least := range map[string]float64{"logistic_regression": 0.8, "poisson_regression": 0.75} {
 		random := rand.New(rand.NewPCG(3, 4))
 		fit := func(patients int, rho float64) study.Cell {
 			c := studytest.NewCohort(patients, random)
@@ -51,7 +51,7 @@ func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 			got := fit(10_000, 1)
 			squares += math.Pow((got.Value.Float()-truth)/(got.High-got.Low)*2*study.Deviations, 2)
 		}
-		if spread := math.Sqrt(squares / cohorts); spread < 0.7 || spread > 1.15 {
+		if spread := math.Sqrt(squares / cohorts); spread < least || spread > 1.15 {
 			t.Errorf("%s: the errors are %.2f times what the intervals say", name, spread)
 		}
 	}

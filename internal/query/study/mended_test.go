@@ -35,7 +35,7 @@ func (m mendedCase) check(t *testing.T) {
 		}
 	}
 	for i, r := range records {
-		if want := m.truths[i]; r.all.isBelow(0.94) || want.boundedFrom > 0 && r.bounded.isBelow(0.95) {
+		if want := m.truths[i]; r.all.isBelowBy(2, 0.94) || want.boundedFrom > 0 && r.bounded.isBelowBy(2, 0.95) { // each cohort gives one cell
 			t.Errorf("%s of row %d: %v held, and %v were bounded", want.column, want.row, r.all, r.bounded)
 		}
 	}

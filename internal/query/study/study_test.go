@@ -2,6 +2,7 @@ package study_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -57,6 +58,25 @@ func TestNoPatientMovesAPassByMoreThanItsBound(t *testing.T) {
 						t.Errorf("%s: the longest vector is %v of the bound", call.Name, longest)
 					}
 				})
+			}
+		}
+	}
+}
+
+func TestIntervalsHoldTheTruth(t *testing.T) {
+	t.Parallel()
+	usual := func(names ...string) map[string]float64 {
+		rho := maps.Clone(studytest.UsualRho)
+		maps.DeleteFunc(rho, func(name string, _ float64) bool { return !slices.Contains(names, name) })
+		return rho
+	}
+	for _, trial := range []studytest.Trial{
+		{Seed: 7, Cohorts: 120, Patients: 20_000, Population: 600_000, Rho: usual("table_one", "incidence_rate", "kaplan_meier"), Workers: 2},
+		{Seed: 7, Cohorts: 16, Patients: 20_000, Rho: usual("logistic_regression", "poisson_regression", "linear_regression"), Workers: 2},
+	} {
+		for _, c := range trial.Run() { // so few cohorts can't tell 93% from 95%: bench/coverage does
+			if c.All().Share() < 0.9 || c.All().Share() > 0.985 {
+				t.Errorf("%s: %.1f%% of the intervals of %s hold the truth", c.Statistic, 100*c.All().Share(), c.Column)
 			}
 		}
 	}
