@@ -15,6 +15,7 @@ func followMerges(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Alias
 	}
 	follows := func(int) bool { return true }
 	if rows.Day == bucket.Undated {
+		dropOutranked(rows, kind, aliases)
 		follows = keyByOrigin(rows, kind, aliases)
 	}
 	for row, patient := range rows.Patients {
@@ -25,6 +26,23 @@ func followMerges(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Alias
 			rows.Keys[row] = patient // which no stored row has
 		}
 	}
+}
+
+// dropOutranked removes the rows of a held table of patients that have followed an earlier merge, and now lose.
+// They no longer have their own IDs, by which the buckets could leave them out.
+func dropOutranked(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Aliases) {
+	if !slices.ContainsFunc(rows.Keys, bucket.IsOldIDsKey) {
+		return
+	}
+	tried := *rows
+	follows := keyByOrigin(&tried, kind, aliases)
+	var staying []int32
+	for row, key := range rows.Keys {
+		if !bucket.IsOldIDsKey(key) || follows(row) {
+			staying = append(staying, int32(row))
+		}
+	}
+	*rows = rowsAt(*rows, staying)
 }
 
 // keyByOrigin gives the rows of a table of patients the keys that say which IDs they came under, and returns which are to follow their merges.

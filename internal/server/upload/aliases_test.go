@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/client"
 	"ration/client/load"
 	"ration/internal/day"
 )
@@ -51,6 +52,28 @@ func TestATableOfPatientsRemembersWhichIDARowCameUnder(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAHeldTableOfPatientsKeepsOneRowOfAPersonThroughManyMerges(t *testing.T) {
+	t.Parallel()
+	for want, nights := range map[string][]string{"[2 3]": {"1,9", "2,9"}, "[3]": {"1,9", "2,9", "9,3"}, "[2]": {"1,9", "3,8 2,8 9,8", "6,7"}} {
+		c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
+		c.useTokenOf("members")
+		c.header = "id,n"
+		for _, rows := range [][]string{{"5,5", ""}, {"1,1", "2,2", "3,3", ""}} {
+			c.loaded(load.File(t.Context(), c.client, "members", c.write(rows), load.Options{Table: "members", Undated: true}))
+			c.check(store.catchUp(c.members(), true))
+		}
+		c.client = c.steward()
+		for _, pairs := range nights {
+			c.mergeMembers(strings.Fields(pairs)...)
+			c.check(store.catchUp(c.members(), true))
+		}
+		_, err := c.client.AcceptLoad(t.Context(), "members", c.held("members")[0].Number, client.Acceptance{AllowFewer: true})
+		c.check(err)
+		c.check(store.catchUp(c.members(), true))
+		c.equal(fmt.Sprint(slices.Sorted(slices.Values(slices.Concat(store.rows(c, day.Undated).Values...)))), want)
 	}
 }
 

@@ -194,15 +194,20 @@ func deal(rows bucket.DayRows, buckets []bucket.Range) []bucket.DayRows {
 	}
 	shares := make([]bucket.DayRows, len(buckets))
 	for i, own := range positions {
-		shares[i] = bucket.DayRows{Day: rows.Day, Rows: column.Rows{Patients: pick(rows.Patients, own)}}
-		for _, codes := range rows.Codes {
-			shares[i].Codes = append(shares[i].Codes, pick(codes, own))
-		}
-		if rows.Keys != nil {
-			shares[i].Keys = pick(rows.Keys, own)
-		}
+		shares[i] = rowsAt(rows, own)
 	}
 	return shares
+}
+
+func rowsAt(rows bucket.DayRows, positions []int32) bucket.DayRows {
+	picked := bucket.DayRows{Day: rows.Day, Rows: column.Rows{Patients: pick(rows.Patients, positions)}}
+	for _, codes := range rows.Codes {
+		picked.Codes = append(picked.Codes, pick(codes, positions))
+	}
+	if rows.Keys != nil {
+		picked.Keys = pick(rows.Keys, positions)
+	}
+	return picked
 }
 
 func pick[T any](values []T, positions []int32) []T {
