@@ -10,4 +10,6 @@
 that comes with no answer and names only the paid one, if its seal and request are those of the job's other receipts.
 That hides no second draw of noise: the seal is still checked against its one charge and its one answer.
 
-**Tests.** `passesAudit` in `test/jobs` now compares the two receipts of each job, and gives both to the verifiers. `TestAFreeJobsReceiptAloneMayNameJustThePaidAnswer`.
+A second tester found that the first fix failed `ration audit receipts` once such an answer was lost. The auditor now gets that shorter receipt if no copy is in reach.
+
+**Tests.** `passesAudit` in `test/jobs` now compares the two receipts of each job, and gives both to the verifiers. `TestAFreeJobsReceiptAloneMayNameJustThePaidAnswer`. `test/known/mended/lost-answer-stops-the-auditors-receipts.py`.

@@ -40,7 +40,10 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string, ho
 	}
 	if stored.Draw == nil || stored.Draw.Stored == nil || isNoted {
 		outcome, err := s.outcomeBy(ctx, user, job{Job: stored}, time.Now())
-		return outcome.Receipt, err
+		// The verifiers also take a receipt that names just the paid answer, and the ledger has that one's hash.
+		if !isNoted || !errors.Is(err, errNoAnswer) || stored.Draw.Stored == nil {
+			return outcome.Receipt, err
+		}
 	}
 	dataset, err := s.planner.datasetOf(ctx, &stored.Request)
 	if err != nil {
