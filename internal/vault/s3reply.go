@@ -40,6 +40,8 @@ func checkReply(request *http.Request, reply *http.Response) error {
 		return unlessS3(len(body) == 0 && (hasTag || query.Has("versioning")))
 	case query.Has("location"):
 		return unlessS3(strings.Contains(rootOf(body), "Location"))
+	case query.Has("versioning"):
+		return unlessS3(strings.Contains(rootOf(body), "Versioning"))
 	case query.Has("uploads") && request.Method == http.MethodPost:
 		return unlessS3(strings.Contains(rootOf(body), "MultipartUpload"))
 	case request.Method == http.MethodPost: // the library wants a bucket's name in it

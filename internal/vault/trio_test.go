@@ -473,3 +473,12 @@ func TestARebuildPassesOverRecordsThatReappearedInEmptiedStores(t *testing.T) {
 	_, _, err := f.Get(t.Context(), testRecord)
 	expect(t, "reading", err, ErrNotFound)
 }
+
+func TestAStoreThatMissedTheEndOfARebuildHasItRepeated(t *testing.T) {
+	f := foundFolders(t)
+	expect(t, "leaving the note", f.three.members[2].common.Put(t.Context(), unfilledName, nil), nil)
+	f.Compare()
+	if f.catchUp(); !f.Unfilled() {
+		t.Error("nobody will delete the note, so every drill fails")
+	}
+}

@@ -300,7 +300,13 @@ func (v *Vault) CatchUp(ctx context.Context, nodes Care) (hasWorked bool, _ erro
 	if v.three == nil {
 		return false, nil
 	}
-	return v.three.catchUp(ctx, nodes)
+	hasWorked, err := v.three.catchUp(ctx, nodes)
+	if hasWorked { // a store may have missed NoteFilling, which must then be repeated
+		if unfilled, _ := IsUnfilled(Thorough(ctx), v.common()); unfilled {
+			v.unfilled.Store(true)
+		}
+	}
+	return hasWorked, err
 }
 
 // MayStillWrite is that of a Link.

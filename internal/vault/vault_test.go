@@ -300,6 +300,16 @@ func TestVersionsThatNoWriteHasShownAndNoNodeMayListHoldUpAnErasure(t *testing.T
 	expect(t, "confirming", vault.ConfirmDeleted(ctx, "segments/1/"), ErrOldVersions)
 }
 
+func TestASuspendedBucketWhoseVersionsNoNodeMayListHoldsUpAnErasure(t *testing.T) {
+	t.Parallel()
+	vault := behind(t, "&region=us-east-1", func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Query().Has("versions") && failWith(w, http.StatusForbidden, "AccessDenied")
+	})
+	must(vault.Claim(t.Context()))
+	expect(t, "suspending", vault.stores[0].Store.(*s3Store).client.SuspendVersioning(t.Context(), vaulttest.Bucket), nil)
+	expect(t, "confirming", vault.ConfirmDeleted(t.Context(), "segments/1/"), ErrOldVersions)
+}
+
 func TestABucketThatKeepsVersionsIsRefused(t *testing.T) {
 	t.Parallel()
 	config := Config{URL: vaulttest.URL(vaulttest.MinIO(t), ""), Keys: testKeys}

@@ -10,7 +10,7 @@
 
 - Whoever would leave out a write lists in `vault.Confirmed`, which shows only files that two stores have. A reading that stands for a write puts the missing copies back, and fails unless there are two.
 - A write to three stores runs on after its caller has given up, and any store that did not acknowledge it is behind.
-- The stores are compared when a node starts, unless it stopped with no write under way. They also are when a node leaves, or opens the vault anew. The first start of this release thus mends what 0.6.0 left on one store.
+- The stores are compared when a node starts, unless it stopped with no write under way. They also are when a node leaves, or opens the vault anew. The upgrade to this release thus mends what 0.6.0 left on one store.
 - A rebuild reads each store's copy of every log and answer.
 
 **Tests.** `TestAFileWhoseWriterDiedIsNotTakenForStoredAndIsCopied`, `TestAWriteThatItsCallerGivesUpStillReachesEachStore`, `TestAFileInOneStoreIsCopiedAfterACrashAndByARebuild`, and the simulation in `TestAnyOneOfThreeSoundStoresCanBeLost`.

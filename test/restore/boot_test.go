@@ -121,3 +121,26 @@ func TestANodeThatBootsChecksItsCatalogAgainstTheVault(t *testing.T) {
 		return err
 	})
 }
+
+// The last node has no replica, so all that it waits for is a check of its copy of the catalog.
+func TestAWordForAllMachinesReachesOneThatOnlyRefusesTokens(t *testing.T) {
+	t.Parallel()
+	const spare = 7
+	folder := newVaultFolder(t)
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: spare, Shards: 1, Replicas: 3, Vault: "file://" + folder})
+	for id := 1; id <= spare; id++ {
+		cluster.Kill(id)
+	}
+	cluster.Reboot(spare)
+	breakFolder(t, folder)
+	cluster.Restart(spare)
+	await(t, func() error {
+		if output, err := cluster.Command("disk", "vouch", "--config", cluster.ConfigDir(spare), "--all").CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := cluster.Through(spare).Me(ctx)
+		return err
+	})
+}

@@ -198,6 +198,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer func() { err = cmp.Or(err, n.catalog.Close()) }()
 	n.vault.catalog.Store(n.catalog)
+	n.catalog.Watch(n.vault.compareIfOwed)
 	n.vault.resume()
 	defer n.vault.settle()
 	n.transport.SetPeers(n.peers(n.catalog.View()))

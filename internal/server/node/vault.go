@@ -115,6 +115,7 @@ type vaultLink struct {
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
 	hasStrayRows            atomic.Bool           // until the next tidying begins
+	owesComparison          atomic.Bool           // of three stores, until it is safe
 	catchUpFault            atomic.Pointer[error] // of this node's last try, as the catalog's leader
 	scrubs                  scrubs
 }
@@ -218,7 +219,7 @@ func (l *vaultLink) reopen() *openedVault {
 	default:
 		opened.vault, opened.err = vault.Open(opened.config, l.keyring)
 		if opened.err == nil && old != nil && old.err != vault.ErrNone && old.config.ID != "" { // what that one's writes miss, nobody will publish
-			opened.vault.Compare()
+			defer l.compare()
 		}
 	}
 	l.opened.Store(opened)

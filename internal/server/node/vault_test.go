@@ -35,3 +35,23 @@ func TestAVaultFileKeepsItsOwnURLsOfStoresThatWereOnlyAdded(t *testing.T) {
 		t.Errorf("the file now has %v", urls)
 	}
 }
+
+func TestStoresAreComparedOnlyOnceEveryNodeIsUpgraded(t *testing.T) {
+	config := vault.Config{}.At("file://"+t.TempDir(), "file://"+t.TempDir(), "file://"+t.TempDir())
+	stores, err := vault.Open(config, vault.NewKeyring(make([]byte, ed25519.PrivateKeySize), nil))
+	if err == nil {
+		_, err = stores.Claim(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	stores.Survey(t.Context())
+	link := new(vaultLink)
+	link.opened.Store(&openedVault{vault: stores})
+	link.compare()
+	for _, release := range []catalog.Release{catalog.Release060, catalog.Release070} {
+		if link.compareIfOwed(&catalog.View{Release: release}); stores.IsSound() != (release == catalog.Release060) {
+			t.Errorf("under release %d the stores are %v", release, stores.Stores())
+		}
+	}
+}

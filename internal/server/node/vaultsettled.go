@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/catalog"
 	"ration/internal/durable"
 )
 
@@ -28,7 +29,8 @@ func takeSettled() bool {
 func (l *vaultLink) settle() {
 	ctx, cancel := context.WithTimeout(context.Background(), settleTimeout)
 	defer cancel()
-	if opened := l.current(); opened.err == nil && opened.vault.Stores() != nil && opened.vault.Settle(ctx) == nil {
+	opened := l.current()
+	if opened.err == nil && opened.vault.Stores() != nil && opened.vault.Settle(ctx) == nil && !l.owesComparison.Load() {
 		_ = os.WriteFile(settledFile, nil, 0o600) // or else the stores are compared
 	}
 }
@@ -36,6 +38,22 @@ func (l *vaultLink) settle() {
 // resume is for before any part of the node writes to the vault.
 func (l *vaultLink) resume() {
 	if opened := l.current(); !takeSettled() && opened.err == nil {
+		l.compare()
+	}
+}
+
+// compare has the stores compared, as soon as every node is upgraded.
+// A leader of release 0.6.0 would delete other people's files in that catch-up.
+func (l *vaultLink) compare() {
+	l.owesComparison.Store(true)
+	if c := l.catalog.Load(); c != nil {
+		l.compareIfOwed(c.View())
+	}
+}
+
+// compareIfOwed follows each version of the catalog.
+func (l *vaultLink) compareIfOwed(view *catalog.View) {
+	if opened := l.opened.Load(); opened.err == nil && view.Allows(catalog.Release070) && l.owesComparison.Swap(false) {
 		opened.vault.Compare()
 	}
 }

@@ -40,7 +40,7 @@ func (t *storeTender) publish(ctx context.Context) {
 	}
 	peers := len(t.view().Peers())
 	if peers < t.peers && t.leadsCatalog() { // the node that has left may have died in a write
-		opened.vault.Compare()
+		t.link.compare()
 	}
 	t.peers = peers
 	states := opened.vault.Stores()

@@ -34,7 +34,7 @@ func (v Voucher) Serve(ctx context.Context, _ transport.NodeID, payload []byte) 
 		return nil, err
 	}
 	var outcome Vouched
-	awaitsCheck := v.Host.UncheckedBoot() != nil && v.Catalog.Current() != nil
+	awaitsCheck := v.Host.UncheckedBoot() != nil && v.Catalog.CheckTokensMayPass() != nil
 	if string(payload) != ifWaiting || awaitsCheck || slices.ContainsFunc(v.Host.Status(), func(r replica.Status) bool { return r.Abstaining }) {
 		v.Host.Vouch()
 		outcome.Taken = []transport.NodeID{v.Transport.Self()}
