@@ -67,8 +67,11 @@ Three tested 0.6.0's core, operator's tools and clients. The first found nothing
 ## Tests that were changed
 
 `failed-payment-for-lanes-cancels-new-jobs` can't run as it was, since it demands release 6. Its copy accepts a later one.
-Two tests of the statistics' widths are **looser,** since widths now follow from noisy variances. Tests that demanded a mended behaviour were changed with it, as each bug's page says.
-None of these has had a second reader yet.
+A second reader went through all changed tests, confirmed that copy, and made four tests of the statistics strict again. These are still **weaker:**
+
+- Two limits on widths (1.2 for 1.15, and 0.75 for 0.8), and the hard family's allowance for chance. One mean's test runs without noise, and `TestRegressionsAgreeWithR` accepts any single note.
+- The oracle of outer queries accepts a range where a key is NULL. The bucket's model no longer runs the merges of 0.6.0.
+- `cut-file-loads` shows only a cut at a row's end. The three stores' simulation runs 8 seeds. The suite skips scripts that are marked `large`.
 
 ## Failures of the whole suite
 
@@ -76,3 +79,4 @@ None of these has had a second reader yet.
 |---|---|---|
 | 4c2c7dda, stopped unfinished at a load of up to 490 | `TestUpkeepSeeds`, fused products in the statistics, the README's study, the list of known bugs, and a test of strays | Changes that had not run those tests. Each is mended. |
 | The same | Nine tests of outages, restores, the console and PostgreSQL | Starved nodes, as inferred. |
+| 802cca0a, `test/together` alone | A planted half of a folder went unnoticed. | It was planted in a cancellation's reply. It now goes in an answer, which the second reader confirmed. |
