@@ -95,6 +95,28 @@ func TestASharedIDNeverStandsForItsPatient(t *testing.T) {
 	}
 }
 
+func TestASharedIDMeetsOneThatIsNotAndTheMixIsShared(t *testing.T) {
+	dataset := eventsOf("visit: {type: id}, parent: {type: id, shared: true}")
+	rows := rowsOf(dataset, "1,1,1", "1,2,1", "2,3,1", "2,4,3")
+	for sql, want := range map[string]string{
+		"SELECT COUNT(*) FROM t a JOIN t b ON a.patient_id = b.patient_id AND a.visit = b.parent":         "[[3]]",
+		"SELECT COUNT(*) FROM (SELECT patient_id, visit FROM t UNION SELECT patient_id, parent FROM t) s": "[[5]]",
+		"SELECT COUNT(DISTINCT (patient_id, COALESCE(parent, visit))) FROM t":                             "[[3]]",
+	} {
+		if got := runExactly(must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho)), dataset, rows); fmt.Sprint(got.Rows) != want {
+			t.Errorf("%s: got %v", sql, got.Rows)
+		}
+	}
+	for _, sql := range []string{
+		"SELECT COUNT(*) FROM t a JOIN t b ON a.visit = b.parent",
+		"SELECT COUNT(DISTINCT COALESCE(visit, parent)) FROM t",
+		"SELECT COUNT(DISTINCT COALESCE(parent, visit)) FROM t",
+		"SELECT COUNT(DISTINCT visit) FROM (SELECT visit FROM t UNION ALL SELECT parent FROM t UNION ALL SELECT visit FROM t) s",
+	} {
+		wantRefused(t, dataset, sql, syntax.CrossesPatients)
+	}
+}
+
 func TestAnAnswerSaysWhenItTakesAnIDForOnePatients(t *testing.T) {
 	numbered := datasetOf("t: {day: {column: day}, rows_per_day: 2, key: [patient_id, visit], columns: {visit: {type: id}}}")
 	plain, keyed := eventsOf("visit: {type: id}"), datasetOf("t: {day: {column: day}, rows_per_day: 2, key: visit, columns: {visit: {type: id}}}")

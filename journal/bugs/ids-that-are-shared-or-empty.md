@@ -25,6 +25,9 @@ and goroutine keep that check small, and it allows for hashes that are equal by 
 At first that also stopped a file whose visits are numbered for each patient, under the key that a draft gives it. A key that has the patient already says that the ID is shared,
 so such a load goes on, and a query that rests on the ID alone is refused.
 
+A tester of this fix then found that such a key could not be joined to the shared ID of another table, even beside the patient, since only equal roles went together.
+Now an ID and a shared one may be compared or mixed. Their equality links no rows, and their mix is shared.
+
 An `id` that is not `nullable` now stops a load at many empty values, as other columns do. The few that remain are in no group.
 
 **Left.** A load sees only its own rows, and none of those that 0.6.0 stored. IDs are hashed and rows are divided by patient, so a check across loads would need an index of all IDs.
@@ -32,4 +35,4 @@ Instead, an answer that rests on an ID which is no table's key says so. Such ans
 
 **Cost.** A schema has one more setting, which needs release 7 on every node. A feed with shared or mostly empty IDs stops until its schema says so.
 
-**Tests.** `internal/ingest/sharedids_test.go`, and the three about IDs in `internal/query/assumed_test.go`.
+**Tests.** `internal/ingest/sharedids_test.go`, and the four about IDs in `internal/query/assumed_test.go`.

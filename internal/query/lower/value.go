@@ -174,12 +174,14 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 	cutAlike(values)
 	common, isFirst, merges := values[0].encoding, true, false
 	for _, v := range values {
-		switch {
+		switch role, canMix := common.role.With(v.role); {
 		case isConstant(v.number, cohort.Null):
 			continue
 		case isFirst:
 			common, isFirst = v.encoding, false
-		case v.role != common.role:
+		case canMix:
+			common.role = role
+		default:
 			refuseIdentifier(offset)
 		}
 		common.round, common.vanished = roundScaleOfSum(common.roundScale(), v.roundScale()), common.vanished.or(v.vanished)

@@ -71,9 +71,10 @@ func (b *builder) addCommonColumn(r *Relation, name string, rows [][]*Expr, fiel
 	column := b.addColumn(r, name, b.variableFor(values...))
 	column.timestamp = slices.ContainsFunc(values, isTimestamp)
 	for i, value := range slices.DeleteFunc(values, b.isNull) {
-		if i > 0 && RoleOf(value) != column.Role {
+		role, canMix := RoleOf(value).With(column.Role)
+		if i > 0 && !canMix {
 			syntax.Refuse(syntax.ProtectedColumn, value.Offset, "a column of a UNION cannot mix patients, IDs and other values: select the same columns in the same order")
 		}
-		column.Role = RoleOf(value)
+		column.Role = role
 	}
 }

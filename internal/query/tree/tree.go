@@ -155,6 +155,14 @@ func (r Role) NamesPatient() bool { return r == Patient || r == ID }
 // IsOtherID reports whether the values are those of a column of type id.
 func (r Role) IsOtherID() bool { return r == ID || r == SharedID }
 
+// With returns the role of values that have either of two, and whether such values can stand together.
+func (r Role) With(other Role) (_ Role, canMix bool) {
+	if r != other && r.IsOtherID() && other.IsOtherID() {
+		return SharedID, true
+	}
+	return r, r == other
+}
+
 // Column is a column of one Relation. Its address is its identity, so two uses of a table have different columns.
 type Column struct {
 	Name   string
@@ -213,10 +221,11 @@ func RoleOf(e *Expr) (role Role) {
 			continue
 		}
 		own := RoleOf(arg)
-		if own == Plain || role != Plain && own != role {
+		mixed, canMix := own.With(role)
+		if own == Plain || role != Plain && !canMix {
 			return Plain
 		}
-		role = own
+		role = mixed
 	}
 	return role
 }
