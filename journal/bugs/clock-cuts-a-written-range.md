@@ -9,6 +9,9 @@
 **Fix.** Only a table that would be read past its loaded days cuts the range, and never before a loaded day that the query names. An end follows the clock if it differs
 when the query is read 800 days later. A retry keeps the range of its first try.
 
-**Cost.** A new job whose end is open or follows the clock finds its days once more, or twice with the clock and several tables. A query that names a day which one of its tables lacks is now refused.
+A tester of this fix found that it kept only the days of events, so members who enrolled on named days were counted as 0 for 100. A span's latest start now counts too.
 
-**Test.** `TestARangeStopsEarlyOnlyWhereItsQueryLeavesThatOpen`.
+**Cost.** A new job whose end is open or follows the clock finds its days once more, or twice with the clock and several tables. A query that names a day which one of its tables lacks is now refused.
+So is one whose tables' loads end on different days, if only the schema bounds an end, as in `day < birth_date + 365 * 65`. It needs `to`.
+
+**Test.** `TestARangeStopsEarlyOnlyWhereItsQueryLeavesThatOpen`, and `TestAnOpenEndKeepsTheStartsOfSpansThatItsQueryNames`.

@@ -102,10 +102,7 @@ func loadedDays(dataset *catalog.Dataset, statement *query.Statement, request ap
 		if read.Days.Last > last {
 			cut.Last = min(cut.Last, last)
 		}
-		if !table.HasEvents() {
-			continue
-		}
-		if !query.IsOpenEnd(read.Days.First) {
+		if table.HasEvents() && !query.IsOpenEnd(read.Days.First) {
 			named.First = min(named.First, max(read.Days.First, first))
 		}
 		isSame := func(other query.TableDays) bool {

@@ -10,6 +10,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 func onDay(today day.Day) apitypes.JobRequest {
@@ -81,6 +82,42 @@ func TestARangeStopsEarlyOnlyWhereItsQueryLeavesThatOpen(t *testing.T) {
 		if strings.Contains(request.SQL, "CURRENT_DATE") {
 			request.Views = syntax.Views(nil).On(day.Day(10).String()).Find("", "CURRENT_DATE()")
 		}
+		statement, err := parse(request, nil)
+		f.must(err)
+		if got, _, err := withRange(request, statement, f.catalog.View().Dataset("clinic"), nil); err != nil || got.To != want {
+			t.Errorf("%s ends on %v, and not %v: %v", request.SQL, got.To, want, err)
+		}
+	}
+}
+
+func TestAnOpenEndKeepsTheStartsOfSpansThatItsQueryNames(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	declared, err := schema.ParseDataset([]byte(`
+name: clinic
+cap: {rho: 1000}
+unit: {column: patient, days_per_year: 24}
+tables:
+  labs: {day: {column: day}, rows_per_day: 1}
+  enrolment:
+    span: {start: since, end: until}
+    rows_per_year: 1
+    columns: {since: {type: date, min: 1960-01-01, max: 2039-12-31}, until: {type: date, min: 1960-01-01, max: 2039-12-31}}
+`))
+	f.must(err)
+	_, err = f.catalog.CreateDataset(t.Context(), "admin", declared, immediate())
+	f.must(err)
+	const lastOfLabs = 5
+	f.loadDays(tableLoad{table: 0, id: 11}, day.Range{First: loaded.First, Last: lastOfLabs})
+	f.loadTable(tableLoad{table: 1, id: 12})
+	for spans, want := range map[string]day.Day{
+		"since <= '" + day.Day(9).String() + "'": 9, // which is then refused
+		"since <= until":                         lastOfLabs,
+		"until - since >= 365":                   lastOfLabs,
+		"since + 365 <= until":                   lastOfLabs,
+	} {
+		request := onDay(10)
+		request.From = loaded.First
+		request.SQL = "SELECT COUNT(*) FROM clinic.enrolment WHERE " + spans + " AND patient IN (SELECT patient FROM clinic.labs)"
 		statement, err := parse(request, nil)
 		f.must(err)
 		if got, _, err := withRange(request, statement, f.catalog.View().Dataset("clinic"), nil); err != nil || got.To != want {
