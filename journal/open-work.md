@@ -80,3 +80,4 @@ A second reader went through all changed tests, confirmed that copy, and made fo
 | 4c2c7dda, stopped unfinished at a load of up to 490 | `TestUpkeepSeeds`, fused products in the statistics, the README's study, the list of known bugs, and a test of strays | Changes that had not run those tests. Each is mended. |
 | The same | Nine tests of outages, restores, the console and PostgreSQL | Starved nodes, as inferred. |
 | 802cca0a, `test/together` alone | A planted half of a folder went unnoticed. | It was planted in a cancellation's reply. It now goes in an answer, which the second reader confirmed. |
+| 0912f29d, stopped | Three tests of outages found no free ports. | The run had been given only three blocks of ports by mistake. |
