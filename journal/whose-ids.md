@@ -37,7 +37,7 @@ so no person gains a second slot, with its own limit on days, unless a steward d
 | What could still part a person from their hashes | What stops it |
 |---|---|
 | A restore with no source, which made the unnamed sender known | It admits nobody. Where all sources have their own IDs, a load with no source must bring their files. |
-| An erasure under the shared IDs, and then only sources with their own | The first sender after such an erasure must have the shared IDs. |
+| An erasure under the shared IDs, and then only sources with their own | The first sender after such an erasure must have the shared IDs, and the last that has them keeps them. |
 | An erasure under the shared IDs, which no sender uses | It is refused, unless a merge may have given patients those IDs. |
 | A source that moves away from one that was declared `--ids-of` it | The catalog keeps that link, and refuses the move. |
 

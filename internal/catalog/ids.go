@@ -175,11 +175,6 @@ func (c *Catalog) DeclareIDs(ctx context.Context, actor, dataset string, declare
 // declareIDs applies a declaration. Without isStrict, it accepts all that release 0.6.0 did.
 func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs, isStrict bool) error {
 	s := &d.Senders
-	if isStrict && change.Own && len(s.known) == 0 && d.HasErasedSince(0) {
-		return refuse(CodeInvalid, "patients of %s were erased under the shared IDs, which no sender uses yet, and under other IDs they would come back. "+
-			"First declare the source whose IDs that list had, with --ids shared. If it had several sources' own IDs, delete the dataset, "+
-			"declare them in a new one, and then erase with --source", d.Schema.Name)
-	}
 	if change.Like != "" && !s.Knows(change.Like) {
 		return refuse(CodeInvalid, "%s has no source %s whose IDs are known: declare that one first", d.Schema.Name, change.Like)
 	}
@@ -206,7 +201,7 @@ func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs, isStr
 		known.follows = strings.ToLower(change.Like)
 		next[key] = known
 	}
-	if err := checkFollowers(next, version); isStrict && err != nil {
+	if err := cmp.Or(d.checkEarlyErasure(next), checkFollowers(next, version)); isStrict && err != nil {
 		return err
 	}
 	if len(next) > mostSources+1 {
@@ -214,6 +209,18 @@ func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs, isStr
 	}
 	s.known, s.sharesByDefault = next, s.sharesByDefault || change.Others
 	return nil
+}
+
+// checkEarlyErasure refuses senders of whom none has the shared IDs, if patients were erased under those before any sender was known.
+func (d *Dataset) checkEarlyErasure(next map[string]sender) error {
+	before, after := Senders{known: d.Senders.known}, Senders{known: next}
+	cameFirst := func(known sender) bool { return d.HasErasedSince(known.declared) }
+	if !d.HasErasedSince(0) || before.HasOnlyOwnIDs() || !after.HasOnlyOwnIDs() || slices.ContainsFunc(slices.Collect(maps.Values(before.known)), cameFirst) {
+		return nil
+	}
+	return refuse(CodeInvalid, "patients of %s were erased under the shared IDs, which no sender would use, and under other IDs they would come back. "+
+		"The source whose IDs that list had must have --ids shared. If it had several sources' own IDs, delete the dataset, "+
+		"declare them in a new one, and then erase with --source", d.Schema.Name)
 }
 
 // checkFollowers refuses a version that gives a source other IDs than those of a source which follows it.

@@ -10,5 +10,6 @@ Found by a tester of privacy, in three forms.
 
 **Fix.** [Only the very first sender is undeclared](../whose-ids.md#every-load-belongs-to-a-declared-space), and the other two declarations are refused.
 `TestNobodyJoinsSourcesWithOwnIDsUndeclared`, `TestTheFirstSenderHasTheIDsOfAnEarlierErasure` and `TestASourceIsNotPartedFromOneThatUsesItsIDs` show it.
+A tester of that fix got round the second by declaring a source shared and then own, which is refused too.
 
 **Cost.** If any source is declared before the first load, the sender of that load needs a declaration too.

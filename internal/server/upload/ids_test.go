@@ -220,6 +220,7 @@ func TestTheFirstSenderHasTheIDsOfAnEarlierErasure(t *testing.T) {
 	c.equal(strings.Contains(fmt.Sprint(c.declare("own", "north", "south")), "would come back"), true)
 	c.check(c.declare("shared", "north"))
 	c.check(c.declare("own", "south"))
+	c.equal(strings.Contains(fmt.Sprint(c.declare("own", "north")), "would come back"), true)
 	c.check(c.loadAs(load.Options{Source: "north"}, "1,2020-12-01,1,A", "2,2020-12-01,2,B"))
 	c.expect("[[2]]")
 }
