@@ -19,6 +19,7 @@ Bounding the sum over all tables was the other choice. It would let a popular ta
 
 **Tests.** `TestRequestsThatPayOnceCountOnce`, `TestExcerptsCountOnceThoughTheJobThatPaidIsNoDemand` and `TestPurchasesCostNoMoreThanFourWeeksOfTheirRequestsOnTheAgesThatThoseRead`.
 The older tests of the choice had all analysts send one request, which now buys nothing. Each analyst now asks on another day, and the expected orders are unchanged.
+In `TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand`, each now asks about another value. It still fails if the column is not hidden.
 
 **Cost.** During a rolling upgrade, no table with unread ages is chosen. The share of jobs that is answered did not fall.
 With seed 501 and 1,500 jobs a day for 28 days, `reporting` went from 61.0% to 61.5%, and `shifting` from 61.5% to 62.2%.

@@ -20,8 +20,9 @@ func TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand(t *testing.T) {
 	for i := range 8 {
 		analyst, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: fmt.Sprint("analyst", i), Roles: []string{"analyst"}})
 		clustertest.Must(t, err)
-		for id, where := range map[string]string{"hidden": "facility = 'F001'", "open": "sex = 'F'"} {
-			request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE " + where, From: days.First, To: days.Last, Rho: "0.001"}
+		// Each asks about another value, since repeats of one question justify no purchase.
+		for id, where := range map[string]string{"hidden": "facility = 'F%03d'", "open": "region = 'R%02d'"} {
+			request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE " + fmt.Sprintf(where, i+1), From: days.First, To: days.Last, Rho: "0.001"}
 			_, err := cluster.Admin.WithToken(analyst.Token).Run(t.Context(), id, request, nil)
 			clustertest.Must(t, err)
 		}
@@ -36,7 +37,7 @@ func TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand(t *testing.T) {
 		}
 		return err
 	})
-	if len(tables.SharedTables) != 1 || tables.SharedTables[0].Name != "count by sex" {
+	if len(tables.SharedTables) != 1 || tables.SharedTables[0].Name != "count by region" {
 		t.Errorf("got %+v", tables)
 	}
 }
