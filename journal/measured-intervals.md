@@ -62,7 +62,7 @@ And cutting one term's step left the constant making up for the whole of it, whi
 ## Rates
 
 The variance of Σ(*y* − rate·*t*) follows from three more sums. Crude, stratum, standardised and weighted rates are all straight lines in those tallies, so one function gives their variances.
-A stratum whose time is lost in the noise keeps its events. Only the other groups' time there needs a rate, which is borrowed from their own events, with an error of half. If that is over a quarter of all time, the rate is NULL.
+A stratum whose time is lost in the noise keeps its events. Only the other groups' time there needs a rate, which is borrowed from their own events, with an error of twice its size. If that is over a quarter of all time, or [more than the rate's other errors](bugs/borrowed-rates-and-cut-squares.md), the rate is NULL.
 
 ## Curves
 

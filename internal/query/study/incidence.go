@@ -101,15 +101,17 @@ func underWeights(strata []tally, weights []float64) incidence {
 // underTime returns one group's rate if it had the time of all groups in each stratum.
 //
 // That is its own events, and those that its rates would give the others' time. Where noise hides its time, its rate is unknown.
-// The others' events there then stand in, times the ratio that the remaining strata show, and half of that counts as an error.
+// The others' events there then stand in, times the ratio that the remaining strata show. Nothing bounds that guess,
+// so it must be small beside the rate's other errors, and twice its size counts as one more.
 func underTime(own, all []tally) incidence {
-	const clear, mostHidden = 3, 0.25
+	const clear, mostHidden, misjudged = 3, 0.25, 2
 	everyone := sumOf(all)
 	if !sumOf(own).hasTime(Deviations) || !everyone.hasTime(Deviations) {
 		return unknownIncidence(sumOf(own))
 	}
 	var hidden, hiddenOthers, shownOthers tally
-	var expected, level float64 // among the others
+	// These are events in the others' time. fewest is what the group's own events show of its hidden rates.
+	var expected, level, fewest float64
 	for s, t := range own {
 		if others := all[s].minus(t); t.hasTime(clear) {
 			part := others[years].value / t[years].value
@@ -117,6 +119,7 @@ func underTime(own, all []tally) incidence {
 			shownOthers = shownOthers.plus(others)
 		} else {
 			hidden, hiddenOthers = hidden.plus(t), hiddenOthers.plus(others)
+			fewest += float64(t.leastRate() * max(others[years].value, 0))
 		}
 	}
 	total := everyone[years].value
@@ -126,7 +129,7 @@ func underTime(own, all []tally) incidence {
 	doubt := 1 + math.Sqrt(shownOthers[events].noise)
 	ratio := (level + doubt) / (shownOthers.someEvents() + doubt)
 	borrowed := float64(ratio * hiddenOthers[events].value)
-	l := linearRate{rate: (sumOf(own)[events].value + expected + borrowed) / total, ofEvents: square(borrowed / 2 / total)}
+	l := linearRate{rate: (sumOf(own)[events].value + expected + borrowed) / total}
 	l.level = (sumOf(own).someEvents() + level + max(borrowed, 0)) / total
 	for s, t := range own {
 		if others := all[s].minus(t); t.hasTime(clear) {
@@ -139,5 +142,10 @@ func underTime(own, all []tally) incidence {
 	if hiddenOthers != (tally{}) {
 		l.add(hiddenOthers, ratio/total, -l.level/total)
 	}
-	return l.incidence(sumOf(own))
+	found, guess := l.incidence(sumOf(own)), max(borrowed, fewest, 0)/total
+	if e := found.estimate(); square(guess) > square(Deviations)*(float64(e.sampling)+e.noise) {
+		return unknownIncidence(sumOf(own))
+	}
+	found.noise += square(misjudged * guess)
+	return found
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/query/study"
 	"ration/internal/testing/studytest"
 )
 
@@ -155,10 +156,22 @@ func mendedDescriptions() []mendedCase {
 			}
 			return append(d.until(0.02*math.Exp(0.7*(band-10)), 1000), band)
 		}, columns(numberAs("time", "days", 0, 1825), eventColumn, bands), nil, []truth{{1, "rate", 1000 * deaths / years, bounded}}}, 10_000, 100, 0.012},
+		{hiddenStratum(), 20_000, 10, 0.012},
 		{table("a narrow number", 999, func(d dice, arm float64) float64 { return d.about(140+1.5*arm, 3) }, truth{3, "smd", 0.498, 0}), 20_000, 80, 0.006},
 		{table("a mean in a wide range", 43_200, func(d dice, _ float64) float64 { return float64(d.IntN(20)) }, truth{2, "value", 9.5, bounded}), 20_000, 10, infinite},
 		{table("a long tail", 999, func(d dice, _ float64) float64 { return 500 + 100*d.chance(0.02)*(2*d.chance(0.5)-1) }, truth{2, "sd", math.Sqrt(200), bounded}), 5000, 40, 1000},
 	}
+}
+
+// hiddenStratum has an arm with few old patients, whose rate is five times that of the other arm's.
+func hiddenStratum() hardCohort {
+	years := func(share, rate float64) float64 { return share * -math.Expm1(-rate) / rate }
+	young, old := years(0.85*0.8+0.15*0.98, 0.05), years(0.85*0.2, 0.2)+years(0.15*0.02, 1)
+	return hardCohort{"a hidden stratum has a rate of its own", "incidence_rate", func(d dice) []float64 {
+		arm := d.chance(0.15)
+		isOld := d.chance(0.2 - 0.18*arm)
+		return append(d.until(0.05+isOld*(0.15+0.8*arm), 365), arm, isOld)
+	}, columns(daysColumn, eventColumn, testAs("by", "arm"), testAs("strata", "old")), nil, []truth{{5, "rate", 1000 * (0.05*young + old) / (young + old), 0}}}
 }
 
 func logChoose(n, k int) float64 {
@@ -219,4 +232,38 @@ func TestKnownAnEffectCannotSeeThatAGivenScoreMisjudgedACovariate(t *testing.T) 
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skipf("KNOWN BUG: a ratio of 1 is from %.2f to %.2f", got.Low, got.High)
+}
+
+// Each step of a program copies all earlier columns, so several steps for each number made a wide table too large to run.
+func TestATableOneHasAtMostOneStepForEachNumber(t *testing.T) {
+	for _, numbers := range []int{30, 80} {
+		call := studytest.Call{Name: "table_one", Columns: slices.Repeat(columns(numberAs("covariates", "amount", 0, 200)), numbers)}
+		if steps := len(call.Method().Row(nil).Steps); steps > numbers {
+			t.Errorf("%d numbers take %d steps", numbers, steps)
+		}
+	}
+}
+
+func TestASmallArmWithMostOfALinesSpreadHasItsOwnError(t *testing.T) {
+	t.Parallel()
+	site := studytest.Text("site", strings.Split("abcdefghijklmnopqrst", ""), nil).As("covariates")
+	h := hardCohort{statistic: "linear_regression", columns: columns(drugColumn, site, numberAs("outcome", "cost", 0, 1000))}
+	var patients, sum, squares float64
+	h.patient = func(d dice) []float64 {
+		drug := d.chance(0.02)
+		cost := math.Round(d.ExpFloat64() * (10 + 90*drug))
+		patients, sum, squares = patients+drug, sum+drug*cost, squares+drug*cost*cost
+		return []float64{drug, float64(d.IntN(20)), cost}
+	}
+	const runs = 4
+	random, ratio := rand.New(rand.NewPCG(9, 13)), 0.0
+	call := h.draw(20_000, random)
+	want := study.Deviations * math.Sqrt(squares-sum*sum/patients) / patients
+	for range runs {
+		got := call.Run(300, random, nil).At(1, "coefficient")
+		ratio += (got.High - got.Low) / 2 / want / runs
+	}
+	if !(0.85 < ratio && ratio < 1.25) {
+		t.Errorf("the interval is %.2f times as wide as the arm's own error makes it", ratio)
+	}
 }

@@ -44,11 +44,12 @@ func (t *tableOne) addPowers(c *characteristic, steps *cohort.Expr) (own []coord
 	// The bound must hold even for a NULL that was not foreseen, so that counts as the least value.
 	ifGiven := func(value *cohort.Expr) *cohort.Expr {
 		if c.MayBeNull {
-			value = choose(isGiven(c.value), value, null)
+			return choose(isGiven(c.value), value, null)
 		}
-		return t.steps.let(value)[0]
+		return value
 	}
 	steps = ifGiven(clamp(steps, 0, c.steps))
+	// It is the only step, since each copies all earlier columns.
 	first := t.steps.let(over(times(plus(times(steps, number(2)), number(-c.steps)), number(powerUnit)), c.steps))[0]
 	before, last, weights := number(powerUnit), first, []int64{one / 2 / powerUnit}
 	if c.hasTails {
@@ -62,7 +63,7 @@ func (t *tableOne) addPowers(c *characteristic, steps *cohort.Expr) (own []coord
 	if !c.hasTails {
 		return own
 	}
-	phase := t.steps.let(apply(cohort.Remainder, over(times(steps, number(turns*phases)), c.steps), number(phases)))[0]
+	phase := apply(cohort.Remainder, over(times(steps, number(turns*phases)), c.steps), number(phases))
 	for axis := range 2 {
 		wave := &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{phase}}
 		for at, point := range circle() {

@@ -95,6 +95,12 @@ func (t tally) hasTime(deviations float64) bool {
 	return t[years].value > 0 && square(t[years].value) > square(deviations)*t[years].noise
 }
 
+// leastRate returns a lower limit that needs no time clear of the noise.
+func (t tally) leastRate() float64 {
+	fewest := t[events].value - float64(Deviations*math.Sqrt(t[events].noise))
+	return max(fewest, 0) / (max(t[years].value, 1/daysInYear) + float64(Deviations*math.Sqrt(t[years].noise)))
+}
+
 // someEvents is positive, so that a slope which goes with the events keeps its proportion where there are none.
 func (t tally) someEvents() float64 { return max(t[events].value, 1e-9) }
 
