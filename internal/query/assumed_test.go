@@ -163,6 +163,17 @@ func TestAnOuterQueryKeepsAGroupThatOnlyEmptyValuesReach(t *testing.T) {
 	}
 }
 
+func TestAnOuterMeanCountsNoUnnamedGroupOfEmptyValues(t *testing.T) {
+	dataset := eventsOf("n: {type: integer, min: 0, max: 5}")
+	const mean = `SELECT AVG(c) FROM (SELECT COUNT(*) c FROM (SELECT patient_id, MAX(n) m FROM t GROUP BY 1) s %s
+		GROUP BY CASE WHEN m <= 2 THEN 'lo' ELSE 'hi' END, CASE WHEN m > 2 THEN 'y' ELSE 'n' END) u`
+	wantRefused(t, dataset, fmt.Sprintf(mean, ""), syntax.TooComplex)
+	plan := must(Prepare(must(Parse(fmt.Sprintf(mean, "WHERE m IS NOT NULL"))), dataset, year2026, hugeRho))
+	if got := runExactly(plan, dataset, rowsOf(dataset, "1,1", "2,1", "3,4", "4,4")); fmt.Sprint(got.Rows) != "[[2]]" {
+		t.Errorf("with the refusal's advice, the mean is %v", got.Rows)
+	}
+}
+
 func TestALongRangeFrameKeepsItsDistance(t *testing.T) {
 	dataset := eventsOf("copies: {type: integer, min: 0, max: 3999999999}")
 	rows := rowsOf(dataset, "1,100", "1,3900000000", "2,100", "2,2900000000")

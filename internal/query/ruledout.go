@@ -28,6 +28,10 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 		fewer, isSure := p.ruledOutAmong(keys, ruledout.StoredNulls, ruledOut)
 		p.pauser.total -= min(between-before, p.pauser.total-between) // only the longer search counts against the limit on planning
 		if (!isSure || !slices.Equal(fewer, ruledOut)) && p.rules.Mends(expr.Sampler070) {
+			if isSure && p.hidesEmptyValues(keys, ruledOut, fewer) {
+				syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values can give some combination of these keys, "+
+					"so the outer query can't tell whether to count that group: add IS NOT NULL tests to WHERE, or give empty values a label of their own")
+			}
 			ruledOut, isDecided = fewer, isSure
 		}
 	}
@@ -38,6 +42,35 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 	if p.result.RuledOut = ruledOut; !slices.Contains(ruledOut, false) {
 		refuseNoRows(nil)
 	}
+}
+
+// hidesEmptyValues reports whether some group that needs an empty value has no key of its own, as COALESCE(payer, 'unknown') gives it.
+// Its query has not asked for such a group. It is usually empty, and then spoils a mean, but leaving it out could lose rows.
+func (p *planner) hidesEmptyValues(keys []*expr.Node, ruledOut, ruledOutEvenIfEmpty []bool) bool {
+	listed, hasOwnKey := make([]bool, len(ruledOut)), make([]bool, len(ruledOut))
+	for group, isOut := range ruledOutEvenIfEmpty {
+		listed[group] = !isOut
+	}
+	var valueOf []int
+	for position := range p.binding.groupBy {
+		var values [][]expr.Value
+		values, valueOf = p.listsOfValues(keys, []int{position}, listed, p.pauser.count)
+		isOrdinary := make([]bool, len(values))
+		for group, value := range valueOf {
+			if value >= 0 && !ruledOut[group] {
+				isOrdinary[value] = true
+			}
+		}
+		for group, value := range valueOf {
+			hasOwnKey[group] = hasOwnKey[group] || value >= 0 && !isOrdinary[value]
+		}
+	}
+	for group, value := range valueOf {
+		if value >= 0 && ruledOut[group] && !hasOwnKey[group] {
+			return true
+		}
+	}
+	return false
 }
 
 // ruledOutAmong returns those of some groups that no row can have.

@@ -12,3 +12,7 @@ Counting both searches took a query of ages past the limit on planning, and so d
 **Cost.** A ruled-out group is searched twice. An outer mean now counts such a group even if it is empty, as it does any other that can have rows.
 
 **Test.** `TestAnOuterQueryKeepsAGroupThatOnlyEmptyValuesReach`. The random test against PostgreSQL now also has a patient for each choice with NULLs, and holds sampler 5 to its old counts.
+
+**The fix's own bug.** A tester of this fix grouped by two `CASE`s of one value, whose `ELSE`s met only for NULL. The mean counted that empty group, and read 133 for 200.
+A group that needs an empty value is now kept only if one of its keys names it, as `unknown` does. Otherwise the query is refused, with advice: `TestAnOuterMeanCountsNoUnnamedGroupOfEmptyValues`.
+That refuses up to 10 of the random test's 300 queries. Counting such a group only when its noisy count is large would answer them, and is left to try.
