@@ -64,6 +64,18 @@ Nothing has been timed against 0.6.0 on a quiet machine, so [the performance pag
 
 Three tested 0.6.0's core, operator's tools and clients. The first found nothing, the second two bugs of restores, and the third nine of files, lookups and views. All eleven are mended.
 
+Five more then tried to break the fixes, and most of what they found the fixes had caused:
+
+| Part | Found | Mended | Still open, and in the README |
+|---|---|---|---|
+| Vault and rollbacks | 4 | 4, such as [an upgrade that deleted other files](bugs/upgrade-deletes-other-files.md) | |
+| Loads and patients | 5 | 3, of chains of merges, held tables and redeclared sources | A merged person's visit number, and Synthea's folder. Both are new stops, and relaxing them could lose or repeat rows. |
+| SQL and views | 6 | 3 | A key that two sources share, an age test with an open end, and a transaction's retry |
+| Charges and the audit | 2 | 2 | |
+
+**The fixes of their finds have had no tester yet.** Memory admission, the vocabulary's checksums and the audit's sums were only read. Their leads: merges 1→2, 3→4, 2→3 may misrank a table of patients;
+joined gzip files that are cut between members load; drafts omit `shared`; a hidden `days_supply` refuses the example import; salvage with projects or fees; held loads across a growth of buckets.
+
 ## Tests that were changed
 
 `failed-payment-for-lanes-cancels-new-jobs` can't run as it was, since it demands release 6. Its copy accepts a later one.
