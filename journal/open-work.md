@@ -26,7 +26,7 @@ The console's seven faults are mended too.
 
 | Losses, caps and wrong answers | Why it is open |
 |---|---|
-| An effect can't see a cheap score's noise | [Half mended](measured-intervals.md) |
+| An effect can't see a cheap score's noise, and two kinds of interval are too narrow | [Half mended](measured-intervals.md). Both kinds have a likely cause in their scripts, and a fix **left to try.** |
 | Float ties, NULLs of a column that is not `nullable`, ends beyond `max`, groups that only limits rule out | [Two have a proof](what-the-planner-assumes.md#what-stays-wrong). Tables of 32 digits and listing the NULL group are **left to try.** |
 | An outer query's digits | Not tried, and no example is known |
 | Files that are byte for byte a sound one's; an untold sender; overlapping spans | [Narrowed, or argued](stating-what-files-are-like.md) |
@@ -53,7 +53,7 @@ Nothing has been timed against 0.6.0 on a quiet machine, so [the performance pag
 
 | Fix | Cost |
 |---|---|
-| Measured intervals | Against no noise, curves are 1.6 times as wide (1.3 before), and effects and fits 1.3 to 1.4 (1.1 to 1.25). A cap buys 25 studies (28 before), or by calculation about 13 at the old widths. Fits take about 40% more processor time, and 51 curves 22 times as much. |
+| Measured intervals | Against no noise, curves are 1.6 times as wide (1.3 before), and effects and fits 1.3 to 1.4 (1.1 to 1.25). A cap buys 25 studies (28 before), or by calculation about 13 at the old widths. Fits take about 40% more processor time, 51 curves 22 times as much, and a Table 1 of 36 numbers took 0.9 s for 0.1. |
 | Every table of a folder is tried first | 40% more of a node's processor for a first OMOP load |
 | The vault decides | Rebooted groups serve nothing in its outage. Each binding command waits for one more write. |
 | Stores are compared after a crash | They are `behind` for nine listings, and erasures wait for that. |
@@ -64,17 +64,19 @@ Nothing has been timed against 0.6.0 on a quiet machine, so [the performance pag
 
 Three tested 0.6.0's core, operator's tools and clients. The first found nothing, the second two bugs of restores, and the third nine of files, lookups and views. All eleven are mended.
 
-Five more then tried to break the fixes, and most of what they found the fixes had caused:
+Five more then tried to break the fixes. They found 22 bugs, of which the fixes had caused 13:
 
 | Part | Found | Mended | Still open, and in the README |
 |---|---|---|---|
 | Vault and rollbacks | 4 | 4, such as [an upgrade that deleted other files](bugs/upgrade-deletes-other-files.md) | |
 | Loads and patients | 5 | 3, of chains of merges, held tables and redeclared sources | A merged person's visit number, and Synthea's folder. Both are new stops, and relaxing them could lose or repeat rows. |
 | SQL and views | 6 | 3 | A key that two sources share, an age test with an open end, and a transaction's retry |
+| Statistics | 5 | [3](bugs/borrowed-rates-and-cut-squares.md) | Intervals that are too narrow: an effect with several rare confounders, and Poisson's small, uneven group |
 | Charges and the audit | 2 | 2 | |
 
 **The fixes of their finds have had no tester yet.** Memory admission, the vocabulary's checksums and the audit's sums were only read. Their leads: merges 1→2, 3→4, 2→3 may misrank a table of patients;
 joined gzip files that are cut between members load; drafts omit `shared`; a hidden `days_supply` refuses the example import; salvage with projects or fees; held loads across a growth of buckets.
+The statistics' privacy argument was written after its code, and a tester then read it and found no flaw. Sampler 6's statistics are not pinned by a record yet.
 
 ## Tests that were changed
 
