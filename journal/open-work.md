@@ -5,7 +5,8 @@ The missed figures and older leads in [the aims of 0.6.0](aims-of-0.6.0.md) stil
 
 ## Fixed
 
-Outside testers left 142 scripts that each show a bug of 0.6.0. 134 have said right since their fix. One of those is [an adapted copy](#tests-that-were-changed).
+Outside testers left 142 scripts that each show a bug of 0.6.0. At 1e88682b, 133 say right, and one more does as [an adapted copy](#tests-that-were-changed).
+The 355 scripts of earlier releases' bugs say what they said at 0.6.0. One of them, which needs quiet cores, did so only when it was run alone.
 
 | Kind | Scripts | Where its rule is kept |
 |---|---|---|
@@ -18,7 +19,7 @@ Outside testers left 142 scripts that each show a bug of 0.6.0. 134 have said ri
 | Vocabulary, memory, waiting | 8, 7, 10 | Mended one by one |
 | Charges, audit, access | 9, 5, 5 | Mended one by one |
 
-The console's seven faults are mended too.
+The console's seven faults are mended too, as are about a dozen older known bugs.
 
 ## Open
 
@@ -92,6 +93,9 @@ A second reader went through all changed tests, confirmed that copy, and made fo
 | Commit | What failed | Cause |
 |---|---|---|
 | 4c2c7dda, stopped unfinished at a load of up to 490 | `TestUpkeepSeeds`, fused products in the statistics, the README's study, the list of known bugs, and a test of strays | Changes that had not run those tests. Each is mended. |
-| The same | Nine tests of outages, restores, the console and PostgreSQL | Starved nodes, as inferred. |
+| The same | Nine tests of outages, restores, the console and PostgreSQL | Starved nodes, as inferred. All passed at d4b3bbb9. |
 | 802cca0a, `test/together` alone | A planted half of a folder went unnoticed. | It was planted in a cancellation's reply. It now goes in an answer, which the second reader confirmed. |
 | 0912f29d, stopped | Three tests of outages found no free ports. | The run had been given only three blocks of ports by mistake. |
+| d4b3bbb9, the first whole run, 27 minutes beside other work | `TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand` | Its analysts all sent one question, which now buys nothing. Each now asks about another value. |
+
+`test/together` also failed three times alone, at loads of 130 to 220, because merges fell behind. That was not traced, and it passed in the whole run.
