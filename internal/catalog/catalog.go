@@ -49,8 +49,8 @@ type Config struct {
 	// StaleAfter is how long the node goes on accepting tokens without word,
 	// even at second hand, that its copy is the newest. Zero is for ever.
 	StaleAfter time.Duration
-	// MayBeRestored, if set, reports whether the copy may have come from a backup, and lack changes that only a vault has.
-	MayBeRestored func() bool
+	// CheckNotRestored, if set, fails if the copy may have come from a backup, and lack changes that only a vault has.
+	CheckNotRestored func() error
 	// Patience, if set, lengthens each wait for the group. Tests set it, as their machine may stall.
 	Patience func() time.Duration
 	// Release is the program's, ThisRelease. Stop is given an OutdatedError if the cluster

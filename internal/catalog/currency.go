@@ -168,11 +168,15 @@ func (c *follower) Current() error {
 var ErrMayBeRestored = refuse(CodeStale, "this node's machine has booted or was rolled back, and neither the catalog's leader nor the vault "+
 	`has shown that it has every change: use another node, or see "ration status"`)
 
+// ErrNeedsRestore is why a node accepts no token once the vault has shown that its copy is a backup.
+var ErrNeedsRestore = refuse(CodeNeedsRestore, "this node was rolled back, and its catalog is older than the vault. "+
+	"An operator must restore the cluster. Retry after that, or through the restored cluster if there is one already")
+
 // CheckTokensMayPass is Current, and also fails if the copy may be a backup that lacks a revocation.
 func (c *follower) CheckTokensMayPass() error {
 	err := c.Current()
-	if err == nil && c.config.MayBeRestored != nil && c.config.MayBeRestored() {
-		return ErrMayBeRestored
+	if err == nil && c.config.CheckNotRestored != nil {
+		return c.config.CheckNotRestored()
 	}
 	return err
 }

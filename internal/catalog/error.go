@@ -34,6 +34,7 @@ const (
 	CodeNoRole         = "no_role"
 	CodeUnavailable    = "catalog_unavailable"
 	CodeStale          = "catalog_stale"
+	CodeNeedsRestore   = "needs_restore"
 )
 
 // Reasons why a token is not accepted.

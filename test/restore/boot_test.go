@@ -76,7 +76,7 @@ func TestANodeWhoseCatalogIsFencedAcceptsNoToken(t *testing.T) {
 			return err
 		}
 		defer response.Body.Close()
-		if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), "was rolled back") {
+		if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), "was rolled back") || !strings.Contains(string(body), "needs_restore") {
 			return fmt.Errorf("the revoked token got %s", body)
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 )
 
 // The refusals that callers tell apart.
@@ -29,7 +30,7 @@ var (
 // errSilent is how a call fails whose shard does not answer.
 func (c *Client) errSilent(shard int) error {
 	if c.Fenced != nil && c.Fenced(shard) {
-		return apitypes.Errorf(http.StatusServiceUnavailable, "needs_restore",
+		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeNeedsRestore,
 			"Ledger shard %d decides nothing, because its disks are older than the vault. An operator must restore it. "+
 				"Retry with the same ID after that, or through the restored cluster if there is one already.", shard)
 	}

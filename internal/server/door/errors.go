@@ -42,6 +42,7 @@ var catalogStatuses = map[string]int{
 	catalog.CodeConflict:       http.StatusConflict,
 	catalog.CodeGuardNeeded:    http.StatusConflict,
 	catalog.CodeUnavailable:    http.StatusServiceUnavailable,
+	catalog.CodeNeedsRestore:   http.StatusServiceUnavailable,
 	catalog.CodeStale:          http.StatusServiceUnavailable,
 }
 

@@ -90,7 +90,8 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 			"send your token in the header Authorization: Bearer TOKEN")
 	}
 	c.user, err = s.SignOn.Authenticate(c.ctx, token)
-	if err != nil && r.servesStale && s.Catalog.CheckTokensMayPass() != nil || r.servesAfterBoot && errors.Is(err, catalog.ErrMayBeRestored) {
+	isBackup := errors.Is(err, catalog.ErrMayBeRestored) || errors.Is(err, catalog.ErrNeedsRestore)
+	if err != nil && r.servesStale && s.Catalog.CheckTokensMayPass() != nil || r.servesAfterBoot && isBackup {
 		if user, refusal := s.Catalog.View().Authenticate(token, time.Now()); refusal == nil {
 			c.user, err = user, nil
 		}

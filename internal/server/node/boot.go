@@ -20,8 +20,16 @@ type bootCheck struct {
 	isBehindFence atomic.Bool
 }
 
-// mayBeRestored is catalog.Config.MayBeRestored.
-func (b *bootCheck) mayBeRestored() bool { return b.awaitsCheck() || b.isBehindFence.Load() }
+// checkNotRestored is catalog.Config.CheckNotRestored.
+func (b *bootCheck) checkNotRestored() error {
+	switch {
+	case b.isBehindFence.Load():
+		return catalog.ErrNeedsRestore
+	case b.awaitsCheck():
+		return catalog.ErrMayBeRestored
+	}
+	return nil
+}
 
 func (b *bootCheck) awaitsCheck() bool {
 	host := b.host.Load()
