@@ -98,5 +98,6 @@ A second reader went through all changed tests, confirmed that copy, and made fo
 | 0912f29d, stopped | Three tests of outages found no free ports. | The run had been given only three blocks of ports by mistake. |
 | d4b3bbb9, the first whole run, 27 minutes beside other work | `TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand` | Its analysts all sent one question, which now buys nothing. Each now asks about another value. |
 | 857e385e, stopped after its packages | `TestUpOnABackupSaysThatItNeedsARestore` | [A fix's new refusal hid `needs_restore`](bugs/fenced-catalog-hides-the-restore.md) in some runs. Mended. |
+| b4681058 | `test/together`, seed 397575: 477 patients for 471 | The answer was right. [A failed merge now still erases](bugs/refused-pairs-erase-nobody.md), and the checker applied its six pairs at that erasure too. It now goes by the export's kind, and still demands the merge. |
 
 `test/together` also failed three times alone, at loads of 130 to 220, because merges fell behind. That was not traced, and it passed in the whole run.

@@ -275,8 +275,10 @@ class Checker:
                 self.broken("late_change", entry)
             reclaimed = {e["from"] for e in log if e["kind"] == "reclaim" and e["version"] < entry["version"]}
             dropped = "needs_reclaimed" in change and change["needs_reclaimed"] not in reclaimed
+            if change["kind"] == "merge" and entry["kind"] == "erase":  # a failed merge still erases
+                change = change | {"kind": "erase"}
             placed.append((entry["version"], change | {"rows": []} if dropped else change))
-        applied = Counter((change["actor"], change["time"]) for _, change in placed)
+        applied = Counter((change["actor"], change["time"], change["kind"]) for _, change in placed)
         for change in changes:
             self.tally[f"changes, {change.get('table', 'all')}, {change['kind']}"] += 1
             unsure = sum(
@@ -285,7 +287,7 @@ class Checker:
                 and "nothing was" not in failure["error"]
                 for failure in self.events["failure"]
             )
-            if not (times := applied[change["actor"], change["time"]]):
+            if not (times := applied[change["actor"], change["time"], change["kind"]]):
                 self.broken("change_lost", change | {"rows": "..."})
             elif times > 1 + unsure and "table" in change:  # an erasure or a retirement is safe to repeat
                 self.broken("applied_too_often", change | {"rows": "..."})
