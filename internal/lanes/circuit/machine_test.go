@@ -215,3 +215,26 @@ func TestARecordingEndsAtItsLimit(t *testing.T) {
 		return nil
 	})
 }
+
+func TestWipeLeavesNoBitOfAHandedRow(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 7))
+	m, totals := NewMachine(Available()[0]), new(Totals)
+	var held [][]Vector
+	for total, width := range []int{3, 9} { // the second outgrows the first one's plane
+		head, tail := NewBuilder(), NewBuilder()
+		head.Output(Handover, head.Any(head.Input(0, 2, width)))
+		tail.Count(total, tail.Input(Handover, 1, width), Yes)
+		if err := m.Run(head.Build().Then(tail.Build()), []Plane{randomPlane(r, 2, width)}, totals); err != nil {
+			t.Fatal(err)
+		} else if slices.Contains(m.handed, Vector{}) {
+			t.Fatal("a bit was not handed over")
+		}
+		held = append(held, m.handed)
+	}
+	m.Wipe()
+	for _, vectors := range append(held, m.scratch, m.temporaries) {
+		if slices.ContainsFunc(vectors, func(v Vector) bool { return v != Vector{} }) {
+			t.Error("the machine has kept bits of a slab")
+		}
+	}
+}
