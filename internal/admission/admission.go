@@ -76,6 +76,9 @@ type Config struct {
 	Descriptors int // that the process may have open
 	// StoredBytesPerDay is what each user may add to the cluster's disks through this node.
 	StoredBytesPerDay int64
+	// FillsMachine says that Cores leaves no processor free. A thread that the network wakes would then often wait for the
+	// kernel's next tick, so work offers its processor after each Quantum. See journal/cores-for-scans.md.
+	FillsMachine bool
 }
 
 // Controller is one node's admission. It is safe for concurrent use.
@@ -129,7 +132,7 @@ func New(config Config) *Controller {
 	}
 	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
 	c.Loans = &Loans{window: c.window, places: windowPlaces(config)}
-	c.Memory.isGrowable = true
+	c.Memory.isGrowable, c.Cores.givesWay = true, config.FillsMachine
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	return c
 }

@@ -35,6 +35,7 @@ const (
 // a quantum or two whatever else is queued.
 type Cores struct {
 	count     int
+	givesWay  bool        // see Config.FillsMachine
 	contended atomic.Bool // whether any turn waits
 	// long admits the work that cannot pause, to all of the cores but one.
 	long    *Cores
@@ -102,6 +103,7 @@ func (t *Turn) Yield(left time.Duration) error {
 		t.End()
 		return context.Cause(t.ctx)
 	}
+	t.giveWay()
 	c, now := t.cores, time.Now()
 	if t.user == nil {
 		t.user, t.arrived = c.userOf(UserOf(t.ctx)), now
@@ -141,6 +143,15 @@ func (t *Turn) Yield(left time.Duration) error {
 	c.grant()
 	c.mutex.Unlock()
 	return t.await()
+}
+
+// giveWay ends the kernel's slice with the quantum. The time that other threads then take is not the turn's.
+func (t *Turn) giveWay() {
+	if t.cores.givesWay && !t.since.IsZero() {
+		began := time.Now()
+		yieldProcessor()
+		t.since = t.since.Add(time.Since(began))
+	}
 }
 
 func (t *Turn) await() error {

@@ -39,6 +39,7 @@ func sizeOf(config Config, scanCores int) (admission.Config, error) {
 		MemoryBytes:       int64(config.MemoryMiB) << 20,
 		StoredBytesPerDay: cmp.Or(int64(config.UserStorageMiBPerDay)<<20, admission.DefaultStoredBytesPerDay),
 	}
+	size.FillsMachine = size.Cores >= runtime.NumCPU()
 	if size.MemoryBytes == 0 {
 		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 		if err != nil {
