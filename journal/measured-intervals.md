@@ -22,6 +22,7 @@ Every value is clamped to its column's size, and every weight is rounded down.
 | Table 1, for a number | Chebyshev's third and fourth polynomials, and a point on a circle, each times ⅛ | The polynomials are clamped to ±1, and the circle's points are rounded inwards. That adds 3/64 to ½. A NULL has 0 in all of them. |
 | A line's survey | The outcome's square | It lies from −½ to ½, like a number's. |
 | A fit's closing pass | None: it is one more pass of the old form | |
+| That pass, for a count or a line | The squared residual goes to one of six coordinates, by its size. Band *b* takes squares from 4⁻ᵇ⁻¹ to 4⁻ᵇ of the greatest, and the last takes all below. Each is multiplied by 4ᵇ. | The bands are disjoint tests of one integer, so a patient is in exactly one. There they add at most what the greatest square added to the one coordinate before. The bound is the same. |
 | A fit's variance pass | min(*k*·*w*²*r*², *w*·*c*) takes the place of the weighted curvature, whose bound is *c* | It is at most *w*·*c*, and *w*·\|*z*\|² is at most the squared radius, as before. The factor *k* follows from noisy totals. |
 | An effect's outcomes | 0.25·*m*²*y*, 0.2·*m*²*yt* and 0.15·*m*²*t*², for a matching weight *m* ≤ 1; and *m*·√*w*·*z* times 0.45·*y* and 0.15·*t* | √*w*·\|*z*\| is at most the radius. Each outcome adds 1.47 to the squared bound. |
 | With `log_odds` | 0.25·*m*, and 0.25·*m* times the score's place from −1 to 1 | They add ⅛. |
