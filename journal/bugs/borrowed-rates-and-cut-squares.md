@@ -22,6 +22,6 @@
 
 **Cost.** More standardised rates are NULL, and the rest are wider if they borrow. In the hard worlds at the usual cost, 19% of the rates' estimates are now NULL or open, against 18%. The regressions' rows of that table were measured before this.
 
-**Left.** A Poisson fit releases no count of patients in a direction, so it has only the first half of the second fix. For 3% of patients with very uneven counts, its interval is still 0.6 to 0.7 times as wide as their own error makes it, at 1,000 times the usual cost.
+**Left.** A Poisson fit had only the first half of the second fix, and [was mended later](two-intervals-too-narrow.md).
 
 **Test.** `TestIntervalsHoldWhereThoseOfRelease060DidNot`, `TestASmallArmWithMostOfALinesSpreadHasItsOwnError`, `TestATableOneHasAtMostOneStepForEachNumber`.

@@ -225,6 +225,36 @@ func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampl
 			add(square(left), centred[j], square(left*c.entries[j][j]))
 		}
 	}
+	if short, patients := cert.shortfall(); dot(short, short) > 0 {
+		add(dot(short, short), dot(short, centred)/math.Sqrt(dot(short, short)), square(patients))
+	}
 	// No slope is longer than the radius, whatever the noise says.
 	return min(upperLimit(sum, math.Sqrt(doubt), others), 2*steepest)
+}
+
+// shortfall returns the one error that all rare terms share, in the scaled coefficients but the constant, and the patients whom it leaves out of balance.
+//
+// Noise makes every such term adjust too little, so their errors add up and don't cancel. A weight is an exponential, whose mean rises by half of its
+// exponent's variance. And no step trusts a curvature below the edge, so it leaves a part of the score. One term hides that part, but their sum shows it.
+func (cert *certificate) shortfall() (short []float64, patients float64) {
+	const mostShort = 3 // in the predictor
+	c := &cert.curvature
+	var curvature, fourthPowers, left float64
+	for j, t := range cert.terms {
+		value, variance := dot(t.combination, cert.coefficients)+dot(t.combination, cert.bent), cert.noiseAlong(t.moved)
+		sign := limit(value/math.Sqrt(square(value)+variance), 1) // as far as it is known
+		short = append(short, sign*min(square(t.decay)*variance/2, 1)/(t.decay*t.combination[1+j]))
+		curvature, fourthPowers = curvature+float64(square(short[j])*c.entries[j][j]), fourthPowers+square(square(short[j]))
+	}
+	score := c.centred(cert.score)
+	for _, a := range c.axes {
+		left += float64(max(0, 1-a.value/c.edge) * dot(a.direction, score) * dot(a.direction, short))
+	}
+	// The step that is left counts for half, since an interval reaches two deviations.
+	further := 1 + max(0, left)/(2*max(curvature, math.Sqrt(2*c.noise*fourthPowers)))
+	for j, t := range cert.terms {
+		short[j] = limit(short[j]*further, mostShort/(t.decay*t.combination[1+j]))
+		patients += float64(math.Abs(short[j]) * c.entries[j][j])
+	}
+	return short, max(patients, 0)
 }

@@ -54,3 +54,32 @@ func TestNoEarlierPassMakesAFitPassItsBound(t *testing.T) {
 		})
 	}
 }
+
+// Each size of residual is in one band of the closing pass, also at the bands' edges.
+func TestNoOutcomeIsInTwoBandsOfSquares(t *testing.T) {
+	t.Parallel()
+	const most = 512
+	random, seen := rand.New(rand.NewPCG(3, 4)), map[int]bool{}
+	for _, name := range []string{"poisson_regression", "linear_regression"} {
+		call, number := studytest.Call{Name: name, Columns: columns(studytest.Number("outcome", 0, most, make([]int64, 50)).As("outcome"))}, 0
+		call.Run(1, random, func(pass study.Pass, row study.Row) {
+			if number++; number != len(call.Method().Passes())-1 {
+				return
+			}
+			for outcome := range int64(most + 1) {
+				vector := studytest.Vector(pass, row, columns(studytest.Number("outcome", 0, most, []int64{outcome})))
+				bands, squares := slices.Concat(vector[:1], vector[len(vector)-5:]), 0.0
+				for _, x := range vector {
+					squares += x * x
+				}
+				seen[slices.Index(bands, slices.Max(bands))] = true
+				if slices.Sort(bands); bands[0] != 0 || bands[len(bands)-2] != 0 || math.Sqrt(squares) > pass.Bound {
+					t.Fatalf("%s: an outcome of %d has the bands %v, and %v of the bound", name, outcome, bands, math.Sqrt(squares)/pass.Bound)
+				}
+			}
+		})
+	}
+	if len(seen) != 6 {
+		t.Errorf("only the bands %v were tried", seen)
+	}
+}

@@ -164,13 +164,6 @@ func (m *model) widen(f *fit, widening, leastRoom, usualCurvature float64) (unit
 	return curvatureUnit * float64(f.magnified*f.forExposure) * radius * radius
 }
 
-// spreadIn returns the sum of the squared residuals in a later pass.
-func (m *model) spreadIn(f *fit, pass Noisy, number int) estimate {
-	residualUnit, _ := m.units(f.room)
-	unit := float64(m.scoreWeights[number]) * spreadWeight * square(residualUnit) / mostResidual
-	return estimate{value: pass.Vector[0] / unit, noise: square(pass.Deviation / unit)}
-}
-
 // step moves the coefficients by one pass's score.
 func (m *model) step(f *fit, pass Noisy, number int) {
 	scoreWeight, c := float64(m.scoreWeights[number]), &f.curvature

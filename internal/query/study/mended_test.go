@@ -1,6 +1,7 @@
 package study_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -107,10 +108,23 @@ func mendedEffects() []mendedCase {
 			sick := d.chance(0.007)
 			return append([]float64{sick, d.odds(0.3*older + 3*sick - 1.5)}, d.until(0.02*math.Exp(0.4*older+4*sick), 365)...)
 		}, truth{0, "rate_ratio", 1, bounded}), 20_000, 40, 0.02},
+		{rareDiseases(10, 0.002), 20_000, 40, 0.02},
+		{rareDiseases(20, 0.001), 20_000, 20, 0.1},
 		{effect("few are treated", func(d dice, older float64) []float64 {
 			return append([]float64{0, d.odds(0.6*older - 5)}, d.until(0.5*math.Exp(0.6*older), 365)...)
 		}, truth{0, "untreated_rate", 1000 * events / years, bounded}), 15_000, 30, 1000},
 	}
+}
+
+// rareDiseases each decide both the treatment and the outcome.
+func rareDiseases(count int, share float64) hardCohort {
+	return hardCohort{fmt.Sprint(count, " rare confounders"), "adjusted_effect", func(d dice) (diseases []float64) {
+		for range count {
+			diseases = append(diseases, d.chance(share))
+		}
+		sick := slices.Max(diseases)
+		return slices.Concat(diseases, []float64{d.chance(0.15 + 0.7*sick)}, d.until(0.01+3*sick, 365))
+	}, append(slices.Repeat(columns(sickColumn), count), testAs("treatment", "drug"), daysColumn, eventColumn), nil, []truth{{0, "rate_ratio", 1, bounded}}}
 }
 
 func mendedDescriptions() []mendedCase {
@@ -265,5 +279,32 @@ func TestASmallArmWithMostOfALinesSpreadHasItsOwnError(t *testing.T) {
 	}
 	if !(0.85 < ratio && ratio < 1.25) {
 		t.Errorf("the interval is %.2f times as wide as the arm's own error makes it", ratio)
+	}
+}
+
+func TestASmallGroupWithVeryUnevenCountsHasItsOwnError(t *testing.T) {
+	t.Parallel()
+	const tests, runs = 12, 4
+	h := hardCohort{statistic: "poisson_regression", columns: slices.Concat(columns(sickColumn), slices.Repeat(columns(drugColumn), tests), columns(numberAs("outcome", "visits", 0, 100)))}
+	for _, c := range []struct{ share, part, visits, rho float64 }{{0.03, 0.1, 30, 300}, {0.02, 0.05, 50, 30}} {
+		var patients, sum, squares float64
+		h.patient = func(d dice) []float64 {
+			row := []float64{d.chance(c.share)}
+			for range tests {
+				row = append(row, d.chance(0.3))
+			}
+			visits := row[0] * c.visits * d.chance(c.part)
+			patients, sum, squares = patients+row[0], sum+visits, squares+visits*visits
+			return append(row, visits+(1-row[0])*d.chance(0.3))
+		}
+		random, ratio := rand.New(rand.NewPCG(9, 14)), 0.0
+		call := h.draw(20_000, random)
+		for range runs {
+			got := call.Run(c.rho, random, nil).At(1, "coefficient")
+			ratio += (got.High - got.Low) / 2 / (study.Deviations * math.Sqrt(squares-sum*sum/patients) / sum) / runs
+		}
+		if !(0.9 < ratio && ratio < 1.3) {
+			t.Errorf("%+v: the interval is %.2f times as wide as the group's own error makes it", c, ratio)
+		}
 	}
 }

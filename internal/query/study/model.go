@@ -23,6 +23,8 @@ type model struct {
 	// products finds the total of a later pass that adds up an amount times two terms.
 	products map[product]int
 	factors  []product // that each of that pass's values is, after one for each term
+	// hasBands says that the closing pass has those of bands.go.
+	hasBands bool
 }
 
 // The amounts that a later pass adds up. No value can be negative, so a residual is in two parts.
@@ -66,6 +68,8 @@ const (
 	curvatureBound          = onDiagonal * mostCurvature * radius * radius
 	// These are over the score's: the weight of the squared residuals, that of the patients' own curvatures, and that of their products with z.
 	spreadWeight, totalWeight, momentWeight = radius / 4, radius, 2
+	// squareWeight is the first of those for a squareUnit.
+	squareWeight = spreadWeight * mostResidual / mostSquare
 )
 
 // A later pass's vector has the squared residuals, the total curvature, the score, the curvature's moments, and its entries by rows up to the diagonal.
@@ -230,6 +234,9 @@ func (m *model) Row(earlier []Noisy) Row {
 	row.Weigh = func(add func(released, total int, weight int64)) {
 		m.weigh(f.scaling, m.scoreWeights[len(earlier)-1], add)
 	}
+	if m.hasBands && len(earlier) == closingPass {
+		return m.inBands(row)
+	}
 	return row
 }
 
@@ -252,7 +259,7 @@ func (m *model) weigh(s scaling, scoreWeight int64, add func(released, total int
 			add(released, 1+high, weight*limb)
 		}
 	}
-	addProduct(squaredResiduals, 0, 0, scoreWeight*(spreadWeight*mostResidual/mostSquare))
+	addProduct(squaredResiduals, 0, 0, scoreWeight*squareWeight)
 	released++
 	addProduct(curvatures, 0, 0, scoreWeight*totalWeight)
 	for j := range m.terms {

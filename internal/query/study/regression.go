@@ -11,7 +11,11 @@ import (
 type regression struct{ *model }
 
 func newRegression(familyOf func(*call) *family) func(*call) Method {
-	return func(c *call) Method { return regression{newModel(c.design(), familyOf(c), 1, regressionShares)} }
+	return func(c *call) Method {
+		m := newModel(c.design(), familyOf(c), 1, regressionShares)
+		m.addBands()
+		return regression{m}
+	}
 }
 
 func (r regression) Passes() []Pass { return r.passes }

@@ -34,7 +34,7 @@ func (m *model) magnifiedSquares(f *fit, closing Noisy) int64 {
 	if m.ratio != "" { // one event is never cut
 		allowed = min(allowed, square(mostResidual/residualUnit))
 	}
-	return int64(max(1, limit(min(wanted, allowed), most)))
+	return int64(max(1, m.sparingTails(f, closing, limit(min(wanted, allowed), most))))
 }
 
 func (m *model) varianceIn(f *fit, passes []Noisy) scoreVariance {
