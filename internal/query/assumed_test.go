@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
@@ -163,14 +164,27 @@ func TestAnOuterQueryKeepsAGroupThatOnlyEmptyValuesReach(t *testing.T) {
 	}
 }
 
-func TestAnOuterMeanCountsNoUnnamedGroupOfEmptyValues(t *testing.T) {
+func TestAnOuterMeanCountsAnUnnamedGroupOfEmptyValuesOnlyIfItHasRows(t *testing.T) {
 	dataset := eventsOf("n: {type: integer, min: 0, max: 5}")
-	const mean = `SELECT AVG(c) FROM (SELECT COUNT(*) c FROM (SELECT patient_id, MAX(n) m FROM t GROUP BY 1) s %s
+	const mean = `SELECT AVG(c) FROM (SELECT %s c FROM (SELECT patient_id, MAX(n) m FROM t GROUP BY 1) s
 		GROUP BY CASE WHEN m <= 2 THEN 'lo' ELSE 'hi' END, CASE WHEN m > 2 THEN 'y' ELSE 'n' END) u`
-	wantRefused(t, dataset, fmt.Sprintf(mean, ""), syntax.TooComplex)
-	plan := must(Prepare(must(Parse(fmt.Sprintf(mean, "WHERE m IS NOT NULL"))), dataset, year2026, hugeRho))
-	if got := runExactly(plan, dataset, rowsOf(dataset, "1,1", "2,1", "3,4", "4,4")); fmt.Sprint(got.Rows) != "[[2]]" {
-		t.Errorf("with the refusal's advice, the mean is %v", got.Rows)
+	wantRefused(t, dataset, fmt.Sprintf(mean, "SUM(m)"), syntax.TooComplex)
+	sql := fmt.Sprintf(mean, "COUNT(*)")
+	wantMended(t, dataset, rowsOf(dataset, "1,1", "2,1", "3,4", "4,4"), sql, "[[2]]")
+	wantMended(t, dataset, rowsOf(dataset, "1,1", "2,1", "3,1", "4,4", "5,4", "6,"), sql, "[[2]]")
+
+	var lines []string
+	for patient := range 600 {
+		lines = append(lines, fmt.Sprint(patient, []string{",1", ",4", ","}[patient/200]))
+	}
+	plan := must(Prepare(must(Parse(sql)), dataset, year2026, privacy.Ask{Rho: "0.005"}))
+	for _, patients := range []int{400, 600} {
+		exact := runParts(plan, dataset, rowsOf(dataset, lines[:patients]...))
+		for seed := range 100 {
+			if got := clinic.DecodeAnswer(plan.ReleaseParts(exact, clinic.SeedOf(seed), nil)).Rows[0][0].(float64); math.Abs(got-200) > 40 {
+				t.Errorf("groups of 200 among %d patients have a mean of %v", patients, got)
+			}
+		}
 	}
 }
 

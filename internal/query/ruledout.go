@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"ration/internal/query/answer"
 	"ration/internal/query/expr"
 	"ration/internal/query/ruledout"
 	"ration/internal/query/syntax"
@@ -28,9 +29,8 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 		fewer, isSure := p.ruledOutAmong(keys, ruledout.StoredNulls, ruledOut)
 		p.pauser.total -= min(between-before, p.pauser.total-between) // only the longer search counts against the limit on planning
 		if (!isSure || !slices.Equal(fewer, ruledOut)) && p.rules.Mends(expr.Sampler070) {
-			if isSure && p.hidesEmptyValues(keys, ruledOut, fewer) {
-				syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values can give some combination of these keys, "+
-					"so the outer query can't tell whether to count that group: add IS NOT NULL tests to WHERE, or give empty values a label of their own")
+			if isSure {
+				p.listIfOccupied(p.unnamedGroups(keys, ruledOut, fewer))
 			}
 			ruledOut, isDecided = fewer, isSure
 		}
@@ -44,9 +44,24 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 	}
 }
 
-// hidesEmptyValues reports whether some group that needs an empty value has no key of its own, as COALESCE(payer, 'unknown') gives it.
-// Its query has not asked for such a group. It is usually empty, and then spoils a mean, but leaving it out could lose rows.
-func (p *planner) hidesEmptyValues(keys []*expr.Node, ruledOut, ruledOutEvenIfEmpty []bool) bool {
+const occupiedNote = "A group that only empty values reach, and that has no label of its own, counts only if its rows stand clear of the noise."
+
+// listIfOccupied lets a noisy count decide whether the outer query sees each of some groups. Such a group is usually empty, and then spoils a mean.
+func (p *planner) listIfOccupied(groups []int) {
+	if groups == nil {
+		return
+	}
+	count := slices.IndexFunc(p.binding.aggregates, func(a aggregate) bool { return a.Kind == answer.Count && a.argument == nil && a.filter == nil })
+	if count < 0 {
+		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values can give some combination of these keys, "+
+			"and with no count the outer query can't tell whether that group has rows: add IS NOT NULL tests to WHERE, or give empty values a label of their own")
+	}
+	p.result.IfOccupied = answer.IfOccupied{Groups: groups, Count: count}
+	p.note(occupiedNote)
+}
+
+// unnamedGroups returns those that need an empty value and have no key of their own, as COALESCE(payer, 'unknown') gives one. No query asks for them.
+func (p *planner) unnamedGroups(keys []*expr.Node, ruledOut, ruledOutEvenIfEmpty []bool) (groups []int) {
 	listed, hasOwnKey := make([]bool, len(ruledOut)), make([]bool, len(ruledOut))
 	for group, isOut := range ruledOutEvenIfEmpty {
 		listed[group] = !isOut
@@ -67,10 +82,10 @@ func (p *planner) hidesEmptyValues(keys []*expr.Node, ruledOut, ruledOutEvenIfEm
 	}
 	for group, value := range valueOf {
 		if value >= 0 && ruledOut[group] && !hasOwnKey[group] {
-			return true
+			groups = append(groups, group)
 		}
 	}
-	return false
+	return groups
 }
 
 // ruledOutAmong returns those of some groups that no row can have.

@@ -18,7 +18,7 @@ import (
 	"ration/internal/testing/postgrestest"
 )
 
-// groupsSeen returns how many groups an outer query sees of an aggregate, whatever the rows are.
+// groupsSeen returns how many groups an outer query sees of an aggregate if each has rows.
 func groupsSeen(dataset *schema.Dataset, days day.Range, inner string, sampler uint32) (groups int, isOutdated bool, err error) {
 	statement := must(Parse("SELECT COUNT(*), SUM(n) FROM (" + inner + ") t")).Under(sampler)
 	plan, err := Prepare(statement, dataset, days, hugeRho)
@@ -26,7 +26,8 @@ func groupsSeen(dataset *schema.Dataset, days day.Range, inner string, sampler u
 		return 0, false, err
 	}
 	charged := must(PrepareCharged(statement, dataset, Charge{Sampler: sampler, Days: plan.Days, Noises: plan.Noises, Cost: plan.Cost, Slice: plan.Slice}))
-	return int(runExactly(charged, dataset, make(cohort.Memory, len(dataset.Tables))).Rows[0][0].(float64)), plan.IsOutdated(), nil
+	groups = int(runExactly(charged, dataset, make(cohort.Memory, len(dataset.Tables))).Rows[0][0].(float64))
+	return groups + len(charged.parts[0].result.IfOccupied.Groups), plan.IsOutdated(), nil
 }
 
 var ruledOutPhrases = map[string][]string{

@@ -14,5 +14,6 @@ Counting both searches took a query of ages past the limit on planning, and so d
 **Test.** `TestAnOuterQueryKeepsAGroupThatOnlyEmptyValuesReach`. The random test against PostgreSQL now also has a patient for each choice with NULLs, and holds sampler 5 to its old counts.
 
 **The fix's own bug.** A tester of this fix grouped by two `CASE`s of one value, whose `ELSE`s met only for NULL. The mean counted that empty group, and read 133 for 200.
-A group that needs an empty value is now kept only if one of its keys names it, as `unknown` does. Otherwise the query is refused, with advice: `TestAnOuterMeanCountsNoUnnamedGroupOfEmptyValues`.
-That refuses up to 10 of the random test's 300 queries. Counting such a group only when its noisy count is large would answer them, and is left to try.
+The first remedy refused such a query, unless one of the group's keys named it as `unknown` does. Now an unnamed group is listed if its noisy count passes a margin that noise alone passes in one answer in 2,000.
+A group with fewer rows than that is left out, as `HAVING` would leave it, and a note says so. Only a query with no plain count is still refused, since a sum of 0 can't show that a group is empty.
+None of the random test's 300 queries is refused for this any more. `TestAnOuterMeanCountsAnUnnamedGroupOfEmptyValuesOnlyIfItHasRows` tries it with and without noise.

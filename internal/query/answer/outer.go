@@ -91,8 +91,9 @@ func (r *result) rows(added int) []tree.Row {
 		}
 	}
 	rows := make([]tree.Row, 0, r.groups)
+	empty := r.takenForEmpty()
 	for group := range r.groups {
-		if r.loadKeys(group); !r.PassesGroupTests(r.values) || r.RuledOut != nil && r.RuledOut[group] {
+		if r.loadKeys(group); !r.PassesGroupTests(r.values) || r.RuledOut != nil && r.RuledOut[group] || empty[group] {
 			continue
 		}
 		r.loadAggregates(group)
@@ -110,4 +111,26 @@ func (r *result) rows(added int) []tree.Row {
 		rows = append(rows, row)
 	}
 	return rows
+}
+
+// IfOccupied has the groups that an outer query sees only if the aggregate at Count shows that they have rows.
+type IfOccupied struct {
+	Groups []int
+	Count  int
+}
+
+// takenForEmpty returns those of them that it doesn't see. Noise alone shows any of them in at most one answer in 2,000.
+func (r *result) takenForEmpty() map[int]bool {
+	const rarer = 50 // than an interval misses
+	if r.IfOccupied.Groups == nil {
+		return nil
+	}
+	count, empty := &r.estimators[r.IfOccupied.Count], map[int]bool{}
+	together := *count.Aggregate
+	together.Picked, together.Joint = true, rarer*len(r.IfOccupied.Groups)
+	margin := together.totalMargin(r.noises)
+	for _, group := range r.IfOccupied.Groups {
+		empty[group] = count.units(group).Float64() <= margin
+	}
+	return empty
 }

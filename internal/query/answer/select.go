@@ -25,9 +25,10 @@ type Select struct {
 	Order       []SortKey
 	Limit, Skip int
 
-	// An outer query sees only the groups that pass all of GroupTests, and that are not RuledOut.
+	// An outer query sees only the groups that pass all of GroupTests, and that are not RuledOut or left out by IfOccupied.
 	GroupTests []*expr.Node
 	RuledOut   []bool // by group, or nil
+	IfOccupied IfOccupied
 
 	PartialRows PartialRows
 	CutEnds     RangeEnds // at which samplers 1 and 2 find a period cut short
