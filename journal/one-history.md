@@ -52,15 +52,16 @@ and they count towards the bound on losses, which stops the merge beyond 2%. A d
 
 ## Which ID a row came under
 
-A source still has one row of a person in a table of patients. Its key was the kept ID's hash. **A row that came under an old ID now has that ID's
-rank as its key.** A hash is larger than any rank. So the larger key wins, and a bucket needs nothing beyond its parcels.
+A source still has one row of a person in a table of patients. Its key was the kept ID's hash. **A row that came under an old ID now has the number
+of that ID's pair as its key.** The key with the higher rank wins.
 
-The rank is 2³¹ plus the pair's number among all of the dataset's pairs, so an ID that was merged later wins. But a pair may name an ID that is merged already,
-as 1→2 does after 2→3. Then the number is subtracted, so that 1 ranks below 2. The log has each pair as it was stated, and a rank never changes, since rows store it.
+An ID that was merged later ranks higher. But a pair may name an ID that is merged already, as 1→2 does after 2→3. Then 1 goes below all others,
+and the IDs that were merged into it go with it, in their order. The log has each pair as it was stated.
+So an ID always ranks below the one that its pair names, and no merge changes the order of two IDs that are one person's already. A bucket may therefore use the ranks of any later version of the catalog.
 
-That leaves one case. If 1→2 and 3→4 are followed by 2→3, then 2 ranks above both 1 and 3. Their ranks are fixed, and there may be none between them.
+At first the key was itself the rank. [No fixed ranks can be right](bugs/chain-of-merges-misranks.md).
 
-| The load | Its row's key is the stored one | It is larger | It is smaller |
+| The load | Its row's key is the stored one | It ranks higher | It ranks lower |
 |---|---|---|---|
 | Replaces the table | Replaces | Replaces | Replaces |
 | `--correct` | Replaces | Replaces | Is left out |
@@ -80,6 +81,10 @@ A key with the patient's ID differs between two IDs of one person, so a load tha
 and a row that also moved to another day counted twice. It now covers the whole table, unless the key includes the day.
 It reads only the segments' patients at first, and only if the load has a row of a merged person.
 A load that replaces days has no other way to say that a row is new. So it stops only if a row outside its days also has the same values.
+
+An append stops whatever the values, so a merged person's new visit 2 stops it if the other ID had a visit 2. That night is byte for byte one that brings the
+old visit again, with its day and values corrected. To load it could count a visit twice, so the steward is asked.
+A token's held load could not be accepted at all, and now takes `--repeats keep`. That waives only this search, so true repeats are still left out.
 
 ## What no fix can reach
 

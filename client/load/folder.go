@@ -125,7 +125,7 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 		return nil, fmt.Errorf("%s has no file or folder with the name of a table (%s); if it holds the parts of one table, name that with --table",
 			path, strings.Join(names, ", "))
 	}
-	if err := options.checkUnread(stored.Schema, path, others); err != nil {
+	if err := options.checkUnread(ctx, stored.Schema, path, files, others); err != nil {
 		return nil, err
 	}
 	f := &folderLoad{options: options, report: &FolderReport{Dataset: stored.Name, Tables: make([]TableReport, len(tables)), Unread: others}}
@@ -147,7 +147,8 @@ func planFolder(ctx context.Context, cluster *client.Client, dataset, path strin
 }
 
 // checkUnread refuses a folder with a file that could be loaded into a table, and that has no table's name.
-func (o Options) checkUnread(declared *client.Schema, folder string, names []string) error {
+// files has those that do, by table.
+func (o Options) checkUnread(ctx context.Context, declared *client.Schema, folder string, files map[string]string, names []string) error {
 	patients, _ := os.Stat(o.PatientFile)
 	reading, err := o.reading(apitypes.LoadTicket{})
 	for _, name := range names {
@@ -156,7 +157,11 @@ func (o Options) checkUnread(declared *client.Schema, folder string, names []str
 			continue
 		}
 		for _, own := range declared.Tables {
-			if ingest.HasColumnsOf(own, path, reading) {
+			namesake := ""
+			if files[own.Name] != "" {
+				namesake = filepath.Join(folder, files[own.Name])
+			}
+			if ingest.MayBePartOf(ctx, own, path, namesake, reading) {
 				return fmt.Errorf("%s has the columns of the table %s, and would not be read; "+
 					"put all of that table's files in the folder %s, or move this one away", name, own.Name, filepath.Join(folder, own.Name))
 			}

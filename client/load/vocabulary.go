@@ -37,14 +37,14 @@ func CheckVocabulary(ctx context.Context, declared *client.Schema) error {
 
 func buildVocabulary(ctx context.Context, declared *client.Schema, send func(name string, piece []byte) error) error {
 	v, pieces := declared.Vocabulary, &pieceWriter{send: send}
-	counts, err := athena.Build(ctx, pieces, v.Sources)
+	counts, lacked, err := athena.Build(ctx, pieces, v.Sources)
 	if err == nil {
 		err = pieces.flush()
 	}
 	if err != nil {
 		return fmt.Errorf("vocabulary: %w", err)
 	}
-	v.Pieces, v.Bytes = pieces.names, pieces.sentBytes
+	v.Pieces, v.Bytes, v.Lacks = pieces.names, pieces.sentBytes, lacked
 	v.Concepts, v.Ancestors, v.Relationships = int64(counts[vocabulary.Concept]), int64(counts[vocabulary.Ancestor]), int64(counts[vocabulary.Relationship])
 	return nil
 }

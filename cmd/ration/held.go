@@ -83,7 +83,7 @@ func newSourceAccept() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&accepted.AllowFewer, "allow-fewer", false, "let it remove the source's stored rows that it lacks")
 	flags.BoolVar(&accepted.AllowNulls, "allow-bad-values", false, "let a column with no value remove the stored ones")
-	flags.StringVar(&repeats, "repeats", "", "`skip` the rows that equal stored ones, and go on beside rows that have no source")
+	flags.StringVar(&repeats, "repeats", "", "`skip` the rows that equal stored ones, and go on beside rows that have no source; or keep those whose keys a merged ID has")
 	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on")
 	flags.BoolVar(&accepted.DryRun, "dry-run", false, "say what it would store, or why it would stop, and change nothing")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
@@ -91,8 +91,9 @@ func newSourceAccept() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if accepted.SkipRepeats = repeats == string(load.SkipRepeats); repeats != "" && !accepted.SkipRepeats {
-			return errors.New("--repeats can only be skip here; for keep, dismiss the load and have the source send it again with that flag")
+		accepted.SkipRepeats, accepted.KeepRepeats = repeats == string(load.SkipRepeats), repeats == string(load.KeepRepeats)
+		if repeats != "" && !accepted.SkipRepeats && !accepted.KeepRepeats {
+			return errors.New("--repeats is skip or keep")
 		}
 		if accepted.MaxLoss, err = parseMaxLoss(maxLoss); err != nil {
 			return err

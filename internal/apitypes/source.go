@@ -83,5 +83,6 @@ type Acceptance struct {
 	AllowNulls  bool       `json:"allow_nulls,omitempty"`
 	SkipRepeats bool       `json:"skip_repeats,omitempty"`
 	MaxLoss     trim.Bound `json:"max_loss,omitempty"`
+	KeepRepeats bool       `json:"keep_repeats,omitempty" doc:"Appended rows whose keys differ from stored ones only by a merged ID are further rows."`
 	DryRun      bool       `json:"dry_run,omitempty" doc:"Only say what the load would do, or why it would stop."`
 }

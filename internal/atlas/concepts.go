@@ -112,6 +112,10 @@ func (c *compiler) checkVocabulary(o *object, field string, s selection) {
 		o.refuse(field, "includes descendants, which needs the table concept_ancestor, and %s has none", c.dataset.Name)
 	case s.mapped.concepts != nil && given.Relationships == 0:
 		o.refuse(field, "includes mapped codes, which needs the table concept_relationship, and %s has none", c.dataset.Name)
+	case s.own.ancestors != nil && !given.Has("concept", "invalid_reason"):
+		o.refuse(field, "includes descendants, which needs the column invalid_reason of concept, and %s has none", c.dataset.Name)
+	case s.mapped.concepts != nil && !given.Has("concept_relationship", "invalid_reason"):
+		o.refuse(field, "includes mapped codes, which needs the column invalid_reason of concept_relationship, and %s has none", c.dataset.Name)
 	}
 }
 

@@ -107,7 +107,7 @@ func (a *applier) eachRunOfArrivals(visit func(run day.Run, days day.Range, sent
 }
 
 // takeInPatients is storePatients for a merge. A source has one row of a patient, and the kept ID's stays.
-// Among several arriving rows from one source, the largest key wins. Release 0.6.0 took the lowest, and then stored the kept ID as its key.
+// Among several arriving rows from one source, the first wins: see SortByRank. Release 0.6.0 took the lowest key, and then stored the kept ID as its key.
 func (a *applier) takeInPatients(e *editor, before, reserved openDay, sent DayRows, numbers []uint32) (taken int64) {
 	type place struct{ number, source uint32 }
 	var receives RowSet
@@ -122,11 +122,10 @@ func (a *applier) takeInPatients(e *editor, before, reserved openDay, sent DayRo
 	for position, number := range stored.Patients {
 		isTaken[place{number, at(stored.Sources, position)}] = true
 	}
-	slices.SortFunc(positions, func(a, b int32) int { return cmp.Compare(at(sent.Keys, int(a)), at(sent.Keys, int(b))) })
-	keys := sent.Patients
-	if a.load.follows(CarriesHistory) {
-		keys = sent.Keys
-		slices.Reverse(positions)
+	keys := sent.Keys
+	if !a.load.follows(CarriesHistory) {
+		slices.SortFunc(positions, func(a, b int32) int { return cmp.Compare(at(sent.Keys, int(a)), at(sent.Keys, int(b))) })
+		keys = sent.Patients
 	}
 	positions = slices.DeleteFunc(positions, func(position int32) bool {
 		own := place{numbers[position], at(sent.sources, int(position))}

@@ -85,6 +85,8 @@ type Load struct {
 	Order []day.Range
 	// ShortDays are lost days of which the load lacks some rows, whatever Restore says. They count against everybody.
 	ShortDays []day.Range
+	// Ranks is needed only for a table of patients. It may be of any version from the load's on.
+	Ranks OldIDRanks
 	// Reread is needed only in a trial. It returns the columns whose files may be read otherwise than when a day got its rows.
 	Reread func(day.Day) []int
 	// Emptied is needed only in a trial. It returns the days, among some, from which earlier loads may have removed rows that still count against their patients.

@@ -1,17 +1,31 @@
 package bucket
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/segment"
 )
 
 // A source has one row of a person in a table of patients, and its key says which of their IDs it came under.
-// That is the kept ID's hash, or an old ID's rank. The larger key wins.
+// That is the kept ID's hash, or the number of the pair that merged an old ID. The key with the higher rank wins.
 // journal/one-history.md has the rules.
 
-// IsOldIDsKey reports whether a key is an old ID's rank.
+// IsOldIDsKey reports whether a key is a pair's number.
 func IsOldIDsKey(key uint64) bool { return key != 0 && key < 1<<32 }
+
+// OldIDRanks has the rank of each pair's old ID, in the order of the pairs. A kept ID ranks above them all.
+type OldIDRanks []uint32
+
+// Compare orders two keys of one person by their ranks.
+func (r OldIDRanks) Compare(key, other uint64) int { return cmp.Compare(r.of(key), r.of(other)) }
+
+func (r OldIDRanks) of(key uint64) uint64 {
+	if key-1 < uint64(len(r)) {
+		return uint64(r[key-1])
+	}
+	return key
+}
 
 // NumberOldIDs gives the rows that came under a leaving patient's own ID the key that they have from now on.
 func (t Transfer) NumberOldIDs(keyOf func(patient uint64) uint64) {
@@ -24,11 +38,27 @@ func (t Transfer) NumberOldIDs(keyOf func(patient uint64) uint64) {
 	}
 }
 
+// SortByRank puts the highest ranks first in each table of patients. A merge is tried before the catalog has its pairs, so the buckets go by this order.
+func (t Transfer) SortByRank(ranks OldIDRanks) {
+	for place, rows := range t {
+		if place.day != Undated || len(rows.Keys) == 0 {
+			continue
+		}
+		order, sorted := make([]int32, len(rows.Keys)), DayRows{Day: Undated}
+		for i := range order {
+			order[i] = int32(i)
+		}
+		slices.SortStableFunc(order, func(a, b int32) int { return ranks.Compare(rows.Keys[b], rows.Keys[a]) })
+		sorted.addAt(rows, order)
+		t[place] = sorted
+	}
+}
+
 // A contest settles, for one load, between its rows and the stored rows that came under other IDs of the same people.
 type contest struct {
 	load Load
 	sent DayRows
-	// positions has the sent row with the largest key, by its patient's number. It is empty if no row came under an old ID.
+	// positions has the sent row with the highest rank, by its patient's number. It is empty if no row came under an old ID.
 	positions map[uint32]int
 	losers    RowSet // the sent rows that are left out
 }
@@ -41,7 +71,7 @@ func (a *applier) newContest(sent DayRows, stored openDay) *contest {
 	}
 	for position, key := range sent.Keys {
 		if number, isKnown := a.state.numbers.find(sent.Patients[position]); isKnown {
-			if other, isFound := c.positions[number]; !isFound || key > sent.Keys[other] {
+			if other, isFound := c.positions[number]; !isFound || a.load.Ranks.Compare(key, sent.Keys[other]) > 0 {
 				c.positions[number] = position
 			}
 		}
@@ -60,13 +90,13 @@ func (c *contest) settle(stored openDay) openDay {
 	for i, number := range rows.Patients {
 		position, isSent := c.positions[number]
 		key, sentKey := at(rows.Keys, i), at(c.sent.Keys, position)
-		isOwn := at(rows.Sources, i) == c.load.Source || c.load.Kind == ReplaceAll
+		isOwn, wins := at(rows.Sources, i) == c.load.Source || c.load.Kind == ReplaceAll, c.load.Ranks.Compare(sentKey, key) > 0
 		switch kind := c.load.Kind; {
 		case !isSent || !isOwn || key == sentKey || key == 0:
 		case kind == Delete && IsOldIDsKey(sentKey): // a sender may delete the record that it has merged away
-		case kind == Replace || kind == ReplaceAll || kind.GoesByKey() && sentKey > key:
+		case kind == Replace || kind == ReplaceAll || kind.GoesByKey() && wins:
 			rows.Keys[i] = sentKey
-		case sentKey > key:
+		case wins:
 			continue
 		default:
 			c.losers.Add(position)

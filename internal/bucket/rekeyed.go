@@ -20,7 +20,10 @@ type likeKey struct {
 // findRekeyed looks for a stored row of its source that one of its rows may be meant to repeat, correct or delete, and doesn't.
 func (s *State) findRekeyed(load Load, files Files) (_ *Unreached, err error) {
 	table := load.Table
-	if load.WasMerged == nil || !table.DeclaresKey() || !slices.Contains(table.KeyNames(), table.Unit.Column) || load.Kind == AppendRepeats {
+	if load.WasMerged == nil || !table.DeclaresKey() || !slices.Contains(table.KeyNames(), table.Unit.Column) {
+		return nil, nil
+	}
+	if load.Kind == AppendRepeats || load.Kind == Append && load.follows(KeepsRekeyed) {
 		return nil, nil
 	}
 	replaces := load.Kind != Append && !load.Kind.GoesByKey()

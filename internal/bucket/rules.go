@@ -42,6 +42,8 @@ const (
 	JoinsSources
 	// AllowsFewer records that the load was allowed to remove rows. Only the catalog reads it.
 	AllowsFewer
+	// KeepsRekeyed is a steward's word that an append's rows are further ones, though a merged ID has their keys. Only a trial reads it. It needs release 0.7.0.
+	KeepsRekeyed
 
 	knownRules = 1<<iota - 1
 )

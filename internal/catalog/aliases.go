@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 )
 
 // A Pair says that the patient with one hash is now the patient with another.
@@ -20,6 +21,7 @@ type Aliases struct {
 	into     map[uint64]uint64
 	isKept   map[uint64]bool
 	origins  map[uint64]Origin
+	ranks    bucket.OldIDRanks
 }
 
 type merge struct {
@@ -29,7 +31,7 @@ type merge struct {
 
 // An Origin says which ID a row of a table of patients came under. journal/one-history.md has the rules.
 type Origin struct {
-	// Key is a kept ID's hash, or an old ID's rank.
+	// Key is a kept ID's hash, or the number of an old ID's pair.
 	Key uint64
 	// IsBorrowed says that release 0.6.0 merged the ID. Its rows have the key of the ID that they went to.
 	IsBorrowed bool
@@ -72,21 +74,35 @@ func (a *Aliases) Index() map[uint64]uint64 {
 	return a.into
 }
 
-// rankOldIDs gives each old ID its key, and the ID that was kept when it was merged. It ranks above all earlier ones,
-// unless it is the first ID of a chain and its pair names an old ID. Then it ranks below them all.
+// rankOldIDs gives each old ID its pair's number as its key, and the ID that was kept when it was merged. It ranks above all earlier ones,
+// unless its pair names an old ID. Then it goes below them all, and takes along those that were merged into it.
 func (a *Aliases) rankOldIDs() {
-	const middleKey = 1 << 31
-	number, wasKept := uint64(0), map[uint64]bool{}
+	const middle = 1 << 31
+	lowest, keysOf := uint32(middle), map[uint64][]uint64{} // by the kept ID
 	for _, merge := range a.merges {
 		for _, pair := range merge.pairs {
-			number++
-			kept, key := a.follow(pair.Into), middleKey+number
-			if kept != pair.Into && !wasKept[pair.From] {
-				key = middleKey - number
+			a.ranks = append(a.ranks, middle+uint32(len(a.ranks)))
+			kept, key := a.follow(pair.Into), uint64(len(a.ranks))
+			moved := append(keysOf[pair.From], key)
+			if kept != pair.Into {
+				slices.SortFunc(moved, a.ranks.Compare)
+				for _, key := range slices.Backward(moved) {
+					lowest--
+					a.ranks[key-1] = lowest
+				}
 			}
-			a.into[pair.From], a.origins[pair.From], wasKept[kept] = kept, Origin{Key: key}, true
+			a.into[pair.From], a.origins[pair.From], keysOf[kept] = kept, Origin{Key: key}, append(keysOf[kept], moved...)
+			delete(keysOf, pair.From)
 		}
 	}
+}
+
+// Ranks orders the keys of old IDs. Later merges never change the order of two IDs that are one person's already.
+func (a *Aliases) Ranks() bucket.OldIDRanks {
+	if a.Index() == nil {
+		return nil
+	}
+	return a.ranks
 }
 
 // follow returns the end of an ID's chain, while the index is being built.

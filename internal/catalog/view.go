@@ -165,7 +165,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_DeclineVault:
 		err = next.declineVault()
 	case *catalogpb.Entry_ChangeViews:
-		err = next.changeViews(change.ChangeViews)
+		err = next.changeViews(entry.Id, change.ChangeViews)
 	case *catalogpb.Entry_ChangeProject:
 		err = next.changeProject(entry)
 	case *catalogpb.Entry_Restate:

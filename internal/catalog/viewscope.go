@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ func ownerOf(change *catalogpb.ChangeViews) viewOwner {
 // savedViewList has the SavedViews of a View.
 type savedViewList struct {
 	savedViews map[viewOwner]*SavedViews
+	viewOrders map[uint32]*viewOrder // by user
 }
 
 // InProject returns the user as a request that names a project has them: they read its views beside their own, and change only its.
@@ -141,7 +143,7 @@ func (c *Catalog) ChangeViews(ctx context.Context, user *User, id string, steps 
 	return c.obey(ctx, user.Name, view, &catalogpb.Entry{Change: &catalogpb.Entry_ChangeViews{ChangeViews: change}})
 }
 
-func (v *draft) changeViews(change *catalogpb.ChangeViews) error {
+func (v *draft) changeViews(id []byte, change *catalogpb.ChangeViews) error {
 	owners := cloned(v.savedViews)
 	for _, step := range stepsOf(change) {
 		next, err := v.viewsAfter(owners[ownerOf(step)], step, v.Version)
@@ -151,7 +153,34 @@ func (v *draft) changeViews(change *catalogpb.ChangeViews) error {
 		owners[ownerOf(step)] = next
 	}
 	v.savedViews = owners
+	if change.RequestId != "" {
+		v.viewOrders = cloned(v.viewOrders)
+		v.viewOrders[change.User] = &viewOrder{hashOf(string(id)), v.Version, v.viewOrders[change.User]}
+	}
 	return nil
+}
+
+// A viewOrder is one of a user's changes of views that had an ID, and leads to their earlier ones.
+type viewOrder struct {
+	id      subjectHash
+	version uint64
+	earlier *viewOrder
+}
+
+// ViewsChangedBy returns what an order of a user has changed, and at which version. That is 0 if the view lacks the order.
+func (c *localCopy) ViewsChangedBy(view *View, user *User, order Order) (steps []*catalogpb.ChangeViews, version uint64, _ error) {
+	id := sha256.Sum256(order.ID) // as obey makes it
+	wanted := hashOf(string(id[:]))
+	for made := view.viewOrders[user.ID]; made != nil; made = made.earlier {
+		if made.id == wanted {
+			entries, err := c.log().after(made.version-1, 1)
+			if err != nil || len(entries) == 0 {
+				return nil, 0, err
+			}
+			return stepsOf(decodeEntry(entries[0]).GetChangeViews()), made.version, nil
+		}
+	}
+	return nil, 0, nil
 }
 
 // StillHas reports whether the views that a change names are as it left them.

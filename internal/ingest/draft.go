@@ -61,7 +61,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	d.dateFormat, d.idForm = options.DateFormat, proposeIDForm(path, d.unit, named)
 	reading := table.Options{Encoding: named, Multiline: options.Multiline, Key: d.unit, Wanted: append([]string{d.unit, d.date}, d.numbers...)}
 	d.keyColumns = d.findKeyColumns()
-	for _, c := range d.keyColumns {
+	for _, c := range append(d.joinableIDs(), d.keyColumns...) {
 		reading.Wanted = append(reading.Wanted, c.heading)
 	}
 	if info, _ := os.Stat(path); info == nil || !info.IsDir() && !info.Mode().IsRegular() {
@@ -76,8 +76,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 			formats = append(formats, "YYYY-MM", "YYYYMM")
 		}
 		for _, format := range formats {
-			if d.rows, d.highestHash, err = readSample(ctx, path, reading, len(d.numbers), format, &d.habits); err == nil {
-				d.dateFormat = format
+			if err = d.readSample(ctx, path, reading, format); err == nil {
 				break
 			}
 		}
@@ -167,8 +166,9 @@ type draft struct {
 	numbers     []string // the headings of the columns that are numbers
 	undecided   []draftColumn
 	leftOut     []draftColumn
-	rows        sample // nil if they could not be read
-	highestHash uint64 // rows has every patient up to this one
+	rows        sample   // nil if they could not be read
+	highestHash uint64   // rows has every patient up to this one
+	sharedIDs   []string // the joinable IDs whose values several patients have
 	rowsPerDay  int
 	limits      schema.RowLimits
 

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"bytes"
+	"compress/gzip"
 	"strings"
 	"testing"
 
@@ -29,6 +31,12 @@ func TestADraftedSchemaFindsEveryCutWithinARow(t *testing.T) {
 				t.Errorf("%q gave %v", whole[:length], err)
 			}
 		}
+		var packed bytes.Buffer
+		packer := gzip.NewWriter(&packed)
+		_, _ = packer.Write([]byte(whole[:len(whole)-len(end)-1]))
+		packer.Close()
+		_, _, err := readDays(s, write(t, packed.String()), Options{Days: december})
+		expectError(t, err, "end_with_newline")
 		unended := write(t, strings.TrimSpace(whole))
 		s, _ = draftedSchema(t, unended)
 		expectTwin(t, s, unended, Options{}, whole)
@@ -75,6 +83,17 @@ func TestAFarDateWithinItsColumnsBoundsIsKept(t *testing.T) {
 		days, _, err := readDays(s, write(t, "id,date,left\n1,2026-12-01,"+date+"\n"), Options{Days: december, AllowBadValues: true})
 		if got := spell(s, days); err != nil || strings.Contains(got, date) != isReal {
 			t.Errorf("%s gave %s, %v", date, got, err)
+		}
+	}
+}
+
+func TestADraftSaysWhetherPatientsShareAJoinedID(t *testing.T) {
+	for row, isShared := range map[string]bool{"%d,2026-12-01,1": true, "%d,2026-12-01,70%[1]d": false} {
+		rows := "patient_id,visit_date,stay_id\n" + repeated(row)
+		folder := writeFolder(t, map[string]string{"drugs.csv": rows, "labs.csv": rows})
+		text, err := Draft(t.Context(), []string{folder + "/drugs.csv", folder + "/labs.csv"}, DraftOptions{})
+		if err != nil || strings.Contains(string(text), "stay_id: {type: id, shared: true") != isShared {
+			t.Errorf("%s gave %v:\n%s", row, err, text)
 		}
 	}
 }

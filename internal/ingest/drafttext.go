@@ -45,7 +45,7 @@ unit: {column: %s, %s}
 		return append(append(text, first.dayAndColumns()...), derivedHelp...)
 	}
 	text = append(text, "tables:\n"...)
-	declareSharedIDs(tables)
+	declareJoinedIDs(tables)
 	for _, d := range tables {
 		d.settleKey(unit)
 		if text = fmt.Appendf(text, "  %s:\n", d.name); d.kind.hasDay() {
@@ -64,23 +64,31 @@ unit: {column: %s, %s}
 	return text
 }
 
-// declareSharedIDs keeps an identifier that several tables have, such as visit_id, since queries join on it.
-func declareSharedIDs(tables []*draft) {
-	tablesWith := map[string]int{}
+// declareJoinedIDs keeps an identifier that several tables have, such as visit_id, since queries join on it.
+func declareJoinedIDs(tables []*draft) {
+	tablesWith, sharedIDs := map[string]int{}, []string(nil)
 	for _, d := range tables {
-		for _, c := range d.leftOut {
+		sharedIDs = append(sharedIDs, d.sharedIDs...)
+		for _, c := range d.joinableIDs() {
 			tablesWith[c.name]++
 		}
 	}
 	for _, d := range tables {
 		d.leftOut = slices.DeleteFunc(d.leftOut, func(c draftColumn) bool {
-			shared := tablesWith[c.name] > 1 && ofOnePatient.MatchString(c.name)
-			if shared {
-				d.columns = append(d.columns, draftColumn{c.name, c.heading, guess{declaration: idType}})
+			if tablesWith[c.name] < 2 {
+				return false
 			}
-			return shared
+			if c.guess.declaration = idType; slices.Contains(sharedIDs, c.name) {
+				c.guess.declaration += ", shared: true"
+			}
+			d.columns = append(d.columns, c)
+			return true
 		})
 	}
+}
+
+func (d *draft) joinableIDs() []draftColumn {
+	return slices.DeleteFunc(slices.Clone(d.leftOut), func(c draftColumn) bool { return !ofOnePatient.MatchString(c.name) })
 }
 
 var ofOnePatient = regexp.MustCompile(`^(visit|visit_occurrence|encounter|stay|hadm|admission|claim)_id$`)

@@ -116,17 +116,6 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	return days, nil
 }
 
-// HasColumnsOf reports whether a file, or the first part of a folder, has every column that a load of a table needs.
-func HasColumnsOf(s *schema.Schema, path string, options Options) bool {
-	options.PatientFile, options.NewIDForm = s.PatientKey, "" // no patient file is opened
-	plan, err := newPlan(s, make([]byte, 16), options)
-	if err != nil || plan.open(&plan.visits, path) != nil {
-		return false
-	}
-	plan.visits.file.Close()
-	return true
-}
-
 func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTable, path string) error {
 	if err := plan.open(&plan.visits, path); err != nil {
 		return err

@@ -269,6 +269,17 @@ func TestAFloatTooSmallForTheDeclaredCodesStopsTheLoad(t *testing.T) {
 	expectTwin(t, long, path, Options{}, "id,date,x\n1,2026-12-01,7\n2,2026-12-01,\n")
 }
 
+func TestDatesInFloatsOf32BitsStopTheLoad(t *testing.T) {
+	type row[T any] struct {
+		ID   string `parquet:"id"`
+		Date T      `parquet:"date"`
+	}
+	s := testSchema(t, "")
+	_, _, err := readDays(s, writeParquet(t, []row[float32]{{"1", 20261203}}), Options{Days: december})
+	expectError(t, err, "32-bit floats")
+	expectTwin(t, s, writeParquet(t, []row[float64]{{"1", 20261203}}), Options{}, "id,date\n1,2026-12-03\n")
+}
+
 func TestAConceptThatMayHaveBeenRoundedStopsTheLoad(t *testing.T) {
 	type row struct {
 		ID   string  `parquet:"id"`

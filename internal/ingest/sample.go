@@ -34,41 +34,54 @@ type sampler struct {
 	dates   *dates.Parser
 	habits  *fileHabits
 	numbers int // how many of the columns are
+	ids     []idSamples
 
 	mutex       sync.Mutex
 	patients    sample
 	rows        int
+	allRows     int64 // of the file
 	highestHash uint64
 }
 
-// readSample reads a file's patients, days, numbers and the columns of a key, which options.Wanted names in that order.
-func readSample(ctx context.Context, path string, options table.Options, numbers int, dateFormat string, habits *fileHabits) (_ sample, highestHash uint64, _ error) {
+// readSample reads a file's patients, days, numbers, joinable IDs and the columns of a key, which options.Wanted names in that order.
+func (d *draft) readSample(ctx context.Context, path string, options table.Options, dateFormat string) error {
 	parser, err := dates.NewParser(dateFormat, time.UTC)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	file, err := table.Open(path, options)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	defer file.Close()
-	s := &sampler{dates: parser, habits: habits, numbers: numbers, patients: sample{}, highestHash: math.MaxUint64}
-	err = file.Scan(ctx, func() func(*table.Batch) error { return s.add })
-	if err == nil && s.rows == 0 {
-		err = errors.New("no row has both a patient and a readable date")
+	ids := d.joinableIDs()
+	s := &sampler{dates: parser, habits: &d.habits, numbers: len(d.numbers), ids: make([]idSamples, len(ids)), patients: sample{}, highestHash: math.MaxUint64}
+	if err := file.Scan(ctx, func() func(*table.Batch) error { return s.add }); err != nil {
+		return err
+	} else if s.rows == 0 {
+		return errors.New("no row has both a patient and a readable date")
 	}
-	if err != nil {
-		return nil, 0, err
+	d.rows, d.highestHash, d.dateFormat = s.patients, s.highestHash, dateFormat
+	for i, c := range ids {
+		if s.ids[i][0].sharing(s.allRows) != nil || s.ids[i][1].sharing(s.allRows) != nil {
+			d.sharedIDs = append(d.sharedIDs, c.name)
+		}
 	}
-	return s.patients, s.highestHash, nil
+	return nil
 }
 
 func (s *sampler) add(batch *table.Batch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	numbers, ofKey := batch.Columns[2:2+s.numbers], batch.Columns[2+s.numbers:]
+	numbers, ids, ofKey := batch.Columns[2:][:s.numbers], batch.Columns[2+s.numbers:][:len(s.ids)], batch.Columns[2+s.numbers+len(s.ids):]
+	s.allRows += int64(len(batch.Lines))
 	for row, id := range batch.Columns[0] {
 		hash := siphash.Hash(0, 0, id)
+		for i, texts := range ids {
+			if !isBlank(id) && !isBlank(texts[row]) {
+				s.ids[i].add(uint32(plainIDs+siphash.Hash(0, 0, texts[row])%plainIDs), hash, batch.Lines[row])
+			}
+		}
 		if hash > s.highestHash || isBlank(id) {
 			continue
 		}

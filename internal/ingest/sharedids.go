@@ -79,9 +79,14 @@ func (s *idSample) sharing(all int64) (example []heldID) {
 // idSamples are those of one column: by ID, and by patient.
 type idSamples [2]idSample
 
+func (s *idSamples) add(code uint32, patient uint64, line int64) {
+	const golden = 0x9e3779b97f4a7c15 // spreads numbers that follow each other
+	s[0].add(heldID{uint32((uint64(code) + 1) * golden >> 32), code, patient, line})
+	s[1].add(heldID{uint32(patient * golden >> 32), code, patient, line})
+}
+
 // sampleIDs adds the selected rows to the samples.
 func (v *visitCoder) sampleIDs() {
-	const golden = 0x9e3779b97f4a7c15 // spreads numbers that follow each other
 	for position := range v.plan.schema.Columns {
 		column := &v.plan.schema.Columns[position]
 		if column.Type != schema.ID || column.Shared || v.plan.schema.NumbersRowsOfEachPatient(column.Name) {
@@ -90,8 +95,7 @@ func (v *visitCoder) sampleIDs() {
 		samples := &v.idSamples[position]
 		for i, code := range v.columns[position] {
 			if code != column.Null() {
-				samples[0].add(heldID{uint32((uint64(code) + 1) * golden >> 32), code, v.hashes[i], v.lines[i]})
-				samples[1].add(heldID{uint32(v.hashes[i] * golden >> 32), code, v.hashes[i], v.lines[i]})
+				samples.add(code, v.hashes[i], v.lines[i])
 			}
 		}
 	}

@@ -87,6 +87,8 @@ func (f *field) checkKind(kind table.Kind) error {
 	switch {
 	case kind == table.FixedBytes && !isCategory:
 		return fmt.Errorf("column %s holds raw bytes, such as 128-bit integers; export it as text or as 64-bit numbers", f.header)
+	case kind == table.Float32 && f.dates != nil && !f.yearAlone && !f.dates.ReadsMonths():
+		return fmt.Errorf("column %s holds dates as 32-bit floats, which round 20260303 to 20260304; export it as dates, text or integers, from the original source", f.header)
 	case kind >= table.ExactNumber && f.sameNumber != nil:
 		return fmt.Errorf("column %s holds numbers, in which the declared values %s and %s are the same; export it as text, from the original source",
 			f.header, f.sameNumber[0], f.sameNumber[1])

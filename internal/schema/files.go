@@ -12,7 +12,7 @@ import (
 
 // Files states what a table's files are like, where one file alone can't show whether it is read rightly.
 type Files struct {
-	// EndWithNewline says that plain CSV without a last line end has been cut short.
+	// EndWithNewline says that CSV without a last line end has been cut short.
 	EndWithNewline bool `json:"end_with_newline,omitempty"`
 	// Midnight says what a timestamp at some zone's midnight means: one of the constants, or the zone whose midnights are dates.
 	Midnight string `json:"midnight,omitempty"`

@@ -193,7 +193,7 @@ func (d *Dataset) Share(earlier *Dataset) {
 			}
 		}
 	}
-	if d.Vocabulary.Hash() == earlier.Vocabulary.Hash() {
+	if d.Vocabulary.equals(earlier.Vocabulary) {
 		d.Vocabulary = earlier.Vocabulary
 	}
 	for i, lookup := range d.Lookups {
@@ -247,7 +247,7 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			}
 		}
 	}
-	if now := d.Vocabulary; now != nil && now.Hash() != earlier.Vocabulary.Hash() {
+	if now := d.Vocabulary; now != nil && !now.equals(earlier.Vocabulary) {
 		changes = append(changes, fmt.Sprintf("Took a new vocabulary, of %d concepts.", now.Concepts))
 	}
 	for _, lookup := range d.Lookups {

@@ -28,6 +28,7 @@ type Vocabulary struct {
 	Concepts      int64    `json:"concepts"`
 	Ancestors     int64    `json:"ancestors"`
 	Relationships int64    `json:"relationships"`
+	Lacks         []string `json:"lacks,omitempty" doc:"The columns that the steward's files did not have, such as concept.invalid_reason."`
 
 	// Sources has the path of the steward's file for each of the VocabularyTables, or "" for one that is left out.
 	Sources [3]string `json:"-"`
@@ -46,6 +47,15 @@ func (v *Vocabulary) Hash() (hash [sha256.Size]byte) {
 		return hash
 	}
 	return sha256.Sum256([]byte(strings.Join(v.Pieces, "")))
+}
+
+// Has reports whether the steward's files had a column. A vocabulary that release 0.6.0 built seems to have them all.
+func (v *Vocabulary) Has(table, column string) bool {
+	return !slices.Contains(v.Lacks, table+"."+column)
+}
+
+func (v *Vocabulary) equals(other *Vocabulary) bool {
+	return v.Hash() == other.Hash() && (v == nil || slices.Equal(v.Lacks, other.Lacks))
 }
 
 // Attach tells File where to find the file. open returns nil while there is no sound copy.

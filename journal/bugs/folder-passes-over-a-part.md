@@ -9,6 +9,10 @@
 **Fix.** Names can't cover that, so the command opens each file and subfolder that it would not read, and stops if one has every column that some table needs. It also stops at a numbered part, and at `visits.zip` or `visits.xlsx` if the table has no other file.
 Notes, lookups and the tables of a database that the schema leaves out are still ignored, if they lack those columns.
 
-**Cost.** One header is read for each table and unread file. Some that have the columns are no parts, and must be moved away: Synthea's `allergies.csv` has those of `conditions.csv`.
+**Cost.** One header is read for each table and unread file. Some that have the columns are no parts, and must be moved away.
 
-**Test.** `TestAFolderPassesOverNoFileOfATable`.
+**That stopped Synthea's export,** as a tester of the fix found: its `allergies.csv` has the columns of `conditions.csv`. A file is now passed over if the table has a file of its own,
+and the other's name lacks the table's, its header differs, and most of its rows have undeclared codes. Name and header alone would pass over a second hospital's `north.csv`.
+With the codes, no load would have taken the file. It costs one reading of each such file. A table with no category, or only with `other`, still stops.
+
+**Test.** `TestAFolderPassesOverNoFileOfATable`, `TestAFileIsAnotherTablesOnlyByItsNameItsHeaderAndItsCodes` and `test/known/mended/synthea-folder-no-longer-loads.py`.

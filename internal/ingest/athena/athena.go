@@ -13,13 +13,19 @@ import (
 )
 
 // Build writes a vocabulary's file from a file or a folder for each table. A table whose path is empty has no rows.
-// It returns the number of each table's rows.
-func Build(ctx context.Context, to io.Writer, paths [3]string) (counts [3]int, _ error) {
+// It returns the number of each table's rows, and the columns that some file lacks, as TABLE.COLUMN.
+func Build(ctx context.Context, to io.Writer, paths [3]string) (counts [3]int, lacked []string, _ error) {
 	counts, err := vocabulary.Write(to, func(t vocabulary.Table) ([]*vocabulary.Rows, error) {
 		if paths[t] == "" {
 			return nil, nil
 		}
-		parts, err := read(ctx, t, paths[t])
+		parts, err := withFile(t, paths[t], func(file *source) ([]*vocabulary.Rows, error) {
+			parts, err := file.read(ctx)
+			if err == nil {
+				lacked = append(lacked, file.lackedColumns()...)
+			}
+			return parts, err
+		})
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[t], err)
 		}
@@ -28,7 +34,7 @@ func Build(ctx context.Context, to io.Writer, paths [3]string) (counts [3]int, _
 	if err == nil && counts[vocabulary.Concept] == 0 {
 		err = errors.New(paths[vocabulary.Concept] + " has no concept")
 	}
-	return counts, err
+	return counts, lacked, err
 }
 
 // Domains returns the domain_id of each concept in a file or a folder whose ID is a key of wanted.
@@ -51,12 +57,20 @@ func Domains(ctx context.Context, path string, wanted map[uint32]string) (map[ui
 	})
 }
 
-func read(ctx context.Context, t vocabulary.Table, path string) ([]*vocabulary.Rows, error) {
-	return withFile(t, path, func(file *source) (parts []*vocabulary.Rows, err error) {
-		err = file.each(ctx, func() func([][]byte) error {
-			parts = append(parts, vocabulary.NewRows(t))
-			return parts[len(parts)-1].Add
-		})
-		return parts, err
+func (s *source) read(ctx context.Context) (parts []*vocabulary.Rows, err error) {
+	err = s.each(ctx, func() func([][]byte) error {
+		parts = append(parts, vocabulary.NewRows(s.of))
+		return parts[len(parts)-1].Add
 	})
+	return parts, err
+}
+
+// lackedColumns is for after each.
+func (s *source) lackedColumns() (names []string) {
+	for position, column := range s.of.Columns() {
+		if s.lacks.Load()>>position&1 != 0 {
+			names = append(names, s.of.String()+"."+column.Name)
+		}
+	}
+	return names
 }

@@ -19,7 +19,7 @@ func build(t *testing.T, concepts string) ([]byte, error) {
 		t.Fatal(err)
 	}
 	var file bytes.Buffer
-	_, err := Build(t.Context(), &file, [3]string{path})
+	_, _, err := Build(t.Context(), &file, [3]string{path})
 	return file.Bytes(), err
 }
 

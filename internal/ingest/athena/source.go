@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"ration/internal/ingest/table"
 	"ration/internal/vocabulary"
@@ -18,6 +19,7 @@ type source struct {
 	of vocabulary.Table
 	// isAthenas says that it is read as Athena writes it: with tabs, and the quotation mark as an ordinary character.
 	isAthenas bool
+	lacks     atomic.Uint32 // has a bit for each column that some rows came without
 }
 
 // errQuoted means that a file has quotation marks where Athena's never do, which is anywhere but in a name or a code.
@@ -32,7 +34,7 @@ func withFile[T any](t vocabulary.Table, path string, use func(*source) (T, erro
 	if file, err := table.Open(path, options); err == nil {
 		defer file.Close()
 		if file.HasTabs() && !slices.ContainsFunc(file.Header, func(name string) bool { return strings.HasPrefix(name, `"`) }) {
-			if result, err = use(&source{file, t, true}); !errors.Is(err, errQuoted) {
+			if result, err = use(&source{File: file, of: t, isAthenas: true}); !errors.Is(err, errQuoted) {
 				return result, err
 			}
 		}
@@ -43,7 +45,7 @@ func withFile[T any](t vocabulary.Table, path string, use func(*source) (T, erro
 		return result, err
 	}
 	defer file.Close()
-	return use(&source{file, t, false})
+	return use(&source{File: file, of: t})
 }
 
 // each gives the rows to some workers, each of which it gets from newWorker. NULL is the empty text.
@@ -52,6 +54,11 @@ func (s *source) each(ctx context.Context, newWorker func() func(values [][]byte
 	return s.Scan(ctx, func() func(*table.Batch) error {
 		take, values := newWorker(), make([][]byte, len(columns))
 		return func(batch *table.Batch) error {
+			for position, kind := range batch.Kinds {
+				if kind == table.Absent && len(batch.Lines) > 0 {
+					s.lacks.Or(1 << position)
+				}
+			}
 			for i, line := range batch.Lines {
 				for position, column := range batch.Columns {
 					value, isFreeText := column[i], position >= s.of.IDs() && !s.of.IsTrait(position)

@@ -103,8 +103,11 @@ func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 }
 
 func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
+	if err := checkZeros(rows); err != nil {
+		return err
+	}
 	unended := rows.more() && rows.text[len(rows.text)-1] != rows.newline
-	mayBeCut := unended && !p.showsCuts && !bytes.ContainsAny(rows.text[len(rows.text)-1:], "\"\r\x1a")
+	mayBeCut := unended && !p.showsCuts.Load() && !bytes.ContainsAny(rows.text[len(rows.text)-1:], "\"\r\x1a")
 	key, lengths := slices.Index(p.options.Wanted, p.options.Key), lastFields(nil)
 	for rows.more() {
 		line := rows.line
@@ -135,7 +138,7 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 				"if the marks are part of the text, then %s. If it is all one field, give --allow-bad-values", line, lastLine, quotesAdvice)
 		}
 		batch.Unended = unended && !rows.more()
-		if batch.Unended && p.options.EndsWithNewline && !p.showsCuts {
+		if batch.Unended && p.options.EndsWithNewline {
 			return errNoNewline(line)
 		}
 		if mayBeCut {

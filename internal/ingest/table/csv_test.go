@@ -118,6 +118,28 @@ func TestGzipCutInALaterHeaderIsRefused(t *testing.T) {
 	}
 }
 
+func TestJoinedGzipThatEndsWithinARowIsRefused(t *testing.T) {
+	rows := "id,note\n" + strings.Repeat("1,hello\n", 50) + "2,he"
+	if _, err := readAll(t, gzipped(rows), "id"); err != nil {
+		t.Errorf("one whole member gave %v", err)
+	}
+	if _, err := readAll(t, gzipped(rows[:99])+gzipped(rows[99:]), "id"); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Errorf("two members gave %v", err)
+	}
+}
+
+func TestZeroBytesInPlaceOfTextAreRefused(t *testing.T) {
+	const start, zero = "id,note\n1,hello\n2,he", "\x00"
+	for _, rest := range []string{zero, strings.Repeat(zero, 4096), strings.Repeat(zero, 512) + "lo\n80,hello\n"} {
+		if _, err := readAll(t, start+rest, "id"); err == nil || !strings.Contains(err.Error(), "line 3 has zero bytes") {
+			t.Errorf("%d further bytes gave %v", len(rest), err)
+		}
+	}
+	if rows, err := readAll(t, start+strings.Repeat(zero, 253)+"\n", "id"); err != nil || len(rows) != 2 {
+		t.Errorf("a padded field gave %q, %v", rows, err)
+	}
+}
+
 func TestGzipCutAnywhereIsRefused(t *testing.T) {
 	packed := gzipped("id\n" + strings.Repeat("1\n22\n", 3000))
 	for size := 2; size < len(packed); size++ {

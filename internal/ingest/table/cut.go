@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -31,6 +32,22 @@ func (l lastFields) check(line int64) error {
 func errNoNewline(line int64) error {
 	return fmt.Errorf("line %d has no line end, and the schema says that whole files have one, so the file seems to be cut short; copy it again. "+
 		"If it is whole, add a line end, or take end_with_newline out of the schema", line)
+}
+
+// lostSector is the least that a disk leaves in place of text that never reached it. Padding within a field is shorter.
+var lostSector = make([]byte, 512)
+
+// checkZeros refuses the text of some rows if it has such a hole, or ends in a zero byte. A crash or a broken download leaves both.
+func checkZeros(rows *scanner) error {
+	at := bytes.Index(rows.text, lostSector)
+	if at < 0 && bytes.HasSuffix(rows.text, lostSector[:1]) {
+		at = len(rows.text)
+	}
+	if at < 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d has zero bytes in place of text, so the file seems to be damaged or cut short; copy it again",
+		rows.line+int64(bytes.Count(rows.text[:at], []byte{rows.newline})))
 }
 
 // EndsWithNewline reports whether a file, or each of a folder's, is plain text whose last line has an end.

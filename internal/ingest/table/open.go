@@ -35,9 +35,10 @@ type part struct {
 	// number that no line in them exceeds.
 	split func(send func(piece) bool) (lastLine int64, err error)
 
+	showsCuts atomic.Bool // it is compressed, and so far as one stream
+
 	hasTabs         bool // between the fields of CSV
 	isCompressed    bool
-	showsCuts       bool // it is compressed as one stream
 	hasNumberedName bool // some name in the header of CSV ends in a digit
 }
 
@@ -101,7 +102,7 @@ func (p *part) readHeader() error {
 		return err
 	}
 	p.isCompressed = unpacked != raw
-	p.showsCuts = p.isCompressed && !isInBlocks
+	p.showsCuts.Store(p.isCompressed && !isInBlocks)
 	return p.openCSV(unpacked)
 }
 
@@ -116,7 +117,7 @@ func (p *part) unpack(raw *bufio.Reader, magic []byte) (io.Reader, error) {
 		}
 		p.closeUnpacker = func() { _ = unpacked.Close() }
 		unpacked.Multistream(false)
-		return gzipMembers{unpacked, raw}, nil
+		return gzipMembers{unpacked, raw, &p.showsCuts}, nil
 	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(magic, []byte("\x50\x2a\x4d\x18")):
 		unpacked, err := zstd.NewReader(raw)
 		if err != nil {
@@ -134,6 +135,7 @@ func (p *part) unpack(raw *bufio.Reader, magic []byte) (io.Reader, error) {
 type gzipMembers struct {
 	member *pgzip.Reader
 	raw    *bufio.Reader
+	isOne  *atomic.Bool // is cleared at a second member, since a third may be missing
 }
 
 func (g gzipMembers) Read(buffer []byte) (int, error) {
@@ -153,6 +155,7 @@ func (g gzipMembers) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		g.member.Multistream(false)
+		g.isOne.Store(false)
 	}
 }
 

@@ -40,7 +40,7 @@ type Options struct {
 	// Multiline lets quoted fields hold line breaks. Two stray quotation marks look just like
 	// such a field, and would swallow the rows between them.
 	Multiline bool
-	// EndsWithNewline says that plain CSV whose last row has no line end has been cut short.
+	// EndsWithNewline says that CSV whose last row has no line end has been cut short.
 	EndsWithNewline bool
 	// ID, if set, names the column whose bytes are an identifier, where Parquet doesn't call them text.
 	ID string

@@ -71,7 +71,7 @@ func (b *binder) stored(s *syntax.FromItem) *Result {
 			return b.lookup(lookup, s.Offset).all()
 		}
 		if b.dataset.IsVocabularyTable(s.Table) {
-			return b.vocabularyTable(s).all()
+			return b.vocabularyTable(s)
 		}
 	}
 	var names []string

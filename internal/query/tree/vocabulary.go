@@ -66,7 +66,8 @@ func VocabularyVariable(c vocabulary.Column, width int) *expr.Node {
 	return expr.NewVariable(0, expr.Integer, 0, syntax.Nowhere).Within(vocabulary.MaxID)
 }
 
-func (b *binder) vocabularyTable(s *syntax.FromItem) *Relation {
+// vocabularyTable leaves out the columns that the steward's file lacked, since their NULLs would say that every concept is valid, or that none is standard.
+func (b *binder) vocabularyTable(s *syntax.FromItem) *Result {
 	r, file := b.relation(Vocabulary, s.Offset), b.vocabulary.open(b.query)
 	r.source, _ = vocabulary.TableNamed(s.Table)
 	if file.Len(r.source) == 0 && b.rules.Mends(expr.Sampler070) {
@@ -75,7 +76,11 @@ func (b *binder) vocabularyTable(s *syntax.FromItem) *Relation {
 	for position, c := range r.source.Columns() {
 		b.addColumn(r, c.Name, VocabularyVariable(c, file.Width(r.source, position)))
 	}
-	return r
+	given := r.all()
+	given.Items = slices.DeleteFunc(given.Items, func(item syntax.Item) bool {
+		return !b.dataset.Vocabulary.Has(r.source.String(), item.Name) && b.rules.Mends(expr.Sampler070)
+	})
+	return given
 }
 
 // conceptSet is the result of a subquery of the vocabulary, which the queries of one audience share.

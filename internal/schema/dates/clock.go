@@ -39,7 +39,7 @@ func readClock(text []byte) (c clock, err error) {
 	if !standard && bytes.HasPrefix(text, []byte(".")) {
 		separator = []byte(".")
 	}
-	read := 1
+	read, isCompact := 1, !bytes.HasPrefix(text, separator)
 	for ; read < len(fields); read++ {
 		value, rest, ok := readDigits(bytes.TrimPrefix(text, separator), 2, 2)
 		if !ok {
@@ -62,7 +62,7 @@ func readClock(text []byte) (c clock, err error) {
 		}
 		text = skipSpaces(rest)
 	}
-	if !standard && read < len(fields) && laterClock.Match(text) {
+	if !standard && read < len(fields) && (laterClock.Match(text) || isCompact && laterDigits.Match(text)) {
 		return c, ErrSlot
 	}
 	// A leap second belongs to the day that it ends.
@@ -81,6 +81,7 @@ const caseBit = 0x20 // set in lower-case ASCII letters
 var (
 	dottedClock = regexp.MustCompile(`^-\d\d\.\d\d\.\d\d`)
 	laterClock  = regexp.MustCompile(`^- *\d\d?:\d\d`)
+	laterDigits = regexp.MustCompile(`^- *\d`) // after a time with no separator, as in 1130-1200 or 9-10
 )
 
 // cutHalfOfDay takes PM, pm or p.m., or the same for the morning, and returns 'a', 'p' or 0.

@@ -78,6 +78,8 @@ func TestParseNeverGuesses(t *testing.T) {
 		{"", "2023-01-27 23:00 CST", ErrZoneName},
 		{"", "2026-12-02 09:00-10:00", ErrSlot},
 		{"", "2026-12-02T14:00-15:00", ErrSlot},
+		{"", "2026-12-02 1130-1200", ErrSlot},
+		{"", "2026-12-02 9-10", ErrSlot},
 		{"", "2026-12-02-05:00", ErrUnreadable},
 		{"", "", ErrUnreadable},
 		{"", "2023-02-29", ErrUnreadable},

@@ -54,18 +54,11 @@ func (c Checks) Define(ctx context.Context, t Transaction) (pipeline.Outcome, er
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
-	changes, err := c.changesOf(ctx, view, t.Statements)
-	if err != nil {
-		return pipeline.Outcome{}, err
-	}
-	if err := view.CheckRoomForViews(changes, c.Admission.MostViewBytes()); err != nil {
-		return pipeline.Outcome{}, err
-	}
-	if !t.IsWanted() { // its caller may since have made a later change, which the view has
-		return pipeline.Outcome{}, context.Canceled
-	}
 	order := catalog.Order{ID: hash.Sum(nil), Seen: *cmp.Or(t.Seen, &view.Version)}
-	version, err := c.Catalog.ChangeViews(catalog.WithOrder(ctx, order), user, t.ID, changes)
+	changes, version, err := c.Catalog.ViewsChangedBy(view, user, order) // a retry may make no sense among today's views
+	if err == nil && version == 0 {
+		changes, version, err = c.changeViews(catalog.WithOrder(ctx, order), view, t)
+	}
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
@@ -78,6 +71,21 @@ func (c Checks) Define(ctx context.Context, t Transaction) (pipeline.Outcome, er
 	}
 	answer, _ := json.Marshal(map[string][]string{"columns": {}, "rows": {}, "intervals": {}, "notes": notes}) // texts can't fail
 	return pipeline.Outcome{Job: apitypes.Job{ID: t.ID, State: apitypes.Answered}, Answer: answer}, c.Witness.AwaitViews(ctx, version)
+}
+
+// changeViews checks a transaction against a view, and has the catalog apply it under the context's order.
+func (c Checks) changeViews(ctx context.Context, view *catalog.View, t Transaction) (changes []*catalogpb.ChangeViews, version uint64, err error) {
+	if changes, err = c.changesOf(ctx, view, t.Statements); err != nil {
+		return nil, 0, err
+	}
+	if err := view.CheckRoomForViews(changes, c.Admission.MostViewBytes()); err != nil {
+		return nil, 0, err
+	}
+	if !t.IsWanted() { // its caller may since have made a later change, which the view has
+		return nil, 0, context.Canceled
+	}
+	version, err = c.Catalog.ChangeViews(ctx, catalog.ActorOf(ctx), t.ID, changes)
+	return changes, version, err
 }
 
 // changesOf checks statements in turn, each with the views that the earlier ones leave.

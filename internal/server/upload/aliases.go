@@ -65,7 +65,7 @@ func keyByOrigin(rows *bucket.DayRows, kind bucket.Kind, aliases *catalog.Aliase
 		}
 		rows.Keys[row] = own.Key
 		other, isFound := best[kept]
-		if !isFound || own.Key > other.Key || own.Key == other.Key && other.IsBorrowed && (!own.IsBorrowed || patient < other.patient) {
+		if !isFound || aliases.Ranks().Compare(own.Key, other.Key) > 0 || own.Key == other.Key && other.IsBorrowed && (!own.IsBorrowed || patient < other.patient) {
 			best[kept] = own
 		}
 	}

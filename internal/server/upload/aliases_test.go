@@ -32,6 +32,10 @@ func TestATableOfPatientsRemembersWhichIDARowCameUnder(t *testing.T) {
 		{"replace 3,3 2,2 = 2 3", "merge 2,1 = 2 3", "merge 3,2 = 2", "correct 3,4 = 2", "correct 2,5 = 5"},
 		{"replace 4,4 = 4", "merge 2,1 3,2 4,3 = 4", "correct 3,3 = 3", "correct 4,5 = 3", "correct 2,2 = 2", "merge 1,5 = 2", "correct 1,1 = 1"},
 		{"replace 3,3 = 3", "merge 3,1 = 3", "merge 2,1 = 3", "correct 2,2 = 2", "correct 3,4 = 2"},
+		{"replace 2,2 = 2", "merge 1,2 = 2", "merge 3,4 = 2", "merge 2,3 = 2", "correct 1,1 = 2", "correct 3,3 = 3", "correct 2,5 = 3", "correct 4,4 = 4"},
+		{"replace 1,1 = 1", "merge 3,4 = 1", "merge 1,2 = 1", "merge 2,3 = 1", "correct 2,2 3,3 = 3", "correct 1,5 = 3", "correct 2,5 = 3"},
+		{"replace 1,1 2,2 3,3 = 1 2 3", "merge 1,2 3,4 2,3 = 3", "correct 2,5 = 3"},
+		{"replace 1,1 2,2 = 1 2", "merge 3,4 = 1 2", "merge 1,2 2,3 = 2", "correct 1,5 = 2", "correct 3,3 = 3"},
 	} {
 		for _, source := range []string{"", "north"} {
 			c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))

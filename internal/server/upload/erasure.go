@@ -171,6 +171,7 @@ func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased f
 		own.Rows.NumberOldIDs(func(from uint64) uint64 { return after.OriginOf(from).Key })
 		e.rows.Take(own.Rows, func(from uint64) (uint64, bool) { return pairs.kept(from), !gone[pairs.kept(from)] })
 	}
+	e.rows.SortByRank(after.Ranks())
 }
 
 // planTotals works out what becomes of the dataset's shared tables and reusable answers.

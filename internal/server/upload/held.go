@@ -122,6 +122,10 @@ func (s *Service) tryAccepting(ctx context.Context, steward *catalog.User, datas
 		return reply, err
 	}
 	c := &candidate{ticket: t, user: steward, request: kept.Commit, accepts: held.Version, follows: kept.Follows, waivesUnnamed: flags.SkipRepeats}
+	if c.keepsRekeyed = flags.KeepRepeats; c.keepsRekeyed && (t.Kind != bucket.Append || !t.table(dataset).DeclaresKey()) {
+		return reply, apitypes.Errorf(http.StatusBadRequest, "bad_request",
+			"here --repeats keep is only for an append to a table with a key; dismiss the load, and have the source send it again with that flag")
+	}
 	r := &c.request
 	r.AllowFewer, r.AllowNulls, r.SkipRepeats = r.AllowFewer || flags.AllowFewer, r.AllowNulls || flags.AllowNulls, r.SkipRepeats || flags.SkipRepeats
 	r.MaxLoss = flags.MaxLoss

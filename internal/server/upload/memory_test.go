@@ -80,7 +80,7 @@ func forBucket(dataset *catalog.Dataset, load catalog.Load) bucket.Load {
 		Revisions: dataset.RevisionsUpTo(dataset.Revision), Reread: func(of day.Day) []int { return dataset.RereadColumns(load.Table, of) },
 	}
 	if dataset.Aliases != nil {
-		applied.WasMerged = dataset.Aliases.IsKept
+		applied.WasMerged, applied.Ranks = dataset.Aliases.IsKept, dataset.Aliases.Ranks()
 	}
 	for _, parcel := range load.Parcels {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})

@@ -29,6 +29,8 @@ type candidate struct {
 	laterStop error
 	// waivesUnnamed is a steward's word that the rows with no source are to stay beside the load's. A token's --repeats skip is not.
 	waivesUnnamed bool
+	// keepsRekeyed is the --repeats keep of a steward who accepts it.
+	keepsRekeyed bool
 	// undeclared is what checkDeclared says of its sender.
 	undeclared error
 	triedAt    time.Time // when its last trial ended, or else when its request came
@@ -101,6 +103,9 @@ func (c *candidate) follow(view *catalog.View) {
 	}
 	if view.Allows(catalog.Release070) && c.joinsSources(dataset) {
 		c.load.Rules |= bucket.JoinsSources
+	}
+	if view.Allows(catalog.Release070) && c.keepsRekeyed {
+		c.load.Rules |= bucket.KeepsRekeyed
 	}
 	c.coverYears(view, dataset)
 }

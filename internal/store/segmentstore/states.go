@@ -309,6 +309,8 @@ func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catal
 	}
 	if load.Kind.Withdraws() {
 		applied.Revisions = dataset.RevisionsUpTo(version)
+	} else if load.IsUndated() {
+		applied.Ranks = dataset.Aliases.Ranks()
 	}
 	return applied
 }

@@ -1,11 +1,6 @@
-"""With key: [patient_id, visit_number], which loading.md recommends, one merge of a duplicate record stops
-the hospital's later nights. Record 1 had visits 1 to 3, and record 2 had visit 1. Weeks after the merge of
-1 into 2, record 2 has its visit 2. The night's plain --append of 100 rows is held, no flag of `source
-accept` loads it, and a folder can't be given the --repeats keep that the message names. That happens again
-for each number that the old record had. Release 0.6.0 loaded these nights.
-
-Cause: findRekeyed (internal/bucket/rekeyed.go) now searches all days for any row with that number, whatever
-its values.
+"""A key numbers each patient's visits. Record 1 had visits 1 to 3, and record 2 had visit 1. Weeks after the
+merge of 1 into 2, record 2 has its visit 2. That may be record 1's visit again, so the night is held. A
+steward must be able to accept it, with the --repeats keep that the message names.
 
 The control leaves out the merge.
 """
@@ -32,6 +27,8 @@ said = ""
 for held in json.loads(c.cli("source", "held", "health", "--json").stdout)["loads"]:
     for flags in [], ["--allow-fewer"], ["--repeats", "keep"], ["--repeats", "skip"]:
         said = c.cli("source", "accept", "health", held["number"], *flags, check=False).stderr.strip()
+        if not said:
+            break
 if said:
     verdict(False, "the night is held, and no flag accepts it: " + said)
 seen = count(c, "SELECT COUNT(*) FROM visits", day(40))

@@ -1,10 +1,5 @@
 """A request saves a view that reads another, and in `then` replaces that other one by a definition with
-fewer columns. It succeeds. Its retry, as after a lost reply, gets 400 unknown_column, so the client takes a
-saved transaction for a refused one. docs/views.md says that a retry changes nothing, and says so if a later
-statement has undone it.
-
-Cause: door/views.go Define checks each statement against today's views before the catalog can recognise the
-order. `then` is new today.
+fewer columns. Its retry, as after a lost reply, must succeed, though its first statement now makes no sense.
 
 The control keeps the column.
 """

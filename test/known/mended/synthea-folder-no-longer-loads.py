@@ -1,10 +1,5 @@
-"""An unchanged export of Synthea no longer loads as a folder. The dataset has its conditions and
-encounters, and the folder also has allergies.csv, procedures.csv and others, which all have START, PATIENT
-and CODE among their own columns. The load stops, and advises putting allergies.csv among the conditions.
-Release 0.6.0 loaded the folder, and listed those files as not read.
-
-Cause: Options.checkUnread (client/load/folder.go) takes any file with a table's declared columns for a part
-of that table, though its header and its name differ from those of the table's own file.
+"""An unchanged export of Synthea must load as a folder. The dataset has its conditions and encounters, and
+the folder also has allergies.csv, which has START, PATIENT and CODE among its own columns.
 
 The control leaves out allergies.csv.
 """
