@@ -46,7 +46,11 @@ func (p *process) newMachine(group core.GroupID, store kv.Store) core.Machine {
 func (m *machine) Apply(term, index uint64, data []byte) {
 	before := m.history
 	m.history = crc64.Update(before^term<<32^index, historyTable, data)
-	m.process.model.applied(m.process.id, m.shard, term, index, data, before, m.history)
+	if m.process.timing == nil {
+		m.process.model.applied(m.process.id, m.shard, term, index, data, before, m.history)
+	} else {
+		m.process.spend(entryWork)
+	}
 	m.Machine.Apply(term, index, data)
 	m.applied = index
 	m.noteLeading()

@@ -42,6 +42,10 @@ func (p *process) carry(to core.NodeID, arrive func(receiver *process)) {
 		p.later(0, func() { arrive(p) })
 		return
 	}
+	if p.timing != nil {
+		p.timeMessage(to, arrive)
+		return
+	}
 	link := p.link(p.id, to)
 	if link.cuts > 0 || p.chance(p.weather.loss) {
 		return

@@ -59,6 +59,7 @@ type process struct {
 	silence   []int    // ticks, by peer
 	woken     map[core.GroupID]bool
 	syncDue   bool
+	busyUntil time.Duration // in a timed run
 }
 
 // crash is the panic that ends a process in the middle of a step.
@@ -146,6 +147,10 @@ func (p *process) step(action func()) {
 	}
 	if p.pauses > 0 {
 		p.postponed = append(p.postponed, action)
+		return
+	}
+	if p.now < p.busyUntil {
+		p.later(p.busyUntil-p.now, action)
 		return
 	}
 	defer func() {
@@ -273,6 +278,9 @@ func (p *process) syncSoon() {
 	}
 	p.syncDue = true
 	took := p.diskDelay() + p.syncDelay
+	if p.timing != nil {
+		took = p.timeSync()
+	}
 	p.later(took, func() {
 		p.syncDue = false
 		p.replicas.NoteSync(took)

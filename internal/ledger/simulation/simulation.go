@@ -114,6 +114,7 @@ type world struct {
 	vault    *vault    // nil in a run without one
 	projects *projects // likewise
 	upkeep   *upkeep   // likewise
+	timing   *timing   // likewise
 }
 
 // shape is what stays the same through a run.

@@ -136,6 +136,10 @@ func (e shippingEnv) Random() uint64 { return e.drawID() }
 
 // Do runs the work even if the process has ended meanwhile, as a request that is on its way would.
 func (e shippingEnv) Do(work func(shipping.Files), done func()) {
+	if e.timing != nil {
+		e.timeCall(work, done)
+		return
+	}
 	link, slowest := vaultLink{e.node}, 20*time.Millisecond
 	if e.vault.slow > 0 || link.isDown() {
 		slowest = 900 * time.Millisecond
