@@ -17,6 +17,8 @@ const (
 	entryCommands = 4096
 	// lazyDelay is how long a command that nobody waits for waits for others to share its entry.
 	lazyDelay = 40 * time.Millisecond
+	// longestRide lets a call that rides be answered before its firstResend. Few shards have too little background work for any ride to pay.
+	longestRide, leastShardsToRide = 200 * time.Millisecond, 8
 )
 
 // proposals are a leader's log entries that it has not applied yet. Raft
@@ -60,7 +62,16 @@ func (p *proposals) propose(command *pb.Command, applied func(state.Result)) {
 
 // proposeLazily is propose for a command that nobody is in a hurry for.
 func (p *proposals) proposeLazily(command *pb.Command, applied func(state.Result)) {
-	p.openEntry(lazyDelay).add(pb.Encode(command), applied)
+	p.openEntry(max(lazyDelay, p.ridingTime())).add(pb.Encode(command), applied)
+}
+
+// ridingTime is how long the background work between shards waits for a job's message or entry to travel with.
+// By itself it would cost every shard an entry and a write to the vault, for which a job's hold might have to wait.
+func (t *termState) ridingTime() time.Duration {
+	if t.shards < leastShardsToRide {
+		return 0
+	}
+	return min(time.Duration(t.shards)*spreadGapPerShard, longestRide)
 }
 
 func (e *entry) add(command []byte, applied func(state.Result)) {
@@ -81,7 +92,7 @@ func (p *proposals) nextEntry() []byte {
 		return nil
 	}
 	next, open := p.entries[p.inFlight], p.inFlight == len(p.entries)-1
-	if open && (p.inFlight >= maxEntriesInFlight || p.pending(next.dueAt, lazyDelay)) {
+	if open && (p.inFlight >= maxEntriesInFlight || p.pending(next.dueAt, longestRide)) {
 		return nil
 	}
 	if gap := p.env.EntryGap(); open && p.recently(p.proposedAt, gap) {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"ration/internal/ledger/internal/pb"
@@ -18,11 +19,16 @@ const spreadGapPerShard = 5 * time.Millisecond
 // next leader tells it again, and an ID that a shard has costs it far more than a new one.
 const unloggedBytes = 1 << 10
 
+// mostRidingBytes keeps a home that has many pages to tell from waiting for a ride with each.
+const mostRidingBytes = 16 << 10
+
 // spreading is how far a leader has got with one shard.
 type spreading struct {
 	next    state.Position
 	calling bool
 	dueAt   time.Time
+	// readySince is when the next call began to wait for a ride, or zero.
+	readySince time.Time
 	// learning says that a message from that shard is on its way into this one's log.
 	learning bool
 }
@@ -50,7 +56,7 @@ func newSpreading(s *state.Shard) []spreading {
 }
 
 func (x *indexer) spreadIDs() {
-	gap := time.Duration(x.shards) * spreadGapPerShard
+	gap, ride := time.Duration(x.shards)*spreadGapPerShard, x.ridingTimeOfIDs()
 	for shard := range x.spreading {
 		to := &x.spreading[shard]
 		if shard == x.index || to.calling || x.pending(to.dueAt, gap) || !x.mail.links[shard].downSince.IsZero() {
@@ -62,7 +68,13 @@ func (x *indexer) spreadIDs() {
 			continue
 		}
 		endsPage := next.Page > to.next.Page
-		if to.calling = true; !endsPage {
+		if to.readySince.IsZero() {
+			to.readySince = x.now
+		}
+		if !endsPage && !x.mail.toShards[shard].urgent && x.recently(to.readySince, ride) {
+			continue
+		}
+		if to.calling, to.readySince = true, (time.Time{}); !endsPage {
 			to.dueAt = x.now.Add(gap)
 		}
 		x.mail.call(shard, &pb.Request{Kind: &pb.Request_Learn{Learn: listings}}, func(reply *pb.Reply) {
@@ -75,6 +87,15 @@ func (x *indexer) spreadIDs() {
 			}
 		})
 	}
+}
+
+// ridingTimeOfIDs is zero if a job may be waiting for the days that its arrival unlocks.
+func (t *termState) ridingTimeOfIDs() time.Duration {
+	unlocks := func(dataset uint32) bool { return t.Dataset(dataset).Book().UnlocksByArrival() }
+	if ride := t.ridingTime(); ride > 0 && !slices.ContainsFunc(t.DatasetIDs(), unlocks) {
+		return ride
+	}
+	return 0
 }
 
 // spreadOldIDs uses the turns in which a shard has all of the arrivals.
@@ -106,7 +127,11 @@ func (x *indexer) learnFrom(from caller, listings []byte) {
 		return
 	}
 	home.learning = true
-	x.proposals.propose(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}, func(r state.Result) {
+	delay := x.ridingTimeOfIDs()
+	if len(listings) >= mostRidingBytes {
+		delay = 0
+	}
+	x.proposals.openEntry(delay).add(pb.Encode(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}), func(r state.Result) {
 		home.learning = false
 		x.gate.reply(from, &pb.Reply{Status: r.Status})
 	})
