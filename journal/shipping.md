@@ -45,7 +45,7 @@ copy that is under a second old, nothing can tell.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Where the newest entries go | In the record, up to 96 KiB, so a job waits for one round trip | A file and then the record: two round trips |
+| Where the newest entries go | In the record, up to 32 KiB, so a job waits for one round trip | A file and then the record: two round trips |
 | How chunks are found | Their names hold the hashes at both ends, and one listing gives the chain | A list in the record grows with the log. Links inside chunks make a replay read backwards. |
 | How a new leader gets unshipped entries | Each replica keeps 32 MiB in memory, and else ships a snapshot | Reading the Raft log would keep it from being trimmed throughout an outage. |
 | How the order reaches the nodes | Through the vault | An endpoint needs a token, which a node with no catalog cannot check. A file on each machine is not one command. |

@@ -60,7 +60,7 @@ type Sizes struct {
 	Memory int // of unshipped entries that a replica keeps
 }
 
-var defaultSizes = Sizes{Tail: 96 << 10, File: 4 << 20, Log: 32 << 20, Memory: 32 << 20}
+var defaultSizes = Sizes{Tail: 32 << 10, File: 4 << 20, Log: 32 << 20, Memory: 32 << 20}
 
 // Config is what a Shipper needs.
 type Config struct {
