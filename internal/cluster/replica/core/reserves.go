@@ -11,9 +11,10 @@ import (
 )
 
 // A commit needs only a majority, and on a small machine a leader's cost is its number of
-// messages. So a busy leader sends each entry at once to just enough followers. The others
-// are reserves: their appends are joined into one, which is sent every other tick, or at
-// once when a commit is late. To Raft that is only a slow link, so safety does not depend on it.
+// messages. So a busy leader sends each entry at once to just enough followers, or in a large
+// group that is not hot to one more. The others are reserves: their appends are joined into one,
+// which is sent every other tick, or at once when a commit is late. To Raft that is only a slow
+// link, so safety does not depend on it.
 const (
 	// busyEntries in busyTicks make a leader busy. So does being hot, as the busiest make few entries.
 	busyEntries, busyTicks = 3, 3
@@ -127,6 +128,9 @@ func (r *replica) tickReserves() {
 		return cmp.Or(cmp.Compare(standing(b), standing(a)), r.preference(a)-r.preference(b))
 	})
 	needed := min(len(followers), len(r.members.Voters)/2)
+	if !l.isHot && needed+1 < len(followers) {
+		needed++ // or a job on many shards would nearly always meet a follower that has stalled
+	}
 	r.setReserves(followers[:needed], followers[needed:], match)
 	l.chain.setChain(followers[:needed])
 }
