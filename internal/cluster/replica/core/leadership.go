@@ -93,6 +93,13 @@ func (r *replica) onlyAnnouncesCommit(m *pb.Message) bool {
 	return !probe
 }
 
+// endProbes follows Raft's answers to the messages that were heard. Any later empty append only announces a commit.
+func (l *leadership) endProbes() {
+	for _, f := range l.followers {
+		f.probe = false
+	}
+}
+
 func (r *replica) receiveAsLeader(from NodeID, m message) {
 	switch m.verb {
 	case verbOffer:

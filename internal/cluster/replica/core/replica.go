@@ -127,6 +127,9 @@ func (r *replica) receive(m *pb.Message, fit fitness) {
 
 func (r *replica) advance(now time.Time, ticked bool) {
 	r.handleReady()
+	if r.leadership != nil {
+		r.leadership.endProbes()
+	}
 	if ticked {
 		r.tick()
 		r.handleReady()
