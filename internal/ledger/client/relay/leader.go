@@ -60,11 +60,12 @@ func (l *Leader) Receive(data []byte, deliver func(from uint32, payload []byte))
 }
 
 // Rest returns how long the leader should put off its turn. If that is zero,
-// the turn is taken, and Flush must follow it.
+// the turn is taken, and Flush must follow it. At the least beat it never rests: its
+// relays then leave it less to do than a leader has that is just short of busy.
 func (l *Leader) Rest() time.Duration {
 	now := l.node.config.Clock.Elapsed()
 	l.setPace(now)
-	if rest := l.turnedAt + l.pace.beat() - now; l.pace != nil && rest > 0 {
+	if rest := l.turnedAt + l.pace.beat() - now; l.pace.beat() > leastBeat && rest > 0 {
 		return rest
 	}
 	l.turnedAt = now
