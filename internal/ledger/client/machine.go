@@ -40,12 +40,17 @@ func (m machine) now() time.Duration { return m.environment.client.host.Elapsed(
 
 func (m machine) Apply(term, index uint64, data []byte) {
 	defer m.environment.relay.Worked(m.now())
+	if e := m.environment; len(e.proposedAt) > 0 {
+		timeline.Log("commit", e.proposedAt[0], slog.Int("shard", e.shard))
+		e.proposedAt = e.proposedAt[1:]
+	}
 	m.Machine.Apply(term, index, data)
 }
 
 func (m machine) Follow() {
 	m.Machine.Follow()
 	m.environment.relay.Resign()
+	m.environment.proposedAt = nil
 }
 
 // Abstains is true while the node's catalog is behind its mark. A revocation does not wait for a frozen
@@ -67,6 +72,9 @@ func (m machine) Turn(now time.Time) []byte {
 	defer m.environment.relay.Worked(m.now())
 	proposal := m.Machine.Turn(now)
 	m.environment.relay.Flush()
+	if len(proposal) > 0 && timeline.IsOn() {
+		m.environment.proposedAt = append(m.environment.proposedAt, time.Now())
+	}
 	return proposal
 }
 
@@ -77,6 +85,8 @@ type environment struct {
 	epoch  shipping.Epoch
 	relay  *relay.Leader
 	waking atomic.Bool // a timer for Wake is running
+	// proposedAt has a time for each entry that is under way, if the timeline is on.
+	proposedAt []time.Time
 }
 
 func (e *environment) SendShard(shard int, message []byte) { e.relay.SendShard(shard, message) }
