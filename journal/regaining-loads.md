@@ -36,6 +36,26 @@ Those are its loads, erasures, checkpoints, schema updates, expected sources and
 | The node dies half-way, or several nodes do this at once. | Each step is chosen by the dataset's present state. Any node with that history, or a longer one, goes on from there. |
 | A steward repeats a load that was regained. | The status reports the regaining before its first step, with the time of its last load. |
 
+## When the older files are whole too
+
+Up to 0.6.0 nothing was regained then, so a confirmed load was undone though a node had its files. On three nodes that is the usual case, since the two that go back keep their old files.
+[Simply repeating the steps](failed-fixes-of-the-vault.md#regaining-loads-whose-older-files-are-whole) risks sound rows and paid jobs. **So the node first copies the lost history's files to their keepers, and then has the catalog apply the whole path in one step, which keeps the oldest checkpoint.**
+
+| Danger | Why it can't happen |
+|---|---|
+| One lost disk takes earlier rows that were whole. | Every file at the path's end is first synced on as many nodes as a load's are. Manifests go first, since a node keeps what a future manifest names. |
+| The path ends half-way, at a checkpoint whose files are deleted. | The node applies it to a private copy of the catalog first. The group takes it only at that copy's version, and then as one Raft entry, so all steps apply or none. |
+| A job is charged half-way. | A replica hands all of the steps to its node at once. |
+| A paid job loses the rows that the path replaces. | The oldest checkpoint stays, with the parcels that followed it, until the ledger says that no job needs it. Such a job is pinned before the first step, and so needs none of the lost loads' parcels. |
+| It undoes something that the kept history did. | A step follows only the very state that it first followed, as above. |
+
+The log still has only ordinary entries. The proposal that carries them needs release 7.
+
+**Still not regained,** and only reported: a path that cuts the buckets or gives up files, since both drop the oldest checkpoint; one that the catalog would refuse, as when it accepts a held load that was lost too;
+one of over 16 MiB of entries, or with a file too large for one message; and one with no load, where nothing of a steward's is lost but a schema.
+
+A peer that takes the steps in two messages shows a state between them for a moment. A job that is charged just then may find its files gone, as in any regaining.
+
 ## When both histories have changed a dataset
 
 Nothing is regained then, so the history that is kept must change no dataset whose rows it lacks.
