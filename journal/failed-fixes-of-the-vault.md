@@ -30,7 +30,7 @@ It was left out for two dangers that were only read:
 - With three nodes, the newer files are on one, and the older on two. From the commit until repair has copied them, one lost disk takes every earlier row that they hold.
 - A repeated checkpoint gives up the older one at once. That strands any paid job which has yet to read a day that the lost loads replace.
 
-The present rule takes both risks only if the older rows are lost anyway. A safe fix must first copy the newer files to their keepers, and keep the older checkpoint for its jobs.
+The present rule takes both risks only if the older rows are lost anyway. A safe fix must first copy the newer files to their keepers, and keep the older checkpoint for its jobs. [Release 0.7.0 does](regaining-loads.md#when-the-older-files-are-whole-too).
 
 ## A node whose `blocks` can't be listed does not start
 

@@ -25,5 +25,5 @@ The only fix is another copy, which is what a vault is. Keeping the record on th
 
 ## Not forced, and still open
 
-- **Loads that a rollback lost are not regained while the older files are whole.** [The attempt in 0.6.0](failed-fixes-of-the-vault.md#regaining-loads-whose-older-files-are-whole) could strand paid jobs. Closing the dataset first would prevent that, but the first repeated load opens it again. So the whole path needs one new kind of entry.
+- **Some loads that a rollback lost are not regained while the older files are whole.** [Most now are](regaining-loads.md#when-the-older-files-are-whole-too), in one step of the catalog.
 - **[A new user can bear a lost user's spend](bugs/lost-users-number.md).** Asking the shards before each new user would only narrow that, unless no user can be added while a shard is down.

@@ -146,23 +146,42 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 	if entry.Change == nil {
 		m.mustUnderstand(entry)
 	}
-	var next *View
+	steps := []*catalogpb.Entry{entry}
 	err := cmp.Or(m.changed.check(entry, m.view), m.guarded.check(entry, m.view), m.view.checkSameDataset(entry), m.checkNotRefused(entry))
+	if sequence := entry.GetSequence(); sequence != nil {
+		if steps = sequence.Steps; entry.GetSeen() != m.view.Version {
+			err = refuse(CodeConflict, "the catalog has changed since these steps were tried")
+		}
+	}
 	if err == nil {
-		next, err = m.view.Apply(entry)
+		err = m.append(steps)
 	}
 	if err != nil {
 		return &catalogpb.Outcome{Id: entry.Id, Code: err.(*Error).Code, Message: err.Error()}
 	}
-	m.mustUnderstand(entry) // a release that was refused is no reason to stop
-	entry.Version = next.Version
-	encoded := encode(entry)
-	m.advance(entry, len(encoded), next)
-	m.store.Set(entryKey(entry.Version), encoded)
-	if entry.Version <= m.publishable() {
-		m.differs = m.differs || m.catalog.accept([][]byte{encoded})
+	return &catalogpb.Outcome{Id: entry.Id, Version: m.view.Version}
+}
+
+// append logs entries until one is refused. The node's copy gets them together, so it shows no view between them.
+func (m *machine) append(entries []*catalogpb.Entry) (err error) {
+	var published [][]byte
+	for _, entry := range entries {
+		var next *View
+		if next, err = m.view.Apply(entry); err != nil {
+			break
+		}
+		m.mustUnderstand(entry) // a release that was refused is no reason to stop
+		entry.Version = next.Version
+		encoded := encode(entry)
+		m.advance(entry, len(encoded), next)
+		if m.store.Set(entryKey(entry.Version), encoded); entry.Version <= m.publishable() {
+			published = append(published, encoded)
+		}
 	}
-	return &catalogpb.Outcome{Id: entry.Id, Version: entry.Version}
+	if published != nil {
+		m.differs = m.differs || m.catalog.accept(published)
+	}
+	return err
 }
 
 // advance moves on to the view that an entry has led to.

@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -47,6 +49,13 @@ func (l *lostPath) stepFrom(dataset *Dataset) *catalogpb.Entry {
 // A FileSearch reports whether some node has each file of a dataset's newest rows.
 type FileSearch = func(context.Context, *Dataset) bool
 
+// RowFiles is what a regaining needs of the store. The Dataset values may be of a lost history.
+type RowFiles interface {
+	FindsAllFiles(context.Context, *Dataset) bool
+	// CopyAllFiles gives each file of a dataset's newest rows as many synced copies as a load's.
+	CopyAllFiles(context.Context, *Dataset) error
+}
+
 // regaining is what a node has made of its salvaged copies.
 type regaining struct {
 	followed sync.Map // its keys are the files whose paths are in open, or settled
@@ -69,7 +78,7 @@ func (c *healer) MayRegain(ctx context.Context, dataset uint32, findsAllFiles Fi
 }
 
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
-func (c *healer) RegainLoads(findsAllFiles FileSearch) {
+func (c *healer) RegainLoads(files RowFiles) {
 	c.spawn(func() {
 		for len(c.file.setAsidePaths()) > 0 {
 			if !c.sleep(resendInterval) {
@@ -77,13 +86,13 @@ func (c *healer) RegainLoads(findsAllFiles FileSearch) {
 			}
 		}
 		for _, path := range c.file.pathsWith(salvagedPrefix) {
-			c.spawn(func() { c.regainFile(path, findsAllFiles) })
+			c.spawn(func() { c.regainFile(path, files) })
 		}
 	})
 }
 
 // regainFile deletes a salvaged copy once no dataset can need it. After an error it waits for the node's next start.
-func (c *healer) regainFile(path string, findsAllFiles FileSearch) {
+func (c *healer) regainFile(path string, files RowFiles) {
 	history, err := readHistory(path)
 	open := lostPaths(c.FirstView(), history, c.View().Forks.Common)
 	for _, lost := range open {
@@ -91,7 +100,7 @@ func (c *healer) regainFile(path string, findsAllFiles FileSearch) {
 	}
 	c.regaining.followed.Store(path, nil)
 	settle := func(lost *lostPath) bool {
-		isSettled := c.regain(lost, findsAllFiles)
+		isSettled := c.regain(lost, files)
 		if isSettled {
 			c.regaining.open.Delete(lost)
 		}
@@ -137,32 +146,104 @@ func lostPaths(view *View, history [][]byte, common uint64) (paths []*lostPath) 
 	return paths
 }
 
-// regain leads a dataset along a lost path if only the files at its end are whole. It returns false if it is to be called again.
-func (c *healer) regain(lost *lostPath, findsAllFiles FileSearch) (isSettled bool) {
+// regain leads a dataset along a lost path if the files at its end are whole. It returns false if it is to be called again.
+func (c *healer) regain(lost *lostPath, files RowFiles) (isSettled bool) {
 	view := c.View()
 	dataset := view.DatasetByID(lost.end.ID)
 	// A vault must have a checkpoint's files before the catalog names them.
-	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil || !lost.isBegun && findsAllFiles(c.ctx, dataset) {
+	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil {
 		return true
 	}
-	if !findsAllFiles(c.ctx, lost.end) {
+	isWhole := !lost.isBegun && files.FindsAllFiles(c.ctx, dataset)
+	if isWhole && (!view.Allows(Release070) || dataset.History(math.MaxUint64) == lost.end.History(math.MaxUint64)) {
+		return true
+	}
+	if !files.FindsAllFiles(c.ctx, lost.end) {
 		return false
 	}
-	err := c.repeatSteps(lost, view)
+	var err error
+	if isWhole {
+		err = c.repeatAtOnce(lost, files)
+	} else {
+		err = c.repeatSteps(lost, view)
+	}
 	if err != nil {
 		c.config.Logger.Warn("cannot repeat a lost load", "dataset", dataset.Schema.Name, "error", err)
 	}
 	return err == nil
 }
 
+// report returns the entry that tells stewards of the regaining.
+func (l *lostPath) report() *catalogpb.Entry {
+	last := time.UnixMilli(l.end.Loads[len(l.end.Loads)-1].unixMillis).UTC()
+	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself, "+
+		"up to that of %s: don't make them again", l.end.Schema.Name, last.Format(time.RFC3339))
+	change := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
+	return &catalogpb.Entry{Id: fmt.Appendf(nil, "regain %x", l.end.rowsState()), Change: change}
+}
+
+// repeatAtOnce is for a dataset whose files are whole, so it risks none of their rows, and no job that reads them.
+func (c *healer) repeatAtOnce(lost *lostPath, files RowFiles) error {
+	counted := c.View().Version
+	if err := files.CopyAllFiles(c.ctx, lost.end); err != nil {
+		return err
+	}
+	entries, err := c.log().after(1, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	view := c.FirstView() // a View shares memory with those that follow it, so the steps are tried on one of its own
+	for _, encoded := range entries {
+		view = view.replay(decodeEntry(encoded))
+	}
+	if counted < view.lastRemoval || lost.stepFrom(view.DatasetByID(lost.end.ID)) == nil {
+		return errors.New("the nodes or the dataset changed while the files were copied")
+	}
+	seen := view.Version
+	steps, err := lost.stepsAtOnce(c.ctx, view)
+	if err != nil {
+		c.config.Logger.Warn("a lost load must be made again", "dataset", lost.end.Schema.Name, "reason", err)
+		return nil
+	}
+	_, err = c.commit(c.ctx, ClusterActor, &catalogpb.Entry{Seen: &seen, Change: &catalogpb.Entry_Sequence{Sequence: &catalogpb.Sequence{Steps: steps}}})
+	return err
+}
+
+// mostSequenceBytes bounds the steps of one proposal.
+const mostSequenceBytes = 16 << 20
+
+// stepsAtOnce returns the report and the rest of a path, as they apply after a view. They keep the view's oldest checkpoint.
+func (l *lostPath) stepsAtOnce(ctx context.Context, view *View) (steps []*catalogpb.Entry, err error) {
+	start, bytes := view.DatasetByID(l.end.ID).Storage, 0
+	for step := signed(ctx, ClusterActor, l.report()); ; {
+		step.Id = []byte(rand.Text())
+		if view, err = view.Apply(step); err != nil {
+			return nil, err
+		}
+		steps, bytes = append(steps, step), bytes+proto.Size(step)
+		dataset := view.DatasetByID(l.end.ID)
+		switch next := l.stepFrom(dataset); {
+		case dataset.Storage.Losses != start.Losses || len(dataset.Storage.Newest.Manifests) != len(start.Newest.Manifests):
+			return nil, errors.New("the lost changes would give up files that a paid job may need")
+		case bytes > mostSequenceBytes:
+			return nil, errors.New("too many changes were lost")
+		case dataset.rowsState() == l.end.rowsState():
+			return steps, nil
+		case next == nil:
+			return nil, errors.New("the dataset has changed since")
+		default:
+			step = signed(ctx, next.Actor, repetition(next, dataset, view.Version))
+			if checkpoint := step.GetCheckpoint(); checkpoint != nil {
+				checkpoint.Oldest = start.Oldest.Number
+			}
+		}
+	}
+}
+
 // repeatSteps reports the regaining, and commits the rest of a lost path.
 func (c *healer) repeatSteps(lost *lostPath, view *View) error {
 	dataset := view.DatasetByID(lost.end.ID)
-	last := time.UnixMilli(lost.end.Loads[len(lost.end.Loads)-1].unixMillis).UTC()
-	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself, "+
-		"up to that of %s: don't make them again", dataset.Schema.Name, last.Format(time.RFC3339))
-	report := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
-	_, err := c.commit(c.ctx, ClusterActor, &catalogpb.Entry{Id: fmt.Appendf(nil, "regain %x", lost.end.rowsState()), Change: report})
+	_, err := c.commit(c.ctx, ClusterActor, lost.report())
 	for lost.isBegun = true; err == nil; {
 		view = c.View()
 		dataset = view.DatasetByID(dataset.ID)

@@ -116,6 +116,29 @@ func TestALostPathIsFollowedOnlyFromItsOwnStates(t *testing.T) {
 	}
 }
 
+func TestAPathBesideWholeFilesKeepsTheOldestCheckpointOrIsNotTaken(t *testing.T) {
+	for _, cutsBuckets := range []bool{false, true} {
+		lost, kept := newLine(t), newLine(t)
+		lost.load(2, bucket.ReplaceAll)
+		lost.load(3, bucket.Append)
+		if newest := lost.dataset().Storage.Newest; cutsBuckets {
+			next := &Checkpoint{Number: newest.Number + 1, Version: newest.Version, Manifests: make([][32]byte, FirstBuckets)}
+			lost.commit(StorageEntry(lost.dataset(), Storage{Oldest: next, Newest: next}, lost.view.Version))
+		}
+		steps, err := lostPaths(new(View), lost.entries, kept.view.Version)[0].stepsAtOnce(t.Context(), newLine(t).view)
+		if (err != nil) != cutsBuckets {
+			t.Fatalf("got %d steps, and %v", len(steps), err)
+		}
+		oldest := kept.dataset().Storage.Oldest
+		for _, step := range steps {
+			kept.commit(step)
+		}
+		if dataset := kept.dataset(); dataset.Storage.Oldest != oldest || (dataset.rowsState() == lost.dataset().rowsState()) == cutsBuckets {
+			t.Errorf("the dataset has %d loads, and the checkpoints %+v", len(dataset.Loads), dataset.Storage)
+		}
+	}
+}
+
 func TestAReclaimNeedsAVaultThatHasAllRows(t *testing.T) {
 	l := newLine(t)
 	for _, step := range stepsToAVault(l.view) {

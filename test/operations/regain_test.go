@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"net/http"
 	"strings"
@@ -58,21 +59,35 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 	wantAbout(before + 900)
 }
 
-func TestKnownALostLoadIsNotRegainedWhileTheOlderFilesAreWhole(t *testing.T) {
+func TestALostLoadIsRegainedThoughTheOlderFilesAreWhole(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	days := loadVisits(t, cluster)
 	for id := 1; id <= 3; id++ {
 		cluster.AwaitMerged(id)
 	}
-	problems := forkCatalog(t, cluster, func() {
-		cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 300})
+	holder := int(cluster.AwaitHealthy().Shards[0].Wanted[2]) // which forkCatalog only stops
+	var want float64
+	forkCatalog(t, cluster, func() {
+		for seed := range uint64(3) { // the second replaces a day from before the fork, and the last may be left unmerged
+			cluster.AwaitMerged(holder)
+			of := days.Last + 1
+			if days.Last = of; seed == 1 {
+				of, days.Last = days.First, of-1
+			}
+			cluster.LoadMore("visits", synth.Spec{From: of, Days: 1, Rows: 5000, Seed: seed + 2})
+		}
+		var err error
+		want, err = count(t.Context(), cluster.Admin, days)
+		must(t, err)
 	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
-	dataset, err := cluster.Admin.Dataset(t.Context(), "visits")
-	if must(t, err); dataset.Loaded[0].To != days.Last {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	clustertest.Await(t, func() error {
+		if dataset, err := cluster.Admin.Dataset(t.Context(), "visits"); err != nil || dataset.Loaded[0].To != days.Last {
+			return fmt.Errorf("the loaded days are %v, %w", dataset.Loaded, err)
+		}
+		return nil
+	})
+	cluster.Kill(holder)
+	if got, err := count(t.Context(), cluster.Admin, days); err != nil || math.Abs(got-want) > 100 {
+		t.Fatalf("the count is %v, want %v: %v", got, want, err)
 	}
-	if !strings.Contains(problems, "load visits") {
-		t.Fatalf("the loss was not reported: %s", problems)
-	}
-	t.Skip("KNOWN BUG: a confirmed load is undone, though a node still has its files")
 }

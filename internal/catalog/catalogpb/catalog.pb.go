@@ -72,7 +72,7 @@ func (x DeleteDataset_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeleteDataset_Step.Descriptor instead.
 func (DeleteDataset_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type ChangeProject_Step int32
@@ -130,7 +130,7 @@ func (x ChangeProject_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeProject_Step.Descriptor instead.
 func (ChangeProject_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Entry is one change to the catalog. It is stored on every node.
@@ -195,6 +195,7 @@ type Entry struct {
 	//	*Entry_DeclineVault
 	//	*Entry_ChangeViews
 	//	*Entry_ChangeProject
+	//	*Entry_Sequence
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -651,6 +652,15 @@ func (x *Entry) GetChangeProject() *ChangeProject {
 	return nil
 }
 
+func (x *Entry) GetSequence() *Sequence {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Sequence); ok {
+			return x.Sequence
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -811,6 +821,10 @@ type Entry_ChangeProject struct {
 	ChangeProject *ChangeProject `protobuf:"bytes,240,opt,name=change_project,json=changeProject,proto3,oneof"`
 }
 
+type Entry_Sequence struct {
+	Sequence *Sequence `protobuf:"bytes,250,opt,name=sequence,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -889,6 +903,53 @@ func (*Entry_ChangeViews) isEntry_Change() {}
 
 func (*Entry_ChangeProject) isEntry_Change() {}
 
+func (*Entry_Sequence) isEntry_Change() {}
+
+// A proposal of changes that apply at once, and only at the version that it has seen. The log has just the steps.
+type Sequence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*Entry               `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sequence) Reset() {
+	*x = Sequence{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sequence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sequence) ProtoMessage() {}
+
+func (x *Sequence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sequence.ProtoReflect.Descriptor instead.
+func (*Sequence) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sequence) GetSteps() []*Entry {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // Restate records an order that asked for what was so already. It changes nothing, but no earlier order can follow it.
 type Restate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -904,7 +965,7 @@ type Restate struct {
 
 func (x *Restate) Reset() {
 	*x = Restate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[1]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +977,7 @@ func (x *Restate) String() string {
 func (*Restate) ProtoMessage() {}
 
 func (x *Restate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[1]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +990,7 @@ func (x *Restate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restate.ProtoReflect.Descriptor instead.
 func (*Restate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Restate) GetSubject() string {
@@ -969,7 +1030,7 @@ type DeclineVault struct {
 
 func (x *DeclineVault) Reset() {
 	*x = DeclineVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1042,7 @@ func (x *DeclineVault) String() string {
 func (*DeclineVault) ProtoMessage() {}
 
 func (x *DeclineVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1055,7 @@ func (x *DeclineVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclineVault.ProtoReflect.Descriptor instead.
 func (*DeclineVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 // UpdateDataset replaces a dataset's schema with one that only adds to it.
@@ -1011,7 +1072,7 @@ type UpdateDataset struct {
 
 func (x *UpdateDataset) Reset() {
 	*x = UpdateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1084,7 @@ func (x *UpdateDataset) String() string {
 func (*UpdateDataset) ProtoMessage() {}
 
 func (x *UpdateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1097,7 @@ func (x *UpdateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDataset.ProtoReflect.Descriptor instead.
 func (*UpdateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdateDataset) GetDataset() string {
@@ -1075,7 +1136,7 @@ type DeleteDataset struct {
 
 func (x *DeleteDataset) Reset() {
 	*x = DeleteDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1148,7 @@ func (x *DeleteDataset) String() string {
 func (*DeleteDataset) ProtoMessage() {}
 
 func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1161,7 @@ func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
 func (*DeleteDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteDataset) GetDataset() string {
@@ -1155,7 +1216,7 @@ type ChangeProject struct {
 
 func (x *ChangeProject) Reset() {
 	*x = ChangeProject{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1228,7 @@ func (x *ChangeProject) String() string {
 func (*ChangeProject) ProtoMessage() {}
 
 func (x *ChangeProject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1241,7 @@ func (x *ChangeProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProject.ProtoReflect.Descriptor instead.
 func (*ChangeProject) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeProject) GetStep() ChangeProject_Step {
@@ -1286,7 +1347,7 @@ type ChangeViews struct {
 
 func (x *ChangeViews) Reset() {
 	*x = ChangeViews{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1359,7 @@ func (x *ChangeViews) String() string {
 func (*ChangeViews) ProtoMessage() {}
 
 func (x *ChangeViews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1372,7 @@ func (x *ChangeViews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeViews.ProtoReflect.Descriptor instead.
 func (*ChangeViews) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeViews) GetUser() uint32 {
@@ -1377,7 +1438,7 @@ type SaveView struct {
 
 func (x *SaveView) Reset() {
 	*x = SaveView{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1450,7 @@ func (x *SaveView) String() string {
 func (*SaveView) ProtoMessage() {}
 
 func (x *SaveView) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1463,7 @@ func (x *SaveView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveView.ProtoReflect.Descriptor instead.
 func (*SaveView) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SaveView) GetDataset() uint32 {
@@ -1451,7 +1512,7 @@ type DropViews struct {
 
 func (x *DropViews) Reset() {
 	*x = DropViews{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1524,7 @@ func (x *DropViews) String() string {
 func (*DropViews) ProtoMessage() {}
 
 func (x *DropViews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1537,7 @@ func (x *DropViews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropViews.ProtoReflect.Descriptor instead.
 func (*DropViews) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DropViews) GetNames() []*ViewName {
@@ -1511,7 +1572,7 @@ type ViewName struct {
 
 func (x *ViewName) Reset() {
 	*x = ViewName{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1584,7 @@ func (x *ViewName) String() string {
 func (*ViewName) ProtoMessage() {}
 
 func (x *ViewName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1597,7 @@ func (x *ViewName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewName.ProtoReflect.Descriptor instead.
 func (*ViewName) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ViewName) GetDataset() string {
@@ -1570,7 +1631,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1643,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1656,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Found) GetShards() uint32 {
@@ -1655,7 +1716,7 @@ type AttachVault struct {
 
 func (x *AttachVault) Reset() {
 	*x = AttachVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1728,7 @@ func (x *AttachVault) String() string {
 func (*AttachVault) ProtoMessage() {}
 
 func (x *AttachVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1741,7 @@ func (x *AttachVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachVault.ProtoReflect.Descriptor instead.
 func (*AttachVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttachVault) GetUrl() string {
@@ -1721,7 +1782,7 @@ type SetVaultStores struct {
 
 func (x *SetVaultStores) Reset() {
 	*x = SetVaultStores{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1794,7 @@ func (x *SetVaultStores) String() string {
 func (*SetVaultStores) ProtoMessage() {}
 
 func (x *SetVaultStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1807,7 @@ func (x *SetVaultStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultStores.ProtoReflect.Descriptor instead.
 func (*SetVaultStores) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetVaultStores) GetUrls() []string {
@@ -1767,7 +1828,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1840,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1853,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Backfill) GetEnded() uint64 {
@@ -1813,7 +1874,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1886,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1899,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -1867,7 +1928,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1940,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1953,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Token) GetHash() []byte {
@@ -1926,7 +1987,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1999,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2012,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddUser) GetName() string {
@@ -2014,7 +2075,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2087,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2100,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Identity) GetIssuer() string {
@@ -2068,7 +2129,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2141,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2154,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Membership) GetGroups() []string {
@@ -2127,7 +2188,7 @@ type SetUser struct {
 
 func (x *SetUser) Reset() {
 	*x = SetUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2200,7 @@ func (x *SetUser) String() string {
 func (*SetUser) ProtoMessage() {}
 
 func (x *SetUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2213,7 @@ func (x *SetUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
 func (*SetUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetUser) GetUser() string {
@@ -2213,7 +2274,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2286,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2299,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetAccess) GetDataset() string {
@@ -2303,7 +2364,7 @@ type SetProvider struct {
 
 func (x *SetProvider) Reset() {
 	*x = SetProvider{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2376,7 @@ func (x *SetProvider) String() string {
 func (*SetProvider) ProtoMessage() {}
 
 func (x *SetProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2389,7 @@ func (x *SetProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
 func (*SetProvider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetProvider) GetIssuer() string {
@@ -2411,7 +2472,7 @@ type GroupRoles struct {
 
 func (x *GroupRoles) Reset() {
 	*x = GroupRoles{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2484,7 @@ func (x *GroupRoles) String() string {
 func (*GroupRoles) ProtoMessage() {}
 
 func (x *GroupRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2497,7 @@ func (x *GroupRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
 func (*GroupRoles) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupRoles) GetGroup() string {
@@ -2464,7 +2525,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2537,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2550,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetProviderKeys) GetKeys() []byte {
@@ -2515,7 +2576,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2588,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2601,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 // HoldLoad keeps a load for the stewards, in place of its commit. See catalog.HeldLoad.
@@ -2558,7 +2619,7 @@ type HoldLoad struct {
 
 func (x *HoldLoad) Reset() {
 	*x = HoldLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2631,7 @@ func (x *HoldLoad) String() string {
 func (*HoldLoad) ProtoMessage() {}
 
 func (x *HoldLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2644,7 @@ func (x *HoldLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLoad.ProtoReflect.Descriptor instead.
 func (*HoldLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HoldLoad) GetLoad() *CommitLoad {
@@ -2627,7 +2688,7 @@ type DismissLoad struct {
 
 func (x *DismissLoad) Reset() {
 	*x = DismissLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2700,7 @@ func (x *DismissLoad) String() string {
 func (*DismissLoad) ProtoMessage() {}
 
 func (x *DismissLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2713,7 @@ func (x *DismissLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissLoad.ProtoReflect.Descriptor instead.
 func (*DismissLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DismissLoad) GetDataset() string {
@@ -2688,7 +2749,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2761,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2774,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddToken) GetUser() string {
@@ -2748,7 +2809,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2821,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2834,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -2806,7 +2867,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2879,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2892,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -2887,7 +2948,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2960,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2973,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -2974,7 +3035,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3047,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3060,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -3085,7 +3146,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3158,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3171,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Configure) GetDataset() string {
@@ -3177,7 +3238,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3250,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3263,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -3365,7 +3426,7 @@ type HeldCopy struct {
 
 func (x *HeldCopy) Reset() {
 	*x = HeldCopy{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3438,7 @@ func (x *HeldCopy) String() string {
 func (*HeldCopy) ProtoMessage() {}
 
 func (x *HeldCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3451,7 @@ func (x *HeldCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldCopy.ProtoReflect.Descriptor instead.
 func (*HeldCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeldCopy) GetOriginal() uint64 {
@@ -3437,7 +3498,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3510,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3523,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Listing) GetSparesTotals() bool {
@@ -3528,7 +3589,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3601,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3614,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -3669,7 +3730,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3742,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3755,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -3753,7 +3814,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3826,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3839,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3831,7 +3892,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3904,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3917,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3919,7 +3980,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +3992,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4005,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -4022,7 +4083,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4095,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4108,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -4099,7 +4160,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4172,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4185,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -4186,7 +4247,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4259,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4272,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -4255,7 +4316,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4328,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4341,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -4310,7 +4371,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4383,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4396,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -4369,7 +4430,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4442,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4455,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -4423,7 +4484,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4496,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4509,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -4481,7 +4542,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4554,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4567,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -4550,7 +4611,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4623,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4636,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -4610,7 +4671,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4683,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4696,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -4658,7 +4719,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4731,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4744,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -4713,7 +4774,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4725,7 +4786,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4738,7 +4799,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -4777,7 +4838,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4850,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4863,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4857,7 +4918,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +4930,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +4943,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4902,7 +4963,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4914,7 +4975,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4927,7 +4988,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -4951,7 +5012,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4963,7 +5024,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4976,7 +5037,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -5032,7 +5093,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5105,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5118,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{57}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -5120,7 +5181,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xd7\x15\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x90\x16\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -5178,10 +5239,13 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\arestate\x18\xa0\x01 \x01(\v2\x17.ration.catalog.RestateH\x00R\arestate\x12D\n" +
 	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVault\x12A\n" +
 	"\fchange_views\x18\xe6\x01 \x01(\v2\x1b.ration.catalog.ChangeViewsH\x00R\vchangeViews\x12G\n" +
-	"\x0echange_project\x18\xf0\x01 \x01(\v2\x1d.ration.catalog.ChangeProjectH\x00R\rchangeProjectB\b\n" +
+	"\x0echange_project\x18\xf0\x01 \x01(\v2\x1d.ration.catalog.ChangeProjectH\x00R\rchangeProject\x127\n" +
+	"\bsequence\x18\xfa\x01 \x01(\v2\x18.ration.catalog.SequenceH\x00R\bsequenceB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
-	"\x05_seen\"t\n" +
+	"\x05_seen\"7\n" +
+	"\bSequence\x12+\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.ration.catalog.EntryR\x05steps\"t\n" +
 	"\aRestate\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x12\n" +
@@ -5560,145 +5624,148 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(ChangeProject_Step)(0),   // 1: ration.catalog.ChangeProject.Step
 	(*Entry)(nil),             // 2: ration.catalog.Entry
-	(*Restate)(nil),           // 3: ration.catalog.Restate
-	(*DeclineVault)(nil),      // 4: ration.catalog.DeclineVault
-	(*UpdateDataset)(nil),     // 5: ration.catalog.UpdateDataset
-	(*DeleteDataset)(nil),     // 6: ration.catalog.DeleteDataset
-	(*ChangeProject)(nil),     // 7: ration.catalog.ChangeProject
-	(*ChangeViews)(nil),       // 8: ration.catalog.ChangeViews
-	(*SaveView)(nil),          // 9: ration.catalog.SaveView
-	(*DropViews)(nil),         // 10: ration.catalog.DropViews
-	(*ViewName)(nil),          // 11: ration.catalog.ViewName
-	(*Found)(nil),             // 12: ration.catalog.Found
-	(*AttachVault)(nil),       // 13: ration.catalog.AttachVault
-	(*SetVaultStores)(nil),    // 14: ration.catalog.SetVaultStores
-	(*Backfill)(nil),          // 15: ration.catalog.Backfill
-	(*Allowance)(nil),         // 16: ration.catalog.Allowance
-	(*Token)(nil),             // 17: ration.catalog.Token
-	(*AddUser)(nil),           // 18: ration.catalog.AddUser
-	(*Identity)(nil),          // 19: ration.catalog.Identity
-	(*Membership)(nil),        // 20: ration.catalog.Membership
-	(*SetUser)(nil),           // 21: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 22: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 23: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 24: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 25: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 26: ration.catalog.StopLoad
-	(*HoldLoad)(nil),          // 27: ration.catalog.HoldLoad
-	(*DismissLoad)(nil),       // 28: ration.catalog.DismissLoad
-	(*AddToken)(nil),          // 29: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 30: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 31: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 32: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 33: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 34: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 35: ration.catalog.CommitLoad
-	(*HeldCopy)(nil),          // 36: ration.catalog.HeldCopy
-	(*Listing)(nil),           // 37: ration.catalog.Listing
-	(*Delivery)(nil),          // 38: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 39: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 40: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 41: ration.catalog.Parcel
-	(*Tally)(nil),             // 42: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 43: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 44: ration.catalog.Arrange
-	(*Settle)(nil),            // 45: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 46: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 47: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 48: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 49: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 50: ration.catalog.Barrier
-	(*Restore)(nil),           // 51: ration.catalog.Restore
-	(*RotateKey)(nil),         // 52: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 53: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 54: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 55: ration.catalog.Node
-	(*Members)(nil),           // 56: ration.catalog.Members
-	(*Batch)(nil),             // 57: ration.catalog.Batch
-	(*Outcome)(nil),           // 58: ration.catalog.Outcome
-	(*Exchange)(nil),          // 59: ration.catalog.Exchange
-	nil,                       // 60: ration.catalog.Settle.DisksEntry
+	(*Sequence)(nil),          // 3: ration.catalog.Sequence
+	(*Restate)(nil),           // 4: ration.catalog.Restate
+	(*DeclineVault)(nil),      // 5: ration.catalog.DeclineVault
+	(*UpdateDataset)(nil),     // 6: ration.catalog.UpdateDataset
+	(*DeleteDataset)(nil),     // 7: ration.catalog.DeleteDataset
+	(*ChangeProject)(nil),     // 8: ration.catalog.ChangeProject
+	(*ChangeViews)(nil),       // 9: ration.catalog.ChangeViews
+	(*SaveView)(nil),          // 10: ration.catalog.SaveView
+	(*DropViews)(nil),         // 11: ration.catalog.DropViews
+	(*ViewName)(nil),          // 12: ration.catalog.ViewName
+	(*Found)(nil),             // 13: ration.catalog.Found
+	(*AttachVault)(nil),       // 14: ration.catalog.AttachVault
+	(*SetVaultStores)(nil),    // 15: ration.catalog.SetVaultStores
+	(*Backfill)(nil),          // 16: ration.catalog.Backfill
+	(*Allowance)(nil),         // 17: ration.catalog.Allowance
+	(*Token)(nil),             // 18: ration.catalog.Token
+	(*AddUser)(nil),           // 19: ration.catalog.AddUser
+	(*Identity)(nil),          // 20: ration.catalog.Identity
+	(*Membership)(nil),        // 21: ration.catalog.Membership
+	(*SetUser)(nil),           // 22: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 23: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 24: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 25: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 26: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 27: ration.catalog.StopLoad
+	(*HoldLoad)(nil),          // 28: ration.catalog.HoldLoad
+	(*DismissLoad)(nil),       // 29: ration.catalog.DismissLoad
+	(*AddToken)(nil),          // 30: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 31: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 32: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 33: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 34: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 35: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 36: ration.catalog.CommitLoad
+	(*HeldCopy)(nil),          // 37: ration.catalog.HeldCopy
+	(*Listing)(nil),           // 38: ration.catalog.Listing
+	(*Delivery)(nil),          // 39: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 40: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 41: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 42: ration.catalog.Parcel
+	(*Tally)(nil),             // 43: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 44: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 45: ration.catalog.Arrange
+	(*Settle)(nil),            // 46: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 47: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 48: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 49: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 50: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 51: ration.catalog.Barrier
+	(*Restore)(nil),           // 52: ration.catalog.Restore
+	(*RotateKey)(nil),         // 53: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 54: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 55: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 56: ration.catalog.Node
+	(*Members)(nil),           // 57: ration.catalog.Members
+	(*Batch)(nil),             // 58: ration.catalog.Batch
+	(*Outcome)(nil),           // 59: ration.catalog.Outcome
+	(*Exchange)(nil),          // 60: ration.catalog.Exchange
+	nil,                       // 61: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
-	12, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	18, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	29, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	30, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	31, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	34, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	35, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	43, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	44, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	49, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	50, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	52, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	54, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	45, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	46, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	48, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	51, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	22, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	21, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	23, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	25, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
-	13, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	16, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	15, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	53, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
-	14, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
-	5,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	32, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	33, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	39, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	26, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	40, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
-	27, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
-	28, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
-	6,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	3,  // 35: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
-	4,  // 36: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	8,  // 37: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
-	7,  // 38: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
-	0,  // 39: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	1,  // 40: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
-	9,  // 41: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
-	10, // 42: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
-	8,  // 43: ration.catalog.ChangeViews.steps:type_name -> ration.catalog.ChangeViews
-	11, // 44: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	44, // 45: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	18, // 46: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	13, // 47: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	16, // 48: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	17, // 49: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	19, // 50: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	20, // 51: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	20, // 52: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	24, // 53: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	35, // 54: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	58, // 55: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
-	17, // 56: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	38, // 57: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	58, // 58: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	42, // 59: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	38, // 60: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	37, // 61: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
-	36, // 62: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
-	41, // 63: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	55, // 64: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	56, // 65: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	60, // 66: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	47, // 67: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	2,  // 68: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	13, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
+	19, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	30, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	31, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	32, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	35, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	36, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	44, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	45, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	50, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	51, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	53, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	55, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	46, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	47, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	49, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	52, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	23, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	22, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	24, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	26, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	14, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	17, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	16, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	54, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	15, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
+	6,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	33, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	34, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	40, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	27, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	41, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	28, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
+	29, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
+	7,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	4,  // 35: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
+	5,  // 36: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
+	9,  // 37: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
+	8,  // 38: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
+	3,  // 39: ration.catalog.Entry.sequence:type_name -> ration.catalog.Sequence
+	2,  // 40: ration.catalog.Sequence.steps:type_name -> ration.catalog.Entry
+	0,  // 41: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	1,  // 42: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
+	10, // 43: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
+	11, // 44: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
+	9,  // 45: ration.catalog.ChangeViews.steps:type_name -> ration.catalog.ChangeViews
+	12, // 46: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
+	45, // 47: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	19, // 48: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	14, // 49: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	17, // 50: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	18, // 51: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	20, // 52: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	21, // 53: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	21, // 54: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	25, // 55: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	36, // 56: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	59, // 57: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	18, // 58: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	39, // 59: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	59, // 60: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	43, // 61: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	39, // 62: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	38, // 63: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
+	37, // 64: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
+	42, // 65: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	56, // 66: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	57, // 67: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	61, // 68: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	48, // 69: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 70: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -5746,16 +5813,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_DeclineVault)(nil),
 		(*Entry_ChangeViews)(nil),
 		(*Entry_ChangeProject)(nil),
+		(*Entry_Sequence)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[57].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

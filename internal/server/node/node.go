@@ -240,7 +240,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.segments.Close()
-	n.catalog.RegainLoads(n.segments.FindsAllFiles)
+	n.catalog.RegainLoads(n.segments)
 	n.migrator, n.vocabularies = n.newMigrator(), n.startVocabularies(ctx)
 	n.migration = &repair.Migration{Survey: n.survey, Migrator: n.migrator, Blocks: n.blocks, Logger: n.logger}
 	defer n.holdAnswers(disks)()

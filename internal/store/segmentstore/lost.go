@@ -39,6 +39,36 @@ func (f *fetcher) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) b
 	})
 }
 
+// CopyAllFiles replicates those files of a dataset's newest rows that have too few copies. The Dataset value may be of a lost history.
+func (f *fetcher) CopyAllFiles(ctx context.Context, dataset *catalog.Dataset) (err error) {
+	p := f.placementOf(f.view(), dataset)
+	f.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, isComplete bool) bool {
+		if !isComplete {
+			err = errNoCopy
+		}
+		// The manifest comes before its files, as it must, since a node keeps only those that one names.
+		nodes := namedBy(dataset.ID, f.askEach(ctx, p.keepers(b), about(segmentstorepb.FileRequest_RENEW, b, keys...)))
+		for _, k := range keys {
+			if err == nil && !p.Survives(nodes[k]) {
+				err = f.copyFile(ctx, dataset, b, k)
+			}
+		}
+		return err != nil
+	})
+	return err
+}
+
+func (f *fetcher) copyFile(ctx context.Context, dataset *catalog.Dataset, b bucketID, k key) error {
+	data, err := f.localDisk.localFiles.read(k)
+	if err != nil {
+		data, err = f.download(ctx, dataset, b, liveFile{key: k})
+	}
+	if err != nil {
+		return err
+	}
+	return f.replicate(ctx, dataset, b, k, data)
+}
+
 // mayHaveAllFiles is FindsAllFiles, but takes a silent node to have every file.
 func (f *fetcher) mayHaveAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
 	everyone := slices.Collect(maps.Keys(f.view().Peers()))

@@ -33,24 +33,27 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load catalog.
 	defer s.BeginStep(dataset.ID, load.ID)()
 	parcel.Name, parcel.SizeBytes = sha256.Sum256(data), int64(len(data))
 	file, b := parcelFileOf(dataset.ID, &load, parcel), bucketWith(dataset, parcel.FirstHash)
-	request := about(segmentstorepb.FileRequest_STORE, b, file.key)
-	request.Data = data
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.Go(func() error { return s.putParcelInVault(ctx, file, data) })
-	writes.Go(func() error {
-		return persist(ctx, func() error {
-			p := s.placementOf(s.view(), dataset)
-			err := p.Replicate(ctx, p.ranking(b), s.config.Network.Up, func(ctx context.Context, node transport.NodeID) error {
-				_, err := s.ask(ctx, node, request)
-				return err
-			})
-			if err != nil {
-				return fmt.Errorf("%w: %w", ErrUnavailable, err)
-			}
-			return nil
-		})
-	})
+	writes.Go(func() error { return s.replicate(ctx, dataset, b, file.key, data) })
 	return parcel, writes.Wait()
+}
+
+// replicate syncs a file on enough nodes to survive what the ledger survives.
+func (c *common) replicate(ctx context.Context, dataset *catalog.Dataset, b bucketID, k key, data []byte) error {
+	request := about(segmentstorepb.FileRequest_STORE, b, k)
+	request.Data = data
+	return persist(ctx, func() error {
+		p := c.placementOf(c.view(), dataset)
+		err := p.Replicate(ctx, p.ranking(b), c.config.Network.Up, func(ctx context.Context, node transport.NodeID) error {
+			_, err := c.ask(ctx, node, request)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		return nil
+	})
 }
 
 func (d *localDisk) storeParcel(ctx context.Context, k key, data []byte) error {
