@@ -224,6 +224,18 @@ func (d *Dataset) SourceWithoutYear(table int, newYear day.Day) (name string, fo
 	return "", false
 }
 
+// LacksSomeSpans reports whether SourceWithoutYear finds one for any table, in any year that starts within some days.
+func (d *Dataset) LacksSomeSpans(days day.Range) bool {
+	for table := range d.Schema.Tables {
+		for newYear := (days.First - 1).NewYear(1); newYear <= days.Last; newYear = newYear.NewYear(1) {
+			if _, found := d.SourceWithoutYear(table, newYear); found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // lateDays is for how long a day that a source never loaded makes that source late.
 const lateDays = 31
 

@@ -16,10 +16,12 @@ type Staleness struct {
 	FewerValues bool
 	// NoReserve says that its dataset has gained shapes, for which its price leaves no room.
 	NoReserve bool
+	// MayBeUnready says that its days lack something which it may need: a source's spans, or slabs.
+	MayBeUnready bool
 }
 
 // ComesWithLoads reports whether there is a reason that a load can bring after the job was checked.
-func (s Staleness) ComesWithLoads() bool { return s.FewerValues || s.NoReserve }
+func (s Staleness) ComesWithLoads() bool { return s.FewerValues || s.NoReserve || s.MayBeUnready }
 
 // A Finding is a node's answer to its home's check of a waiting job.
 type Finding int
@@ -33,4 +35,6 @@ const (
 	Denied
 	// Outdated says that the job can no longer be answered rightly for its price.
 	Outdated
+	// Unready says that a new job would be refused for something that its days lack. This one goes on waiting.
+	Unready
 )

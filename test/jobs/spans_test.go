@@ -2,9 +2,13 @@ package jobs
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"ration/client"
+	"ration/internal/day"
 	"ration/internal/testing/clustertest"
 )
 
@@ -97,6 +101,40 @@ func TestARangeCannotStartInAYearThatLacksASourcesSpans(t *testing.T) {
 
 	load("3", "2027-01-01", "--allow-fewer")
 	p.expect(count, `[[1]]`, "--from", "2027-01-01", "--to", "2027-01-01")
+}
+
+func TestAWaitingJobDoesNotRunWhileItsYearLacksASourcesSpans(t *testing.T) {
+	t.Parallel()
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(strings.Replace(membersSchema, "unlock: immediate\n", "", 1)))
+	p.Run("source", "declare", "plan", "--all", "--ids", "shared")
+	load := func(source, patient, last string) {
+		p.load("enrolment", "patient_id,first_day,last_day\n"+patient+",2025-03-01,\n", "--source", source, "--from", "2025-01-01", "--to", last)
+	}
+	load("south", "1", "2026-12-31")
+	days := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+	request := count(days, "160000")
+	request.SQL = "SELECT COUNT(*) FROM enrolment"
+	submit(t, p.Admin, "job", request, http.StatusAccepted)
+
+	load("north", "2", "2025-12-31")
+	clustertest.Must(t, p.Admin.UnlockEarly(t.Context(), "plan", days, 1))
+	clustertest.Await(t, func() error {
+		job, err := p.Admin.Job(t.Context(), "job", 0)
+		if err == nil && job.State != client.Waiting {
+			t.Fatalf("without the spans of one source, the job is %s with %v", job.State, job.Rows)
+		}
+		if err == nil && !strings.Contains(job.Reason.Message, "has not loaded its spans") {
+			return fmt.Errorf("the reason is %+v", job.Reason)
+		}
+		return err
+	})
+
+	load("north", "2", "2026-12-31")
+	job, err := p.Admin.Job(t.Context(), "job", time.Minute)
+	if err != nil || fmt.Sprint(job.Rows) != "[[2]]" {
+		t.Fatalf("the job is %+v, %v", job, err)
+	}
 }
 
 func TestASourceThatHasLeftLoadsNoLaterYear(t *testing.T) {

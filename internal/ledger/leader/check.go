@@ -14,6 +14,7 @@ import (
 // waiting job starts with a check, in which the home asks its own node whatever is open, in this order:
 //
 //  1. After a withdrawal, may its analyst still send it? After an upgrade or a load of new values, is its plan still right?
+//     Do its days still have all that it needs?
 //  2. Is its answer an excerpt of one that somebody has since paid for?
 //  3. Do the shared tables answer it, which could not be read when it came?
 //
@@ -129,6 +130,10 @@ func (c *check) checkAccessAndPlan() {
 			if stale.OlderSampler { // it may wait for the end of an upgrade, so others get its room
 				c.planFor(a.claim.Dataset).bench(c.Waiter(a.key), c.now)
 			}
+			c.stop()
+		case ledger.Unready:
+			a.block().NoData = true
+			c.planFor(a.claim.Dataset).bench(c.Waiter(a.key), c.now)
 			c.stop()
 		case ledger.Denied:
 			c.proposeEnd(a.key, pb.State_STATE_EXPIRED, nil, c.stop) // which the shard makes a cancellation

@@ -91,7 +91,7 @@ func TestAPanicOfThePlannerIsAnErrorOnEveryOtherPath(t *testing.T) {
 		"a dry run":        func() (any, error) { return node.DryRun(ctx, f.user, request) },
 		"a door's plan":    func() (any, error) { return node.Plan(ctx, f.user, request) },
 		"a job with no ID": func() (any, error) { return node.SubmitUnnamed(ctx, f.user, request) },
-		"a waiting job":    func() (any, error) { return nil, replanWaiting(f.catalog.View(), &stored.Request, 0) },
+		"a waiting job":    func() (any, error) { return replanWaiting(f.catalog.View(), &stored.Request, 0) },
 	} {
 		if _, err := plan(); !strings.Contains(fmt.Sprint(err), "a bug in Ration") {
 			t.Errorf("%s: got %v", path, err)

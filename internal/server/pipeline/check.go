@@ -18,6 +18,8 @@ var (
 	errOutdated = errors.New("the job cannot be answered rightly for its price")
 )
 
+var errUnready = errors.New("the job's days lack a source's spans, or slabs")
+
 func (w worker) Check(q client.Question) ledger.Finding {
 	err := w.check(q)
 	if err == nil {
@@ -29,6 +31,8 @@ func (w worker) Check(q client.Question) ledger.Finding {
 		return ledger.Denied
 	case errors.Is(err, errOutdated):
 		return ledger.Outdated
+	case errors.Is(err, errUnready):
+		return ledger.Unready
 	}
 	return ledger.Unknown
 }
@@ -41,7 +45,7 @@ func (w worker) check(q client.Question) (err error) {
 		err = w.checkAllowed(ctx, q.Job, q.Standing, q.Withdrawal)
 	}
 	if err == nil && q.Replan {
-		err = w.planAgain(q.Job, q.DataVersion)
+		err = w.planAgain(ctx, q.Job, q.DataVersion)
 	}
 	if err == nil && q.Whole != nil {
 		err = w.addExcerpt(ctx, q.Job, q.Whole)

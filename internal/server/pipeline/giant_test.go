@@ -98,7 +98,8 @@ func TestAGiantJobThatStatedNoSizeGetsOneWhenItIsPlannedAgain(t *testing.T) {
 	f.must(err)
 	job := p.request(f.user, "job")
 	job.Cells = 0
-	if f.must(replanWaiting(f.catalog.View(), job, p.dataVersion)); job.Cells != p.Cells {
+	_, err = replanWaiting(f.catalog.View(), job, p.dataVersion)
+	if f.must(err); job.Cells != p.Cells {
 		t.Errorf("it states %d totals, and has %d", job.Cells, p.Cells)
 	}
 }

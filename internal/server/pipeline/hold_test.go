@@ -75,6 +75,28 @@ func TestNoJobPaysWhileBuildsKeepFailing(t *testing.T) {
 	f.answered(0, "job", request)
 }
 
+func TestNoWaitingJobPaysWhileBuildsKeepFailing(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	request, reachable := inLanes(f), f.reachable.Swap(0)
+	f.buildsFail.Store(true)
+	_, err := f.nodes[0].Submit(t.Context(), f.user, "job", request, 0)
+	f.must(err)
+	f.reachable.Store(reachable)
+	f.await("the job to be checked", func() bool { return f.slabChecks.Load() > 1 || f.stateOf("job") != client.Waiting })
+	if state := f.stateOf("job"); state != client.Waiting {
+		t.Fatalf("the job is in state %v", state)
+	}
+	f.buildsFail.Store(false)
+	f.load(3) // or the job would be left out of passes for half a minute
+	f.await("the job to be charged", func() bool { return f.stateOf("job") == client.Charged })
+}
+
+func (f *fixture) stateOf(id string) client.State {
+	stored, err := f.nodes[0].Ledger.Find(f.t.Context(), f.user, id)
+	f.must(err)
+	return stored.State
+}
+
 // fillCluster gives the first node a window for the dataset with lanes, and returns all of its places.
 func fillCluster(f *fixture) (places []*admission.Place) {
 	window := admission.NewClusterWindow(transporttest.New(f.t, 1).Node(1), f.catalog.View, admission.NewCores(1))

@@ -202,6 +202,9 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 		if dataset != nil && stored.Obstacle.NoData && dataset.IsAmidFolder(stored.Claim.Days, math.MaxUint64, func() []uint32 { return stored.Tables }) {
 			return &apitypes.Reason{Code: "data_unavailable", Message: "A folder is half loaded on some of the job's days. It runs once that is finished, if it fits."}
 		}
+		if dataset != nil && stored.Obstacle.NoData && dataset.LacksSomeSpans(stored.Claim.Days) {
+			return &apitypes.Reason{Code: "data_unavailable", Message: "A source has not loaded its spans for one of the job's years, or no copy of some of its days can be reached. It runs once that has changed, if it fits."}
+		}
 	case client.Charged, client.Reused:
 		return nil
 	case client.Abandoned:
@@ -261,7 +264,7 @@ func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duratio
 		return &apitypes.Reason{Code: "free_answer_unavailable", Message: "An earlier answer or a shared table may make the job free, but could not be read for two minutes. " +
 			"Nothing was charged." + howToPay}
 	case obstacle.NoData && verdict == nil:
-		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached. It runs once one can, if it fits."}
+		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached, or no node can build its slabs. It runs once one can, if it fits."}
 	case obstacle.Unawaited && verdict == nil:
 		return &apitypes.Reason{Code: "no_connection", Message: "The job's PostgreSQL connection was out of reach. It runs once somebody waits for it again, if it fits."}
 	case verdict == nil:

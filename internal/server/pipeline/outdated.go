@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bug"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -38,12 +40,13 @@ func newestSampler(view *catalog.View) uint32 {
 
 // Staleness also counts values that no load has brought yet, since answers are then filed under other names.
 // It takes the job to lack some while this node's catalog is too old to tell.
-func (w worker) Staleness(sampler, id uint32, revision, dataVersion uint64) ledger.Staleness {
+func (w worker) Staleness(sampler, id uint32, days day.Range, revision, dataVersion uint64) ledger.Staleness {
 	stale, view := ledger.Staleness{OlderSampler: sampler < query.Sampler, FewerValues: true}, w.Catalog.View()
 	if dataset := view.DatasetByID(id); view.Version >= dataVersion && dataset != nil {
 		planned := dataset.SchemaAt(revision)
 		stale.FewerValues = dataset.Revision > revision && planned != nil && query.HasMoreValues(planned, dataset.Schema)
 		stale.NoReserve = dataset.Revision > revision && planned != nil && lacksReserve(planned, dataset.Schema)
+		stale.MayBeUnready = dataset.LacksSomeSpans(days) || w.Rows.FailsSlabs(id, days)
 	}
 	return stale
 }
@@ -58,9 +61,10 @@ var errNoReserve = errors.New("the job's noise leaves no room for the shapes tha
 var errMissesRows = errors.New("the job's days may have values that its schema lacks")
 
 // planAgain gives a waiting job the sampler, the fingerprint and the searches that are right for it on a version of its data.
-func (w worker) planAgain(job *client.Request, dataVersion uint64) error {
+func (w worker) planAgain(ctx context.Context, job *client.Request, dataVersion uint64) error {
 	job.Fingerprint = nil
-	err := replanWaiting(w.Catalog.View(), job, dataVersion)
+	view := w.Catalog.View()
+	plan, err := replanWaiting(view, job, dataVersion)
 	if err == nil && job.Cells > scanning.MostCells(w.Admission) && job.Cells > w.MostCellsOfAny(w.ctx) {
 		err = client.TooLargeError(job.Cells)
 	}
@@ -71,43 +75,46 @@ func (w worker) planAgain(job *client.Request, dataVersion uint64) error {
 		return errors.Join(errOutdated, err)
 	case job.Fingerprint == nil:
 		return client.ErrBehind
+	case checkSpans(view.DatasetByID(job.Dataset), plan.Reads()) != nil,
+		plan.UsesLanes() && w.Rows.FailsSlabs(job.Dataset, plan.Days) && !w.Rows.AwaitSlabs(ctx, job.Dataset, plan.Days):
+		return errUnready
 	}
 	return nil
 }
 
 // replanWaiting leaves the job without a fingerprint if it cannot tell yet.
-func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) (err error) {
+func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) (_ *query.Plan, err error) {
 	defer bug.Catch(&err)
 	dataset := view.DatasetByID(job.Dataset)
 	if dataset != nil {
 		dataset = dataset.Under(job.Revision())
 	}
 	if dataset == nil || view.Version < dataVersion {
-		return nil // this node is behind, so the job gets no fingerprint, and waits
+		return nil, nil // this node is behind, so the job gets no fingerprint, and waits
 	}
 	if lacksReserve(dataset.Schema, view.DatasetByID(job.Dataset).Schema) {
-		return errNoReserve
+		return nil, errNoReserve
 	}
 	request, priced, err := chargeOf(job)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	statement, err := parse(request, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	statement = asNewJob(statement, view.DatasetByID(job.Dataset), request).Under(newestSampler(view))
 	sampler, plan, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if plan.IsOutdated() {
-		return nil // it waits until every node has the sampler that is right for it
+		return nil, nil // it waits until every node has the sampler that is right for it
 	}
 	for table := range dataset.Schema.Tables { // also one that the plan skips, since none of its own values would count
 		loaded := view.DatasetByID(job.Dataset).RevisionOfRows(table, priced.Days, dataVersion)
 		if loaded > dataset.Revision && plan.MayMissRowsOf(table, statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
-			return errMissesRows
+			return nil, errMissesRows
 		}
 	}
 	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
@@ -123,7 +130,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 		}
 		job.Searches, job.Wholes = append(job.Searches, later.searches()...), client.Search(wholes)
 	}
-	return nil
+	return plan, nil
 }
 
 // asksTheSameOf returns the request as a later revision resolves it, if the values that were added can change nothing of its answer. Otherwise it returns nil.

@@ -29,7 +29,7 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	plan := f.resolveUnder(expr.Sampler030, request)
 	plan.Searches = nil
 	job := prepared{resolved: plan}.request(f.user, "job")
-	if (worker{f.nodes[0]}).planAgain(job, 0) != nil || job.Sampler != query.Sampler {
+	if (worker{f.nodes[0]}).planAgain(t.Context(), job, 0) != nil || job.Sampler != query.Sampler {
 		t.Fatalf("the job has sampler %d", job.Sampler)
 	}
 	repeat, err := f.nodes[0].planner.prepareWith(t.Context(), f.catalog.View(), f.user, request)
@@ -55,7 +55,7 @@ func TestAWaitingJobChangesItsSamplerOnlyIfALaterOneMendsIt(t *testing.T) {
 			t.Fatalf("%s has the samplers %d and %d", request.SQL, older.Sampler(), newer.Sampler())
 		}
 		job := prepared{resolved: older}.request(f.user, "job")
-		if isRight := (worker{node}).planAgain(job, 0) == nil; !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
+		if isRight := (worker{node}).planAgain(t.Context(), job, 0) == nil; !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
 			t.Errorf("%s is replanned to sampler %d", request.SQL, job.Sampler)
 		} else if isRight && !bytes.Equal(job.Fingerprint, newer.fingerprint()) {
 			t.Errorf("%s is not filed where a new job is", request.SQL)

@@ -32,6 +32,8 @@ type Rows interface {
 	ScanBytes(cost scan.Cost) int64
 	// MustAwaitSlabs reports whether charging a job in lanes now would add to a queue of builds, or may leave it with no slabs.
 	MustAwaitSlabs(dataset uint32, days day.Range) bool
+	// FailsSlabs reports the second of those alone.
+	FailsSlabs(dataset uint32, days day.Range) bool
 	// AwaitSlabs holds such a job back for a while. It reports whether some node can be expected to have its slabs.
 	AwaitSlabs(ctx context.Context, dataset uint32, days day.Range) bool
 	// FewHolders returns how many nodes hold each of a dataset's rows, or 0 unless that is at most half of the cluster.

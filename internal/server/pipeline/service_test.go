@@ -67,6 +67,7 @@ type fixture struct {
 	// While building is locked, jobs in lanes wait: before their charge if isBehind, and after it if lacksSlabs.
 	building                         sync.RWMutex
 	isBehind, lacksSlabs, buildsFail atomic.Bool
+	slabChecks                       atomic.Int32 // calls of AwaitSlabs
 	// freePuts counts the large free answers that were stored. None is while vaultIsDown.
 	freePuts    atomic.Int32
 	vaultIsDown atomic.Bool
@@ -155,7 +156,10 @@ func (f *fixture) FewHolders(uint32) int { return int(f.holders.Load()) }
 
 func (f *fixture) MustAwaitSlabs(uint32, day.Range) bool { return f.isBehind.Load() }
 
+func (f *fixture) FailsSlabs(uint32, day.Range) bool { return f.buildsFail.Load() }
+
 func (f *fixture) AwaitSlabs(context.Context, uint32, day.Range) bool {
+	f.slabChecks.Add(1)
 	f.building.RLock()
 	defer f.building.RUnlock()
 	return !f.buildsFail.Load()

@@ -54,6 +54,11 @@ func (s *Store) MustAwaitSlabs(id uint32, days day.Range) bool {
 	return slices.ContainsFunc(slabKeeper{s}.needs(id, days), func(need slabstore.Need) bool { return s.slabs.IsBehind(need) || s.slabs.Fails(need) })
 }
 
+// FailsSlabs reports whether such a job would need one of the builds that keep failing on this node.
+func (s *Store) FailsSlabs(id uint32, days day.Range) bool {
+	return s.slabs.Status().Fault != nil && slices.ContainsFunc(slabKeeper{s}.needs(id, days), s.slabs.Fails)
+}
+
 // AwaitSlabs is for such a job, before its charge. It waits for the build that is under way. All jobs that waited so then pin the same
 // load, and share one build. Otherwise a stream of loads would queue a build for each. It is false if no node can build some bucket's slabs.
 func (s *Store) AwaitSlabs(ctx context.Context, id uint32, days day.Range) bool {
