@@ -9,6 +9,7 @@
 //   - Cores are lent in short slices, to the user who has had the least.
 //   - What is used up, such as disk, is an allowance that refills with time.
 //
+// A pool that jobs hold while they scan keeps room for short ones: see Length.
 // One Pool is for all nodes together: see ClusterWindow.
 //
 // A context names the user whom work counts against. Every amount follows from a
@@ -45,6 +46,8 @@ const (
 	readsAtOnce, exportsAtOnce = 16, 5
 	// Beyond leastBackground, jobs that nobody's request was admitted for get half of the cores.
 	leastBackground = 4
+	// Longer work leaves each Length one of these many parts of a pool of memory or of the window, or else so many places.
+	memoryRoomParts, windowRoomParts, roomPlaces = 8, 4, 3
 )
 
 // Error is a refusal that a later retry may escape.
@@ -58,7 +61,7 @@ var (
 		"Your requests have queued on this node for as long as you offered to wait. " +
 			"Retry with the same ID and a longer wait, or send fewer at once."}
 	ErrClusterFull = &Error{"overloaded",
-		"The cluster has more cohort queries than it can scan, and this one has queued for as long as you offered to wait. " +
+		"The cluster has more queries than it can scan, and this one has queued for as long as you offered to wait. " +
 			"This request paid nothing. Retry with the same ID and a longer wait, or send fewer at once."}
 	ErrTooManyOpen = &Error{"too_many_open",
 		"Your open requests take your whole share of this node. Retry when some have ended, or use another node."}
@@ -123,11 +126,13 @@ func New(config Config) *Controller {
 	connections := min(int(memory/connectionBytes), config.Descriptors-config.Descriptors/4, mostConnections)
 	// Open requests cannot take every connection, so there is always one to make way for a new one.
 	requests := connections - connections/8
+	planners := max(leastPlanners, memory/plannerBytes)
+	ofMemory := func() *Pool { return newPoolKeeping(memory/memoryRoomParts, memory) }
 	c := &Controller{
-		background: NewPool(int64(leastBackground + config.Cores/2)), Exports: NewPool(exportsAtOnce),
-		window: NewPool(windowPlaces(config)), reads: NewPool(readsAtOnce), lookups: NewPool(windowPlaces(config)),
-		planners: NewPool(max(leastPlanners, memory/plannerBytes)), aside: NewPool(asideWindows * windowPlaces(config)),
-		Memory: NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
+		background: newPoolKeeping(roomPlaces, int64(leastBackground+config.Cores/2+2*roomPlaces)), Exports: NewPool(exportsAtOnce),
+		window: newPoolKeeping(windowPlaces(config)/windowRoomParts, windowPlaces(config)), reads: NewPool(readsAtOnce), lookups: NewPool(windowPlaces(config)),
+		planners: newGradedPool(planners+roomPlaces, planners), aside: NewPool(asideWindows * windowPlaces(config)),
+		Memory: ofMemory(), Patients: ofMemory(), Serving: ofMemory(), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
 	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}

@@ -15,6 +15,9 @@ import (
 const (
 	// leastScansPerCore gives a window its least width, as if that many scans shared each core of a group's holders.
 	leastScansPerCore = 12
+	// leastScanPerHolder keeps the usher's calls to about a thousand a second. A plain scan that takes less for
+	// each core of a group's holders needs no place, since the cluster could answer more of those.
+	leastScanPerHolder = 2 * time.Millisecond
 	// A job asks so many ushers in turn, if they fail. It then goes ahead without a place.
 	mostUshers = 3
 	// A place lapses after placeLease, unless its job renews it. A charged job does that after each renewalTime.
@@ -28,7 +31,7 @@ type Network interface {
 	Serve(transport.Kind, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error))
 }
 
-// A ClusterWindow bounds the cohort jobs that all nodes together have under way on a dataset. Each such job scans on one holder
+// A ClusterWindow bounds the cohort jobs and long plain scans that all nodes together have under way on a dataset. Each such job scans on one holder
 // of every group, so the nodes' own windows would let hundreds queue on the slowest group, all of them charged.
 //
 // One node, the usher, gives out the places. They only pace work: no answer or charge rests on them, so nodes may disagree about
@@ -53,6 +56,23 @@ type placeCall struct {
 	LeastWidth    int64
 	// Queue is the most scans for each core that the job's own met, or unknownQueue.
 	Queue int64
+	// Length is not sent by release 6, whose ushers ignore it.
+	Length Length
+}
+
+// A Demand is what a job asks of a dataset's holders.
+type Demand struct {
+	Dataset uint32
+	// Holders is how many nodes hold each group, or 0 if the dataset has no window.
+	Holders int
+	// Time estimates the job's scans on one holder.
+	Time     time.Duration
+	IsCohort bool
+}
+
+// Bounds reports whether a job needs a place.
+func (w *ClusterWindow) Bounds(job Demand) bool {
+	return job.Holders > 0 && (job.IsCohort || job.Time >= leastScanPerHolder*time.Duration(job.Holders*w.cores))
 }
 
 type placeVerb uint8
@@ -77,25 +97,27 @@ type Place struct {
 	hasLeft atomic.Bool
 }
 
-// TryEnter takes a place for the context's user if one is free. Each group of the dataset has so many holders.
+// TryEnter takes a place for the context's user if one is free.
 // It returns no place, though the window is not full, if no usher answers.
-func (w *ClusterWindow) TryEnter(ctx context.Context, dataset uint32, holders int) (_ *Place, isFull bool) {
-	return w.take(ctx, takeIfFree, dataset, holders)
+func (w *ClusterWindow) TryEnter(ctx context.Context, job Demand) (_ *Place, isFull bool) {
+	return w.take(ctx, takeIfFree, job)
 }
 
 // Enter is TryEnter for a job that waits its turn. It fails with the context's cause, or with ErrClusterFull once the context may queue no longer.
-func (w *ClusterWindow) Enter(ctx context.Context, dataset uint32, holders int) (*Place, error) {
+func (w *ClusterWindow) Enter(ctx context.Context, job Demand) (*Place, error) {
 	ctx, cancel := whileQueueing(ctx, ErrClusterFull)
 	defer cancel()
-	if place, _ := w.take(ctx, takeInTurn, dataset, holders); place != nil {
+	if place, _ := w.take(ctx, takeInTurn, job); place != nil {
 		return place, nil
 	}
 	return nil, context.Cause(ctx)
 }
 
 // take asks the active nodes that are not silent, from the last one down.
-func (w *ClusterWindow) take(ctx context.Context, verb placeVerb, dataset uint32, holders int) (_ *Place, isFull bool) {
-	call := placeCall{Dataset: dataset, User: UserOf(ctx), Ticket: rand.Uint64(), LeastWidth: int64(leastScansPerCore * holders * w.cores)}
+func (w *ClusterWindow) take(ctx context.Context, verb placeVerb, job Demand) (_ *Place, isFull bool) {
+	call := placeCall{
+		Dataset: job.Dataset, User: UserOf(ctx), Ticket: rand.Uint64(), LeastWidth: int64(leastScansPerCore * job.Holders * w.cores), Length: LengthOf(job.Time),
+	}
 	asked := 0
 	for _, node := range slices.Backward(w.view().Nodes) {
 		if node.State != catalog.Active || w.network.Silent(node.ID) {

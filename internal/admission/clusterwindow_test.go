@@ -18,6 +18,8 @@ const (
 	leastWidth  = leastScansPerCore * testHolders
 )
 
+var cohortJob = Demand{Dataset: 1, Holders: testHolders, Time: mostMediumTime, IsCohort: true}
+
 // ushers is a network of nodes with one core, in which each call takes a millisecond.
 type ushers struct {
 	t       *testing.T
@@ -58,7 +60,7 @@ func (u *ushers) Call(ctx context.Context, to transport.NodeID, _ transport.Kind
 // fill takes places for ever new users, through all nodes in turn, until none is free.
 func (u *ushers) fill() (places []*Place) {
 	for user := uint32(1000); ; user++ {
-		place, isFull := u.windows[int(user)%len(u.windows)].TryEnter(For(u.t.Context(), user), 1, testHolders)
+		place, isFull := u.windows[int(user)%len(u.windows)].TryEnter(For(u.t.Context(), user), cohortJob)
 		if isFull {
 			return places
 		} else if place == nil {
@@ -71,7 +73,7 @@ func (u *ushers) fill() (places []*Place) {
 // run is a job that waits for a place, and then takes a second, in which it meets a queue.
 func (u *ushers) run(ctx context.Context, user uint32, queue int64) (waited time.Duration) {
 	began := time.Now()
-	place, _ := u.windows[int(user)%len(u.windows)].Enter(For(ctx, user), 1, testHolders)
+	place, _ := u.windows[int(user)%len(u.windows)].Enter(For(ctx, user), cohortJob)
 	if waited = time.Since(began); place != nil {
 		NoteQueue(place.Keep(ctx), queue)
 		time.Sleep(time.Second)
@@ -102,7 +104,7 @@ func TestAJobIsRefusedOnceItMayQueueNoLonger(t *testing.T) {
 		u.fill()
 		began := time.Now()
 		ctx := context.WithValue(u.t.Context(), callerKey{}, &caller{user: 1, queueUntil: began.Add(time.Second)})
-		if place, err := u.windows[0].Enter(ctx, 1, testHolders); place != nil || !errors.Is(err, ErrClusterFull) || time.Since(began) != time.Second {
+		if place, err := u.windows[0].Enter(ctx, cohortJob); place != nil || !errors.Is(err, ErrClusterFull) || time.Since(began) != time.Second {
 			u.t.Errorf("after %v the job has the place %v, and %v", time.Since(began), place, err)
 		}
 	})
@@ -116,7 +118,7 @@ func TestJobsTurnToTheNextUsherAndThenGoAhead(t *testing.T) {
 			u.t.Errorf("the third usher gave %d places", free)
 		}
 		u.firstLost.Store(1)
-		if place, err := u.windows[0].Enter(u.t.Context(), 1, testHolders); place != nil || err != nil {
+		if place, err := u.windows[0].Enter(u.t.Context(), cohortJob); place != nil || err != nil {
 			u.t.Errorf("with no usher a job has the place %v, and %v", place, err)
 		}
 	})

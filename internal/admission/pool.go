@@ -24,6 +24,8 @@ const largestTakeParts = 5
 // request also goes ahead once it would fit if those held nothing. That, and Count, can overdraw the
 // pool. What a user could not have taken is their debt, which holds up only their own first takes.
 type Pool struct {
+	longer *Pool // the part that longer work may fill, or nil: see Length
+
 	mutex          sync.Mutex
 	capacity, used int64
 	debt, idle     int64   // the sums of the takers'; used leaves debt out
@@ -62,8 +64,9 @@ func (t *take) before(other *take) bool { return t.arrival < other.arrival }
 type Allotment struct {
 	pool   *Pool
 	taker  *taker
-	amount int64  // guarded by the pool's mutex
-	total  *int64 // of its request's allotments, or nil; guarded likewise
+	amount int64      // guarded by the pool's mutex
+	total  *int64     // of its request's allotments, or nil; guarded likewise
+	inner  *Allotment // of the pool's part for longer work, or nil
 }
 
 // NewPool returns a pool of which nothing is held.
@@ -148,6 +151,7 @@ func (h *Allotment) Shrink(amount int64) {
 	if h == nil {
 		return
 	}
+	defer h.inner.Shrink(amount)
 	h.pool.mutex.Lock()
 	defer h.pool.mutex.Unlock()
 	if amount < h.amount {
@@ -157,11 +161,14 @@ func (h *Allotment) Shrink(amount int64) {
 	}
 }
 
-// resize takes nothing back from those who hold more than they now could take.
-func (p *Pool) resize(capacity int64) {
+// resize is given what newGradedPool was. It takes nothing back from those who hold more than they now could take.
+func (p *Pool) resize(capacities ...int64) {
+	if p.longer != nil {
+		defer p.longer.resize(capacities[1:]...)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.capacity = capacity
+	p.capacity = capacities[0]
 	p.grantWaiting()
 }
 
@@ -170,9 +177,13 @@ func (p *Pool) LargestTake() int64 { return max(1, p.capacity/largestTakeParts) 
 
 // Usage returns the pool's present state.
 func (p *Pool) Usage() Usage {
+	var inner Usage
+	if p.longer != nil {
+		inner = p.longer.Usage()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Usage{Used: p.used + p.debt, Capacity: p.capacity, Waiting: p.takes}
+	return Usage{Used: p.used + p.debt, Capacity: p.capacity, Waiting: p.takes + inner.Waiting}
 }
 
 // The methods below need the mutex.

@@ -189,6 +189,13 @@ func (r *Request) Receiving(ctx context.Context, bytes int64) error {
 	return r.controller.Grow(ctx, counted)
 }
 
+// Expanded counts bytes that the context's request has gained since it was received, as from its views, against its user's pace.
+func Expanded(ctx context.Context, bytes int) {
+	if r := callerOf(ctx).request; r != nil && bytes >= requestBytesPerPace {
+		r.slow(int64(bytes / requestBytesPerPace))
+	}
+}
+
 // Streaming waits until the user's pace allows more bytes of a long reply.
 func (r *Request) Streaming(ctx context.Context, bytes int) error {
 	if delay := r.slow(1 + int64(bytes/streamBytesPerPace)); delay > 0 {

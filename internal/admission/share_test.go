@@ -18,7 +18,7 @@ func busyPart(t *testing.T, heavyUsers int, gap time.Duration) (part float64) {
 		ctx, cancel := context.WithTimeout(t.Context(), period)
 		defer cancel()
 		submit := func(ctx context.Context) {
-			place, _ := c.Window(ctx, 0)
+			place, _ := c.Window(ctx, Short, 0)
 			place.Release()
 		}
 		var workers sync.WaitGroup

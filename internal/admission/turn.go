@@ -23,6 +23,8 @@ const (
 
 	// A plan that pauses is taken to need as long again as it has had, up to mostPlanningLeft.
 	mostPlanningLeft = 5 * time.Millisecond
+	// Planning is long once it has had mostShortPlanning.
+	mostShortPlanning = 20 * time.Millisecond
 	// A long plan is expected to need plannerBytes. Even the smallest node has leastPlanners.
 	plannerBytes, leastPlanners = 64 << 20, 4
 )
@@ -31,21 +33,24 @@ func windowPlaces(config Config) int64 {
 	return int64(baseWindow + windowPerProcessor*config.Processors)
 }
 
+// PlacesFor returns how many places a job takes for its request.
+func PlacesFor(requestBytes int) int64 { return 1 + int64(requestBytes/requestBytesPerPlace) }
+
 // Window waits for a place among the jobs that this node has under way. A job keeps its place from
-// before it is planned until its answer is computed, so whatever is slow, less comes in.
+// before it is planned until its answer is computed, so whatever is slow, less comes in. It counts as short until it is planned.
 //
 // There is one window for all shards. With one for each, an overload would let in every job of the many
 // quiet shards, and those are the dearest. A shard without a leader can fill it, but only for the few
 // seconds until its jobs fail at once.
-func (c *Controller) Window(ctx context.Context, requestBytes int) (*Allotment, error) {
+func (c *Controller) Window(ctx context.Context, length Length, requestBytes int) (*Allotment, error) {
 	c.accountOf(UserOf(ctx)).share.noteJob()
-	return c.window.Take(ctx, 1+int64(requestBytes/requestBytesPerPlace))
+	return c.window.TakeFor(ctx, length, PlacesFor(requestBytes))
 }
 
-// Aside returns a place for a job that is about to wait for a build or for the cluster's window, so that it can leave its own to jobs that can run.
+// Aside returns a place for a job that is about to wait for a build, a long job's place or the cluster's window, so that it can leave its own to jobs that can run.
 // The job keeps it until its answer is computed. It returns nil if the user has their share of those.
 func (c *Controller) Aside(ctx context.Context, requestBytes int) *Allotment {
-	return c.aside.TryTake(ctx, 1+int64(requestBytes/requestBytesPerPlace))
+	return c.aside.TryTake(ctx, PlacesFor(requestBytes))
 }
 
 type stepAsideKey struct{}
@@ -63,8 +68,8 @@ func StepAside(ctx context.Context) {
 }
 
 // Background waits for the turn of a charged job that has no place in a window.
-func (c *Controller) Background(ctx context.Context) (*Allotment, error) {
-	return c.background.Take(ctx, 1)
+func (c *Controller) Background(ctx context.Context, length Length) (*Allotment, error) {
+	return c.background.TakeFor(ctx, length, 1)
 }
 
 // Lookup waits for the turn to find or cancel one job.
@@ -128,8 +133,8 @@ func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 1
 
 // TakeForScan waits for the memory of a scan's patients and rows. A pool counts a large take as less than it is, so
 // large takes are also counted in full. Each user may have MostScanBytes of them, and all users twice that.
-func (c *Controller) TakeForScan(ctx context.Context, bytes int64) (release func(), err error) {
-	allotment, err := c.Patients.Take(ctx, bytes)
+func (c *Controller) TakeForScan(ctx context.Context, length Length, bytes int64) (release func(), err error) {
+	allotment, err := c.Patients.TakeFor(ctx, length, bytes)
 	if err != nil || bytes <= c.Patients.LargestTake() {
 		return allotment.Release, err
 	}
@@ -148,33 +153,44 @@ func (c *Controller) TakeForScan(ctx context.Context, bytes int64) (release func
 	return nil, context.Cause(ctx)
 }
 
-// errLongPlanning ends a first try at planning, so that it holds no memory while it waits.
+// errLongPlanning ends a try at planning, so that it holds no memory while it waits.
 var errLongPlanning = errors.New("planning needs a place")
 
 // Plan runs work that parses and plans one query, and that returns the errors of its Planning.
 // Most such work is brief and small. Any that proves long is run again, once it has one of the few
-// places that bound the memory of syntax trees, planners and compilers. A panic becomes a *bug.Error.
+// places that bound the memory of syntax trees, planners and compilers. It is run a third time if it has to wait for a long plan's place. A panic becomes a *bug.Error.
 func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) (err error) {
 	defer bug.Catch(&err)
 	planning := &Planning{Turn: Turn{cores: c.Cores, ctx: ctx}}
 	defer planning.End()
-	if err := work(planning); !errors.Is(err, errLongPlanning) {
-		return err
+	defer func() { planning.place.Release() }()
+	for _, length := range []Length{Short, Long} {
+		if err := work(planning); !errors.Is(err, errLongPlanning) {
+			return err
+		}
+		planning.End()
+		planning.place.Release()
+		if planning.place, err = c.planners.TakeFor(ctx, length, 1); err != nil {
+			return err
+		}
 	}
-	place, err := c.planners.Take(ctx, 1)
-	if err != nil {
-		return err
-	}
-	defer place.Release()
-	planning.placed = true
 	return work(planning)
 }
 
 // Planning is a query.Sharer: it takes a core only once planning proves long.
 type Planning struct {
 	Turn
-	placed bool
-	had    time.Duration // in whole slices
+	place *Allotment    // nil in the first try
+	had   time.Duration // in whole slices, and by the estimates of the steps that cannot pause
+}
+
+// mayHave counts more time, and reports whether the planning has a place for that.
+func (p *Planning) mayHave(more time.Duration) bool {
+	if p.place == nil {
+		return more <= trivialWork
+	}
+	p.had += more
+	return p.had <= mostShortPlanning || p.place.TryLengthen(p.ctx, Long)
 }
 
 // User returns the user whom planning counts against.
@@ -182,16 +198,15 @@ func (p *Planning) User() uint32 { return UserOf(p.ctx) }
 
 // Pause returns once planning may go on for a quantum.
 func (p *Planning) Pause() error {
-	if !p.placed {
+	if !p.mayHave(Quantum) {
 		return errLongPlanning
 	}
-	p.had += Quantum
 	return p.Yield(min(p.had, mostPlanningLeft))
 }
 
 // Compute runs a step that cannot pause.
 func (p *Planning) Compute(estimate time.Duration, work func()) error {
-	if !p.placed && estimate > trivialWork {
+	if !p.mayHave(estimate) {
 		return errLongPlanning
 	}
 	p.End()

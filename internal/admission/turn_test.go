@@ -12,7 +12,7 @@ func TestAWindowLetsAJobInOnlyWhenAnotherEnds(t *testing.T) {
 		c, admitted := newController(), make(chan *Allotment, 1000)
 		for user := range uint32(cap(admitted)) {
 			go func() {
-				if place, err := c.Window(as(t, 1+user), 100); err == nil {
+				if place, err := c.Window(as(t, 1+user), Short, 100); err == nil {
 					admitted <- place
 				}
 			}()
@@ -71,7 +71,7 @@ func TestLargeScansWaitForTheirWholeMemoryAndOneUserLeavesRoom(t *testing.T) {
 		c, running := newController(), make(chan func(), 4)
 		for i, user := range []uint32{1, 1, 2, 3} {
 			go func() {
-				if release, err := c.TakeForScan(as(t, user), c.MostScanBytes()); err == nil {
+				if release, err := c.TakeForScan(as(t, user), Short, c.MostScanBytes()); err == nil {
 					running <- release
 				}
 			}()

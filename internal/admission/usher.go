@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,8 +31,11 @@ type usher struct {
 
 type datasetWindow struct {
 	places *Pool
-	width  float64 // the pool's capacity, before it is rounded down; guarded by the usher's mutex
+	width  float64 // guarded by the usher's mutex
 }
+
+// capacities gives medium jobs a window's width, and short ones a quarter more. Long ones get a third, so that they alone don't narrow it.
+func capacities(width int64) []int64 { return []int64{width + width/4, width, width / 3} }
 
 type lease struct {
 	place *Allotment
@@ -44,19 +48,19 @@ func newUsher() *usher {
 
 func (u *usher) serve(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
 	var call placeCall
-	if _, err := binary.Decode(payload, binary.BigEndian, &call); err != nil {
+	if _, err := binary.Decode(append(slices.Clip(payload), byte(Medium)), binary.BigEndian, &call); err != nil {
 		return nil, err
 	}
 	ctx, window := For(ctx, call.User), u.windowFor(call)
 	switch call.Verb {
 	case takeIfFree:
-		place := window.places.TryTake(ctx, 1)
+		place := window.places.TryTakeFor(ctx, call.Length, 1)
 		if place == nil {
 			return []byte("full"), nil
 		}
 		u.lend(call.Ticket, place)
 	case takeInTurn:
-		place, err := window.await(ctx)
+		place, err := window.await(ctx, call.Length)
 		if err != nil {
 			return nil, err
 		}
@@ -76,18 +80,18 @@ func (u *usher) windowFor(call placeCall) *datasetWindow {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.windows[call.Dataset] == nil {
-		u.windows[call.Dataset] = &datasetWindow{NewPool(call.LeastWidth), float64(call.LeastWidth)}
+		u.windows[call.Dataset] = &datasetWindow{newGradedPool(capacities(call.LeastWidth)...), float64(call.LeastWidth)}
 	}
 	return u.windows[call.Dataset]
 }
 
-func (w *datasetWindow) await(ctx context.Context) (*Allotment, error) {
+func (w *datasetWindow) await(ctx context.Context, length Length) (*Allotment, error) {
 	early, cancel := context.WithTimeout(ctx, lateTime)
 	defer cancel()
-	if place, err := w.places.Take(early, 1); err == nil {
+	if place, err := w.places.TakeFor(early, length, 1); err == nil {
 		return place, nil
 	}
-	return w.places.Take(For(ctx, latecomers), 1)
+	return w.places.TakeFor(For(ctx, latecomers), length, 1)
 }
 
 func (u *usher) lend(ticket uint64, place *Allotment) {
@@ -121,11 +125,11 @@ func (u *usher) adjust(w *datasetWindow, call placeCall) {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if usage := w.places.Usage(); call.Queue > longQueue || spareWidth*usage.Used < usage.Capacity {
+	if call.Queue > longQueue || spareWidth*w.places.Usage().Used < int64(w.width) {
 		w.width -= widthStep
 	} else {
 		w.width += widthStep
 	}
 	w.width = max(w.width, float64(call.LeastWidth))
-	w.places.resize(int64(w.width))
+	w.places.resize(capacities(int64(w.width))...)
 }

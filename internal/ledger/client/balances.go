@@ -85,7 +85,19 @@ func (c *Client) Share(ctx context.Context, user *catalog.User, dataset *catalog
 
 // Check says what would become of a user's request, and changes nothing.
 func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
-	claim := request.Claim
+	return c.check(ctx, user, dataset, request, request.Claim)
+}
+
+// CheckAtHome is Check for only the last run of the request's days. It asks one shard, and finds the same free answers.
+func (c *Client) CheckAtHome(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
+	claim, run := request.Claim, request.Claim.Days.Last.Run().Days()
+	if claim.Days = claim.Days.Intersect(run); claim.IsWide() {
+		claim.Wide.Days = claim.Wide.Days.Intersect(run)
+	}
+	return c.check(ctx, user, dataset, request, claim)
+}
+
+func (c *Client) check(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request, claim budget.Claim) (Prospect, error) {
 	read := readOf(dataset, claim.Charged(), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns, read.Queue = budget.Outlines(claim), true
 	if request.Reuse && request.Fingerprint != nil {

@@ -70,10 +70,7 @@ func (ex *executor) backgroundWork(draw *client.Draw) client.Work {
 func (ex *executor) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, err error) {
 	defer giveUpAtBug(&err)
 	defer bug.Catch(&err)
-	t.slot, err = ex.Admission.Background(t.ctx)
-	if err == nil {
-		plan, err = ex.planner.replan(t.ctx, draw)
-	}
+	plan, err = ex.planInBackground(draw, t)
 	if err == nil && plan.Cells > scanning.MostCells(ex.Admission) {
 		err = client.TooLargeError(plan.Cells)
 	}

@@ -9,7 +9,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
-	"ration/internal/query"
 )
 
 // longestWaitAfterCharge leaves a job most of the five minutes in which it is promised to run.
@@ -18,8 +17,22 @@ const longestWaitAfterCharge = 2 * time.Minute
 var errNoSlabs = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
 	`No node can build the slabs that this query runs on, and "ration status" tells an operator why. Nothing was charged. Retry with the same ID.`)
 
-// awaitSlabs holds a job back until a build has ended.
+// awaitRoom holds a job back until its scans could begin, so that an overload refuses it before its charge.
+func (s *Service) awaitRoom(asking, deciding context.Context, user *catalog.User, p prepared, request *client.Request, t *turn) error {
+	if err := s.awaitSlabs(deciding, user, p, request, t); err != nil {
+		return err
+	}
+	if err := s.lengthen(asking, deciding, user, p, request, t); err != nil {
+		return err
+	}
+	return s.enterCluster(asking, deciding, user, p, request, t)
+}
+
+// awaitSlabs holds a job back until a build has ended, if it would need another.
 func (s *Service) awaitSlabs(ctx context.Context, user *catalog.User, p prepared, request *client.Request, t *turn) error {
+	if !p.UsesLanes() || !s.Rows.MustAwaitSlabs(p.dataset.ID, p.Days) {
+		return nil
+	}
 	return s.hold(ctx, user, p, request, t, func() error {
 		if !s.Rows.AwaitSlabs(ctx, p.dataset.ID, p.Days) {
 			return errNoSlabs
@@ -28,36 +41,32 @@ func (s *Service) awaitSlabs(ctx context.Context, user *catalog.User, p prepared
 	})
 }
 
-// windowHolders returns the number of holders that sizes the cluster's window for a job, or 0 if the job needs no place there.
-func (c *Config) windowHolders(dataset *catalog.Dataset, plan *query.Plan) int {
-	if plan.Program == nil && !plan.UsesLanes() {
-		return 0
-	}
-	return c.Rows.FewHolders(dataset.ID)
+// needsPlace reports whether a job needs one in the cluster's window, as its dataset is placed now.
+func (c *Config) needsPlace(t *turn) bool {
+	t.demand.Holders = c.Rows.FewHolders(t.demand.Dataset)
+	return c.Cluster.Bounds(t.demand)
 }
 
 // enterCluster gives a job a place in the cluster's window, if it needs one. Only the wait for that ends with the request.
 func (s *Service) enterCluster(asking, deciding context.Context, user *catalog.User, p prepared, request *client.Request, t *turn) error {
-	holders := s.windowHolders(p.dataset, p.Plan)
-	if holders == 0 {
+	if !s.needsPlace(t) {
 		return nil
 	}
 	var isFull bool
-	if t.place, isFull = s.Cluster.TryEnter(deciding, p.dataset.ID, holders); !isFull {
+	if t.place, isFull = s.Cluster.TryEnter(deciding, t.demand); !isFull {
 		return nil
 	}
 	return s.hold(deciding, user, p, request, t, func() (err error) {
 		s.metrics.heldBack.Inc()
-		t.place, err = s.Cluster.Enter(asking, p.dataset.ID, holders)
+		t.place, err = s.Cluster.Enter(asking, t.demand)
 		return err
 	})
 }
 
 // keepPlace has a charged job keep its place in the cluster's window, or first wait for one. Many jobs
 // can be charged at once without one, as when a shard comes back from a stall, or when budget is unlocked.
-func (ex *executor) keepPlace(t *turn, dataset *catalog.Dataset, plan *query.Plan, requestBytes int) {
-	holders := ex.windowHolders(dataset, plan)
-	if holders > 0 && t.place.HasLapsed() {
+func (ex *executor) keepPlace(t *turn, requestBytes int) {
+	if ex.needsPlace(t) && t.place.HasLapsed() {
 		if t.place.Leave(); t.madeCharge {
 			t.stepAside(ex.Admission, requestBytes)
 		}
@@ -65,7 +74,7 @@ func (ex *executor) keepPlace(t *turn, dataset *catalog.Dataset, plan *query.Pla
 		defer ex.awaitingPlaces.Add(-1)
 		ctx, cancel := context.WithTimeout(t.ctx, longestWaitAfterCharge)
 		defer cancel()
-		t.place, _ = ex.Cluster.Enter(ctx, dataset.ID, holders) // a charged job goes ahead even without one
+		t.place, _ = ex.Cluster.Enter(ctx, t.demand) // a charged job goes ahead even without one
 	}
 	t.ctx = t.place.Keep(t.ctx)
 }
@@ -86,7 +95,8 @@ func (s *Service) hold(ctx context.Context, user *catalog.User, p prepared, requ
 	return s.executor.reserveMemory(ctx, t, p.Plan)
 }
 
-// isAboutToPay is false for a retry, for a job that an earlier answer serves, and for one that would wait or be refused.
+// isAboutToPay is false for a retry, for a job that an earlier answer serves, and for one that its newest days would keep waiting
+// or refuse. It asks only the job's home, since in an overload most jobs come here.
 func (s *Service) isAboutToPay(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (bool, error) {
 	if request.ReuseOnly || request.AwaitsFree {
 		return false, nil
@@ -94,7 +104,7 @@ func (s *Service) isAboutToPay(ctx context.Context, user *catalog.User, p prepar
 	if earlier, err := s.Ledger.Earlier(ctx, user, request, nil); earlier != nil || err != nil {
 		return false, err
 	}
-	prospect, err := s.Ledger.Check(ctx, user, p.dataset, request)
+	prospect, err := s.Ledger.CheckAtHome(ctx, user, p.dataset, request)
 	if err != nil {
 		return false, nil //nolint:nilerr // its home decides what becomes of a job whose shards are out of reach
 	}

@@ -102,7 +102,7 @@ func fillCluster(f *fixture) (places []*admission.Place) {
 	window := admission.NewClusterWindow(transporttest.New(f.t, 1).Node(1), f.catalog.View, admission.NewCores(1))
 	for isFull := false; !isFull; {
 		var place *admission.Place
-		place, isFull = window.TryEnter(admission.For(f.t.Context(), uint32(100+len(places))), f.catalog.View().Dataset("labs").ID, 1)
+		place, isFull = window.TryEnter(admission.For(f.t.Context(), uint32(100+len(places))), admission.Demand{Dataset: f.catalog.View().Dataset("labs").ID, Holders: 1})
 		place.Keep(f.t.Context())
 		places = append(places, place)
 	}

@@ -30,7 +30,7 @@ func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan 
 			return nil, err
 		}
 	}
-	ex.keepPlace(t, dataset, plan, len(draw.Request.Text))
+	ex.keepPlace(t, len(draw.Request.Text))
 	exact = make([]*scan.Partial, len(plan.Parts()))
 	for i := range exact {
 		part := plan.PartAfter(exact[:i], *draw.Seed, scanned)

@@ -48,6 +48,7 @@ type fixture struct {
 
 	scans, reachable, lost atomic.Int32
 	holders                atomic.Int32 // see Rows.FewHolders
+	dayRows                atomic.Int64 // see Rows.DayRows
 	unaware                atomic.Bool  // of that loss, though scans fail
 	// othersReach says that the days are within reach of some node, whatever reachable says.
 	othersReach atomic.Bool
@@ -151,6 +152,8 @@ func (f *fixture) ScanBytes(scan.Cost) int64 {
 	}
 	return 1 << 10
 }
+
+func (f *fixture) DayRows(uint32) int64 { return f.dayRows.Load() }
 
 func (f *fixture) FewHolders(uint32) int { return int(f.holders.Load()) }
 

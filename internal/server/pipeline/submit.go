@@ -79,7 +79,7 @@ func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id nam
 // planned before the job has a place in the window, so a refusal costs next to nothing.
 func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest) (started job, err error) {
 	arrived := time.Now()
-	slot, err := s.Admission.Window(ctx, len(request.SQL))
+	slot, err := s.Admission.Window(ctx, admission.Short, len(request.SQL))
 	if err != nil {
 		return job{}, err
 	}
@@ -98,13 +98,13 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		t.end()
 		return found(s.retryOfRefused(ctx, user, id(p.asked), request, p.asked, err))
 	}
-	if err := s.executor.reserveMemory(ctx, t, p.Plan); err != nil {
-		return job{}, err
-	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
 	planned := p.request(user, id(p.asked))
 	planned.Mark, planned.Sent = request.Mark, p.asSent(request)
+	if err := s.weigh(ctx, p, planned, t); err != nil {
+		return job{}, err
+	}
 	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
 	defer cancel()
 	if err := s.ruleOutEarlierHomes(deciding, user, request, p, planned); err != nil {
@@ -116,13 +116,8 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		return job{}, err
 	}
 	planned.AwaitsFree = free == nil && s.shared.mayMissPurchases(p, question)
-	if free == nil && p.UsesLanes() && s.Rows.MustAwaitSlabs(p.dataset.ID, p.Days) {
-		if err := s.awaitSlabs(deciding, user, p, planned, t); err != nil {
-			return found(s.Ledger.Earlier(deciding, user, planned, err))
-		}
-	}
 	if free == nil {
-		if err := s.enterCluster(ctx, deciding, user, p, planned, t); err != nil {
+		if err := s.awaitRoom(ctx, deciding, user, p, planned, t); err != nil {
 			return found(s.Ledger.Earlier(deciding, user, planned, err))
 		}
 	}

@@ -13,6 +13,8 @@ type turn struct {
 	memory *admission.Allotment
 	giant  *admission.Allotment
 	place  *admission.Place // in the cluster's window, if the job needs one
+	demand admission.Demand
+	length admission.Length // of the places and memory that it takes from now on
 	// ctx is for the work that follows the charge. leave ends it.
 	ctx   context.Context
 	leave func()
@@ -21,10 +23,14 @@ type turn struct {
 	isAside    bool
 }
 
+func (c *Config) memoryFor(plan *query.Plan) int64 {
+	return c.Rows.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
+}
+
 func (ex *executor) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
-	bytes := ex.Rows.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
+	bytes := ex.memoryFor(plan)
 	if t.giant, err = ex.Admission.TakeGiant(ctx, admission.Answering, bytes); err == nil {
-		t.memory, err = ex.Admission.Memory.Take(ctx, bytes)
+		t.memory, err = ex.Admission.Memory.TakeFor(ctx, t.length, bytes)
 	}
 	if err != nil {
 		t.giant.Release()

@@ -53,6 +53,11 @@ type Spread[Total any] struct {
 	next   atomic.Int64  // the first piece that no core has taken
 }
 
+// Length grades the work with its delay.
+func (s *Spread[Total]) Length() admission.Length {
+	return admission.LengthOf(time.Duration(s.Pieces)*s.Typical + privacy.MeanDelay(s.Jitter))
+}
+
 // Run returns at least one total, or else the context's cause or a *bug.Error. Each piece is in exactly one.
 func (s *Spread[Total]) Run(ctx context.Context) (_ []Total, err error) {
 	defer bug.Catch(&err)

@@ -131,18 +131,21 @@ type placement struct {
 	groups int
 }
 
-// groupsOf returns the number of groups. A job makes a call to each, so a large cluster has only as many as the data
-// needs. A job on a small cluster makes few calls anyway, and there more groups share the data more evenly.
-func groupsOf(view *catalog.View, dataset *catalog.Dataset) int {
-	newest := newestOf(dataset)
-	groups := min(len(newest.Manifests), mostGroups)
-	active := 0
+func activeNodes(view *catalog.View) (active int) {
 	for i := range view.Nodes {
 		if view.Nodes[i].State == catalog.Active {
 			active++
 		}
 	}
-	if active <= smallClusterCalls*view.Replicas {
+	return active
+}
+
+// groupsOf returns the number of groups. A job makes a call to each, so a large cluster has only as many as the data
+// needs. A job on a small cluster makes few calls anyway, and there more groups share the data more evenly.
+func groupsOf(view *catalog.View, dataset *catalog.Dataset) int {
+	newest := newestOf(dataset)
+	groups := min(len(newest.Manifests), mostGroups)
+	if activeNodes(view) <= smallClusterCalls*view.Replicas {
 		return groups
 	}
 	return min(groups, catalog.FirstBuckets<<newest.SizeClass)
@@ -174,7 +177,7 @@ func (c *common) FewHolders(id uint32) int {
 	if dataset == nil {
 		return 0
 	}
-	if p := c.placementOf(view, dataset); p.groups > 1 && 2*p.Holders <= len(view.NodesIn(catalog.Active)) {
+	if p := c.placementOf(view, dataset); p.groups > 1 && 2*p.Holders <= activeNodes(view) {
 		return p.Holders
 	}
 	return 0

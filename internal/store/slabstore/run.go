@@ -153,17 +153,17 @@ func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) 
 
 	each := 1 + r.job.ScratchBytes + int64(r.bufferLength)*circuit.VectorBytes + r.job.Result().Cost().PartialBytes()
 	cores := max(1, min(shared.Cores.Count(), len(r.shifts), int(shared.Patients.LargestTake()/each)))
-	release, err := shared.TakeForScan(ctx, each*int64(cores))
-	if err != nil {
-		return 0, err
-	}
-	defer release()
-	defer r.end()
 	work := scanning.Spread[*worker]{
 		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitterFor(dearest + r.job.FinishingGates()), MostTotals: cores, MeasuresSpeed: true,
 		Typical:  time.Duration(gates/gatesPerMicrosecond) * time.Microsecond / time.Duration(max(1, len(r.shifts))),
 		NewTotal: r.newWorker, Do: r.do, Rest: r.finish,
 	}
+	release, err := shared.TakeForScan(ctx, work.Length(), each*int64(cores))
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	defer r.end()
 	workers, err := work.Run(ctx)
 	for i := 0; i < len(workers) && err == nil; i++ {
 		err = workers[i].err

@@ -1,0 +1,99 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+// A short job never waits behind long ones. So each pool that a job holds while it scans is graded: medium work may
+// fill only a part of it, and long work only a part of that. Each part is a Pool of its own, and work
+// takes the innermost first. Long work thus queues in its own line, and is in nobody else's. See journal/room-for-short-jobs.md.
+
+// Length grades work by an estimate of its time, which follows from public and noisy numbers alone.
+type Length uint8
+
+// The lengths, from the shortest up.
+const (
+	Short Length = iota
+	Medium
+	Long
+)
+
+// The most time on one core that work of these lengths is expected to take.
+const mostShortTime, mostMediumTime = 50 * time.Millisecond, time.Second
+
+// LengthOf grades work that is expected to take one core this long.
+func LengthOf(estimate time.Duration) Length {
+	switch {
+	case estimate <= mostShortTime:
+		return Short
+	case estimate <= mostMediumTime:
+		return Medium
+	}
+	return Long
+}
+
+// newGradedPool is given what all work may hold, and then what that of each further length, or a greater one, may.
+func newGradedPool(capacities ...int64) *Pool {
+	p := NewPool(capacities[0])
+	if len(capacities) > 1 {
+		p.longer = newGradedPool(capacities[1:]...)
+	}
+	return p
+}
+
+// newPoolKeeping returns a graded pool in which each length has some room that no longer work takes.
+func newPoolKeeping(room, capacity int64) *Pool {
+	return newGradedPool(capacity, capacity-room, capacity-2*room)
+}
+
+// IsLarge reports whether an amount is too large for the room that longer work leaves. A pool that is resized must be asked only about 1.
+func (p *Pool) IsLarge(amount int64) bool {
+	return amount > 1 && p.longer != nil && 2*amount > p.capacity-p.longer.capacity
+}
+
+// TakeFor is Take for work of some length. A large amount would
+// hold up its line for as long as longer work lasts. So unless it is free at once, it queues as long work.
+func (p *Pool) TakeFor(ctx context.Context, length Length, amount int64) (*Allotment, error) {
+	if length < Long && p.IsLarge(amount) {
+		if allotment := p.TryTakeFor(ctx, length, amount); allotment != nil {
+			return allotment, nil
+		}
+		length = Long
+	}
+	return p.takeInward(length, amount, func(part *Pool, amount int64) (*Allotment, error) { return part.Take(ctx, amount) })
+}
+
+// TryTakeFor is TryTake for work of some length.
+func (p *Pool) TryTakeFor(ctx context.Context, length Length, amount int64) *Allotment {
+	allotment, _ := p.takeInward(length, amount, func(part *Pool, amount int64) (*Allotment, error) { return part.TryTake(ctx, amount), nil })
+	return allotment
+}
+
+// takeInward takes an amount of each part that work of some length counts in, or of none.
+func (p *Pool) takeInward(length Length, amount int64, take func(*Pool, int64) (*Allotment, error)) (*Allotment, error) {
+	if length == Short || p.longer == nil {
+		return take(p, amount)
+	}
+	inner, err := p.longer.takeInward(length-1, amount, take)
+	if inner == nil {
+		return nil, err
+	}
+	allotment, err := take(p, inner.amount)
+	if allotment == nil {
+		inner.Release()
+		return nil, err
+	}
+	allotment.inner = inner
+	return allotment, nil
+}
+
+// TryLengthen makes an allotment that was taken for short work one for work of some length. It reports whether there was room.
+// Only the allotment's one holder may call it.
+func (h *Allotment) TryLengthen(ctx context.Context, length Length) bool {
+	if length == Short || h.pool.longer == nil || h.inner != nil {
+		return true
+	}
+	h.inner = h.pool.longer.TryTakeFor(ctx, length-1, h.amount)
+	return h.inner != nil
+}
