@@ -18,7 +18,7 @@ const (
 	leastWidth  = leastScansPerCore * testHolders
 )
 
-var cohortJob = Demand{Dataset: 1, Holders: testHolders, Time: mostMediumTime, IsCohort: true}
+var cohortJob = Demand{Dataset: 1, Holders: testHolders, IsCohort: true}
 
 // ushers is a network of nodes with one core, in which each call takes a millisecond.
 type ushers struct {

@@ -19,8 +19,9 @@ const (
 	Long
 )
 
-// The most time on one core that work of these lengths is expected to take.
-const mostShortTime, mostMediumTime = 50 * time.Millisecond, time.Second
+// The most time on one core that work of these lengths is expected to take. Nearly all of the cohort mix is short,
+// since a longer job must be planned before it can be refused.
+const mostShortTime, mostMediumTime = 250 * time.Millisecond, 3 * time.Second
 
 // LengthOf grades work that is expected to take one core this long.
 func LengthOf(estimate time.Duration) Length {

@@ -34,8 +34,8 @@ type datasetWindow struct {
 	width  float64 // guarded by the usher's mutex
 }
 
-// capacities gives medium jobs a window's width, and short ones a quarter more. Long ones get a third, so that they alone don't narrow it.
-func capacities(width int64) []int64 { return []int64{width + width/4, width, width / 3} }
+// capacities keeps a third of a window for each Length. So long jobs alone make no queue that narrows it.
+func capacities(width int64) []int64 { return []int64{width, width - width/3, width / 3} }
 
 type lease struct {
 	place *Allotment
@@ -48,7 +48,7 @@ func newUsher() *usher {
 
 func (u *usher) serve(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
 	var call placeCall
-	if _, err := binary.Decode(append(slices.Clip(payload), byte(Medium)), binary.BigEndian, &call); err != nil {
+	if _, err := binary.Decode(append(slices.Clip(payload), byte(Short)), binary.BigEndian, &call); err != nil {
 		return nil, err
 	}
 	ctx, window := For(ctx, call.User), u.windowFor(call)
