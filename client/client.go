@@ -30,6 +30,7 @@ type Config struct {
 	TLS *tls.Config
 	// RetryFor is how long one call keeps retrying while the cluster is
 	// unreachable or unavailable, and at least until it has asked every node or one has replied.
+	// While most retries fail, all of a client's calls share a few each second.
 	// Zero means 30 seconds; negative, no retries.
 	RetryFor time.Duration
 }
@@ -52,7 +53,8 @@ func New(config Config) (*Client, error) {
 	var client Client
 	client.sender = sender{
 		nodes:    nodes,
-		copies:   new(copyBudget),
+		copies:   new(budget),
+		retries:  new(budget),
 		retryFor: config.RetryFor,
 		transport: &http.Transport{
 			DialContext:         dialer.DialContext,

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -31,11 +30,11 @@ var dialer = &net.Dialer{Timeout: 3 * time.Second}
 // A sender gets a request to the cluster: it picks a node, retries and hedges. It knows no endpoint but /readyz.
 // Its fields never change once it is in use. A copy with another token, or with fewer nodes, shares the connections.
 type sender struct {
-	nodes         *nodes
-	copies        *copyBudget
-	transport     *http.Transport
-	authorization []string
-	retryFor      time.Duration // negative for no retries, and never zero
+	nodes           *nodes
+	copies, retries *budget // of second copies while a node is silent, and of retries after a pause
+	transport       *http.Transport
+	authorization   []string
+	retryFor        time.Duration // negative for no retries, and never zero
 }
 
 // request is one API call. It may reach the cluster more than once, so it must
@@ -103,12 +102,16 @@ func (s *sender) send(ctx context.Context, r request) (_ Reply, err error) {
 	var giveUp time.Time
 	var hopeless error // that no retry can mend
 	var tried []*node
-	pause, began := firstPause, time.Now()
+	if r.hedges == 0 {
+		s.retries.earn()
+	}
+	pauses, began := backoff{budget: s.retries, pause: firstPause}, time.Now()
 	for attempts := 1; ; attempts++ {
 		node, attemptedAt := s.nodes.pickUntried(tried), time.Now()
 		reply, err := attempt(ctx, node, r)
 		switch {
 		case err == nil && r.isDefinite(reply):
+			pauses.succeeded()
 			return reply, nil
 		case ctx.Err() != nil:
 			return Reply{}, context.Cause(ctx)
@@ -146,10 +149,9 @@ func (s *sender) send(ctx context.Context, r request) (_ Reply, err error) {
 		if err != nil && attempts < s.nodes.count() {
 			continue // another node may be well; only a busy or lost cluster earns a pause
 		}
-		if err := sleep(ctx, pause/2+rand.N(pause)); err != nil {
+		if err := pauses.wait(ctx, giveUp); err != nil {
 			return Reply{}, err
 		}
-		pause = min(2*pause, longestPause)
 	}
 }
 

@@ -60,7 +60,8 @@ func OnStepAside(ctx context.Context, stepAside func()) context.Context {
 	return context.WithValue(ctx, stepAsideKey{}, stepAside)
 }
 
-// StepAside says that the context's job may now wait for a build. Only the job's own goroutine may call it.
+// StepAside says that the context's job may now take long, as it waits for a build or its planning has proved long.
+// Only the job's own goroutine may call it.
 func StepAside(ctx context.Context) {
 	if stepAside, isJob := ctx.Value(stepAsideKey{}).(func()); isJob {
 		stepAside()
@@ -189,7 +190,9 @@ func (p *Planning) mayHave(more time.Duration) bool {
 	if p.place == nil {
 		return more <= trivialWork
 	}
-	p.had += more
+	if p.had += more; p.had > mostShortPlanning && p.had-more <= mostShortPlanning {
+		StepAside(p.ctx)
+	}
 	return p.had <= mostShortPlanning || p.place.TryLengthen(p.ctx, Long)
 }
 

@@ -16,7 +16,7 @@ from conftest import Cluster
 
 import ration
 from ration.connections import Connections
-from ration.nodes import Nodes, _Turns
+from ration.nodes import Nodes, _Budget, _Turns
 
 COUNT = "SELECT COUNT(*) FROM visits"
 
@@ -150,6 +150,27 @@ def test_silent_nodes_cost_one_attempts_time_and_not_one_each(monkeypatch: pytes
             now += 0.5
         assert turns.heard >= 3
         assert now < 30 + 60 + 2
+
+
+def test_an_outage_gets_few_retries_and_its_backlog_drains(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr("ration.nodes.time", SimpleNamespace(monotonic=lambda: now))
+    budget, calls, refused, jobs = _Budget(), list[_Turns](), 0, 200
+    for tick in range(jobs + 100):
+        now = tick / 10
+        if tick < jobs:
+            calls.append(_Turns(50, 0, 0, 30, budget))
+        for turns in list(calls):
+            while turns in calls and (node := turns.take()) is not None:
+                turns.heard_from(node)
+                if tick < jobs:
+                    turns.put_off()
+                    refused += 1
+                else:
+                    turns.succeeded()
+                    calls.remove(turns)
+    assert refused < 4 * jobs
+    assert not calls
 
 
 def test_a_reply_that_is_arriving_is_not_hedged(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -18,25 +18,22 @@ func demandOf(dataset uint32, plan *query.Plan, scans time.Duration) admission.D
 // weigh has a job that has just been planned count for what it is, and reserves its memory.
 func (s *Service) weigh(ctx context.Context, p prepared, request *client.Request, t *turn) error {
 	t.demand = demandOf(p.dataset.ID, p.Plan, p.TimeOn(s.Rows.DayRows(p.dataset.ID)))
-	if err := s.weighViews(ctx, p, request, t); err != nil {
-		return err
+	// A job carries its views to its home, so they count as the text that was sent did.
+	hasGrown := p.asked.Views != nil && admission.PlacesFor(len(request.Text)) > 1+admission.PlacesFor(len(p.asked.SQL))
+	if hasGrown {
+		admission.Expanded(ctx, len(request.Text)-len(p.asked.SQL))
+		t.slot.Release()
+	}
+	if hasGrown || t.isAside {
+		if err := t.enterWindow(ctx, s.Admission, len(request.Text)); err != nil {
+			return err
+		}
 	}
 	// Much memory may be free only once long jobs have ended, so the job must not wait for it in a short one's place.
-	if s.Admission.Memory.IsLarge(s.memoryFor(p.Plan)) && !t.slot.TryLengthen(ctx, admission.Long) && !t.stepAside(s.Admission, len(request.Text)) {
+	if s.Admission.Memory.IsLarge(s.memoryFor(p.Plan)) && !t.leaveShortPlace(s.Admission, len(request.Text)) {
 		return admission.ErrTooManyOpen
 	}
 	return s.executor.reserveMemory(ctx, t, p.Plan)
-}
-
-// weighViews has a request count for the views that it carries to its home, as it has for the text that was sent.
-func (s *Service) weighViews(ctx context.Context, p prepared, request *client.Request, t *turn) (err error) {
-	if p.asked.Views == nil || admission.PlacesFor(len(request.Text)) <= 1+admission.PlacesFor(len(p.asked.SQL)) {
-		return nil
-	}
-	admission.Expanded(ctx, len(request.Text)-len(p.asked.SQL))
-	t.slot.Release()
-	t.slot, err = s.Admission.Window(ctx, admission.Short, len(request.Text))
-	return err
 }
 
 // lengthen gives a job that is not short a place and memory of its own length. Only the wait for that place ends with the request.
@@ -45,14 +42,7 @@ func (s *Service) lengthen(asking, deciding context.Context, user *catalog.User,
 	if t.slot.TryLengthen(asking, t.length) && t.memory.TryLengthen(asking, t.length) {
 		return nil
 	}
-	return s.hold(deciding, user, p, request, t, func() error {
-		slot, err := s.Admission.Window(asking, t.length, len(request.Text))
-		if err == nil {
-			t.slot.Release()
-			t.slot, t.isAside = slot, false
-		}
-		return err
-	})
+	return s.hold(deciding, user, p, request, t, func() error { return t.enterWindow(asking, s.Admission, len(request.Text)) })
 }
 
 // planInBackground returns a charged job's plan, once its turn has a place of its length. A job that must wait for that keeps no plan meanwhile.

@@ -83,14 +83,14 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err != nil {
 		return job{}, err
 	}
-	t, admitted := &turn{slot: slot}, time.Now()
+	t, admitted := &turn{slot: slot, ctx: ctx}, time.Now()
 	defer func() {
 		if started.computation == nil {
 			t.end()
 		}
 	}()
 	defer bug.Catch(&err)
-	p, err := s.planner.prepare(ctx, user, request)
+	p, err := s.planner.prepare(admission.OnStepAside(ctx, func() { t.leaveShortPlace(s.Admission, len(request.SQL)) }), user, request)
 	if err == nil && request.MaxCost > 0 && p.Cost > request.MaxCost {
 		err = apitypes.Errorf(http.StatusConflict, "price_changed", "the job now costs rho %s, and not %s: look at its price again", p.Cost, request.MaxCost)
 	}

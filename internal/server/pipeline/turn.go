@@ -51,6 +51,21 @@ func (t *turn) stepAside(node *admission.Controller, requestBytes int) bool {
 	return t.isAside
 }
 
+// enterWindow changes the turn's slot for a place of its length in the node's window.
+func (t *turn) enterWindow(ctx context.Context, node *admission.Controller, requestBytes int) error {
+	slot, err := node.Window(ctx, t.length, requestBytes)
+	if err == nil {
+		t.slot.Release()
+		t.slot, t.isAside = slot, false
+	}
+	return err
+}
+
+// leaveShortPlace is for a job that is about to wait behind long ones. It reports whether there was room elsewhere.
+func (t *turn) leaveShortPlace(node *admission.Controller, requestBytes int) bool {
+	return t.slot.TryLengthen(t.ctx, admission.Long) || t.stepAside(node, requestBytes)
+}
+
 // computed gives back all but the memory of an answer that is still to be stored. So a slow
 // disk lets fewer jobs in only once their answers fill the memory.
 func (t *turn) computed(answerBytes int) {

@@ -30,6 +30,14 @@ _REPLY_SECONDS = 60.0
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 
+# A client's budget for retries. Each call earns a part of one, and each retry that succeeds earns more, so
+# a backlog drains ever faster once the cluster is well. The balance returns towards _SPARE_RETRIES.
+_FREE_RETRIES = 2  # of each call, since the fault may be one node's
+_SPARE_RETRIES = 10
+_RETRIES_PER_CALL = 0.25
+_RETRIES_PER_SUCCESS = 2
+_BUDGET_MEMORY_SECONDS = 3.0
+
 # A node gives this code for a job that is charged, and whose answer is on the way.
 _FINISHING = "finishing"
 # And this one if the ledger has another request under the job's ID.
@@ -70,10 +78,34 @@ class Delivery:
             return self._sent
 
 
+class _Budget:
+    """Bounds the retries of all of a client's calls. In an overload or an outage each adds to the cause."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._earned, self._at = 0.0, time.monotonic()
+
+    def add(self, retries: float) -> bool:
+        """Returns False, and changes nothing, if that would overdraw the budget."""
+        with self._lock:
+            now = time.monotonic()
+            self._earned *= math.exp((self._at - now) / _BUDGET_MEMORY_SECONDS)
+            self._at = now
+            if self._earned + retries < -_SPARE_RETRIES:
+                return False
+            self._earned += retries
+            return True
+
+
 class _Turns:
     """Says which node one call asks next, and when, and when the call gives up."""
 
-    def __init__(self, count: int, first: int, wait_seconds: float, retry_seconds: float) -> None:
+    def __init__(
+        self, count: int, first: int, wait_seconds: float, retry_seconds: float, budget: _Budget | None = None
+    ) -> None:
+        self._budget = budget or _Budget()
+        self._budget.add(_RETRIES_PER_CALL)
+        self._put_off, self._needs_budget = 0, False
         self._count, self._wait_seconds, self._retry_seconds = count, wait_seconds, retry_seconds
         self._order = (turn % count for turn in itertools.count(first))
         self._asked: list[int] = []  # and not yet heard from
@@ -112,6 +144,11 @@ class _Turns:
         """Returns a node if it is time to ask one."""
         if not self._may_ask() or self._seconds_to_ask() > 0:
             return None
+        if self._needs_budget and not self._budget.add(-1):
+            self._untried = 0
+            self._back_off()
+            return None
+        self._needs_budget = False
         node = next(node for node in self._order if node not in self._asked or self._count == 1)
         silence = _HEDGE_SECONDS if self._count > 1 else _BALANCED_SECONDS
         self._next_at = time.monotonic() + self._wait_seconds + silence * 2 ** len(self._asked)
@@ -127,8 +164,21 @@ class _Turns:
         self._next_at = time.monotonic()
         self._retry_until = min(self._retry_until, self._next_at + self._retry_seconds)
         if self.heard % self._count == 0:
-            self._next_at += self._pause * random.uniform(0.5, 1.5)
-            self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
+            self._back_off()
+
+    def _back_off(self) -> None:
+        self._next_at = time.monotonic() + self._pause * random.uniform(0.5, 1.5)
+        self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
+
+    def put_off(self) -> None:
+        """Notes a reply that says to try again."""
+        self._put_off += 1
+        self._needs_budget = self._put_off > _FREE_RETRIES
+
+    def succeeded(self) -> None:
+        """Notes a reply that ends the call."""
+        if self._put_off:
+            self._budget.add(_RETRIES_PER_SUCCESS)
 
     def seconds_to_next(self) -> float | None:
         """Returns how long to wait for a reply before looking again, or None if only a reply can matter."""
@@ -166,7 +216,7 @@ class Nodes:
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._nodes = [Connections(url, tls, headers) for url in checked]
         self._current = random.randrange(len(checked))
-        self._retry_seconds = retry_seconds
+        self._retry_seconds, self._budget = retry_seconds, _Budget()
 
     def send(
         self,
@@ -195,7 +245,7 @@ class Nodes:
                 outcomes.put((node, error))
 
         count, finish_by = len(self._nodes), time.monotonic() + finish_seconds
-        turns = _Turns(count, self._current, wait_seconds, self._retry_seconds)
+        turns = _Turns(count, self._current, wait_seconds, self._retry_seconds, self._budget)
         unreachable = Reason("unreachable", "no node answered")
         stated: Reason | None = None  # a node's own reason says more than a connection error
         hopeless: Reason | None = None  # that no retry can mend
@@ -224,14 +274,18 @@ class Nodes:
                 reply = b""  # so it counts as a gateway's own
             if _is_result(status, reply, of_job=of_job):
                 self._current = node
+                turns.succeeded()
                 return reply
             stated, offer, fields = _failure(status, reply)
             if stated.code == _FINISHING and time.monotonic() < finish_by:
                 turns.start_again()  # the cluster is well, and the answer is paid for
+                continue
             may_pass = status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS
             if may_pass or (of_job and not fields):  # to a job, a gateway's own reply is never final
+                turns.put_off()
                 continue
             self._current = node
+            turns.succeeded()
             is_logged = "id" in fields or stated.code == _ID_REUSED
             if not delivery or is_logged or (fields.get("state") == "refused" and delivery.refuse()):
                 raise RefusedError(stated, offer, is_verdict=is_logged)
