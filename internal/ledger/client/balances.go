@@ -88,11 +88,12 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	return c.check(ctx, user, dataset, request, request.Claim)
 }
 
-// CheckAtHome is Check for only the last run of the request's days. It asks one shard, and finds the same free answers.
-func (c *Client) CheckAtHome(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
-	claim, run := request.Claim, request.Claim.Days.Last.Run().Days()
-	if claim.Days = claim.Days.Intersect(run); claim.IsWide() {
-		claim.Wide.Days = claim.Wide.Days.Intersect(run)
+// CheckLastDay is Check for only the last of the request's days, and for a wide charge its two neighbours.
+// It asks the home and at most one more shard, and finds the same free answers.
+func (c *Client) CheckLastDay(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
+	claim, last := request.Claim, request.Claim.Days.Last
+	if claim.Days.First = last; claim.IsWide() {
+		claim.Wide.Days = day.Range{First: last - 1, Last: last + 1}
 	}
 	return c.check(ctx, user, dataset, request, claim)
 }

@@ -95,8 +95,8 @@ func (s *Service) hold(ctx context.Context, user *catalog.User, p prepared, requ
 	return s.executor.reserveMemory(ctx, t, p.Plan)
 }
 
-// isAboutToPay is false for a retry, for a job that an earlier answer serves, and for one that its newest days would keep waiting
-// or refuse. It asks only the job's home, since in an overload most jobs come here.
+// isAboutToPay is false for a retry, for a job that an earlier answer serves, and for one that its last day would keep waiting
+// or refuse. It spares the other days' shards, since in an overload most jobs come here.
 func (s *Service) isAboutToPay(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (bool, error) {
 	if request.ReuseOnly || request.AwaitsFree {
 		return false, nil
@@ -104,7 +104,7 @@ func (s *Service) isAboutToPay(ctx context.Context, user *catalog.User, p prepar
 	if earlier, err := s.Ledger.Earlier(ctx, user, request, nil); earlier != nil || err != nil {
 		return false, err
 	}
-	prospect, err := s.Ledger.CheckAtHome(ctx, user, p.dataset, request)
+	prospect, err := s.Ledger.CheckLastDay(ctx, user, p.dataset, request)
 	if err != nil {
 		return false, nil //nolint:nilerr // its home decides what becomes of a job whose shards are out of reach
 	}

@@ -42,6 +42,7 @@ func (s *Service) lengthen(asking, deciding context.Context, user *catalog.User,
 	if t.slot.TryLengthen(asking, t.length) && t.memory.TryLengthen(asking, t.length) {
 		return nil
 	}
+	t.stepAside(s.Admission, len(request.Text)) // even if it is not held, since it may yet be charged
 	return s.hold(deciding, user, p, request, t, func() error { return t.enterWindow(asking, s.Admission, len(request.Text)) })
 }
 
