@@ -216,6 +216,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Admission and overload](overload.md)
 - [One window in place of many controls](window.md)
 - [One window for the cohort jobs of all nodes](cluster-window.md)
+- [Room for short jobs, and one rule for overload](room-for-short-jobs.md)
 - [A zone's loss and return, under cohort jobs](a-zone-returns.md)
 - [Heavy and light users on one node](neighbours.md)
 - [The hot leader's one core](hot-leader.md)
