@@ -33,10 +33,14 @@ func runWith(how methods, tables []*schema.Schema, p *cohort.Program, layout *sl
 	if err != nil {
 		return nil, err
 	}
-	job, err := planned.compile([][]int{slabs[0].Heights}, roomy)
+	job, err := planned.compile([][]int{slabs[0].Heights}, roomy, nil)
 	if err != nil {
 		return nil, err
 	}
+	return run(job, slabs)
+}
+
+func run(job *Job, slabs []slab.Slab) (*scan.Partial, error) {
 	var totals circuit.Totals
 	machine, partial := circuit.NewMachine(circuit.Available()[0]), job.Result().NewPartial()
 	if err := job.Run(machine, slabs, &totals); err != nil {
