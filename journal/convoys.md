@@ -162,6 +162,16 @@ So [a stray row](failing-rows.md#a-second-reading) is slower on Zen 3 than on Ze
 Checking the new limits against stored jobs showed one more fault. A job that release 0.3.0 had priced could be finished on segments, whose shift can be larger, with only 64 µs of jitter.
 An unfiltered count at ρ = 10⁻⁶ then lost 9 × 10⁻⁸ where it had paid 3. It now gets the jitter that its own price buys.
 
+## Fuller convoys
+
+A further convoy of a class used to leave whenever there were fewer convoys than cores. Jobs in lanes are in no convoy, so on a full node most plain scans still rode alone.
+It now leaves only if no work waits for a core, or if its first rider has waited for 100 ms. A class with no convoy under way gets one at once, as before.
+
+Point 1 still holds. Whether work waits for a core is what any request can see by asking for one, and it changes only at pauses, which come alike in rows and in delays. The riders are still settled before any reads a row.
+
+[An earlier trial](steady-scatters.md#fuller-convoys-which-are-not-kept) saw one job wait for 21 s. By reading, a convoy queues as one of its users, and that user's later, shorter work may pass it for 100 times its length.
+That is 21 s for a convoy of 210 ms, and with one convoy to a class every other user's scans wait behind it. The limit of 100 ms is for that case. It is looked at whenever a scan arrives or a convoy ends.
+
 ## Not built
 
 | Idea | Why not |

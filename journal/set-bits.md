@@ -9,6 +9,7 @@ In lanes no instruction or address follows a row. But set bits slow a processor 
 
 Take the effect to add up over lanes. One lane then moves a slab by 0.7%/512 of its time. One more patient takes a lane, and moves at most one patient of each lower class to a lower slab. Heights fall by 1.5 from class to class,
 so that is at most three times the tallest lane's. At 4 ns a gate, **the shift is *d* = 0.164 ns for every 1,000 gates of the dearest class's circuit.** That is 20 to 1,200 ns in the cohort mix.
+Heights don't always fall so fast, so a node [adds up its tiers' gates](bugs/lanes-moved.md), and takes its jitter for a third of that sum.
 It is for a whole patient, however many days they have, since one row can change the bits of a whole lane. It follows from the public classes, and from no shape.
 
 ## Paying on all days is too dear
