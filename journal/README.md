@@ -34,6 +34,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [The shape of a bucket's slabs](shapes.md)
 - [The price of time in lanes](set-bits.md)
 - [Shorter delays at the same price](steady-scatters.md)
+- [One fence for sixteen rows](bunched-scatters.md)
 - [Even scans](even-scans.md)
 - [Marks: reading fewer planes in lanes](marks.md)
 - [Scans on every core of a small machine](cores-for-scans.md)

@@ -74,8 +74,9 @@ type kernels struct {
 	scatterMoments func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 
 	// fenced has the scatters' steady twins, or is nil. isSteady says that those have taken their place.
-	fenced   *scatters
-	isSteady bool
+	// isBunched says that counts have one fence for several rows: see [scan.Scan.IsBunched].
+	fenced              *scatters
+	isSteady, isBunched bool
 	// isEven has a program count by pairs if it can, and work on whole tiles: see even.go.
 	isEven bool
 

@@ -66,7 +66,7 @@ var avx2 = kernels{
 	costs:          costs{gate: 28, quad: 20, quadRow: 85, runs: 550, runPlane: 200, scatterCounts: 3900, scatterSums: 6500, scatterMoments: 7800, page: 500, laneByte: 650},
 }
 
-var fencedAVX2 = scatters{counts: steadyCountsBMI2, sums: steadySumsBMI2, moments: steadyMomentsAVX2}
+var fencedAVX2 = scatters{counts: steadyCountsBMI2, bunchedCounts: bunchedCountsAVX2, sums: steadySumsBMI2, moments: steadyMomentsAVX2}
 
 // padToBytes copies planes, adds zeros up to a multiple of 8, and returns that multiple.
 func padToBytes(padded *[32]*vector, planes []*vector) int {
@@ -163,6 +163,9 @@ func scatterMomentsAVX2(table []uint64, slots, values []uint32, p *packing, ahea
 
 //go:noescape
 func steadyCountsBMI2(table, lanes []uint32, p *packing, ahead []*vector)
+
+//go:noescape
+func bunchedCountsAVX2(table, lanes []uint32, p *packing, ahead []*vector)
 
 //go:noescape
 func steadySumsBMI2(table []uint64, slots, values []uint32, p *packing, ahead []*vector)

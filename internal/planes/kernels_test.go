@@ -128,6 +128,9 @@ func TestWeighRows(t *testing.T) {
 func TestScatters(t *testing.T) {
 	const slotCount, stride = 16, 40
 	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		if k.fenced != nil && random.IntN(2) == 0 {
+			k = k.steady(1, random.IntN(2) == 0)
+		}
 		p := &packing{slotShift: random.UintN(28), codeBits: 1 + random.UintN(24), countShift: 44, copyStride: stride * random.UintN(2)}
 		var lanes, slots, values []uint32
 		var wantCounts [stride]uint32

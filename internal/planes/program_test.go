@@ -129,7 +129,7 @@ func everyPlan() (all []*kernels) {
 			all = append(all, &biased)
 		}
 		if all = append(all, k.even()); k.fenced != nil {
-			all = append(all, k.steady(0), k.steady(1))
+			all = append(all, k.steady(0, false), k.steady(1, false), k.steady(0, true))
 		}
 	}
 	return all

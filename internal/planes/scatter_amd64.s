@@ -143,6 +143,63 @@ TEXT ·steadyCountsBMI2(SB), NOSPLIT, $0-80
 	UNPACK_COUNTS
 	EACH_FOUR(FOUR_STEADY_COUNTS)
 
+// MATCH counts one lane in each of 16 lanes that has its slot, if its lowest bit is set. Y0 and Y1 have
+// the 16 with that bit set, and Y2 and Y3 their counts.
+#define MATCH(at) \
+	VPBROADCASTD at(SI), Y4; \
+	VPCMPEQD     Y4, Y0, Y5; \
+	VPCMPEQD     Y4, Y1, Y4; \
+	VPSUBD       Y5, Y2, Y2; \
+	VPSUBD       Y4, Y3, Y3
+
+#define SLOT(at) MOVL at(SI), AX; SHRL $1, AX
+#define MATCH_FOUR(at) MATCH(at); MATCH(at+4); MATCH(at+8); MATCH(at+12)
+
+#define READ_FOUR(at, X) \
+	SLOT(at);    VMOVD   (DI)(AX*4), X; \
+	SLOT(at+4);  VPINSRD $1, (DI)(AX*4), X, X; \
+	SLOT(at+8);  VPINSRD $2, (DI)(AX*4), X, X; \
+	SLOT(at+12); VPINSRD $3, (DI)(AX*4), X, X
+
+#define WRITE_FOUR(at, X, counts) \
+	VPADDD       counts, X, X; \
+	SLOT(at);    VMOVD   X, (DI)(AX*4); \
+	SLOT(at+4);  VPEXTRD $1, X, (DI)(AX*4); \
+	SLOT(at+8);  VPEXTRD $2, X, (DI)(AX*4); \
+	SLOT(at+12); VPEXTRD $3, X, (DI)(AX*4)
+
+// func bunchedCountsAVX2(table, lanes []uint32, p *packing, ahead []*vector)
+//
+// It reads the slots of 16 lanes before it writes any, and then waits. Lanes of one slot all write its whole sum.
+// It uses the table's first copy, and fetches nothing ahead.
+TEXT ·bunchedCountsAVX2(SB), NOSPLIT, $0-80
+	MOVQ     table_base+0(FP), DI
+	MOVQ     lanes_base+24(FP), SI
+	MOVQ     lanes_len+32(FP), CX
+	LEAQ     (SI)(CX*4), CX
+	VPCMPEQD Y15, Y15, Y15
+	VPSRLD   $31, Y15, Y15
+
+bunch:
+	CMPQ SI, CX
+	JEQ  done
+	READ_FOUR(0, X6); READ_FOUR(16, X7); READ_FOUR(32, X8); READ_FOUR(48, X9)
+	VPOR  (SI), Y15, Y0
+	VPOR  32(SI), Y15, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	MATCH_FOUR(0); MATCH_FOUR(16); MATCH_FOUR(32); MATCH_FOUR(48)
+	VEXTRACTI128 $1, Y2, X4
+	VEXTRACTI128 $1, Y3, X5
+	WRITE_FOUR(0, X6, X2); WRITE_FOUR(16, X7, X4); WRITE_FOUR(32, X8, X3); WRITE_FOUR(48, X9, X5)
+	LFENCE
+	ADDQ $64, SI
+	JMP  bunch
+
+done:
+	VZEROUPPER
+	RET
+
 #define STEADY_SUM(at) SUM(at); LFENCE
 #define FOUR_STEADY_SUMS(at) FOUR(STEADY_SUM, at)
 

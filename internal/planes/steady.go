@@ -4,12 +4,12 @@ import "ration/internal/scan"
 
 // scatters are the loops that add rows to their slots. See [kernels].
 type scatters struct {
-	counts        func(table, lanes []uint32, p *packing, ahead []*vector)
-	sums, moments func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
+	counts, bunchedCounts func(table, lanes []uint32, p *packing, ahead []*vector)
+	sums, moments         func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 }
 
-// warmBatches is how many batches of a steady scatter read its whole table once.
-const warmBatches = 32
+// A steady scatter reads its whole table once in so many batches. Bunched ones are four times as quick.
+const warmBatches, warmBunchedBatches = 32, 128
 
 // NewSteadyScanner returns a scanner that no stray row can upset: see [scan.Checked.JitterShare].
 // It returns nil if the scan or the processor doesn't allow that.
@@ -18,25 +18,32 @@ func NewSteadyScanner(checked *scan.Checked) *Scanner {
 		return nil
 	}
 	s := NewScanner(checked)
-	s.kernels = fastest.steady(checked.PassingShare())
+	s.kernels = fastest.steady(checked.PassingShare(), checked.Scan.IsBunched())
 	return s
 }
 
 // steady returns kernels that have only steady scatters, for a scan in which some share of the rows is likely to pass.
-func (k *kernels) steady(passing float64) *kernels {
+func (k *kernels) steady(passing float64, isBunched bool) *kernels {
 	steady := *k
 	steady.scatterCounts, steady.scatterSums, steady.scatterMoments = k.fenced.counts, k.fenced.sums, k.fenced.moments
-	steady.isSteady, steady.costs.fences = true, int(float64(tileRows*scan.SteadyRowTime)*passing)
+	if steady.isSteady, steady.isBunched = true, isBunched; isBunched {
+		steady.scatterCounts = k.fenced.bunchedCounts
+	}
+	steady.costs.fences = int(float64(tileRows*scan.SteadyRowTime(isBunched)) * passing)
 	return &steady
 }
 
 // scatterSteadily keeps the table warm as it goes, since a tile may take long enough for it to cool.
 func (s *scatterCounter) scatterSteadily(t *totals, slots, values []uint32, ahead []*vector) {
+	batches := warmBatches
+	if s.kernels.isBunched {
+		batches = warmBunchedBatches
+	}
 	for first := 0; first < len(slots); first += fetchRows {
-		t.keepPartWarm(t.words, warmBatches)
+		t.keepPartWarm(t.words, batches)
 		fetched := min(1, len(ahead))
 		s.scatterAtOnce(t, slots[first:][:fetchRows], values[first:], ahead[:fetched])
 		ahead = ahead[fetched:]
-		t.Worked(fetchRows * int(scan.SteadyRowTime))
+		t.Worked(fetchRows * int(scan.SteadyRowTime(s.kernels.isBunched)))
 	}
 }

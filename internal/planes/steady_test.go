@@ -12,7 +12,7 @@ func TestASteadyScanCountsOnlyByPairsOrByFencedScattersInWarmTables(t *testing.T
 		t.Skip("this processor has no steady scatters")
 	}
 	const mostTableBytes, slackBytes = 512 << 10, 8 << 10 // for each table's gaps and queue
-	scatters := 0
+	scatters, bunched := 0, 0
 	for seed := range 20 * *seeds {
 		m := scantest.NewMaker(seed)
 		spec, shape := m.Scan(), ShapeOf(m.Table)
@@ -28,6 +28,11 @@ func TestASteadyScanCountsOnlyByPairsOrByFencedScattersInWarmTables(t *testing.T
 				if scatters, bytes = scatters+1, bytes+8*counter.size().words-slackBytes; !counter.kernels.isSteady || !program.warm {
 					t.Errorf("seed %d: a scatter has no fences, or a cold table", seed)
 				}
+				if spec.IsBunched() {
+					if bunched++; !counter.kernels.isBunched || !counter.onlyCounts() || !counter.isQueued {
+						t.Errorf("seed %d: a scatter pays as a bunched one, but has other fences or no queue", seed)
+					}
+				}
 			default:
 				t.Errorf("seed %d: it counts by %T", seed, counter)
 			}
@@ -36,7 +41,7 @@ func TestASteadyScanCountsOnlyByPairsOrByFencedScattersInWarmTables(t *testing.T
 			t.Errorf("seed %d: its tables take %d bytes", seed, bytes)
 		}
 	}
-	if scatters == 0 {
-		t.Error("no scan had a steady scatter")
+	if scatters == bunched || bunched == 0 {
+		t.Errorf("of %d steady scatters, %d were bunched", scatters, bunched)
 	}
 }

@@ -10,13 +10,28 @@ import (
 // A steady scan has a fence after each row that it scatters. That is slow, but no row can stray, so its
 // delay is far shorter. It is a node's own choice, and changes no price. See journal/steady-scatters.md.
 const (
-	// SteadyRowTime is about what such a row takes, and steadyShift is the most, with keeping its table warm.
-	SteadyRowTime, steadyShift = 9 * time.Nanosecond, 25 * time.Nanosecond
+	// steadyRowTime is about what such a row takes, and steadyShift is the most, with keeping its table warm.
+	steadyRowTime, steadyShift = 9 * time.Nanosecond, 25 * time.Nanosecond
+	// These are the same for a scan that IsBunched.
+	bunchedRowTime, bunchedShift = 2 * time.Nanosecond, 12 * time.Nanosecond
 	// mostSteadyBytes is for the tables, which are kept warm. Over mostWarmBytes, that may be in the shared cache.
 	mostSteadyBytes = 512 << 10
 	// A row's share of so many pairs takes about a nanosecond, up to mostLikelyPairs.
 	pairsPerNanosecond, mostLikelyPairs = 1000, 2048
 )
+
+// IsBunched reports whether the scan, if it is steady, has one fence for 16 rows. See journal/bunched-scatters.md.
+func (s *Scan) IsBunched() bool {
+	return s.Where != nil && !slices.ContainsFunc(s.Measures, func(m Measure) bool { return m.Kind != Count && m.Kind != Histogram })
+}
+
+// SteadyRowTime is about what a row of a steady scatter takes.
+func SteadyRowTime(isBunched bool) time.Duration {
+	if isBunched {
+		return bunchedRowTime
+	}
+	return steadyRowTime
+}
 
 // MayBeSteady reports whether the scan has a stray row to avoid, and only measures that a steady scan can add up.
 func (c *Checked) MayBeSteady() bool {
@@ -57,7 +72,7 @@ func (c *Checked) MayBeEven() bool {
 
 // SteadyTime estimates what a steady scan of so many rows takes for its measures.
 func (c *Checked) SteadyTime(rows int64) time.Duration {
-	fenced, total := float64(SteadyRowTime)*c.PassingShare(), 0.0
+	fenced, total := float64(SteadyRowTime(c.Scan.IsBunched()))*c.PassingShare(), 0.0
 	for i := range c.Scan.Measures {
 		m := &c.Scan.Measures[i]
 		pairs := c.mostSlots(c.Scan, m)
@@ -94,8 +109,12 @@ func (c *Checked) PassingShare() float64 {
 
 // steadyAccess is what one measure of a steady scan adds to a row's shift.
 func (d Domains) steadyAccess(s *Scan) time.Duration {
-	if d.KeepsWarm(s) {
-		return steadyShift
+	shift := steadyShift
+	if s.IsBunched() {
+		shift = bunchedShift
 	}
-	return steadyShift + sharedCacheShift
+	if d.KeepsWarm(s) {
+		return shift
+	}
+	return shift + sharedCacheShift
 }
