@@ -10,8 +10,8 @@ import (
 )
 
 // Convoys gathers work that is cheaper when it is done together. A convoy is some waiting items of
-// one class, which share one turn on a core. It leaves as soon as there are fewer convoys than
-// cores, or none of its class. So items gather only while the cores are busy.
+// one class, which share one turn on a core. It leaves if none of its class is under way, or if there are
+// fewer convoys than cores and no work waits for one. So items gather only while the cores are busy.
 //
 // Nothing that a caller can see follows from the time that one item takes. journal/convoys.md relies on that.
 type Convoys[Item any] struct {
@@ -24,7 +24,11 @@ type Convoys[Item any] struct {
 	underWay []int          // the class of each convoy
 }
 
+// An item that has waited so long no longer lets busy cores hold it back. The convoy before it may be one that others keep passing.
+const boardingPatience = 100 * time.Millisecond
+
 type rider[Item any] struct {
+	arrived  time.Time
 	item     Item
 	class    int
 	user     *coreUser
@@ -47,7 +51,7 @@ func (c *Convoys[Item]) Ride(ctx context.Context, class int, estimate time.Durat
 		return 0, err
 	}
 	c.mutex.Lock()
-	c.waiting = append(c.waiting, r)
+	r.arrived, c.waiting = time.Now(), append(c.waiting, r)
 	c.dispatch()
 	c.mutex.Unlock()
 
@@ -71,7 +75,8 @@ func (c *Convoys[Item]) Ride(ctx context.Context, class int, estimate time.Durat
 func (c *Convoys[Item]) dispatch() {
 	for {
 		first := slices.IndexFunc(c.waiting, func(r *rider[Item]) bool {
-			return len(c.underWay) < c.cores.count || !slices.Contains(c.underWay, r.class)
+			hasRoom := len(c.underWay) < c.cores.count && (!c.cores.Contended() || time.Since(r.arrived) >= boardingPatience)
+			return hasRoom || !slices.Contains(c.underWay, r.class)
 		})
 		if first < 0 {
 			return

@@ -90,6 +90,30 @@ func TestUsersTakeAConvoysSeatsInTurnAndNobodyWaitsForAnotherClass(t *testing.T)
 	})
 }
 
+func TestItemsGatherWhileWorkWaitsForACoreButNotForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStation(t)
+		s.cores = NewCores(3)
+		s.send(1, 0, "a")
+		defer close(s.expect("a").end)
+		s.send(1, 0, "b")
+		defer close(s.expect("b").end)
+		for range 4 {
+			go func() {
+				if turn := s.cores.Turn(t.Context()); turn.Yield(time.Second) == nil {
+					<-t.Context().Done()
+					turn.End()
+				}
+			}()
+		}
+		synctest.Wait()
+		s.send(1, 0, "c")
+		time.Sleep(boardingPatience)
+		s.send(2, 0, "d")
+		close(s.expect("c", "d").end)
+	})
+}
+
 func TestASeatedRiderReturnsOnlyWithItsConvoyWhichStopsWhenAllHaveGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStation(t)
