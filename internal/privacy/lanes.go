@@ -17,7 +17,7 @@ const (
 	// NominalGates is the size of the circuit that the jitter of PriceInLanes is for.
 	NominalGates = 1 << 20
 	// A slab of worst patients takes this much longer. One patient has one of its lanes, and moves
-	// others to lower slabs, which adds up to lanesMoved of the tallest.
+	// others to lower slabs. A jitter is for lanesMoved lanes of its circuit: see MovedGates.
 	slowdown, slabLanes, lanesMoved = 0.007, 512, 3
 	// A job on fewer days pays more for the same jitter, since it also shows the patients of all other days.
 	fullPriceDays = 365
@@ -27,6 +27,10 @@ const (
 	// Under a large cap, a small price stays at most mostAmple, and a negligible one at most mostLeast.
 	mostAmple, mostLeast = One / 4_000_000, One / 1_000_000_000
 )
+
+// MovedGates returns the size of the circuit whose jitter hides a patient, who can change one lane in one slab of each tier.
+// It takes the gates of one slab of each tier, added up, and those that finish the totals.
+func MovedGates(ofTiers, finishing int64) int64 { return (ofTiers+lanesMoved-1)/lanesMoved + finishing }
 
 // PriceInLanes is Exposure.Price for a job in lanes that reads so many days.
 func PriceInLanes(limit Cap, dayCap Rho, breadth float64, days int) TimePrice {

@@ -53,7 +53,7 @@ type Scan struct {
 // InLanes reports whether the scan's program must run in lanes.
 func (s *Scan) InLanes() bool { return s.Gates > 0 }
 
-// JitterFor returns the jitter of a scan in lanes whose dearest circuit has so many gates. A patient's shift is in proportion to those.
+// JitterFor returns the jitter of a scan in lanes for a circuit of so many gates. A patient's shift is in proportion to those.
 func (s *Scan) JitterFor(gates int64) time.Duration {
 	return time.Duration(math.Ceil(float64(s.Jitter) * float64(gates) / float64(s.Gates)))
 }

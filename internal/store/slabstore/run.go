@@ -15,6 +15,7 @@ import (
 	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/compiled"
 	"ration/internal/lanes/slab"
+	"ration/internal/privacy"
 	"ration/internal/scan"
 	"ration/internal/schema"
 	"ration/internal/store/scanning"
@@ -133,9 +134,9 @@ type worker struct {
 	err     error
 }
 
-// run takes its jitter from the gates of its dearest slab. Those leave out the marks that are made, all of which it holds before it begins.
+// run takes its jitter from the gates of one slab of each tier. Those leave out the marks that are made, all of which it holds before it begins.
 func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) time.Duration) (worked time.Duration, _ error) {
-	shared := r.store.config.Admission
+	shared, ofTiers := r.store.config.Admission, int64(0)
 	for _, set := range sets {
 		marks, unmade := r.takeMarks(ctx, set)
 		defer r.giveBack(marks)
@@ -144,17 +145,19 @@ func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) 
 			return 0, err
 		}
 		defer r.addShifts(set, marks, markers)()
+		ofTiers = max(ofTiers, r.gatesOfTiers(set, markers)) // since a patient is in one set
 	}
-	gates, dearest := r.job.FinishingGates(), int64(0)
+	gates := r.job.FinishingGates()
 	for _, one := range r.shifts {
-		gates, dearest = gates+one.gates, max(dearest, one.gates/int64(one.end-one.first))
+		gates += one.gates
 	}
 	slices.SortStableFunc(r.shifts, func(a, b shift) int { return cmp.Compare(b.gates/shiftGates, a.gates/shiftGates) }) // so that the cores end together
 
 	each := 1 + r.job.ScratchBytes + int64(r.bufferLength)*circuit.VectorBytes + r.job.Result().Cost().PartialBytes()
 	cores := max(1, min(shared.Cores.Count(), len(r.shifts), int(shared.Patients.LargestTake()/each)))
 	work := scanning.Spread[*worker]{
-		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), Jitter: jitterFor(dearest + r.job.FinishingGates()), MostTotals: cores, MeasuresSpeed: true,
+		Cores: shared.Cores, Progress: r.store.config.Progress, Pieces: len(r.shifts), MostTotals: cores, MeasuresSpeed: true,
+		Jitter:   jitterFor(privacy.MovedGates(ofTiers, r.job.FinishingGates())),
 		Typical:  time.Duration(gates/gatesPerMicrosecond) * time.Microsecond / time.Duration(max(1, len(r.shifts))),
 		NewTotal: r.newWorker, Do: r.do, Rest: r.finish,
 	}
@@ -170,6 +173,13 @@ func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) 
 	}
 	r.hasRun = err == nil
 	return work.Worked, err
+}
+
+func (r *run) gatesOfTiers(set *Set, markers []lanes.Marker) (gates int64) {
+	for i, tier := range set.shape {
+		gates += r.job.GatesWith(tier.Heights, markers[i])
+	}
+	return gates
 }
 
 // takeMarks returns the job's marks in a set, and the positions of those that it must make.

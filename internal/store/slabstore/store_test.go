@@ -159,6 +159,28 @@ func TestBothEnginesAgreeWhereverSlabsAreKept(t *testing.T) {
 	}
 }
 
+// On a short range, the tall tiers are equally dear.
+func TestTheJitterCoversOneLaneOfEveryTier(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1<<30)
+	set := must(acquire(t, s, healthOrder(State{}, twoYears)))
+	defer s.Release(set)
+	const sql = "SELECT COUNT(*) FROM (SELECT MAX(visit_date) - MIN(visit_date) AS span FROM visits GROUP BY patient_id) t WHERE span > 1"
+	plan := must(query.Prepare(must(query.Parse(sql)), health, day.Range{First: twoYears.Last - 2, Last: twoYears.Last}, privacy.Ask{Rho: "0.001"}))
+	r := &run{store: s, job: must(s.compile(t.Context(), jobOf(plan.Program), []*Set{set})), result: must(plan.Program.Result()).NewPartial()}
+	var hidden, moved int64
+	must(r.run(t.Context(), []*Set{set}, func(gates int64) time.Duration {
+		hidden = 3 * gates
+		return 0
+	}))
+	for _, tier := range set.shape {
+		moved += r.job.GatesOf(tier.Heights)
+	}
+	if moved += 3 * r.job.FinishingGates(); hidden < moved || hidden > moved+2 {
+		t.Errorf("the jitter hides one lane of %d gates, and a patient can change one of %d", hidden, moved)
+	}
+}
+
 func TestABuildReadsOnlyTheSegmentsThatAnEarlierSetLacks(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, 1<<30)
@@ -311,19 +333,23 @@ func TestTheSecondJobKeepsItsMarksUnlessItFailsAndTheyGoWithTheirSet(t *testing.
 	}
 }
 
-func TestAJobsJitterIsForItsQuoteUnlessItFindsMarks(t *testing.T) {
+func TestAJobsJitterIsForAllOfItsGatesUnlessItFindsMarks(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, 1<<30)
 	sets, program := []*Set{must(acquire(t, s, healthOrder(State{}, twoYears)))}, mix()["criteria"]
 	compiled, gates := must(s.compile(t.Context(), jobOf(program), sets)), []int64(nil)
 	for range 3 {
-		must((&run{store: s, job: compiled, result: compiled.Result().NewPartial()}).run(t.Context(), sets, func(dearest int64) time.Duration {
-			gates = append(gates, dearest)
+		must((&run{store: s, job: compiled, result: compiled.Result().NewPartial()}).run(t.Context(), sets, func(moved int64) time.Duration {
+			gates = append(gates, moved)
 			return 0
 		}))
 	}
-	withMarks := compiled.GatesWith(sets[0].shape[0].Heights, lanes.Marker{}) + compiled.FinishingGates()
-	if want := []int64{compiled.Gates, compiled.Gates, withMarks}; !slices.Equal(gates, want) || withMarks >= compiled.Gates {
+	var making, finding int64
+	for _, tier := range sets[0].shape {
+		making, finding = making+compiled.GatesOf(tier.Heights), finding+compiled.GatesWith(tier.Heights, lanes.Marker{})
+	}
+	all, withMarks := privacy.MovedGates(making, compiled.FinishingGates()), privacy.MovedGates(finding, compiled.FinishingGates())
+	if want := []int64{all, all, withMarks}; !slices.Equal(gates, want) || withMarks >= all {
 		t.Errorf("three jobs have the jitters of %v gates, want %v", gates, want)
 	}
 }
