@@ -23,6 +23,9 @@ const (
 	// flushInterval bounds how long a quiet node goes without trimming its log. The first flushes
 	// come sooner, or a node that is restarted again and again would replay a longer log each time.
 	firstFlushInterval, flushInterval = 5 * time.Second, time.Minute
+	// A restart applies again all that the last flush did not cover. So a savepoint
+	// is flushed at once if the groups have together worked for mostReplay since then.
+	mostReplay = 500 * time.Millisecond
 )
 
 var errClosed = errors.New("the node is shutting down")
@@ -35,6 +38,7 @@ type session struct {
 	db   *store.DB
 	node *core.Node
 
+	worked   atomic.Int64 // nanoseconds, by the groups since the last flush
 	scrubbed atomic.Bool
 	losses   uint64 // of time, by the machine, before the session began
 
@@ -136,7 +140,9 @@ func (s *session) Wake(group GroupID) {
 			s.wakes[group] = wake
 			s.tasks.Go(func() {
 				for s.await(wake) {
-					s.node.Run(group, time.Now())
+					began := time.Now()
+					s.node.Run(group, began)
+					s.worked.Add(int64(time.Since(began)))
 				}
 			})
 		}
@@ -202,15 +208,27 @@ func (s *session) syncLog() {
 	}
 }
 
-func (s *session) trimLog() {
-	for pause := firstFlushInterval; ; pause = min(2*pause, flushInterval) {
+// awaitFlush returns true when the stores should be flushed, which is after a pause at the latest, or false when the session ends.
+func (s *session) awaitFlush(pause time.Duration) bool {
+	for late := time.After(pause); ; {
 		select {
+		case <-s.db.Commits():
+			if time.Duration(s.worked.Load()) < mostReplay {
+				continue
+			}
 		case <-s.trimDue:
-		case <-time.After(pause):
+		case <-late:
 		case <-s.ctx.Done():
-			return
+			return false
 		}
+		return true
+	}
+}
+
+func (s *session) trimLog() {
+	for pause := firstFlushInterval; s.awaitFlush(pause); pause = min(2*pause, flushInterval) {
 		s.dropAbandoned()
+		s.worked.Store(0)
 		durable, err := s.db.Flush(s.ctx.Done())
 		if err == nil {
 			err = s.log.Trim(durable)

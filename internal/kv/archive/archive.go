@@ -103,9 +103,17 @@ func (a *Archive) Find(key []byte) (value []byte, page uint64) {
 }
 
 // All yields the values of a key in the order that they were added.
-func (a *Archive) All(key []byte) iter.Seq[[]byte] {
+func (a *Archive) All(key []byte) iter.Seq[[]byte] { return a.Since(key, 0) }
+
+// End returns a place that is after every value so far, and not after any that is added later.
+func (a *Archive) End() uint64 { return a.pages<<offsetBits | uint64(min(len(a.page), pageBytes)) }
+
+// Since is All for the values that were added after End returned a place.
+func (a *Archive) Since(key []byte, end uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for _, place := range a.index.find(a.hash(key)) {
+		places := a.index.find(a.hash(key))
+		earlier, _ := slices.BinarySearch(places, end)
+		for _, place := range places[earlier:] {
 			if value := a.valueAt(place, key); value != nil && !yield(value) {
 				return
 			}

@@ -16,11 +16,12 @@ func TestOnlyTheLastOfferUnderAKeyCountsAsRepeated(t *testing.T) {
 		offered accuracy
 		repeats bool
 	}{{"a", gaussian, false}, {"a", gaussian, true}, {"b", gaussian, false}, {"a", laplace, false}, {"a", gaussian, false}, {"b", gaussian, true}} {
-		if got := known.repeats([]byte(step.key), step.offered, 0, 0); got != step.repeats {
+		if _, got := known.note([]byte(step.key), step.offered, 0, 0); got != step.repeats {
 			t.Errorf("offer %d: repeats is %v", i, got)
 		}
 	}
-	if known.repeats([]byte("a"), gaussian, 7, 0) || known.repeats([]byte("b"), gaussian, 0, 7) {
+	_, afterErasure := known.note([]byte("a"), gaussian, 7, 0)
+	if _, afterFork := known.note([]byte("b"), gaussian, 0, 7); afterErasure || afterFork {
 		t.Error("an offer repeats one from before an erasure or a fork")
 	}
 }
@@ -28,7 +29,7 @@ func TestOnlyTheLastOfferUnderAKeyCountsAsRepeated(t *testing.T) {
 func TestAFullListOfOffersForgetsOneAtATime(t *testing.T) {
 	known := offers{}
 	for i := range uint32(mostOffers + 100) {
-		known.repeats(binary.BigEndian.AppendUint32(nil, i), accuracy{cost: 1}, 0, 0)
+		known.note(binary.BigEndian.AppendUint32(nil, i), accuracy{cost: 1}, 0, 0)
 	}
 	if len(known) != mostOffers {
 		t.Errorf("it has %d offers, and room for %d", len(known), mostOffers)

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxPassedOver bounds the list of a question's draws, which each charge for that question may rewrite.
-	maxPassedOver = 63
 	questionBytes = 24
 	// samplerOf070 is that of release 0.7.0. No job has it before every replica does.
 	samplerOf070 = 6
@@ -192,22 +190,6 @@ func (x *reuseIndex) originalWith(job *pb.Job, fingerprint []byte, wanted accura
 	return nil
 }
 
-// originalsUnder returns a key's draws, oldest first. None is as good as an older one in every way. Most questions
-// have only ever had one, which is in the archive. The store has the list once that has changed.
-func (x *reuseIndex) originalsUnder(key []byte) []*pb.Original {
-	encoded := x.store.Get(key)
-	if encoded == nil {
-		encoded = x.jobTable.records.archive.Get(key)
-	}
-	newest := pb.Decode[pb.Original](encoded)
-	if newest == nil {
-		return nil
-	}
-	originals := append(newest.PassedOver, newest)
-	newest.PassedOver = nil
-	return originals
-}
-
 // originalUnder returns the newest draw that will do.
 func (x *reuseIndex) originalUnder(key []byte, job *pb.Job, wanted accuracy) *pb.Original {
 	originals := x.originalsUnder(key)
@@ -253,8 +235,8 @@ func (x *reuseIndex) noteUnreadable(job *pb.Job) {
 			}
 			originals := x.originalsUnder(key)
 			if last := len(originals) - 1; last >= 0 && originals[last].Key() == unread.Key() {
-				originals[last].Unreadable, originals[last].PassedOver = true, originals[:last]
-				x.store.Set(key, pb.Encode(originals[last]))
+				originals[last].Unreadable = true
+				x.setOriginals(key, originals)
 				x.offers.forget(key)
 			}
 		}
@@ -287,32 +269,4 @@ func (x *reuseIndex) offerWith(job *pb.Job, fingerprint []byte, offered accuracy
 	if x.scopeOf(job) == budget.Reuse_REUSE_OWN || x.format >= FormatV3 {
 		x.offerUnder(own, job, offered, history, unreadable)
 	}
-}
-
-// offerUnder makes a draw the newest original of a key, in place of all that are no better. It leaves out one that is
-// no better than the newest, unless the job paid because it could not read its original, or the newest is from before an erasure.
-func (x *reuseIndex) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
-	rows := vintageOf(job, x.catalogCopy.datasets[job.Claim.Dataset], x.catalogCopy.fork)
-	if x.offers.repeats(key, offered, rows.erased, x.catalogCopy.fork.GetThrough()) && !unreadable && x.satisfies(offered, offered) {
-		return
-	}
-	original := &pb.Original{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
-	if rows.now != rows.filed {
-		original.DataVersion = rows.now
-	}
-	earlier := x.originalsUnder(key)
-	if earlier == nil {
-		x.jobTable.records.archive.Add(key, pb.Encode(original))
-		return
-	}
-	if newest := earlier[len(earlier)-1]; !unreadable && !newest.Unreadable && !rows.outdates(newest) && x.satisfies(x.accuracyOfOriginal(newest, offered), offered) {
-		return
-	}
-	if x.format >= FormatV3 {
-		original.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Original) bool { return x.satisfies(offered, x.accuracyOfOriginal(other, offered)) })
-	}
-	if offered.scales != nil && len(original.PassedOver) > maxPassedOver {
-		original.PassedOver = original.PassedOver[1:]
-	}
-	x.store.Set(key, pb.Encode(original))
 }

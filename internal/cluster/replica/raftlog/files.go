@@ -23,6 +23,7 @@ type Folder interface {
 	List() ([]string, error)
 	// Open creates the file if it is missing.
 	Open(name string) (file File, size int64, err error)
+	// Remove leaves an open File readable.
 	Remove(name string) error
 }
 

@@ -21,7 +21,7 @@ func CheckFormat(folder DiskFolder, checkEntry func(group uint32, data []byte) e
 	})
 }
 
-// eachLog file gives visit each file of a log, with the sequence number of its first frame.
+// eachLogFile gives visit each file of a log, with the sequence number of its first frame.
 func (f DiskFolder) eachLogFile(visit func(name string, data []byte, sequence uint64) error) error {
 	names, err := f.List()
 	if errors.Is(err, os.ErrNotExist) {

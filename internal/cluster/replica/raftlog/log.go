@@ -28,8 +28,8 @@ type Config struct {
 	Folder   Folder
 	MarkFile File // kept apart from Folder, so that they are not lost or restored together
 	Memory   Memory
-	// Log fileBytes is the size at which the next file is begun. KeptLog files of
-	// them stay after they are applied, for followers that fall behind.
+	// LogFileBytes is the size at which the next file is begun. KeptLogFiles of them stay
+	// after they are applied, for followers that fall behind, until the log is closed.
 	LogFileBytes int64
 	KeptLogFiles int
 	Random       func() uint64
@@ -77,7 +77,7 @@ type Log struct {
 }
 
 const (
-	// maxLog fileEntries bounds the memory that the entries' positions take.
+	// maxLogFileEntries bounds the memory that the entries' positions take.
 	maxLogFileEntries = 32 << 10
 	// maxFrameBytes ends a frame at the next Write.
 	maxFrameBytes = 16 << 20

@@ -37,6 +37,8 @@ type logFile struct {
 	lastFrame int64 // its offset
 	padded    int64 // how far the file has been written, zeros included
 	entries   int
+	// isUnlinked says that it has no name, and goes when it is closed. Only Trim uses it.
+	isUnlinked bool
 }
 
 func (s *logFile) name() string { return fmt.Sprintf(logFileNameFormat, s.first) }

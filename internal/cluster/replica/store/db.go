@@ -53,6 +53,7 @@ type DB struct {
 	fail    func(error)
 	tasks   sync.WaitGroup
 	closing atomic.Bool
+	commits chan struct{}
 
 	mutex     sync.Mutex
 	open      map[uint64]*Store
@@ -62,7 +63,7 @@ type DB struct {
 // Open opens or creates the database. fail is told of errors in the background,
 // after which the DB should be closed.
 func Open(fs vfs.FS, path string, logger *slog.Logger, fail func(error)) (*DB, error) {
-	db := &DB{fail: func(err error) { fail(classify(err)) }, open: map[uint64]*Store{}, committed: map[uint64]uint64{}}
+	db := &DB{fail: func(err error) { fail(classify(err)) }, commits: make(chan struct{}, 1), open: map[uint64]*Store{}, committed: map[uint64]uint64{}}
 	options := &pebble.Options{
 		CacheSize:                   memtables*memtableBytes + blockCacheBytes,
 		MemTableSize:                memtableBytes,
@@ -159,6 +160,9 @@ func (db *DB) DropOthers(keep []uint64) error {
 	}
 	return classify(errors.Join(err, iterator.Close()))
 }
+
+// Commits has a value whenever some store has finished a commit since the last was taken.
+func (db *DB) Commits() <-chan struct{} { return db.commits }
 
 // Flush makes the finished commits durable, and returns the index of each store's.
 func (db *DB) Flush(cancel <-chan struct{}) (map[uint64]uint64, error) {

@@ -178,6 +178,10 @@ func (s *Store) Commit(at *pb.SnapshotMetadata) {
 		s.db.mutex.Lock()
 		defer s.db.mutex.Unlock()
 		s.db.committed[s.id] = at.GetIndex()
+		select {
+		case s.db.commits <- struct{}{}:
+		default:
+		}
 	})
 }
 

@@ -2058,7 +2058,11 @@ type Original struct {
 	// That of the draw too, or 0 if its question names that version.
 	DataVersion uint64 `protobuf:"varint,170,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
 	// A job was refused because no node could read its answer, so the next draw takes its place. Absent while some node has release 0.6.0.
-	Unreadable    bool `protobuf:"varint,190,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable bool `protobuf:"varint,190,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Only in the archive, on a draw that has yet to be compared with the earlier ones. Absent while some node has release 0.6.0.
+	Filing *Filing `protobuf:"bytes,8,opt,name=filing,proto3" json:"filing,omitempty"`
+	// Only in the store: the list has all of the key's draws that lie before this place in the archive.
+	ArchiveEnd    uint64 `protobuf:"varint,9,opt,name=archive_end,json=archiveEnd,proto3" json:"archive_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2156,6 +2160,73 @@ func (x *Original) GetUnreadable() bool {
 	return false
 }
 
+func (x *Original) GetFiling() *Filing {
+	if x != nil {
+		return x.Filing
+	}
+	return nil
+}
+
+func (x *Original) GetArchiveEnd() uint64 {
+	if x != nil {
+		return x.ArchiveEnd
+	}
+	return 0
+}
+
+// Filing has the versions of the data by which a draw is compared with the earlier ones. See vintage.
+type Filing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Filed         uint64                 `protobuf:"varint,1,opt,name=filed,proto3" json:"filed,omitempty"`
+	Erased        uint64                 `protobuf:"varint,2,opt,name=erased,proto3" json:"erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filing) Reset() {
+	*x = Filing{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filing) ProtoMessage() {}
+
+func (x *Filing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filing.ProtoReflect.Descriptor instead.
+func (*Filing) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Filing) GetFiled() uint64 {
+	if x != nil {
+		return x.Filed
+	}
+	return 0
+}
+
+func (x *Filing) GetErased() uint64 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
+}
+
 // Header is the state that a shard writes whole at each savepoint.
 type Header struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2197,7 +2268,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2280,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2293,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -2392,7 +2463,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2475,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2488,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -2457,7 +2528,7 @@ type DatasetHeader struct {
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2540,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2553,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -2587,7 +2658,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2670,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2683,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -2679,7 +2750,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2762,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2775,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3021,7 +3092,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3104,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3117,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -3142,7 +3213,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3225,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3238,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -3226,7 +3297,7 @@ type Unvaulted struct {
 
 func (x *Unvaulted) Reset() {
 	*x = Unvaulted{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3309,7 @@ func (x *Unvaulted) String() string {
 func (*Unvaulted) ProtoMessage() {}
 
 func (x *Unvaulted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3322,7 @@ func (x *Unvaulted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unvaulted.ProtoReflect.Descriptor instead.
 func (*Unvaulted) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Unvaulted) GetFirst() uint64 {
@@ -3291,7 +3362,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3374,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3387,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -3369,7 +3440,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3452,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3465,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -3437,7 +3508,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3520,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3533,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -3500,7 +3571,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3583,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3596,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -3559,7 +3630,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3642,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3655,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -3623,7 +3694,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3706,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3719,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -3718,7 +3789,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3801,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3814,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3776,7 +3847,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3859,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3872,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -3866,7 +3937,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3949,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3962,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -3983,7 +4054,7 @@ type ShapesPayment struct {
 
 func (x *ShapesPayment) Reset() {
 	*x = ShapesPayment{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4066,7 @@ func (x *ShapesPayment) String() string {
 func (*ShapesPayment) ProtoMessage() {}
 
 func (x *ShapesPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4079,7 @@ func (x *ShapesPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShapesPayment.ProtoReflect.Descriptor instead.
 func (*ShapesPayment) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShapesPayment) GetVersion() uint64 {
@@ -4037,7 +4108,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4120,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4133,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Forfeit) GetShard() uint32 {
@@ -4109,7 +4180,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4192,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4205,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -4210,7 +4281,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4293,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4306,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Tables) GetPositions() []uint32 {
@@ -4256,7 +4327,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4339,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4352,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Erasures) GetLast() uint64 {
@@ -4309,7 +4380,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4392,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4405,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -4373,7 +4444,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4456,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4469,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -4441,7 +4512,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4524,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4537,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -4494,7 +4565,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4577,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4590,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -4549,7 +4620,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4632,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4645,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -4602,7 +4673,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4685,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4698,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -4655,7 +4726,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4738,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4751,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -4875,7 +4946,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vtold_epochs\x18\x01 \x03(\x06R\n" +
 	"toldEpochs\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x06R\x06epochs\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xbe\x02\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x8e\x03\n" +
 	"\bOriginal\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -4889,7 +4960,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\fdata_version\x18\xaa\x01 \x01(\x04R\vdataVersion\x12\x1f\n" +
 	"\n" +
 	"unreadable\x18\xbe\x01 \x01(\bR\n" +
-	"unreadableJ\x04\b\x05\x10\x06\"\xa2\x06\n" +
+	"unreadable\x12-\n" +
+	"\x06filing\x18\b \x01(\v2\x15.ration.ledger.FilingR\x06filing\x12\x1f\n" +
+	"\varchive_end\x18\t \x01(\x04R\n" +
+	"archiveEndJ\x04\b\x05\x10\x06\"6\n" +
+	"\x06Filing\x12\x14\n" +
+	"\x05filed\x18\x01 \x01(\x04R\x05filed\x12\x16\n" +
+	"\x06erased\x18\x02 \x01(\x04R\x06erased\"\xa2\x06\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -5113,7 +5190,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -5138,53 +5215,54 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Told)(nil),            // 20: ration.ledger.Told
 	(*Relisting)(nil),       // 21: ration.ledger.Relisting
 	(*Original)(nil),        // 22: ration.ledger.Original
-	(*Header)(nil),          // 23: ration.ledger.Header
-	(*YoungJobs)(nil),       // 24: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),   // 25: ration.ledger.DatasetHeader
-	(*Batch)(nil),           // 26: ration.ledger.Batch
-	(*Command)(nil),         // 27: ration.ledger.Command
-	(*Decide)(nil),          // 28: ration.ledger.Decide
-	(*Stored)(nil),          // 29: ration.ledger.Stored
-	(*Unvaulted)(nil),       // 30: ration.ledger.Unvaulted
-	(*End)(nil),             // 31: ration.ledger.End
-	(*Recover)(nil),         // 32: ration.ledger.Recover
-	(*Forward)(nil),         // 33: ration.ledger.Forward
-	(*LostCharge)(nil),      // 34: ration.ledger.LostCharge
-	(*Resolve)(nil),         // 35: ration.ledger.Resolve
-	(*Configure)(nil),       // 36: ration.ledger.Configure
-	(*Fork)(nil),            // 37: ration.ledger.Fork
-	(*Revocation)(nil),      // 38: ration.ledger.Revocation
-	(*DatasetChange)(nil),   // 39: ration.ledger.DatasetChange
-	(*ShapesPayment)(nil),   // 40: ration.ledger.ShapesPayment
-	(*Forfeit)(nil),         // 41: ration.ledger.Forfeit
-	(*DayChange)(nil),       // 42: ration.ledger.DayChange
-	(*Tables)(nil),          // 43: ration.ledger.Tables
-	(*Erasures)(nil),        // 44: ration.ledger.Erasures
-	(*Unlock)(nil),          // 45: ration.ledger.Unlock
-	(*Allowance)(nil),       // 46: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 47: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 48: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 49: ration.ledger.Shipped
-	(*Scales)(nil),          // 50: ration.ledger.Scales
-	(*Search)(nil),          // 51: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 52: ration.budget.Verdict
-	(budget.Crowding)(0),    // 53: ration.budget.Crowding
-	(*budget.Project)(nil),  // 54: ration.budget.Project
-	(*budget.Step)(nil),     // 55: ration.budget.Step
+	(*Filing)(nil),          // 23: ration.ledger.Filing
+	(*Header)(nil),          // 24: ration.ledger.Header
+	(*YoungJobs)(nil),       // 25: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),   // 26: ration.ledger.DatasetHeader
+	(*Batch)(nil),           // 27: ration.ledger.Batch
+	(*Command)(nil),         // 28: ration.ledger.Command
+	(*Decide)(nil),          // 29: ration.ledger.Decide
+	(*Stored)(nil),          // 30: ration.ledger.Stored
+	(*Unvaulted)(nil),       // 31: ration.ledger.Unvaulted
+	(*End)(nil),             // 32: ration.ledger.End
+	(*Recover)(nil),         // 33: ration.ledger.Recover
+	(*Forward)(nil),         // 34: ration.ledger.Forward
+	(*LostCharge)(nil),      // 35: ration.ledger.LostCharge
+	(*Resolve)(nil),         // 36: ration.ledger.Resolve
+	(*Configure)(nil),       // 37: ration.ledger.Configure
+	(*Fork)(nil),            // 38: ration.ledger.Fork
+	(*Revocation)(nil),      // 39: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 40: ration.ledger.DatasetChange
+	(*ShapesPayment)(nil),   // 41: ration.ledger.ShapesPayment
+	(*Forfeit)(nil),         // 42: ration.ledger.Forfeit
+	(*DayChange)(nil),       // 43: ration.ledger.DayChange
+	(*Tables)(nil),          // 44: ration.ledger.Tables
+	(*Erasures)(nil),        // 45: ration.ledger.Erasures
+	(*Unlock)(nil),          // 46: ration.ledger.Unlock
+	(*Allowance)(nil),       // 47: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 48: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 49: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 50: ration.ledger.Shipped
+	(*Scales)(nil),          // 51: ration.ledger.Scales
+	(*Search)(nil),          // 52: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 53: ration.budget.Verdict
+	(budget.Crowding)(0),    // 54: ration.budget.Crowding
+	(*budget.Project)(nil),  // 55: ration.budget.Project
+	(*budget.Step)(nil),     // 56: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	50, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	51, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	51, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	52, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	51, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
-	51, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
-	43, // 8: ration.ledger.Job.reads:type_name -> ration.ledger.Tables
+	52, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	52, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	44, // 8: ration.ledger.Job.reads:type_name -> ration.ledger.Tables
 	4,  // 9: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
 	10, // 10: ration.ledger.Derived.stored:type_name -> ration.ledger.Draw
-	52, // 11: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	53, // 11: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 12: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 13: ration.ledger.Record.state:type_name -> ration.ledger.State
 	10, // 14: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
@@ -5201,65 +5279,66 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 25: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
 	21, // 26: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
 	22, // 27: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	50, // 28: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
-	25, // 29: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	16, // 30: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	37, // 31: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	46, // 32: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	21, // 33: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	53, // 34: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
-	14, // 35: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 36: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	41, // 37: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
-	44, // 38: ration.ledger.DatasetHeader.erasures:type_name -> ration.ledger.Erasures
-	28, // 39: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	31, // 40: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 41: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	35, // 42: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 43: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 44: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 45: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	36, // 46: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	45, // 47: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	29, // 48: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	32, // 49: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	33, // 50: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 51: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	49, // 52: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	4,  // 53: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
-	53, // 54: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
-	5,  // 55: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 56: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 57: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 58: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 59: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 60: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 61: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 62: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 63: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	34, // 64: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 65: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	32, // 66: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 67: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 68: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	39, // 69: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	38, // 70: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	37, // 71: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	46, // 72: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	42, // 73: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	41, // 74: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
-	40, // 75: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
-	54, // 76: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
-	44, // 77: ration.ledger.DatasetChange.erasures:type_name -> ration.ledger.Erasures
-	43, // 78: ration.ledger.DayChange.changes:type_name -> ration.ledger.Tables
-	55, // 79: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	48, // 80: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	50, // 81: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	51, // 28: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	23, // 29: ration.ledger.Original.filing:type_name -> ration.ledger.Filing
+	26, // 30: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	16, // 31: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	38, // 32: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	47, // 33: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	21, // 34: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
+	54, // 35: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	14, // 36: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 37: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	42, // 38: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
+	45, // 39: ration.ledger.DatasetHeader.erasures:type_name -> ration.ledger.Erasures
+	29, // 40: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	32, // 41: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 42: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	36, // 43: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 44: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 45: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 46: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	37, // 47: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	46, // 48: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	30, // 49: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	33, // 50: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	34, // 51: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 52: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	50, // 53: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	4,  // 54: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
+	54, // 55: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	5,  // 56: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 57: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 58: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 59: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 60: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 61: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 62: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 63: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 64: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	35, // 65: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 66: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	33, // 67: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 68: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 69: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	40, // 70: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	39, // 71: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	38, // 72: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	47, // 73: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	43, // 74: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	42, // 75: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
+	41, // 76: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
+	55, // 77: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
+	45, // 78: ration.ledger.DatasetChange.erasures:type_name -> ration.ledger.Erasures
+	44, // 79: ration.ledger.DayChange.changes:type_name -> ration.ledger.Tables
+	56, // 80: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	49, // 81: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	51, // 82: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -5269,7 +5348,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	}
 	file_internal_ledger_internal_pb_state_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_ledger_internal_pb_state_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[25].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[26].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -5295,7 +5374,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
