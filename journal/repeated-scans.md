@@ -27,6 +27,22 @@ Pass *p* of computation *c* gets the jitter that *w*(*c*)·*w*(*p*) of the price
 
 Two more rules only keep the numbers small. After a failed scan a node pauses, for 2 s at first and then four times as long, up to an hour. If the job lacks no file, it pauses for a quarter of that, up to 15 s. And it remembers the answers that it failed to store, up to 32 MiB, and stores those at the next try.
 
+## More for the second scan, from 0.7.0
+
+A lost zone repeats a pass of nearly every job that is under way, and the longest jobs are the likeliest to be. So the slowest job of a zone's loss was its usual delay times 6.4. Third scans are far rarer.
+Number 0 keeps 15/16. **Number 1 now has 3/64, and number *n* ≥ 2 a quarter of what *n* − 1 had.** Those add up to 15/16 + 3/64 + 1/64 = 1.
+
+| *n* | 1 | 2 | 3 | 5 | 11 | 101 |
+|---|---|---|---|---|---|---|
+| Its jitter, over that of number 0 | 4.5 | 13 | 21 | 37 | 77 | 430 |
+
+Step 1 needs only that each level's shares add up to at most 1, so two releases must never mix their series within one level.
+
+- **The passes of a computation** are all numbered by one process, which uses its own series.
+- **The computations of a charge** may run under both releases. So the charge's sampler, which is pinned, picks the series. Only a node of 0.7.0 computes a charge of sampler 6, and all others keep the old series.
+
+A factor of 3.4 would need a tenth of the price, which lengthens every first delay by 4%. The slowest 1% of calm jobs are mostly delay, so that was not taken.
+
 ## A longer delay causes no further try
 
 Otherwise each try could fail for its length, and the next be longer still. But nothing ends a scan for its age. Charged work has no deadline, a scan's call has none, and no scan is hedged.
