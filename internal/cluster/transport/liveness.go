@@ -34,6 +34,7 @@ type liveness struct {
 	owed       atomic.Bool  // something was queued after the last thing arrived
 	heard      atomic.Bool  // something arrived since the last beat
 	recent     atomic.Bool  // something arrived in the last downBeats
+	justHeard  atomic.Bool  // and in the last pingBeats
 	unanswered atomic.Int64 // bytes that have arrived since something was queued
 	down       atomic.Bool
 	quiet      atomic.Bool // see Silent
@@ -201,6 +202,7 @@ func (p *peer) beat() {
 	}
 	if p.heard.Swap(false) {
 		p.idleBeats, p.silentBeats, p.beatsWarned = 0, 0, 0
+		p.justHeard.Store(true)
 		p.quiet.Store(false) // the last beat may have set it just after the peer was heard
 		if p.unanswered.Load() > streamBytes {
 			p.quickestLane().offer(frame{verb: verbPong})
@@ -208,6 +210,9 @@ func (p *peer) beat() {
 		return
 	}
 	p.idleBeats++
+	if p.idleBeats == pingBeats {
+		p.justHeard.Store(false)
+	}
 	if p.idleBeats == downBeats {
 		p.recent.Store(false)
 	}

@@ -11,10 +11,20 @@ const warningBeats = 20
 // A node that is cut off has noticed it long before doubtTime is over, and fails its jobs at once.
 const doubtTime = 10 * time.Second
 
-// IsInTouch is false while a peer has lately fallen silent, since the fault may be in this node's own links.
-func (t *Transport) IsInTouch() bool {
-	last := t.lastSilence.Load()
-	return last == nil || time.Since(*last) > doubtTime
+// IsInTouch is false while a peer has lately fallen silent, since the fault may be in this node's
+// own links, unless it has just heard from most of several zones. It is given each node's zone.
+func (t *Transport) IsInTouch(zones map[NodeID]string) bool {
+	if last := t.lastSilence.Load(); last == nil || time.Since(*last) > doubtTime {
+		return true
+	}
+	all, heard := map[string]bool{}, map[string]bool{}
+	for node, zone := range zones {
+		all[zone] = true
+		if p := t.knownPeer(node); node == t.self || p != nil && p.justHeard.Load() {
+			heard[zone] = true
+		}
+	}
+	return len(all) > 1 && 2*len(heard) > len(all)
 }
 
 // Silent is true from when a node has owed a sign of life for half a second, or is not Up, until it

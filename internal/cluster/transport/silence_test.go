@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"testing"
+	"time"
 )
 
 // A node that works on a long scan is heard only now and then, so a warning must not count that time against it.
@@ -24,5 +25,27 @@ func TestAWarnedOfNodeHasItsWholeTimeToAnswerThePing(t *testing.T) {
 	}
 	if !node.Silent(2) {
 		t.Error("it is not silent")
+	}
+}
+
+func TestANodeThatHearsMostZonesIsInTouchThoughOneIsLost(t *testing.T) {
+	closed, cancel := context.WithCancel(t.Context())
+	cancel()
+	node, zones := &Transport{self: 1, ctx: closed, peers: map[NodeID]*peer{}}, map[NodeID]string{1: "a", 2: "a", 3: "b", 4: "c"}
+	hearsOnly := func(other NodeID) bool {
+		node.lastSilence.Store(new(time.Now()))
+		for range quietBeats {
+			node.peer(other).hear(1)
+			for id := NodeID(2); id <= 4; id++ {
+				node.peer(id).beat()
+			}
+		}
+		return node.IsInTouch(zones)
+	}
+	if !hearsOnly(3) {
+		t.Error("it hears two zones of three, and is not in touch")
+	}
+	if hearsOnly(2) {
+		t.Error("it hears only its own zone, and is in touch")
 	}
 }

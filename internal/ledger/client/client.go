@@ -115,6 +115,7 @@ func (r receiver) Resend(shard int) { r.caller.shards[shard].epoch.Add(1) }
 
 // LeaderChanged says that a shard's leader has been found anew, so that what was sent before may be lost.
 func (c *Client) LeaderChanged(shard int) {
+	c.Finisher.reportToNewLeader(shard)
 	receiver{c}.Resend(shard)
 	c.relays.LeaderChanged(shard)
 }

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +65,9 @@ type Worker interface {
 // home may not have heard yet, and would have it scan again.
 const storedMemory = 4 * time.Second
 
+// loggingTime is how long a notice may take to reach a leader's log.
+const loggingTime = busyNoticeDelay + 250*time.Millisecond
+
 // longestStall is how long a node keeps a job while none of its scans makes progress. The job's own
 // progress would be the wrong test, and so would its age: an analyst can make a job long, or keep it
 // waiting behind others, and could then have it scanned twice for one charge.
@@ -80,9 +86,17 @@ type Finisher struct {
 	// computations has the work that is under way. Work that succeeds moves to stored in the same step, so that no charge is scanned twice.
 	computations map[nonce]*Computation
 	// stored has the answers since storedSince, and then those of the period before.
-	stored      [2]map[nonce]StoredAnswer
+	stored      [2]map[nonce]storedWork
 	storedSince time.Duration
 	advancedAt  time.Duration // when the Worker last reported progress
+}
+
+// storedWork is a computation that has succeeded.
+type storedWork struct {
+	answer StoredAnswer
+	home   int
+	notice *pb.Request
+	at     time.Duration
 }
 
 // nonce names a charge.
@@ -129,7 +143,7 @@ func (f *Finisher) Finish(draw *Draw, work Work) (_ *Computation, started bool) 
 	computation := &Computation{finisher: f, draw: draw, storesFirst: storesFirst}
 	for _, period := range f.stored {
 		if stored, found := period[name]; found {
-			computation.Stored, computation.kept = new(stored), stored
+			computation.Stored, computation.kept = new(stored.answer), stored.answer
 			return computation, false
 		}
 	}
@@ -158,10 +172,11 @@ func (f *Finisher) endWork(computation *Computation, draw *Draw, stored StoredAn
 		computation.kept = stored
 		computation.ended.Raise()
 	}
+	done := storedWork{stored, f.homeOf(draw), storedRequest(draw, stored), f.host.Elapsed()}
 	f.mutex.Lock()
 	delete(f.computations, nonce(draw.Nonce))
 	if err == nil {
-		f.remember(nonce(draw.Nonce), stored)
+		f.remember(nonce(draw.Nonce), done)
 	}
 	f.mutex.Unlock()
 	switch {
@@ -170,16 +185,44 @@ func (f *Finisher) endWork(computation *Computation, draw *Draw, stored StoredAn
 	case err != nil:
 		f.reportUnable(draw, err)
 	case !waiterReports:
-		f.reportStored(draw, stored)
+		f.caller.notify(done.home, done.notice)
 	}
 }
 
 // remember needs the mutex.
-func (f *Finisher) remember(name nonce, stored StoredAnswer) {
-	if now := f.host.Elapsed(); f.stored[0] == nil || now-f.storedSince > storedMemory {
-		f.stored, f.storedSince = [2]map[nonce]StoredAnswer{make(map[nonce]StoredAnswer, len(f.stored[0])), f.stored[0]}, now
+func (f *Finisher) remember(name nonce, done storedWork) {
+	if f.stored[0] == nil || done.at-f.storedSince > storedMemory {
+		f.stored, f.storedSince = [2]map[nonce]storedWork{make(map[nonce]storedWork, len(f.stored[0])), f.stored[0]}, done.at
 	}
-	f.stored[0][name] = stored
+	f.stored[0][name] = done
+}
+
+// reportToNewLeader tells a home which of its jobs this node has, and repeats the notices that the
+// last leader may not have logged. Otherwise each would be computed again, with longer delays.
+func (f *Finisher) reportToNewLeader(home int) {
+	lostSince := time.Duration(f.caller.shards[home].heardAt.Load()) - loggingTime
+	notices := map[nonce]*pb.Request{}
+	f.mutex.Lock()
+	for name, running := range f.computations {
+		if f.homeOf(running.draw) == home && !running.givenUp {
+			notices[name] = workingRequest(running.draw)
+		}
+	}
+	for _, period := range f.stored {
+		for name, done := range period {
+			if done.home == home && done.at >= lostSince {
+				notices[name] = done.notice
+			}
+		}
+	}
+	f.mutex.Unlock()
+	var message pb.Message
+	for _, name := range slices.SortedFunc(maps.Keys(notices), func(a, b nonce) int { return bytes.Compare(a[:], b[:]) }) {
+		message.Requests = append(message.Requests, notices[name])
+	}
+	if len(message.Requests) > 0 {
+		f.caller.relays.SendDirectly(home, pb.Encode(&message))
+	}
 }
 
 // Wait returns once the answer may be released, or with ErrFinishing if it does not come within limit.
@@ -193,7 +236,7 @@ func (c *Computation) Wait(ctx context.Context, limit time.Duration) (Answer, er
 		}
 	}
 	if c.storesFirst {
-		reply, err := c.finisher.caller.ask(ctx, c.finisher.caller.home(c.draw.Request.Claim.Days), required, storedRequest(c.draw, c.kept))
+		reply, err := c.finisher.caller.ask(ctx, c.finisher.homeOf(c.draw), required, storedRequest(c.draw, c.kept))
 		if err != nil || reply.Status != pb.Status_STATUS_OK {
 			return Answer{}, ErrFinishing
 		}
@@ -207,9 +250,9 @@ func (c *Computation) hurryIfAwaited() {
 	}
 }
 
-func (f *Finisher) tellHome(draw *Draw, notice *pb.Request) {
-	f.caller.notify(f.caller.home(draw.Request.Claim.Days), notice)
-}
+func (f *Finisher) homeOf(draw *Draw) int { return f.caller.home(draw.Request.Claim.Days) }
+
+func (f *Finisher) tellHome(draw *Draw, notice *pb.Request) { f.caller.notify(f.homeOf(draw), notice) }
 
 // reportUnable has a charge's home lease it to another node.
 func (f *Finisher) reportUnable(draw *Draw, cause error) {
@@ -217,11 +260,11 @@ func (f *Finisher) reportUnable(draw *Draw, cause error) {
 	f.tellHome(draw, &pb.Request{Cells: uint32(cells), Kind: &pb.Request_Unable{Unable: draw.Request.key()}})
 }
 
-// reportStored lets a charge's home drop its seed.
-func (f *Finisher) reportStored(draw *Draw, stored StoredAnswer) {
-	f.tellHome(draw, storedRequest(draw, stored))
+func workingRequest(draw *Draw) *pb.Request {
+	return &pb.Request{Kind: &pb.Request_Working{Working: draw.Request.key()}}
 }
 
+// storedRequest lets a charge's home drop its seed.
 func storedRequest(draw *Draw, stored StoredAnswer) *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
 		Job: draw.Request.key(), Nonce: draw.Nonce[:storedNonceBytes],
@@ -238,12 +281,12 @@ func (f *Finisher) finishOverdue(record *pb.Record) {
 	draw := drawOf(record)
 	switch computation, started := f.Finish(draw, worker.WorkOn(draw)); {
 	case computation.Stored != nil:
-		f.reportStored(draw, *computation.Stored)
+		f.tellHome(draw, storedRequest(draw, *computation.Stored))
 	case started:
 	case f.giveUpIfStalled(computation, worker.Advanced()):
 		f.reportUnable(draw, nil)
 	default:
-		f.tellHome(draw, &pb.Request{Kind: &pb.Request_Working{Working: draw.Request.key()}})
+		f.tellHome(draw, workingRequest(draw))
 	}
 }
 

@@ -75,3 +75,29 @@ func TestANodeKeepsAJobOnlyWhileItsScansAdvance(t *testing.T) {
 		}
 	})
 }
+
+func TestANewLeaderIsToldOfTheJobsThatANodeHasOrHasJustStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home := homeHost{Runtime: NewRuntime(), requests: make(chan *pb.Request, 10)}
+		defer home.Stop()
+		c := New(1, home, relay.Thresholds{})
+		begin := func(id string, work Work) {
+			nonce := append([]byte(id), make([]byte, ledger.NonceBytes)...)[:ledger.NonceBytes]
+			c.Finisher.Finish(drawOf(&pb.Record{Job: &pb.Job{Id: id, Claim: &pb.Claim{Analyst: 1}}, Draw: &pb.Draw{Nonce: nonce}}), work)
+		}
+		store := func(_ func(Answer), end func(StoredAnswer, error)) { end(StoredAnswer{}, nil) }
+		begin("logged", store)
+		<-home.requests
+		time.Sleep(time.Second)
+		c.deliver(pb.Encode(&pb.Message{Shard: new(uint32(0))}))
+		begin("lost", store)
+		<-home.requests
+		begin("running", func(func(Answer), func(StoredAnswer, error)) {})
+		time.Sleep(time.Second)
+
+		c.LeaderChanged(0)
+		if len(home.requests) != 2 || pb.Decode[pb.Stored]((<-home.requests).GetStored()).Job.Id != "lost" || (<-home.requests).GetWorking().Id != "running" {
+			t.Error("the new leader is not told of just the last two jobs")
+		}
+	})
+}

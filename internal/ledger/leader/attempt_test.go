@@ -22,6 +22,7 @@ func TestAJobIsChargedOnceOnEveryShard(t *testing.T) {
 		for _, m := range c.members {
 			m.restart()
 		}
+		c.run(2 * reportTime)
 		for _, again := range []*pb.Record{pb.Decode[pb.Record](c.await(twin).Record), c.submit(job)} {
 			if again.State != first.State || !bytes.Equal(pb.Encode(again.Draw), pb.Encode(first.Draw)) ||
 				!bytes.Equal(pb.Encode(again.Head), pb.Encode(first.Head)) {

@@ -23,6 +23,8 @@ const (
 	// leaseLife is how long a node has to store an answer, or to say that it is still working.
 	// It says so only while its scans make progress, and otherwise gives the job back.
 	leaseLife = 2 * time.Second
+	// reportTime is how long a new leader lends no job of an earlier one's. Nodes tell it at once which they have.
+	reportTime = 100 * time.Millisecond
 	// After each failure a job waits twice as long for its next node, up to 2^maxDoublings leases.
 	maxDoublings = 4
 	// leaseInterval is how often a leader looks for leases that have run out.
@@ -56,6 +58,7 @@ type finisher struct {
 	// So it is what the node does in 0.5 to 0.75 s.
 	lately    map[uint32]int
 	checkedAt time.Time
+	lendsAll  bool // reportTime is over
 	nextNode  int // takes the nodes in turn
 }
 
@@ -132,7 +135,8 @@ func (f *finisher) give(e *lease, node uint32) {
 // a watcher is told of its own job once the answer is stored or the lease is free.
 func (f *finisher) lend(paid pb.Key, to caller, own pb.Key) bool {
 	e := f.leaseOf(paid)
-	if e.node != to.node && e.stored == nil && (e.node == 0 || f.hasGone(e.node)) {
+	isFree := e.node == 0 && (f.lendsAll || !e.inherited)
+	if e.node != to.node && e.stored == nil && (isFree || e.node != 0 && f.hasGone(e.node)) {
 		f.give(e, to.node)
 	}
 	if e.node != to.node && to.watching {
@@ -260,6 +264,12 @@ func (f *finisher) endLease(e *lease) {
 }
 
 func (f *finisher) tickLeases() {
+	if !f.lendsAll && !f.recently(f.ledAt, reportTime) {
+		f.lendsAll = true
+		for _, e := range f.resting {
+			f.wakeWatchers(e)
+		}
+	}
 	if !f.recently(f.checkedAt, leaseInterval) {
 		f.checkedAt = f.now
 		f.checkLeases()

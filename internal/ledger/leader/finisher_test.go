@@ -164,6 +164,27 @@ func TestAWatcherTakesTheLeaseOfANodeThatFallsSilent(t *testing.T) {
 	}
 }
 
+func TestANewLeaderLendsOnlyTheJobsThatNoNodeReports(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	running, lost := newJob("running", 0, 6, 10), newJob("lost", 0, 6, 10)
+	c.submit(running)
+	c.submit(lost)
+	c.members[0].restart()
+	watch := func(job *pb.Job) uint64 {
+		return c.sendFrom(2, 0, &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}})
+	}
+	ofRunning, ofLost := watch(running), watch(lost)
+	c.run(reportTime / 2)
+	c.sendFrom(1, 0, &pb.Request{Kind: &pb.Request_Working{Working: running.Key().Message()}})
+	c.run(2 * reportTime)
+	if c.replies[ofRunning] != nil {
+		t.Error("a job is lent though its node has reported it")
+	}
+	if pb.Decode[pb.Record](c.replies[ofLost].GetRecord()).GetDraw().GetSeed() == nil {
+		t.Error("a job that no node has is not lent")
+	}
+}
+
 func TestAWatcherMakesTheHomeLookForTheNodeThatHasItsJob(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)

@@ -162,6 +162,7 @@ func TestAChargeBeyondTheCeilingKeepsItsSeedThroughAnOutage(t *testing.T) {
 		}
 	}
 	vault.down = false
+	c.run(2 * reportTime)
 	c.wantSeed(c.lookup(large), true)
 }
 

@@ -142,7 +142,11 @@ func (n *node) readinessWith(host replicaHealth) (apitypes.Readiness, error) {
 	if host.Hangs() {
 		return apitypes.Readiness{}, replicasStopped(stall.ErrHung)
 	}
-	readiness := apitypes.Readiness{Node: uint32(n.transport.Self()), InTouch: n.transport.IsInTouch()}
+	zones := map[replica.NodeID]string{}
+	for _, node := range n.catalog.View().NodesIn(catalog.Active) {
+		zones[node.ID] = node.Zone
+	}
+	readiness := apitypes.Readiness{Node: uint32(n.transport.Self()), InTouch: n.transport.IsInTouch(zones)}
 	for group, members := range n.catalog.View().Placement {
 		for _, member := range members {
 			if member == n.transport.Self() && host.Leader(group) == 0 {
