@@ -10,13 +10,28 @@ import (
 // journal/repeated-scans.md has the argument.
 const firstShare = 15.0 / 16
 
-// shareOf returns a term of the series. After the first, it is in proportion to 1/log₂(n+1) − 1/log₂(n+2).
-func shareOf(number uint64) float64 {
+// Shares is such a series. One charge's computations must all use the same, and so must one computation's passes.
+type Shares func(number uint64) float64
+
+// SharesOf060 has terms in proportion to 1/log₂(n+1) − 1/log₂(n+2), after the first.
+func SharesOf060(number uint64) float64 {
 	if number == 0 {
 		return firstShare
 	}
 	n := float64(number)
 	return (1 - firstShare) * math.Ln2 * math.Log1p(1/(n+1)) / (math.Log(n+1) * math.Log(n+2))
+}
+
+// NewestShares gives most of the rest to the second scan, which a lost zone causes for nearly every job under way.
+func NewestShares(number uint64) float64 {
+	const secondPart = 0.75
+	switch number {
+	case 0:
+		return firstShare
+	case 1:
+		return secondPart * (1 - firstShare)
+	}
+	return (1 - secondPart) * SharesOf060(number-1)
 }
 
 // FirstJitter returns the jitter of the first pass of the first computation, given the one that the whole price pays for.
@@ -25,7 +40,7 @@ func FirstJitter(paid time.Duration) time.Duration {
 }
 
 // RepeatJitter returns the jitter of the computation or the pass with some number, given that of number 0.
-func RepeatJitter(first time.Duration, number uint64) time.Duration {
+func RepeatJitter(first time.Duration, shareOf Shares, number uint64) time.Duration {
 	const never = 1 << 55 // over a year, and far from an overflow
 	return time.Duration(min(math.Ceil(float64(first)*math.Sqrt(firstShare/shareOf(number))), never))
 }

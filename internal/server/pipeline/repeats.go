@@ -11,6 +11,7 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/expr"
 	"ration/internal/scan"
 )
 
@@ -39,14 +40,14 @@ func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan 
 			return nil, err
 		} else if planned != nil {
 			program := *planned
-			program.Scan = numbered(program.Scan, number)
+			program.Scan = numbered(program.Scan, draw.Request.Sampler, number)
 			ctx := admission.OnStepAside(t.ctx, func() {
 				t.place.Leave()
 				t.stepAside(ex.Admission, len(draw.Request.Text))
 			})
 			exact[i], err = ex.Rows.Run(ctx, dataset, &program)
 		} else {
-			exact[i], err = ex.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, ex.firstScans.of(part, number))
+			exact[i], err = ex.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, ex.firstScans.of(part, draw.Request.Sampler, number))
 		}
 		if err != nil {
 			ex.longShots.noteFailure(draw)
@@ -57,9 +58,12 @@ func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan 
 }
 
 // numbered returns a plan's scan as the computation with some number runs it.
-func numbered(planned *scan.Scan, number uint64) *scan.Scan {
-	spec := *planned
-	spec.Jitter = privacy.RepeatJitter(privacy.FirstJitter(planned.Jitter), number)
+func numbered(planned *scan.Scan, sampler uint32, number uint64) *scan.Scan {
+	spec, shares := *planned, privacy.NewestShares
+	if sampler < expr.Sampler070 { // release 0.6.0 may have computed it too
+		shares = privacy.SharesOf060
+	}
+	spec.Jitter = privacy.RepeatJitter(privacy.FirstJitter(planned.Jitter), shares, number)
 	return &spec
 }
 
@@ -69,14 +73,14 @@ type firstScans [256]atomic.Pointer[firstScan]
 type firstScan struct{ planned, first *scan.Scan }
 
 // of is numbered for a plain plan.
-func (f *firstScans) of(plan *query.Plan, number uint64) *scan.Scan {
+func (f *firstScans) of(plan *query.Plan, sampler uint32, number uint64) *scan.Scan {
 	if number > 0 || plan.Work.PlanBytes > mostKeptPlanBytes {
-		return numbered(plan.Scan, number)
+		return numbered(plan.Scan, sampler, number)
 	}
 	slot := &f[maphash.Comparable(planSeed, plan.Scan)%uint64(len(f))]
 	kept := slot.Load()
 	if kept == nil || kept.planned != plan.Scan {
-		kept = &firstScan{plan.Scan, numbered(plan.Scan, 0)}
+		kept = &firstScan{plan.Scan, numbered(plan.Scan, sampler, 0)}
 		slot.Store(kept)
 	}
 	return kept.first

@@ -160,7 +160,7 @@ func TestALongOutageOfRowsUsesUpFewNumbers(t *testing.T) {
 }
 
 func TestKnownManyFaultsGiveAPaidJobADelayOfOverFiveMinutes(t *testing.T) {
-	if numbered(&scan.Scan{Jitter: 4 * time.Second}, 30).Jitter < 5*time.Minute {
+	if numbered(&scan.Scan{Jitter: 4 * time.Second}, 1, 30).Jitter < 5*time.Minute {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: each scan of a charge gets a smaller share of its price of time")

@@ -142,7 +142,7 @@ func (g *gather) beginPassAfter(ctx context.Context, skipped []batch) (err error
 	}
 	g.pass++
 	spec := *g.first.scan
-	spec.Jitter = privacy.RepeatJitter(spec.Jitter, g.pass)
+	spec.Jitter = privacy.RepeatJitter(spec.Jitter, privacy.NewestShares, g.pass)
 	if g.first.program == nil {
 		g.question, err = plainQuestion(g.first.schema, g.first.table, &spec)
 		return err

@@ -43,7 +43,7 @@ func TestABucketThatMayHaveBeenReadIsScannedAgainWithALongerDelay(t *testing.T) 
 			g.pinVersion = headOf(c.dataset()).version
 			g.pinHistory = c.dataset().History(g.pinVersion)
 			must(g.collect(asker.ctx, []bucketID{firstBucket}))
-			if !slices.Equal(jitters, []time.Duration{first, first, privacy.RepeatJitter(first, 1)}) {
+			if !slices.Equal(jitters, []time.Duration{first, first, privacy.RepeatJitter(first, privacy.NewestShares, 1)}) {
 				c.t.Errorf("the holders were asked for the jitters %s", jitters)
 			}
 		}
