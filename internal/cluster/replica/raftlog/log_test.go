@@ -110,3 +110,22 @@ func TestLogMatchesAList(t *testing.T) {
 		})
 	})
 }
+
+func TestFilesThatOnlyFollowersNeedAreKeptOpenAndNotReadAtAStart(t *testing.T) {
+	const entries, lacking = 8, 6
+	fs := vfs.NewMem()
+	l := open(t, fs)
+	l.config.KeptLogFiles = 2 * entries
+	for index := range uint64(entries) {
+		save(t, l, 0, index+1, 1, strings.Repeat("x", 600)) // which fills a file
+	}
+	l.Group(0).Release(entries)
+	must(t, l.Trim(map[uint64]uint64{1: lacking - 1}))
+	if all, err := l.Group(0).Entries(1, entries+1, math.MaxUint64); len(all) != entries {
+		t.Errorf("a follower would get %d entries: %v", len(all), err)
+	}
+	must(t, l.Close())
+	if first, _ := open(t, fs).Group(0).FirstIndex(); first != lacking {
+		t.Errorf("a start reads from entry %d on, and the store lacks entry %d", first, lacking)
+	}
+}
