@@ -16,7 +16,7 @@ import (
 // buckets leaves no older entry in memory, so a journal of the last sweep is enough to restart from.
 //
 // Most hashes that are looked up are of new keys. Each bucket has a filter that answers for
-// those. It is built when the bucket is first used, so a restart reads nothing but the journal.
+// those. It is built when the bucket or a neighbour is first used, so a restart reads nothing but the journal.
 type index struct {
 	store  kv.Store
 	prefix byte
@@ -44,6 +44,8 @@ const (
 	// A new filter has room for filterGrowth times its bucket's entries, and for leastFilterKeys.
 	filterGrowth, leastFilterKeys = 3, 128
 	mostFound                     = 1 << 14
+	// Filters are built together for about spanEntries, since a seek in the store costs as much as thousands of entries.
+	spanEntries, mostSpanBuckets = 1 << 14, 64
 )
 
 type bucket struct {
@@ -111,14 +113,33 @@ func (x *index) take(entry []byte, write func(key, value []byte)) {
 	}
 }
 
-// entriesOf returns all of a bucket's entries, oldest first.
-func (x *index) entriesOf(number uint64) (entries []byte) {
-	if hadTurn := number < x.count/x.addsPerWrite; hadTurn {
-		for _, written := range x.store.Range(x.bucketKey(number), x.bucketKey(number+1)) {
-			entries = append(entries, written...)
+// entriesOf returns all entries of the buckets from first up to end. Each bucket's are oldest first.
+func (x *index) entriesOf(first, end uint64) [][]byte {
+	entries := make([][]byte, end-first)
+	if hadTurn := first < x.count/x.addsPerWrite; hadTurn {
+		for key, written := range x.store.Range(x.bucketKey(first), x.bucketKey(end)) {
+			i := uint64(binary.BigEndian.Uint16(key[2:])) - first
+			entries[i] = append(entries[i], written...)
 		}
 	}
-	return append(entries, x.buckets[number].unwritten...)
+	for i, b := range x.buckets[first:end] {
+		entries[i] = append(entries[i], b.unwritten...)
+	}
+	return entries
+}
+
+// buildFiltersNear builds a bucket's filter, and those that its next neighbours lack.
+func (x *index) buildFiltersNear(number uint64) {
+	first, end, most := number, number+1, min(mostSpanBuckets, spanEntries*x.bucketCount/max(1, x.count))
+	for end-first < most && first > 0 && x.buckets[first-1].filter == nil {
+		first--
+	}
+	for end-first < most && end < x.bucketCount && x.buckets[end].filter == nil {
+		end++
+	}
+	for i, entries := range x.entriesOf(first, end) {
+		x.buckets[first+uint64(i)].buildFilter(entries)
+	}
 }
 
 // find returns the places of a hash, oldest first.
@@ -126,7 +147,7 @@ func (x *index) find(hash uint64) (places []uint64) {
 	number := x.bucketOf(hash)
 	b := &x.buckets[number]
 	if b.filter == nil {
-		b.buildFilter(x.entriesOf(number))
+		x.buildFiltersNear(number)
 	}
 	if !b.filter.MayHave(hash) {
 		return nil
@@ -134,7 +155,7 @@ func (x *index) find(hash uint64) (places []uint64) {
 	if places, known := x.found[hash]; known {
 		return places
 	}
-	for entry := range slices.Chunk(x.entriesOf(number), entryBytes) {
+	for entry := range slices.Chunk(x.entriesOf(number, number+1)[0], entryBytes) {
 		if binary.BigEndian.Uint64(entry) == hash {
 			places = append(places, binary.BigEndian.Uint64(entry[8:]))
 		}

@@ -59,7 +59,7 @@ type finisher struct {
 	lately    map[uint32]int
 	checkedAt time.Time
 	lendsAll  bool // reportTime is over
-	nextNode  int // takes the nodes in turn
+	nextNode  int  // takes the nodes in turn
 }
 
 type lease struct {
