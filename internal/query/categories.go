@@ -37,8 +37,14 @@ type codeSet struct {
 func codesIn(c *schema.Column, in *expr.Node, audience memo.Audience) codeSet {
 	find := func() (set codeSet, size int) {
 		set.codes = make([]scan.Span, 0, len(in.Set))
+		next := 0
 		for _, value := range in.Set {
-			if code, found := codeOf(c, value.Text()); found {
+			code, found := next, next < len(c.Values) && c.Values[next] == value.Text() // a lookup often has every code
+			if !found {
+				code, found = codeOf(c, value.Text())
+			}
+			if found {
+				next = code + 1
 				set.codes = append(set.codes, scan.Span{First: uint32(code), Last: uint32(code)})
 			} else if len(set.undeclared) <= maxNotes {
 				set.undeclared = slices.Compact(append(set.undeclared, fmt.Sprintf("%.40s", value.Text())))

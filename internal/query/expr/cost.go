@@ -108,14 +108,18 @@ func digestOf(set []Value) string {
 
 // Digest hashes lists of values.
 func Digest(lists ...[]Value) string {
-	var encoded []byte
+	const chunkBytes = 4 << 10
+	hash, encoded := sha256.New(), []byte(nil)
 	for _, list := range lists {
 		for _, v := range list {
-			encoded = v.Append(encoded)
+			if encoded = v.Append(encoded); len(encoded) >= chunkBytes {
+				hash.Write(encoded)
+				encoded = encoded[:0]
+			}
 		}
 	}
-	digest := sha256.Sum256(encoded)
-	return string(digest[:])
+	hash.Write(encoded)
+	return string(hash.Sum(encoded[:0]))
 }
 
 // Append appends bytes that stand for v alone.

@@ -26,8 +26,12 @@ func newIndex(values []expr.Value) *index {
 		}
 	}
 	slices.SortFunc(sorted, func(a, b int32) int { return expr.Compare(values[a], values[b]) })
-	x, distinct := &index{rows: map[expr.Value][]int32{}, hasNull: len(sorted) < len(values)}, []expr.Value(nil)
-	for run := range runs(sorted, func(a, b int32) bool { return values[a] == values[b] }) {
+	alike, count := runs(sorted, func(a, b int32) bool { return values[a] == values[b] }), 0
+	for range alike {
+		count++
+	}
+	x, distinct := &index{rows: make(map[expr.Value][]int32, count), hasNull: len(sorted) < len(values)}, slices.Grow([]expr.Value(nil), count)
+	for run := range alike {
 		x.rows[values[run[0]]], x.most, distinct = run, max(x.most, len(run)), append(distinct, values[run[0]])
 	}
 	x.set, x.respelt = expr.ComputedSet(distinct), map[reading]func() map[string]string{}

@@ -41,7 +41,8 @@ func newParsedLookup(rows [][]expr.Value, variables []*expr.Node) *parsedLookup 
 
 var parsed = memo.Of(func(lookup *schema.Lookup) *parsedLookup {
 	width := len(lookup.Columns)
-	rows, variables := slices.Collect(slices.Chunk(make([]expr.Value, width*lookup.Len()), width)), make([]*expr.Node, width)
+	cells, variables := make([]expr.Value, width*lookup.Len()), make([]*expr.Node, width)
+	rows := slices.AppendSeq(slices.Grow([][]expr.Value(nil), lookup.Len()), slices.Chunk(cells, width))
 	for i, column := range lookup.Columns {
 		var values []expr.Value
 		values, variables[i] = expr.ReadColumn(column.Values, types[column.Type])

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 
 	"ration/internal/query/expr"
@@ -71,14 +72,15 @@ type twin struct{ text, declared string }
 var (
 	plainNumber = regexp.MustCompile(`^\d{1,15}(\.\d+)?$`)
 	spellingOf  = memo.Of(func(c *schema.Column) spelling {
-		s, codeOf := spelling{hasPoints: slices.ContainsFunc(c.Values, hasPoint), hasUnusual: slices.ContainsFunc(c.Values, isUnusual)}, c.Coder()
+		s, codeOf := spelling{hasPoints: slices.ContainsFunc(c.Values, hasPoint), hasUnusual: slices.ContainsFunc(c.Values, isUnusual)}, sync.OnceValue(c.Coder)
 		add := func(text, declared string) {
-			if _, isDeclared := codeOf(text); !isDeclared && declared != "" {
+			if _, isDeclared := codeOf()(text); !isDeclared && declared != "" {
 				s.twins = append(s.twins, twin{text, declared})
 			}
 		}
 		for _, code := range c.Values {
-			if number, err := strconv.ParseFloat(code, 64); err == nil && plainNumber.MatchString(code) {
+			if code < ":" && plainNumber.MatchString(code) { // most codes start with a letter
+				number, _ := strconv.ParseFloat(code, 64)
 				add(strconv.FormatFloat(number, 'f', -1, 64), code) // as a spreadsheet saves 02155 and 250.00
 			}
 		}
