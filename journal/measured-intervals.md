@@ -19,7 +19,7 @@ Every value is clamped to its column's size, and every weight is rounded down.
 |---|---|---|
 | Rates | 0.2·*yt* and 0.15·*t*², with *t* as a part of `until` | Each is at most its weight. The squared bound goes from 1.12 to 1.19. |
 | Curves | None. The patient is in one of more places. | Their vector is still one column of the root, and the first is the longest. |
-| Table 1, for a number | Chebyshev's third and fourth polynomials, and a point on a circle, each times ⅛ | The polynomials are clamped to ±1, and the circle's points are rounded inwards. That adds 3/64 to ½. A NULL has 0 in all of them. |
+| Table 1, for a number | Chebyshev's third and fourth polynomials, and a point on a circle, each times ⅛ | Each polynomial's column clamps it to ±1. A point is one of the first quarter, which are rounded inwards, with its two coordinates swapped or negated. That adds 3/64 to ½. A NULL has 0 in all of them. |
 | A line's survey | The outcome's square | It lies from −½ to ½, like a number's. |
 | A fit's closing pass | None: it is one more pass of the old form | |
 | That pass, for a count or a line | The squared residual goes to one of six coordinates, by its size. Band *b* takes squares from 4⁻ᵇ⁻¹ to 4⁻ᵇ of the greatest, and the last takes all below. Each is multiplied by 4ᵇ. | The bands are disjoint tests of one integer, so a patient is in exactly one. There they add at most what the greatest square added to the one coordinate before. The bound is the same. |

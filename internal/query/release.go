@@ -39,16 +39,50 @@ func (p *Plan) ReleaseParts(exact []*scan.Partial, seed privacy.Seed, scanned []
 }
 
 func (p *Plan) release(exact []*scan.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
-	return p.form.Release(p.job(exact, seed, scanned, notes))
+	c := p.Compute(seed, scanned)
+	for _, result := range exact {
+		c.Add(result)
+	}
+	return c.release(notes)
 }
 
-// job takes the results of the plan's first parts.
-func (p *Plan) job(exact []*scan.Partial, seed privacy.Seed, scanned []byte, notes []string) answer.Job {
-	job := answer.Job{Noises: p.Noises, Seed: seed, Data: scanned, Notes: notes}
-	for i, part := range p.Parts()[:len(exact)] {
-		job.Scans = append(job.Scans, answer.Scanned{Exact: exact[i], PlanHash: part.Hash()})
+// A Computation takes one job through its plan's parts. It is needed for a statistic, each of whose parts follows from the noisy totals of those before.
+type Computation struct {
+	plan *Plan
+	job  answer.Job
+}
+
+// Compute starts one. Its arguments are those of Release.
+func (p *Plan) Compute(seed privacy.Seed, scanned []byte) *Computation {
+	return &Computation{p, answer.Job{Noises: p.Noises, Seed: seed, Data: scanned, Progress: &answer.Progress{}}}
+}
+
+// Next returns the part to run. Some part must still lack its result.
+func (c *Computation) Next() *Plan {
+	planned := c.plan.Parts()[len(c.job.Scans)]
+	form, isStudy := c.plan.form.(*answer.Study)
+	if !isStudy || len(c.job.Scans) == 0 {
+		return planned
 	}
-	return job
+	part := *planned
+	part.Program = planned.pass.program(form.NextRow(c.job))
+	part.Program.Scan = planned.Scan
+	return &part
+}
+
+// Add takes that part's result.
+func (c *Computation) Add(exact *scan.Partial) {
+	c.job.Scans = append(c.job.Scans, answer.Scanned{Exact: exact, PlanHash: c.plan.Parts()[len(c.job.Scans)].Hash()})
+}
+
+// Release is that of Plan, once every part has its result.
+func (c *Computation) Release(dataNotes ...string) []byte {
+	return c.release(slices.Concat(c.plan.Notes, dataNotes))
+}
+
+func (c *Computation) release(notes []string) []byte {
+	c.job.Notes = notes
+	return c.plan.form.Release(c.job)
 }
 
 // ColumnError is the accuracy of a noisy column.

@@ -206,17 +206,3 @@ func (p *Plan) Expectation() string {
 	}
 	return ""
 }
-
-// PartAfter returns the part to run after some have given their results. That of a statistic follows from their noisy totals.
-// The seed and the name of the data are those for ReleaseParts.
-func (p *Plan) PartAfter(exact []*scan.Partial, seed privacy.Seed, scanned []byte) *Plan {
-	planned := p.Parts()[len(exact)]
-	form, isStudy := p.form.(*answer.Study)
-	if !isStudy || len(exact) == 0 {
-		return planned
-	}
-	part := *planned
-	part.Program = planned.pass.program(form.Method.Row(form.Noisy(p.job(exact, seed, scanned, nil))))
-	part.Program.Scan = planned.Scan
-	return &part
-}

@@ -14,7 +14,7 @@ import (
 	"ration/internal/testing/clinic"
 )
 
-// A chargedStudy is what release 0.6.0 pinned of a statistic, and the hash of the answer that it gave.
+// A chargedStudy is what a release pinned of a statistic, and the hash of the answer that it gave.
 type chargedStudy struct {
 	SQL    string
 	Noises []privacy.Noise
@@ -23,22 +23,34 @@ type chargedStudy struct {
 	SHA256 string
 }
 
+func chargedStudies(path string) (studies []chargedStudy) {
+	for line := range bytes.Lines(must(os.ReadFile(path))) {
+		var study chargedStudy
+		must(0, json.Unmarshal(line, &study))
+		studies = append(studies, study)
+	}
+	return studies
+}
+
+func (s chargedStudy) charge(sampler uint32) Charge {
+	return Charge{Sampler: sampler, Days: wardDays, Noises: s.Noises, Cost: s.Cost, Terms: must(ReadTerms(s.Terms))}
+}
+
+func (s chargedStudy) answer(sampler uint32, b *twofoldBucket) (plan *Plan, hash string) {
+	plan, seed := must(PrepareCharged(must(Parse(s.SQL)), ward, s.charge(sampler))), clinic.SeedOf(1)
+	return plan, fmt.Sprintf("%x", sha256.Sum256(plan.ReleaseParts(runWith(plan, seed, b.onSegments(ward)), seed, nil)))
+}
+
 func TestAStatisticOfRelease060KeepsItsBytesAndIsNotReused(t *testing.T) {
 	t.Parallel()
-	b, seed := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 600, 1), lanes.MostForNewJob), clinic.SeedOf(1)
-	for line := range bytes.Lines(must(os.ReadFile("testdata/statistics-5.jsonl"))) {
-		var old chargedStudy
-		if err := json.Unmarshal(line, &old); err != nil {
-			t.Fatal(err)
-		}
-		charge := Charge{Sampler: expr.Sampler060, Days: wardDays, Noises: old.Noises, Cost: old.Cost, Terms: must(ReadTerms(old.Terms))}
-		plan := must(PrepareCharged(must(Parse(old.SQL)), ward, charge))
-		answer := plan.ReleaseParts(runWith(plan, seed, b.onSegments(ward)), seed, nil)
-		if fmt.Sprintf("%x", sha256.Sum256(answer)) != old.SHA256 {
-			t.Errorf("%s now gives %s", old.SQL, answer)
+	b := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 600, 1), lanes.MostForNewJob)
+	for _, old := range chargedStudies("testdata/statistics-5.jsonl") {
+		plan, hash := old.answer(expr.Sampler060, b)
+		if hash != old.SHA256 {
+			t.Errorf("%s now gives another answer", old.SQL)
 		}
 		// A job that still waits has paid for the old noise, which does not fit the new totals.
-		if _, _, err := ReplanWaiting(must(Parse(old.SQL)), ward, privacy.Ask{Rho: "0.5"}, charge); err == nil {
+		if _, _, err := ReplanWaiting(must(Parse(old.SQL)), ward, privacy.Ask{Rho: "0.5"}, old.charge(expr.Sampler060)); err == nil {
 			t.Errorf("%s would run at its old price", old.SQL)
 		}
 		if !plan.IsOutdated() {

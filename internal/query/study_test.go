@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"ration/internal/lanes/circuit"
 	"ration/internal/privacy"
 	"ration/internal/query/answer"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/scan"
 	"ration/internal/schema"
@@ -38,8 +40,10 @@ var wardStatistics = []string{
 
 // runWith returns the result of each of a plan's parts.
 func runWith(plan *Plan, seed privacy.Seed, run func(*cohort.Program) *scan.Partial) (exact []*scan.Partial) {
-	for range plan.Parts() {
-		exact = append(exact, run(plan.PartAfter(exact, seed, nil).Program))
+	c := plan.Compute(seed, nil)
+	for i := range plan.Parts() {
+		exact = append(exact, run(c.Next().Program))
+		c.Add(exact[i])
 	}
 	return exact
 }
@@ -54,7 +58,11 @@ func TestAStatisticHasTheSameBytesInBothEnginesAndWhenItIsPlannedAgain(t *testin
 	for _, sql := range wardStatistics {
 		statement, seed := must(Parse(sql)).On(lanesOn(shapedWard, wardDays)), clinic.SeedOf(1)
 		plan := must(Prepare(statement, shapedWard, wardDays, privacy.Ask{Rho: "0.5"}))
-		first := plan.ReleaseParts(runWith(plan, seed, func(p *cohort.Program) *scan.Partial { return must(b.inLanes(ward.Tables, p, circuit.Available()[0])) }), seed, nil)
+		c := plan.Compute(seed, nil) // which keeps what it has worked out, where ReleaseParts starts again
+		for range plan.Parts() {
+			c.Add(must(b.inLanes(ward.Tables, c.Next().Program, circuit.Available()[0])))
+		}
+		first := c.Release()
 		charged := must(PrepareCharged(statement, shapedWard, chargeFor(plan)))
 		if again := charged.ReleaseParts(runWith(charged, seed, b.onSegments(ward)), seed, nil); !bytes.Equal(first, again) || charged.Hash() != plan.Hash() {
 			t.Errorf("%s gave %s, and then %s", sql, first, again)
@@ -116,9 +124,10 @@ func TestAWholePatientLosesNoMoreToAStatisticThanItsPrice(t *testing.T) {
 		form, seed := plan.form.(*answer.Study), clinic.SeedOf(2)
 		for patient := range uint64(60) {
 			b, loss := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 1, patient), lanes.MostForNewJob), 0.0
-			results := runWith(plan, seed, b.onSegments(ward))
-			for i, exact := range results {
-				row := form.Method.Row(form.Noisy(plan.job(results[:i], seed, nil, nil)))
+			c := plan.Compute(seed, nil)
+			for i := range plan.Parts() {
+				row, exact := form.NextRow(c.job), b.onSegments(ward)(c.Next().Program)
+				c.Add(exact)
 				for _, moved := range answer.Released(form.Method.Passes()[i], row, exact) {
 					loss += math.Pow(moved.Float64()/plan.Noises[i].Scale, 2) / 2
 				}
@@ -220,6 +229,52 @@ func TestRefusalsOfStatistics(t *testing.T) {
 		}
 		if refusal, ok := errors.AsType[*Error](err); !ok || !strings.Contains(fmt.Sprint(refusal.Code, refusal.Message), want) {
 			t.Errorf("%s: got %v, and not %q", call, err, want)
+		}
+	}
+}
+
+// Release 0.6.0 answered each of these. The first two are the largest whose numbers have their tails.
+func TestATableOneOfManyNumbersFitsInLanes(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		numbers int
+		each    string
+	}{{42, "COALESCE(days, 0) * 3000001 + %d"}, {36, "days * 3000001 + %d"}, {36, "days + %d"}, {127, "COALESCE(days, 0) * 3000001 + %d"}} {
+		var covariates []string
+		for i := range c.numbers {
+			covariates = append(covariates, fmt.Sprintf(c.each+" + %[1]d * high::int AS n%[1]d", i+1))
+		}
+		sql := strings.Replace(wardCohort, "amount > 20", "COALESCE(amount > 20, false)", 1) + "SELECT * FROM table_one(c, by => treated, covariates => (" + strings.Join(covariates, ", ") + "))"
+		for _, sampler := range []uint32{expr.Sampler060, Sampler} {
+			if plan, err := Prepare(must(Parse(sql)).Under(sampler).On(lanesOn(shapedWard, wardDays)), shapedWard, wardDays, privacy.Ask{Rho: "0.5"}); err != nil || !plan.UsesLanes() {
+				t.Errorf("%v under sampler %d: %v", c, sampler, err)
+			}
+		}
+	}
+}
+
+// See TestEverySamplerGivesTheBytesThatItAlwaysGave. Sampler 5 has a test of its own.
+func TestEverySamplerGivesAStatisticTheBytesThatItAlwaysGave(t *testing.T) {
+	t.Parallel()
+	b := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 600, 1), lanes.MostForNewJob)
+	for sampler := uint32(expr.Sampler070); sampler <= Sampler; sampler++ {
+		path := fmt.Sprintf("testdata/statistics-%d.jsonl", sampler)
+		if *writeAnswers && sampler == Sampler {
+			var text bytes.Buffer
+			for _, sql := range wardStatistics {
+				for _, rho := range []json.Number{"0.5", "500"} {
+					plan := must(Prepare(must(Parse(sql)), ward, wardDays, privacy.Ask{Rho: rho}))
+					pinned := chargedStudy{SQL: sql, Noises: plan.Noises, Terms: plan.Terms(), Cost: plan.Cost}
+					_, pinned.SHA256 = pinned.answer(sampler, b)
+					fmt.Fprintf(&text, "%s\n", must(json.Marshal(pinned)))
+				}
+			}
+			must(0, os.WriteFile(path, text.Bytes(), 0o644))
+		}
+		for _, pinned := range chargedStudies(path) {
+			if _, hash := pinned.answer(sampler, b); hash != pinned.SHA256 {
+				t.Errorf("sampler %d gives another answer to %s", sampler, pinned.SQL)
+			}
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Job struct {
 	Seed   privacy.Seed
 	Data   []byte   // names the data that was scanned
 	Notes  []string // must be public facts
+	// Progress is needed only by a Study.
+	Progress *Progress
 }
 
 // Scanned is the result of one scan. It is secret.

@@ -32,34 +32,59 @@ func NewStudy(heading Heading, method study.Method, limit int) *Study {
 	return &Study{Heading: heading, Method: method, Limit: limit}
 }
 
-// Noisy returns what the passes of a job's scans have released, which may be only the first few. It is the only reader of their exact totals.
-func (s *Study) Noisy(job Job) (passes []study.Noisy) {
-	for i, scanned := range job.Scans {
-		exact := Released(s.Method.Passes()[i], s.Method.Row(passes), scanned.Exact)
+// Progress is what has been worked out from the first passes of one job. It holds nothing exact, and starts as the zero value.
+type Progress struct {
+	passes []study.Noisy
+	next   *study.Row
+}
+
+// NextRow returns that of the pass after a job's scans.
+func (s *Study) NextRow(job Job) study.Row {
+	s.read(job)
+	return s.rowAfter(job.Progress)
+}
+
+func (s *Study) rowAfter(p *Progress) study.Row {
+	if p.next == nil {
+		p.next = new(s.Method.Row(p.passes))
+	}
+	return *p.next
+}
+
+// read adds to a job's Progress what its newer scans have released. It is the only reader of their exact totals.
+func (s *Study) read(job Job) {
+	p := job.Progress
+	for i := len(p.passes); i < len(job.Scans); i++ {
+		exact := Released(s.Method.Passes()[i], s.rowAfter(p), job.Scans[i].Exact)
 		own := Job{Scans: job.Scans[i : i+1], Noises: job.Noises, Seed: job.Seed, Data: binary.AppendUvarint(slices.Clip(job.Data), uint64(i))}
 		job.Noises[i].Add(exact, privacy.NewStream(noiseKey(own, [][]privacy.Int128{exact}, nil)))
 		noisy := study.Noisy{Vector: make([]float64, len(exact)), Deviation: job.Noises[i].Scale}
 		for at, total := range exact {
 			noisy.Vector[at] = total.Float64()
 		}
-		passes = append(passes, noisy)
+		p.passes, p.next = append(p.passes, noisy), nil
 	}
-	return passes
 }
 
 // Released returns a pass's vector before noise, from a scan that has a measure for each total of a cell.
 func Released(pass study.Pass, row study.Row, exact *scan.Partial) []privacy.Int128 {
 	vector, measures := make([]privacy.Int128, pass.Released), pass.Measures()
+	totals := make([]privacy.Int128, pass.Cells*measures)
+	for measure := range measures {
+		for cell, total := range exact.Cells(measure) {
+			totals[cell*measures+measure] = privacy.Int128{High: int64(total.High), Low: total.Low}
+		}
+	}
 	row.Weigh(func(released, total int, weight int64) {
-		cell := exact.Cells(total % measures)[total/measures]
-		vector[released] = vector[released].Add(multiply(privacy.Int128Of(weight), privacy.Int128{High: int64(cell.High), Low: cell.Low}))
+		vector[released] = vector[released].Add(multiply(privacy.Int128Of(weight), totals[total]))
 	})
 	return vector
 }
 
 // Release is that of Form.
 func (s *Study) Release(job Job) []byte {
-	table := s.Method.Result(s.Noisy(job))
+	s.read(job)
+	table := s.Method.Result(job.Progress.passes)
 	return s.encode(min(len(table.Rows), s.Limit), slices.Concat(job.Notes, table.Notes), func(values, intervals []byte, row int) (_, _ []byte, partial bool) {
 		for i, cell := range table.Rows[row] {
 			c := s.Columns[i]

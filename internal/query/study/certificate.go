@@ -81,13 +81,10 @@ func (m *model) certify(passes []Noisy) *certificate {
 	if cert.notes = m.notesOfLost(m.lostNumbers(f)); !isSettled {
 		cert.notes = []string{unsettledNote}
 	}
-	bending := *f // since bend changes its entries
-	bending.curvature.entries, cert.bent = nil, slices.Clone(cert.straight)
-	for _, row := range c.entries {
-		bending.curvature.entries = append(bending.curvature.entries, slices.Clone(row))
-	}
-	m.restrain(&bending, cert.bent)
-	m.bend(&bending, cert.bent)
+	bending := f.clone() // since bend changes its entries
+	cert.bent = slices.Clone(cert.straight)
+	m.restrain(bending, cert.bent)
+	m.bend(bending, cert.bent)
 	return cert
 }
 

@@ -69,40 +69,70 @@ const (
 	afterEvents
 )
 
-func (k *curves) riskSets(h histogram, o order, sets []riskSet) []riskSet {
-	places := len(k.lastDays)
-	sets = slices.Grow(sets[:0], places)[:places]
-	entering := h[places]
-	for place := places - 1; place >= 0; place-- {
+func (k *curves) riskSets(h histogram, o order) []riskSet {
+	return k.someRiskSets(h, o, 0, len(k.lastDays)-1, h[len(k.lastDays)], nil)
+}
+
+// someRiskSets returns those of some places, given the patients who enter the next. It reuses sets.
+func (k *curves) someRiskSets(h histogram, o order, first, last int, entering float64, sets []riskSet) []riskSet {
+	sets = slices.Grow(sets[:0], last+1-first)[:last+1-first]
+	for place := last; place >= first; place-- {
 		left, events := h[place], h[hadEvent*len(k.root)+place]
 		ended := events
 		if k.competing != nil {
 			ended += h[hadCompeting*len(k.root)+place]
 		}
 		entering += left + ended
-		sets[place] = riskSet{entering, entering, events, ended}
+		set := riskSet{entering, entering, events, ended}
 		if days := float64(k.daysIn(place)); days > 1 && o == beforeEvents {
-			sets[place].atRisk -= left
+			set.atRisk -= left
 		} else if days > 1 && o == evenly {
-			sets[place].atRisk -= left * (days - 1) / (2 * days)
+			set.atRisk -= left * (days - 1) / (2 * days)
 		}
+		sets[place-first] = set
 	}
 	return sets
 }
 
-// trace appends the quantities of each step. The curve stays level after the places that are clear of the noise.
-func (k *curves) trace(values []float64, sets []riskSet, clear int) []float64 {
-	survival, risk, place := 1.0, 0.0, 0
-	for _, last := range k.lastPlaces {
-		entering := sets[place].entering
-		for ; place <= last; place++ {
-			if s := sets[place]; place < clear && s.atRisk > fewestAtRisk {
-				survival, risk = survival*(1-s.ended/s.atRisk), risk+survival*s.events/s.atRisk
-			}
+// through returns the shares of those who enter some places who survive them, and who have the event there.
+// The curve stays level after the places that are clear of the noise.
+func through(sets []riskSet, clear int) (survival, risk float64) {
+	survival = 1
+	for _, s := range sets[:min(max(clear, 0), len(sets))] {
+		if s.atRisk > fewestAtRisk {
+			survival, risk = survival*(1-s.ended/s.atRisk), risk+survival*s.events/s.atRisk
 		}
-		values = append(values, entering, 1-survival, risk)
+	}
+	return survival, risk
+}
+
+// trace returns the quantities of each step.
+func (k *curves) trace(sets []riskSet, clear int) (values []float64) {
+	survival, risk, first := 1.0, 0.0, 0
+	for _, last := range k.lastPlaces {
+		kept, added := through(sets[first:last+1], clear-first)
+		survival, risk = float64(survival*kept), risk+float64(survival*added)
+		values, first = append(values, sets[first].entering, 1-survival, risk), last+1
 	}
 	return values
+}
+
+// traceWithErrors is trace for an arm's counts.
+func (k *curves) traceWithErrors(a arm, noise float64) (estimates []estimate) {
+	survival, risk := newSloping(1, a.counts), newSloping(0, a.counts)
+	k.eachStep(a.counts, quantities, func(values []float64, first int, sets [][]riskSet) {
+		values[0] = sets[0][0].entering
+		values[1], values[2] = through(sets[0], len(a.entering)-first)
+	}, func(step []sloping) {
+		entering, kept, added := step[0], step[1], step[2]
+		added.mix(survival.value, added, added.value, survival)
+		risk.mix(1, risk, 1, added)
+		survival.mix(survival.value, kept, kept.value, survival)
+		survival.value, risk.value = float64(survival.value*kept.value), risk.value+float64(survival.value*added.value)
+		failure := sloping{1 - survival.value, survival.slopes}
+		estimates = append(estimates, entering.estimate(a.smooth, noise), failure.estimate(a.smooth, noise), risk.estimate(a.smooth, noise))
+	})
+	return estimates
 }
 
 // enteringNoise returns the variance of those who enter each place, in units of the released noise's.
@@ -135,7 +165,7 @@ func (k *curves) Result(passes []Noisy) (table Table) {
 	for group := range arms {
 		a := &arms[group]
 		a.counts, a.smooth = counts[group], smooth[group]
-		for place, s := range k.riskSets(a.counts, evenly, nil) {
+		for place, s := range k.riskSets(a.counts, evenly) {
 			entering := estimate{value: s.entering, noise: noise * variances[place]}
 			if !isMeasurable(entering) {
 				break
@@ -162,16 +192,9 @@ func (k *curves) Result(passes []Noisy) (table Table) {
 
 // curveOf returns the patients, the survival and the risk of each step.
 func (k *curves) curveOf(a arm, noise float64, tally *noiseTally) (rows [][]Cell) {
-	var sets []riskSet
-	under := func(o order) outcome {
-		return func(values []float64, h histogram) []float64 {
-			sets = k.riskSets(h, o, sets)
-			return k.trace(values, sets, len(a.entering))
-		}
-	}
-	estimates := k.estimates(under(evenly), a.counts, a.smooth, noise)
-	shown := under(evenly)(nil, a.smooth)
-	biases := biasesOf(slices.Clone(shown), under(beforeEvents)(nil, a.smooth), under(afterEvents)(nil, a.smooth))
+	under := func(o order) []float64 { return k.trace(k.riskSets(a.smooth, o), len(a.entering)) }
+	estimates, shown := k.traceWithErrors(a, noise), under(evenly)
+	biases := biasesOf(slices.Clone(shown), under(beforeEvents), under(afterEvents))
 	failures, risks := k.risingShares(a, estimates, shown, biases, failed), k.risingShares(a, estimates, shown, biases, risk)
 	for step, last := range k.lastPlaces {
 		patients, failure, own := estimates[step*quantities+followed], failures[step], risks[step]
@@ -232,25 +255,31 @@ func (k *curves) logRank(tests []Cell, first, own arm, variances []float64, nois
 		return
 	}
 	// It goes on while the two together are clear of the noise. A small group would be lost just where noise had added to its events.
-	firsts, owns, clear := k.riskSets(first.counts, evenly, nil), k.riskSets(own.counts, evenly, nil), 0
+	firsts, owns, clear := k.riskSets(first.counts, evenly), k.riskSets(own.counts, evenly), 0
 	for clear < len(firsts) && isMeasurable(estimate{value: firsts[clear].entering + owns[clear].entering, noise: 2 * noise * variances[clear]}) {
 		clear++
 	}
-	// summed adds up a term of each place.
-	summed := func(firstOrder, ownOrder order, term func(first, own riskSet, atRisk float64) float64) outcome {
-		return func(values []float64, both histogram) []float64 {
-			firsts, owns = k.riskSets(both[:len(both)/2], firstOrder, firsts), k.riskSets(both[len(both)/2:], ownOrder, owns)
-			sum, place := 0.0, 0
-			for _, last := range k.lastPlaces {
-				for ; place <= last && place < clear; place++ {
-					if atRisk := firsts[place].atRisk + owns[place].atRisk; atRisk > fewestAtRisk {
-						sum += term(firsts[place], owns[place], atRisk)
-					}
-				}
-				values = append(values, sum)
+	type term func(first, own riskSet, atRisk float64) float64
+	// addUp takes the risk sets of both groups from some place on.
+	addUp := func(of term, from int, firsts, owns []riskSet) (sum float64) {
+		for i := range min(len(firsts), clear-from) {
+			if atRisk := firsts[i].atRisk + owns[i].atRisk; atRisk > fewestAtRisk {
+				sum += of(firsts[i], owns[i], atRisk)
 			}
-			return values
 		}
+		return sum
+	}
+	// summed returns a term's sum up to each step.
+	summed := func(of term, firsts, owns []riskSet) (sums []float64) {
+		sum, from := 0.0, 0
+		for _, last := range k.lastPlaces {
+			sum += addUp(of, from, firsts[from:last+1], owns[from:last+1])
+			sums, from = append(sums, sum), last+1
+		}
+		return sums
+	}
+	smoothed := func(of term, firstOrder, ownOrder order) []float64 {
+		return summed(of, k.riskSets(first.smooth, firstOrder), k.riskSets(own.smooth, ownOrder))
 	}
 	excess := func(first, own riskSet, atRisk float64) float64 {
 		return own.events - (own.events+first.events)*own.atRisk/atRisk
@@ -264,10 +293,15 @@ func (k *curves) logRank(tests []Cell, first, own arm, variances []float64, nois
 		return 2 / math.Pi * noise * (own.atRisk - first.atRisk) / square(atRisk)
 	}
 	counts, smooth := slices.Concat(first.counts, own.counts), slices.Concat(first.smooth, own.smooth)
-	estimates := k.estimates(summed(evenly, evenly, excess), counts, smooth, noise)
-	sampling, drifts := summed(evenly, evenly, variance)(nil, smooth), summed(evenly, evenly, shared)(nil, counts)
-	biases := biasesOf(summed(evenly, evenly, excess)(nil, smooth),
-		summed(beforeEvents, afterEvents, excess)(nil, smooth), summed(afterEvents, beforeEvents, excess)(nil, smooth))
+	var estimates []estimate
+	sum := newSloping(0, counts)
+	k.eachStep(counts, 1, func(values []float64, from int, sets [][]riskSet) { values[0] = addUp(excess, from, sets[0], sets[1]) }, func(step []sloping) {
+		sum.mix(1, sum, 1, step[0])
+		sum.value += step[0].value
+		estimates = append(estimates, sum.estimate(smooth, noise))
+	})
+	sampling, drifts := smoothed(variance, evenly, evenly), summed(shared, firsts, owns)
+	biases := biasesOf(smoothed(excess, evenly, evenly), smoothed(excess, beforeEvents, afterEvents), smoothed(excess, afterEvents, beforeEvents))
 	for step, e := range estimates {
 		if deviation := math.Sqrt(sampling[step] + e.noise); deviation > 0 {
 			z, bias := math.Abs(e.value-drifts[step])/deviation, biases[step]/deviation

@@ -40,23 +40,37 @@ type fit struct {
 	spread estimate
 }
 
-// fitTo replays the search from some passes, the first of which is the survey.
+// fitTo returns the search after some passes, the first of which is the survey. Each pass keeps its own, so no step is taken twice.
 func (m *model) fitTo(passes []Noisy) *fit {
-	f := m.surveyFit(passes[0])
-	for i, pass := range passes[1:min(len(passes), closingPass)] {
-		if pass.Vector != nil {
-			if m.step(f, pass, i); 1+i < scaledPass {
-				m.rescale(f)
+	number := min(len(passes), closingPass) - 1
+	last := &passes[number]
+	if last.fit == nil && number == 0 {
+		last.fit = m.surveyFit(*last)
+	} else if last.fit == nil {
+		if last.fit = m.fitTo(passes[:number]); last.Vector != nil {
+			if m.step(last.fit, *last, number-1); number < scaledPass {
+				m.rescale(last.fit)
 			}
 		}
 	}
-	return f
+	return last.fit.clone()
+}
+
+// clone copies all that is changed in place.
+func (f *fit) clone() *fit {
+	other := *f
+	other.slopes, other.shifts, other.coefficients, other.score = slices.Clone(f.slopes), slices.Clone(f.shifts), slices.Clone(f.coefficients), slices.Clone(f.score)
+	other.curvature.entries = slices.Clone(f.curvature.entries)
+	for j, row := range f.curvature.entries {
+		other.curvature.entries[j] = slices.Clone(row)
+	}
+	return &other
 }
 
 // surveyFit scales the terms, and starts from the model with only a constant.
 func (m *model) surveyFit(survey Noisy) *fit {
 	if survey.Vector == nil {
-		survey = Noisy{make([]float64, m.passes[0].Released), one}
+		survey = Noisy{Vector: make([]float64, m.passes[0].Released), Deviation: one}
 	}
 	sums, noise := survey.counts()
 	patients := max(sums[0], 1+math.Sqrt(noise))

@@ -36,15 +36,10 @@ func axesOf(matrix [][]float64) []axis {
 				half := (a[q][q] - a[p][p]) / (2 * a[p][q])
 				tangent := math.Copysign(1, half) / (math.Abs(half) + math.Sqrt(square(half)+1))
 				cosine := 1 / math.Sqrt(square(tangent)+1)
-				turn := func(x, y *float64) {
-					*x, *y = cosine*(*x-float64(tangent**y)), cosine*(*y+float64(tangent**x))
-				}
 				shift := float64(tangent * a[p][q])
 				pp, qq := a[p][p]-shift, a[q][q]+shift
-				for k := range a {
-					turn(&a[p][k], &a[q][k])
-					turn(&axes[p].direction[k], &axes[q].direction[k])
-				}
+				turn(a[p], a[q], cosine, tangent)
+				turn(axes[p].direction, axes[q].direction, cosine, tangent)
 				a[p][p], a[q][q], a[p][q], a[q][p] = pp, qq, 0, 0
 				for k, row := range a {
 					row[p], row[q] = a[p][k], a[q][k]
@@ -57,6 +52,13 @@ func axesOf(matrix [][]float64) []axis {
 		axes[i].value = a[i][i]
 	}
 	return axes
+}
+
+func turn(xs, ys []float64, cosine, tangent float64) {
+	ys = ys[:len(xs)]
+	for k, x := range xs {
+		xs[k], ys[k] = cosine*(x-float64(tangent*ys[k])), cosine*(ys[k]+float64(tangent*x))
+	}
 }
 
 // withDiagonal returns the matrix that has some axes, but for its diagonal, which is another's.

@@ -109,37 +109,6 @@ const (
 	quantities
 )
 
-// An outcome computes some quantities from the histograms of one or two groups, side by side.
-type outcome func(values []float64, h histogram) []float64
-
-// estimates returns an outcome with its two variances, which follow from its derivatives. Counts are sampled as Poisson's are,
-// about some smoothed ones. The noise of each released coordinate moves a series' later counts by a column of the root's inverse.
-func (k *series) estimates(of outcome, h, smooth histogram, noise float64) []estimate {
-	const nudge = 1e-3
-	base := of(nil, h)
-	estimates, moved, values := make([]estimate, len(base)), slices.Clone(h), []float64(nil)
-	vary := func(cell int, direction []float64, add func(e *estimate, squaredSlope float64)) {
-		direction = direction[:min(len(direction), len(k.root)-cell%len(k.root))]
-		for later, by := range direction {
-			moved[cell+later] += float64(nudge * by)
-		}
-		values = of(values[:0], moved)
-		for i, value := range values {
-			add(&estimates[i], square((value-base[i])/nudge))
-		}
-		copy(moved[cell:cell+len(direction)], h[cell:])
-	}
-	inverse := k.inverseRoot()
-	for cell := range h {
-		vary(cell, inverse, func(e *estimate, squaredSlope float64) { e.noise += float64(noise * squaredSlope) })
-		vary(cell, inverse[:1], func(e *estimate, squaredSlope float64) { e.sampling += float64(smooth[cell] * squaredSlope) })
-	}
-	for i, value := range base {
-		estimates[i].value = value
-	}
-	return estimates
-}
-
 func (k *series) inverseRoot() []float64 {
 	inverse := []float64{1}
 	for i := 1; i < len(k.root); i++ {

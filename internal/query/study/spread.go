@@ -2,6 +2,7 @@ package study
 
 import (
 	"math"
+	"math/bits"
 
 	"ration/internal/cohort"
 	"ration/internal/portable"
@@ -14,11 +15,10 @@ import (
 // How far the patients' mean point lies inside the circle bounds the variance from below, with far less noise.
 
 const (
-	// powerUnit is 1 in a number's powers, and the most steps in which it is read for its mean.
+	// powerUnit is the most that stands for 1 in a number's powers, and the most steps in which it is read for its mean.
 	powerUnit = 1 << 29
-	// tailWeight is that of the third and the fourth, which only give the error of a deviation.
-	tailWeight = 16
-	tailPart   = float64(tailWeight*powerUnit) / one
+	// tailPart is that of the third and the fourth, which only give the error of a deviation.
+	tailPart = 1.0 / 8
 )
 
 // The range makes some turns of the circle, which has so many points and a radius of waveUnit.
@@ -27,51 +27,73 @@ const turns, phases, waveUnit = 8, 256, 1 << 20
 // tailCoordinates counts a number's two higher powers and its point. tailBound is their squared length.
 const tailCoordinates, tailBound = 4, 3 * tailPart * tailPart
 
-// circle returns its points, rounded inwards. It turns by a stated angle, since math.Cos differs between processors.
-func circle() (points [phases][2]int64) {
+// quarter is the points in a quarter of the circle. The others are turns of those, since a table of all would take four times the gates.
+const quarter = phases / 4
+
+// inFirstQuarter returns a phase's point there, as x·waveUnit + y. Each is rounded inwards, and so is less than waveUnit.
+// It turns by a stated angle, since math.Cos differs between processors.
+func inFirstQuarter(phase *cohort.Expr) *cohort.Expr {
 	const cosine, sine = 0.9996988186962042, 0.024541228522912288
-	x, y := waveUnit-0.01, 0.0
-	for i := range points {
-		points[i] = [2]int64{int64(x), int64(y)}
+	point, x, y := &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{apply(cohort.Remainder, phase, number(quarter))}}, waveUnit-0.01, 0.0
+	for at := range int64(quarter) {
+		point.Spans = append(point.Spans, cohort.Span{First: at, Last: at, Value: int64(x)*waveUnit + int64(y)})
 		x, y = float64(x*cosine)-float64(y*sine), float64(x*sine)+float64(y*cosine)
 	}
-	return points
+	return point
+}
+
+// heightOf returns the y of a point of the first quarter, once it is turned into the quarter of a phase.
+func heightOf(point, phase *cohort.Expr) power {
+	isOdd := func(e *cohort.Expr) *cohort.Expr { return apply(cohort.Remainder, e, number(2)) }
+	size := choose(isOdd(over(phase, quarter)), over(point, waveUnit), apply(cohort.Remainder, point, number(waveUnit)))
+	return power{choose(isOdd(over(phase, 2*quarter)), times(size, number(-1)), size), waveUnit}
+}
+
+// A power is a number from −1 to 1, which is an integer over its unit. Each has only the digits that it needs, since a product's gates grow with those.
+type power struct {
+	value *cohort.Expr
+	unit  int64
+}
+
+// shortened rounds off the bits that would pass powerUnit.
+func (p power) shortened() power {
+	divisor := int64(1) << bits.Len64(uint64(p.unit/(powerUnit+1)))
+	return power{apply(cohort.FloorDivide, plus(p.value, number(divisor/2)), number(divisor)), (p.unit + divisor/2) / divisor}
+}
+
+// doubled returns the cosine of twice the angle that has the cosine p.
+func (p power) doubled() power {
+	return power{plus(times(times(p.value, p.value), number(2)), number(-p.unit*p.unit)), p.unit * p.unit}.shortened()
 }
 
 // addPowers returns the coordinates of Chebyshev's polynomials in a number, from the second on. They run from −1 to 1 over its range.
 // With its tails comes its point on a circle, which has a length of at most 1.
 func (t *tableOne) addPowers(c *characteristic, steps *cohort.Expr) (own []coordinate) {
-	// The bound must hold even for a NULL that was not foreseen, so that counts as the least value.
-	ifGiven := func(value *cohort.Expr) *cohort.Expr {
+	// The column's size keeps a coordinate within its part, which its weight may leave a little of.
+	add := func(p power, part float64) {
+		value, weight := plus(p.value, number(p.unit)), int64(part*one)/p.unit
 		if c.MayBeNull {
-			return choose(isGiven(c.value), value, null)
+			value = choose(isGiven(c.value), value, null)
 		}
-		return value
+		own = append(own, coordinate{value: t.addValue(value, 2*p.unit), weight: weight, offset: -weight * p.unit})
+		c.parts = append(c.parts, float64(weight*p.unit)/one)
 	}
-	steps = ifGiven(clamp(steps, 0, c.steps))
-	// It is the only step, since each copies all earlier columns.
-	first := t.steps.let(over(times(plus(times(steps, number(2)), number(-c.steps)), number(powerUnit)), c.steps))[0]
-	before, last, weights := number(powerUnit), first, []int64{one / 2 / powerUnit}
-	if c.hasTails {
-		weights = append(weights, tailWeight, tailWeight)
-	}
-	for _, weight := range weights {
-		next := apply(cohort.Subtract, over(times(first, last), powerUnit/2), before)
-		before, last = last, ifGiven(clamp(next, -powerUnit, powerUnit))
-		own = append(own, coordinate{value: t.addValue(plus(last, number(powerUnit)), 2*powerUnit), weight: weight, offset: -weight * powerUnit})
-	}
+	// The bound must hold even for a NULL that was not foreseen, so that counts as the least value.
+	steps = clamp(steps, 0, c.steps)
+	first := power{plus(times(steps, number(2)), number(-c.steps)), c.steps}
+	second := first.doubled()
 	if !c.hasTails {
+		add(second, 0.5)
 		return own
 	}
-	phase := apply(cohort.Remainder, over(times(steps, number(turns*phases)), c.steps), number(phases))
-	for axis := range 2 {
-		wave := &cohort.Expr{Kind: cohort.Map, Args: []*cohort.Expr{phase}}
-		for at, point := range circle() {
-			wave.Spans = append(wave.Spans, cohort.Span{First: int64(at), Last: int64(at), Value: waveUnit + point[axis]})
-		}
-		const weight = tailWeight * powerUnit / waveUnit
-		own = append(own, coordinate{value: t.addValue(wave, 2*waveUnit), weight: weight, offset: -weight * waveUnit})
-	}
+	phase := over(times(steps, number(turns*phases)), c.steps)
+	kept := t.steps.let(clamp(second.value, -second.unit, second.unit), phase, inFirstQuarter(phase))
+	second.value = kept[0]
+	add(second, 0.5)
+	add(power{times(first.value, plus(times(second.value, number(2)), number(-second.unit))), first.unit * second.unit}.shortened(), tailPart)
+	add(second.doubled(), tailPart)
+	add(heightOf(kept[2], plus(kept[1], number(quarter))), tailPart)
+	add(heightOf(kept[2], kept[1]), tailPart)
 	return own
 }
 
@@ -83,11 +105,11 @@ func (c *characteristic) samplingOfSpread(sums []float64, noise float64, patient
 		return most
 	}
 	u := 2 * place
-	polynomials := []float64{u, 2 * sums[1] / patients.value, sums[2] / (tailPart * patients.value), sums[3] / (tailPart * patients.value)}
+	polynomials := []float64{u, sums[1] / (c.parts[0] * patients.value), sums[2] / (c.parts[1] * patients.value), sums[3] / (c.parts[2] * patients.value)}
 	second, third := float64((polynomials[1]+1)/2), float64((polynomials[2]+float64(3*u))/4)
 	fourth := float64((polynomials[3]+float64(4*polynomials[1])+3)/8) - float64(4*u*third) + float64(6*square(u)*second) - float64(3*square(square(u)))
 	slopes := []float64{float64(u*(float64(12*(second-square(u)))-3)) - float64(4*third), 0.5 + float64(3*square(u)), -u, 0.125}
-	byNoise := []float64{2 * slopes[0], 2 * slopes[1], slopes[2] / tailPart, slopes[3] / tailPart}
+	byNoise := []float64{2 * slopes[0], slopes[1] / c.parts[0], slopes[2] / c.parts[1], slopes[3] / c.parts[2]}
 	deviation := math.Sqrt(float64(noise*dot(byNoise, byNoise))+float64(patients.noise*square(dot(slopes, polynomials))))/patients.value + 8.0/powerUnit
 	const toPlace = 1.0 / 16
 	return min(most, upperLimit((float64(toPlace*fourth)-square(spread.value))/patients.value, toPlace*deviation/patients.value, spread.noise))

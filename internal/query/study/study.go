@@ -98,6 +98,8 @@ type Noisy struct {
 	Vector []float64
 	// Deviation is that of each coordinate's noise.
 	Deviation float64
+	// fit is a model's search up to this pass, once a Method has worked it out. So passes must not change, or serve two jobs.
+	fit *fit
 }
 
 // one is the weight of a count. It is large so that other weights are whole numbers, with no loss.

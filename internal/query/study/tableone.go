@@ -21,6 +21,7 @@ type tableOne struct {
 	steps           steps
 	values          []*cohort.Expr
 	pass            Pass
+	fineNumbers     int
 }
 
 // A coordinate is weight·value + offset, for each patient of a group.
@@ -40,10 +41,15 @@ type characteristic struct {
 	ruler               // of a number
 	// hasTails says that a number has the coordinates of spread.go, which a table of very many has no columns for.
 	hasTails bool
+	// parts has the most that a patient adds to each coordinate of addPowers, in counts.
+	parts []float64
 }
 
 // mostSteps keeps a square within a column.
 const mostSteps = 1 << 15
+
+// mostFineNumbers are read in more steps, if their ranges need those. The products of many such numbers would make a circuit too large.
+const mostFineNumbers = 8
 
 func newTableOne(c *call) Method {
 	if t := c.tableOne(true); len(t.values) < schema.MaxColumns {
@@ -94,8 +100,8 @@ func (t *tableOne) addText(c *characteristic) (squaredBound float64) {
 // addNumber gives a number or a test its place in its range, from −½ to ½. A number also gets four times that place's square, less ½,
 // which has the same range, and its tails. A NULL has 0 in all those, and ½ in a last coordinate.
 func (t *tableOne) addNumber(c *characteristic) (squaredBound float64) {
-	if c.ruler = rulerOf(c.Input, powerUnit); c.is060 {
-		c.ruler = rulerOf(c.Input, mostSteps)
+	if c.ruler = rulerOf(c.Input, mostSteps); c.step > 1 && !c.is060 && t.fineNumbers < mostFineNumbers {
+		c.ruler, t.fineNumbers = rulerOf(c.Input, powerUnit), t.fineNumbers+1
 	}
 	steps := c.count(c.Input)
 
@@ -133,7 +139,11 @@ func (t *tableOne) weigh(add func(released, total int, weight int64)) {
 
 func (t *tableOne) Passes() []Pass { return []Pass{t.pass} }
 func (t *tableOne) Row([]Noisy) Row {
-	return Row{Steps: t.steps.list, Cell: t.by.index(), Values: t.values, Weigh: t.weigh}
+	row := Row{Cell: t.by.index(), Values: t.values, Weigh: t.weigh}
+	if t.steps.list != nil { // none reads another, and each step copies all earlier columns
+		row.Steps = [][]*cohort.Expr{slices.Concat(t.steps.list...)}
+	}
+	return row
 }
 func (t *tableOne) MostRows() int { return t.pass.Released }
 
@@ -297,9 +307,11 @@ func (c *characteristic) ofNumber(sums []float64, noise float64) summary {
 		place.value += 0.5
 		return summariseShare(place, patients.value)
 	}
-	toSquare := 0.25
+	var toSquare float64
 	if c.is060 {
 		toSquare = one / float64(8*c.steps*c.steps*c.squareWeight())
+	} else {
+		toSquare = 1 / (8 * c.parts[0])
 	}
 	squares := meanOf(toSquare*sums[c.first+1], square(toSquare)*noise, patients)
 	// The count's noise moves both means, and so their difference by this much.

@@ -142,13 +142,13 @@ func (ex *executor) compute(draw *client.Draw, plan *query.Plan, t *turn) (answe
 	version, _ := dataset.Version(draw.Request.Claim.Days) // the pin's, unless its loads were regained
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(version))
 	began := time.Now()
-	exact, err := ex.scanParts(draw, dataset, plan, scanned, t)
+	computation, err := ex.scanParts(draw, dataset, plan, scanned, t)
 	if err != nil {
 		return answer, err
 	}
 	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)
 	err = ex.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() {
-		answer.JSON = plan.ReleaseParts(exact, *draw.Seed, scanned, notes...)
+		answer.JSON = computation.Release(notes...)
 		answer.SHA256 = sha256.Sum256(answer.JSON)
 	})
 	timeline.Log("answer", began, timeline.Job(draw.Request.ID), slog.Uint64("user", uint64(draw.Request.Claim.Analyst)))

@@ -15,9 +15,9 @@ import (
 	"ration/internal/scan"
 )
 
-// scanParts returns the exact result of each part of a plan. Each computation of a charge has a number
+// scanParts returns a computation that has the exact result of each part of a plan. Each computation of a charge has a number
 // of its own, which gives it its share of the price of time: see journal/repeated-scans.md.
-func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, scanned []byte, t *turn) (exact []*scan.Partial, err error) {
+func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, scanned []byte, t *turn) (_ *query.Computation, err error) {
 	var number uint64
 	if !t.madeCharge {
 		var tables []int
@@ -32,9 +32,10 @@ func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan 
 		}
 	}
 	ex.keepPlace(t, len(draw.Request.Text))
-	exact = make([]*scan.Partial, len(plan.Parts()))
-	for i := range exact {
-		part := plan.PartAfter(exact[:i], *draw.Seed, scanned)
+	computation := plan.Compute(*draw.Seed, scanned)
+	for range plan.Parts() {
+		var exact *scan.Partial
+		part := computation.Next()
 		planned, err := part.ProgramToRun()
 		if err != nil {
 			return nil, err
@@ -45,16 +46,17 @@ func (ex *executor) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan 
 				t.place.Leave()
 				t.stepAside(ex.Admission, len(draw.Request.Text))
 			})
-			exact[i], err = ex.Rows.Run(ctx, dataset, &program)
+			exact, err = ex.Rows.Run(ctx, dataset, &program)
 		} else {
-			exact[i], err = ex.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, ex.firstScans.of(part, draw.Request.Sampler, number))
+			exact, err = ex.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, ex.firstScans.of(part, draw.Request.Sampler, number))
 		}
 		if err != nil {
 			ex.longShots.noteFailure(draw)
 			return nil, err
 		}
+		computation.Add(exact)
 	}
-	return exact, nil
+	return computation, nil
 }
 
 // numbered returns a plan's scan as the computation with some number runs it.
