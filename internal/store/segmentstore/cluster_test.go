@@ -38,6 +38,7 @@ type cluster struct {
 	// isCompact gives the dataset a second table, and so one bucket, and has its loads pack their segments.
 	isCompact   bool
 	t           *testing.T
+	release     catalog.Release // if not the present one
 	limits      limits
 	memoryBytes int64
 	onlyLarge   transport.NodeID // if set, all other nodes have 1 GiB
@@ -114,6 +115,7 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 		}
 		founding, _, err := catalog.Found(founders, 1, replicas)
 		c.must(err)
+		founding.Release = cmp.Or(uint32(c.release), founding.Release)
 		c.must(c.commit(founding))
 		limits := `cap: {rho: 1}, unit: {column: patient, rows_per_day: 64` + c.dayLimit + `}`
 		if c.hasLanes { // under which slabs are small, and no row is dropped

@@ -3,16 +3,13 @@ package segmentstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
-	"ration/internal/admission"
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
@@ -64,6 +61,8 @@ type batch struct {
 	buckets []bucketID
 	// substitutes are other holders of all those buckets. Only a long scan has any: see offer.
 	substitutes []transport.NodeID
+	// isDispatched has the node choose among itself and the substitutes: see dispatch.go.
+	isDispatched bool
 	// isUntouched says of a batch that was skipped that none of its rows was read.
 	isUntouched bool
 }
@@ -191,13 +190,20 @@ func (g *gather) assign(
 			batches[i].buckets = append(batches[i].buckets, b)
 		}
 	}
-	for i, one := range batches {
-		// A node keeps its own batch only if that spares the job all calls.
-		if !g.isLastResort && (one.node != s.self || len(batches) > 1) && g.isLong(at.base, one) {
-			batches[i].substitutes = s.substitutesFor(one, p, choice, tried)
+	mayDispatch := len(tried) == 0 && g.mayDispatch(p)
+	var placed []batch
+	for _, one := range batches {
+		switch {
+		case g.isLastResort || one.node == s.self && len(batches) == 1 || !g.isLong(at.base, one):
+			placed = append(placed, one) // a node keeps its own long batch only if that spares the job all calls
+		case mayDispatch:
+			placed = append(placed, s.forDispatchers(one, p, choice.Holders)...)
+		default:
+			one.substitutes = s.substitutesFor(one, p, choice, tried)
+			placed = append(placed, one)
 		}
 	}
-	return batches, unassigned
+	return placed, unassigned
 }
 
 // run adds the results of some batches to the total, and returns what they left out. Each call carries up to perCall batches.
@@ -219,6 +225,10 @@ func (g *gather) run(ctx context.Context, batches []batch, perCall int) (skipped
 		calls.Go(bug.Contained(func() error { return note(g.scanHere(ctx, own)) }))
 	}
 	for carried := range slices.Chunk(slices.DeleteFunc(batches, isOwn), perCall) {
+		if carried[0].isDispatched { // so that the same few dispatchers don't pass on every job
+			relay := int(g.store.self) % len(carried)
+			carried[0], carried[relay] = carried[relay], carried[0]
+		}
 		calls.Go(bug.Contained(func() error { return note(g.scanThrough(ctx, carried)) }))
 	}
 	err = calls.Wait()
@@ -232,16 +242,7 @@ func (g *gather) scanThrough(ctx context.Context, batches []batch) (skipped []ba
 	if err != nil {
 		return nil, err
 	}
-	reply, err := g.offer(ctx, &batches[0], request)
-	if err != nil {
-		isStarting := errors.Is(err, transport.NotServed(batches[0].node, transport.BucketScan))
-		for i := range batches {
-			if batches[i].isUntouched = isStarting; i > 0 {
-				batches[i].node = 0 // which may never have been asked
-			}
-		}
-		return batches, nil
-	}
+	reply := caller{s, g.isPatient}.send(ctx, request)
 	g.noteQueue(reply.LongestQueue)
 	if len(reply.Skipped) > 0 { // perhaps for a change that this node has yet to hear of
 		_, _ = s.awaitDataset(ctx, g.dataset, reply.CatalogVersion)
@@ -277,44 +278,11 @@ func (g *gather) request(batches []batch) (request *segmentstorepb.ScanRequest, 
 	return request, err
 }
 
-func (g *gather) call(ctx context.Context, node transport.NodeID, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
-	s, began := g.store, time.Now()
-	request.User = admission.UserOf(ctx)
-	if !g.isPatient {
-		var end func()
-		ctx, end = scanning.WhileAdvancing(ctx, s.limits.stuck, func(ctx context.Context) bool { return s.isAdvancing(ctx, node, len(request.Batches) > 1) })
-		defer end()
-	}
-	s.peers.Begin(node)
-	reply, err := s.callForScan(ctx, node, request)
-	s.peers.End(node, time.Since(began)-time.Duration(reply.GetWorkedMicros())*time.Microsecond)
-	return reply, err
-}
-
-// isAdvancing reports whether a node has lately finished some work for any scan, or waits for another node that it watches.
-func (s *Store) isAdvancing(ctx context.Context, node transport.NodeID, isRelay bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	reply, err := s.callForScan(ctx, node, &segmentstorepb.ScanRequest{OnlyProgress: true})
-	return err == nil && (time.Duration(reply.IdleMillis)*time.Millisecond < s.limits.stuck || isRelay && reply.IsWaiting)
-}
-
-func (s *Store) callForScan(ctx context.Context, node transport.NodeID, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
-	payload, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
-	if payload, err = s.config.Network.Call(ctx, node, transport.BucketScan, payload); err != nil {
-		return nil, err
-	}
-	reply := new(segmentstorepb.ScanReply)
-	return reply, proto.Unmarshal(payload, reply)
-}
-
 func encodeBatches(batches []batch) (encoded []*segmentstorepb.Batch) {
 	for _, one := range batches {
 		encoded = append(encoded, &segmentstorepb.Batch{
-			Node: uint32(one.node), Buckets: convert[uint32](one.buckets), Substitutes: convert[uint32](one.substitutes), IsUntouched: one.isUntouched,
+			Node: uint32(one.node), Buckets: convert[uint32](one.buckets), Substitutes: convert[uint32](one.substitutes),
+			IsDispatched: one.isDispatched, IsUntouched: one.isUntouched,
 		})
 	}
 	return encoded
@@ -322,7 +290,10 @@ func encodeBatches(batches []batch) (encoded []*segmentstorepb.Batch) {
 
 func decodeBatches(encoded []*segmentstorepb.Batch) (batches []batch) {
 	for _, message := range encoded {
-		batches = append(batches, batch{transport.NodeID(message.Node), convert[bucketID](message.Buckets), convert[transport.NodeID](message.Substitutes), message.IsUntouched})
+		batches = append(batches, batch{
+			node: transport.NodeID(message.Node), buckets: convert[bucketID](message.Buckets), substitutes: convert[transport.NodeID](message.Substitutes),
+			isDispatched: message.IsDispatched, isUntouched: message.IsUntouched,
+		})
 	}
 	return batches
 }

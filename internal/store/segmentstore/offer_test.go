@@ -9,6 +9,9 @@ import (
 	"ration/internal/cluster/transport"
 )
 
+// forgetStandings must follow a change of load that no scan has caused.
+func forgetStandings() { time.Sleep(time.Second) }
+
 func TestALongScanGoesToAnIdleHolderOrElseToTheLeastBusy(t *testing.T) {
 	simulate(t, 40, 1, func(c *cluster) {
 		c.fill()
@@ -28,6 +31,7 @@ func TestALongScanGoesToAnIdleHolderOrElseToTheLeastBusy(t *testing.T) {
 					}
 				}
 			}
+			forgetStandings()
 			c.must(c.scan(p.Rankings[0][rank], c.view(), oldDays))
 			for _, id := range c.ids() {
 				if hasScanned := c.node(id).store.Advanced(); hasScanned != isWanted[id] {
@@ -55,12 +59,13 @@ func TestASparedHolderTakesALongScanOnlyIfItHasFewerThanTheRest(t *testing.T) {
 				c.node(id).store.scansUnderWay.Store(one.others * cores)
 			}
 			spared.scansUnderWay.Store(one.own * cores)
+			forgetStandings()
 			spared.Advanced()
 			if c.must(c.scan(asker, c.view(), oldDays)); spared.Advanced() != one.scans {
 				c.t.Errorf("with %d scans a core, and %d on the others, it is %t that the spared holder scanned", one.own, one.others, !one.scans)
 			}
 		}
-	}, func(c *cluster) { c.limits.longScan = 0 })
+	}, allScansLong)
 }
 
 func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
@@ -78,6 +83,7 @@ func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
 		fast.progress.NoteSpeed(time.Second, time.Second)
 		for own, scans := range map[int64]bool{8: true, 10: false} {
 			fast.scansUnderWay.Store(own * cores)
+			forgetStandings()
 			for _, asker := range p.Rankings[1][:p.Holders] {
 				fast.Advanced()
 				if c.must(c.scan(asker, c.view(), oldDays)); fast.Advanced() != scans {
@@ -85,7 +91,7 @@ func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
 				}
 			}
 		}
-	}, func(c *cluster) { c.limits.longScan = 0 })
+	}, allScansLong)
 }
 
 func TestAHolderWithoutSlabsDeclinesThoughItIsIdle(t *testing.T) {
@@ -125,12 +131,13 @@ func TestAHolderThatHasRestartedDrawsNoLongScansToItself(t *testing.T) {
 				}
 			}
 			fresh.scansUnderWay.Store(2 * cores)
+			forgetStandings()
 			fresh.Advanced()
 			if c.must(c.scan(p.Rankings[1][0], c.view(), oldDays)); fresh.Advanced() != one.scans {
 				c.t.Errorf("%+v is wrong for a holder with 2 scans a core", one)
 			}
 		}
-	}, func(c *cluster) { c.limits.longScan = 0 })
+	}, allScansLong)
 }
 
 func TestAHolderThatHasJustFallenSilentIsGivenNoLongScan(t *testing.T) {
@@ -148,5 +155,5 @@ func TestAHolderThatHasJustFallenSilentIsGivenNoLongScan(t *testing.T) {
 				c.t.Errorf("node %d waited for %v, or needed a further round of calls", asker, time.Since(began))
 			}
 		}
-	}, func(c *cluster) { c.limits.longScan = 0 })
+	}, allScansLong)
 }

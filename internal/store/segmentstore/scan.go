@@ -155,39 +155,46 @@ func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question
 	return g.total, nil
 }
 
-func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byte) (_ []byte, err error) {
+func (s *Store) serveScan(ctx context.Context, from transport.NodeID, payload []byte) (_ []byte, err error) {
 	defer bug.Catch(&err)
 	request := new(segmentstorepb.ScanRequest)
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
 	}
-	if request.OnlyProgress {
-		reply := s.standingFor(request)
+	s.standings.Seen(from)
+	ctx = admission.For(ctx, request.User)
+	reply := new(segmentstorepb.ScanReply)
+	if request.OnlyProgress || request.IsOffer {
+		reply.ScansPerCore = s.queueFor(request)
+	}
+	switch {
+	case request.OnlyProgress:
 		reply.IdleMillis, reply.IsWaiting = s.progress.Idle().Milliseconds(), s.peers.AnyFlying()
-		return proto.Marshal(reply)
-	}
-	if request.OnlySlabFault {
-		return proto.Marshal(&segmentstorepb.ScanReply{HasSlabFault: slabKeeper{s}.serveFault(request)})
-	}
-	if request.IsOffer {
-		if standing := s.standingFor(request); standing.ScansPerCore > 0 {
-			return proto.Marshal(standing)
+	case request.OnlySlabFault:
+		reply.HasSlabFault = slabKeeper{s}.serveFault(request)
+	case reply.ScansPerCore > 0: // which declines the offer
+	case s.gathers.isStopping.Load():
+		reply = skipAll(request, true)
+	case len(request.Batches) == 1 && request.Batches[0].IsDispatched:
+		reply = s.dispatch(ctx, request)
+	default:
+		if reply, err = s.serveBatches(ctx, request); err != nil {
+			return nil, err
 		}
 	}
-	ctx = admission.For(ctx, request.User)
+	reply.Scans, reply.Cores, reply.Slowness = s.scansUnderWay.Load(), int64(s.config.Admission.Cores.Count()), s.progress.Slowness()
+	return proto.Marshal(reply)
+}
+
+// serveBatches scans a request's first batch, and passes the others on.
+func (s *Store) serveBatches(ctx context.Context, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
 	g, err := s.gatherFor(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	// The caller of too large a scan has more memory. As a last resort it fetches the files.
-	if g.cost.Cells > scanning.MostCells(s.config.Admission) || s.gathers.isStopping.Load() {
-		batches := decodeBatches(request.Batches)
-		for i := range batches {
-			if batches[i].isUntouched = true; i > 0 {
-				batches[i].node = 0 // which was never asked
-			}
-		}
-		return proto.Marshal(&segmentstorepb.ScanReply{Skipped: encodeBatches(batches)})
+	if g.cost.Cells > scanning.MostCells(s.config.Admission) {
+		return skipAll(request, true), nil
 	}
 	defer s.gathers.begin()()
 	role := admission.Scanning
@@ -200,7 +207,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	}
 	defer giant.Release()
 	batches := decodeBatches(request.Batches)
-	if len(batches) > 0 {
+	if len(batches) > 0 && !batches[0].isDispatched {
 		batches[0].substitutes = nil // since this node was chosen
 	}
 	skipped, err := g.run(ctx, batches, 1)
@@ -216,7 +223,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 			return nil, err
 		}
 	}
-	return proto.Marshal(reply)
+	return reply, nil
 }
 
 // gatherFor reads another node's request. It fails unless this node's catalog has the very loads that were pinned.

@@ -51,6 +51,18 @@ func TestEveryLongScanIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
 	}
 }
 
+// Each node holds one group, so long scans pass through dispatchers.
+func TestEveryDispatchedScanIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, 15, 3, func(c *cluster) { c.storm(seed%2 == 1) }, func(c *cluster) {
+				c.random, c.limits.longScan, c.limits.slabsOnDemand = rand.New(rand.NewPCG(seed, 3)), 0, true
+			})
+		})
+	}
+}
+
 // racingNoUnreadSlabs spares the race detector the large slabs that no job of a test reads. Without the detector they are built
 // as usual. TestEveryAnswerInLanesIsAnExactCountOfItsPinUnderFaults has it watch the builds of small ones, in the same storms.
 func racingNoUnreadSlabs(c *cluster) {

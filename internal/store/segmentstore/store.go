@@ -11,7 +11,7 @@
 //   - unmerged.go gives scans those loads, at moments that tell nothing of their rows.
 //   - checkpoint.go turns those loads into a new checkpoint, and cuts buckets that have grown.
 //   - maintain.go fetches the live files that belong on this node, and deletes all others.
-//   - gather.go sends a scan to one holder of each bucket, and local.go runs it there.
+//   - gather.go sends a scan to one holder of each bucket, and local.go runs it there. dispatch.go and offer.go choose that of a long one.
 //   - lanes.go has slabs built of the buckets that this node holds, and runs programs on those.
 //   - totals.go keeps sums of many days in memory, which spare scans those rows.
 //   - availability.go knows which files can't be found, so that no job on them is charged.
@@ -132,6 +132,7 @@ type Store struct {
 	leftovers leftovers
 	gathers   gathers
 	peers     scanning.Peers
+	standings scanning.Standings
 	progress  scanning.Progress
 	// scansUnderWay counts each of this node's scans until its delay is over.
 	scansUnderWay  atomic.Int64

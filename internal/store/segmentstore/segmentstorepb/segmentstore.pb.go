@@ -313,7 +313,9 @@ type Batch struct {
 	// Other holders of the buckets, to ask in turn if the node declines.
 	Substitutes []uint32 `protobuf:"varint,3,rep,packed,name=substitutes,proto3" json:"substitutes,omitempty"`
 	// In a reply: the node has read no row of the buckets. Release 0.4.0 never says so.
-	IsUntouched   bool `protobuf:"varint,4,opt,name=is_untouched,json=isUntouched,proto3" json:"is_untouched,omitempty"`
+	IsUntouched bool `protobuf:"varint,4,opt,name=is_untouched,json=isUntouched,proto3" json:"is_untouched,omitempty"`
+	// The node is the buckets' dispatcher, and chooses among itself and the substitutes. It needs release 0.7.0.
+	IsDispatched  bool `protobuf:"varint,5,opt,name=is_dispatched,json=isDispatched,proto3" json:"is_dispatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *Batch) GetIsUntouched() bool {
 	return false
 }
 
+func (x *Batch) GetIsDispatched() bool {
+	if x != nil {
+		return x.IsDispatched
+	}
+	return false
+}
+
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if every bucket was skipped.
@@ -392,10 +401,13 @@ type ScanReply struct {
 	ScansPerCore int64 `protobuf:"varint,7,opt,name=scans_per_core,json=scansPerCore,proto3" json:"scans_per_core,omitempty"`
 	// The node has no slabs for the job, and its builds keep failing.
 	HasSlabFault bool `protobuf:"varint,8,opt,name=has_slab_fault,json=hasSlabFault,proto3" json:"has_slab_fault,omitempty"`
-	// Comes with scans_per_core: how many times its estimate a scan takes on this node, or 0 if that is unknown.
+	// How many times its estimate a scan takes on this node, or 0 if that is unknown.
 	Slowness float64 `protobuf:"fixed64,9,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// The most scans for each core that any batch found on its node.
-	LongestQueue  int64 `protobuf:"varint,10,opt,name=longest_queue,json=longestQueue,proto3" json:"longest_queue,omitempty"`
+	LongestQueue int64 `protobuf:"varint,10,opt,name=longest_queue,json=longestQueue,proto3" json:"longest_queue,omitempty"`
+	// The scans that the node has under way as it replies, and its cores for them. Release 0.6.0 says neither.
+	Scans         int64 `protobuf:"varint,11,opt,name=scans,proto3" json:"scans,omitempty"`
+	Cores         int64 `protobuf:"varint,12,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +508,20 @@ func (x *ScanReply) GetSlowness() float64 {
 func (x *ScanReply) GetLongestQueue() int64 {
 	if x != nil {
 		return x.LongestQueue
+	}
+	return 0
+}
+
+func (x *ScanReply) GetScans() int64 {
+	if x != nil {
+		return x.Scans
+	}
+	return 0
+}
+
+func (x *ScanReply) GetCores() int64 {
+	if x != nil {
+		return x.Cores
 	}
 	return 0
 }
@@ -803,12 +829,13 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\tfirst_day\x18\x0f \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x10 \x01(\x11R\alastDay\x12\x1f\n" +
 	"\vneeds_slabs\x18\x11 \x01(\bR\n" +
-	"needsSlabs\"z\n" +
+	"needsSlabs\"\x9f\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12 \n" +
 	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\x12!\n" +
-	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\"\xf6\x02\n" +
+	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\x12#\n" +
+	"\ris_dispatched\x18\x05 \x01(\bR\fisDispatched\"\xa2\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\x124\n" +
 	"\askipped\x18\x02 \x03(\v2\x1a.ration.segmentstore.BatchR\askipped\x12#\n" +
@@ -822,7 +849,9 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x0ehas_slab_fault\x18\b \x01(\bR\fhasSlabFault\x12\x1a\n" +
 	"\bslowness\x18\t \x01(\x01R\bslowness\x12#\n" +
 	"\rlongest_queue\x18\n" +
-	" \x01(\x03R\flongestQueue\"\xf2\x04\n" +
+	" \x01(\x03R\flongestQueue\x12\x14\n" +
+	"\x05scans\x18\v \x01(\x03R\x05scans\x12\x14\n" +
+	"\x05cores\x18\f \x01(\x03R\x05cores\"\xf2\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
