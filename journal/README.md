@@ -131,6 +131,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Scattering only the rows that pass](failing-rows.md)
 - [Running totals on segments](running-totals.md)
 - [Sending scans to holders that have room](scan-routing.md)
+- [One dispatcher for each group's long scans](dispatchers.md)
 - [Binding a statement to a tree](binding.md)
 - [Running a patient's operators in a bounded time](patients-executor.md)
 - [An index by code](index-by-code.md)
