@@ -88,8 +88,8 @@ func TestADispatchedBucketIsReadAgainOnlyWithALongerDelay(t *testing.T) {
 		}{
 			{"the dispatcher is stopping", []time.Duration{first}},
 			{"a holder turns it away", []time.Duration{first}},
-			{"a holder's reply is lost", []time.Duration{first, privacy.RepeatJitter(first, 1)}},
-			{"the dispatcher's reply is lost", []time.Duration{first, privacy.RepeatJitter(first, 1)}},
+			{"a holder's reply is lost", []time.Duration{first, privacy.RepeatJitter(first, privacy.NewestShares, 1)}},
+			{"the dispatcher's reply is lost", []time.Duration{first, privacy.RepeatJitter(first, privacy.NewestShares, 1)}},
 		} {
 			var jitters []time.Duration
 			hasStruck := false
