@@ -234,7 +234,7 @@ func (m *match) existsByExtremes(limit *comparison) (integer.Int, bool) {
 	if limit == &m.limits[0] {
 		test = m.limits[1]
 	}
-	if limit != nil && !m.isInPlace(limit) {
+	if limit != nil {
 		lower, upper := test, *limit
 		if limit.lower {
 			lower, upper = upper, lower
@@ -287,13 +287,16 @@ func (m *match) existsInBand(limit *comparison, keys int64) (integer.Int, bool) 
 	if !ok || keys == 0 {
 		return integer.Constant(0), ok
 	}
-	s := m.run(p.lift(m.right.mask), p.restart, 1)
-	high, low := p.key.Bits, s.last(p.key.Bits)
+	mask, rising := p.lift(m.right.mask), p.key.Bits
 	if limit.lower {
-		high, low = low, high
+		rising = rising.Not()
 	}
-	near := m.b.Within(m.b.Subtract(high, low, high.Width()), 0, uint64(keys-1))
-	return integer.FromBit(p.back(m.b.And(near, s.any()))), true
+	if !m.isInPlace(limit) || limit.key.Least == limit.value.Least {
+		return integer.FromBit(p.back(m.b.Or(mask, m.b.Near(mask, rising, uint64(keys-1), p.restart)))), true
+	}
+	// The band starts a day away. The first slot of each day sees only other days' rows, and answers for the rest of its day.
+	firsts := m.b.Near(circuit.Yes, rising, 0, circuit.No).Not()
+	return integer.FromBit(p.lift(m.b.RunningLast(firsts, m.b.Near(mask, rising, uint64(keys), circuit.No), circuit.No))), true
 }
 
 // between aggregates the right rows within two limits on one key. A count or a sum is the difference of two running ones.

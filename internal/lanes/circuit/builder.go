@@ -15,6 +15,7 @@ const (
 	opGate                // a function of up to three args, row by row
 	opRunning             // a function of its own row before, or 0, and of two args
 	opPrevious            // the arg's row before, or 0
+	opNear                // see Builder.Near; its args are the mask, the bits of the key, and as many of the limit
 	opSwapLanes           // the first arg from the lanes whose numbers differ in bit index, which the second arg has
 	opFold                // like opRunning, but only its last row can be read
 	opStack               // the rows of all args, of which lengths[ref] has the numbers

@@ -27,7 +27,7 @@ type cursor struct {
 
 // The memories that cursors point into. The circuit's planes follow, and then its totals.
 const (
-	temporaryMemory = iota // a tile for each temporary; the first holds zeros, and is never written
+	temporaryMemory = iota // a tile for each temporary; the first holds zeros, and is never written, and the next are the kernel's
 	scratchMemory
 	planeMemory
 )
@@ -64,7 +64,7 @@ type local struct {
 func (e *emitter) emit(stage int32) *pass {
 	st := &e.stages[stage]
 	e.pass = &pass{rows: st.rows, cursors: append(make([]cursor, 0, 4), cursor{stride: VectorBytes})}
-	e.stage, e.acc, e.code, e.free, e.temporaries = stage, nothing, e.code[:0], e.free[:0], 0
+	e.stage, e.acc, e.code, e.free, e.temporaries = stage, nothing, e.code[:0], e.free[:0], kernel.NearTiles
 	slices.SortStableFunc(st.tasks, func(a, b task) int { return cmp.Compare(a.rank, b.rank) })
 	for _, t := range st.tasks {
 		e.expect(t.from, 1)
@@ -131,10 +131,18 @@ func (e *emitter) instruct(op kernel.Op, x, y operand) {
 }
 
 func (e *emitter) compute(id int32, n *node) {
-	if n.op == opCount {
+	switch n.op {
+	case opCount:
 		e.count(n)
-		return
+	case opNear:
+		e.near(id, n)
+	default:
+		e.operate(id, n)
 	}
+}
+
+// operate computes a node that takes one instruction.
+func (e *emitter) operate(id int32, n *node) {
 	// The accumulator must hold the first arg. A gate can take its args in any order.
 	order := [3]int{0, 1, 2}
 	if at := slices.Index(n.args, e.acc); n.op == opGate && at > 0 {
@@ -153,16 +161,16 @@ func (e *emitter) compute(id int32, n *node) {
 	}
 	e.expect(first, -1)
 	if n.op == opFold {
-		e.instruct(kernel.Fold+kernel.Op(slices.Index(kernel.FoldTables[:], n.table)), operands[0], e.carry(id))
+		e.instruct(kernel.Fold+kernel.Op(slices.Index(kernel.FoldTables[:], n.table)), operands[0], e.carry(id, 0))
 		e.expect(n.args[1], -1)
 		return
 	}
 	e.spill()
 	switch n.op {
 	case opRunning:
-		op, operands[1] = kernel.Running+kernel.Op(slices.Index(kernel.RunningTables[:], n.table)), e.carry(id)
+		op, operands[1] = kernel.Running+kernel.Op(slices.Index(kernel.RunningTables[:], n.table)), e.carry(id, 0)
 	case opPrevious:
-		op, operands[1] = kernel.Previous, e.carry(id)
+		op, operands[1] = kernel.Previous, e.carry(id, 0)
 	case opSwapLanes:
 		op = kernel.SwapLanes + kernel.Op(n.index)
 	}
@@ -170,10 +178,41 @@ func (e *emitter) compute(id int32, n *node) {
 	for i := range n.args[1:] {
 		e.expect(n.args[order[i+1]], -1)
 	}
+	e.computed(id)
+}
+
+// computed notes that the accumulator has a node, and stores that if later stages need it.
+func (e *emitter) computed(id int32) {
 	e.acc = e.whole(id)
 	if home := e.homes[id].place; home.isSet() {
 		e.instruct(kernel.Store, e.at(home), operand{})
 	}
+}
+
+// nearGates is the work of one bit of an opNear.
+const nearGates = 3
+
+func (e *emitter) near(id int32, n *node) {
+	width := len(n.args) / 2
+	mask, key, limit := n.args[0], n.args[1:1+width], n.args[1+width:]
+	e.load(mask)
+	e.expect(mask, -1)
+	e.spill()
+	e.instruct(kernel.NearStart, operand{}, operand{})
+	for bit, w := range key {
+		op := kernel.Near
+		if limit[bit] == one {
+			op += kernel.NearLimit
+		}
+		if w.inverted {
+			op += kernel.NearInverted
+		}
+		e.instruct(op, e.read(w), e.carry(id, bit))
+		e.pass.gates += nearGates - 1
+		e.expect(w, -1)
+	}
+	e.instruct(kernel.NearEnd, operand{}, operand{})
+	e.computed(id)
 }
 
 // reorder returns the function whose operand i is operand order[i] of another.
@@ -268,10 +307,10 @@ func (e *emitter) read(w wire) operand {
 	return operand{offset: e.locals[w.node].temporary}
 }
 
-func (e *emitter) carry(id int32) operand {
+func (e *emitter) carry(id int32, index int) operand {
 	buffer := e.homes[id].carry
-	e.pass.carries = append(e.pass.carries, e.buffers[buffer].offset)
-	return e.at(place{buffer: buffer})
+	e.pass.carries = append(e.pass.carries, e.buffers[buffer].offset+index)
+	return e.at(place{buffer: buffer, first: index})
 }
 
 func (e *emitter) at(p place) operand {

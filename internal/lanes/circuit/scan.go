@@ -45,6 +45,18 @@ func (b *Builder) RunningLast(mask, x, restart Value) Value {
 	})
 }
 
+// Near marks the rows whose key is at most a limit above that of the mask's last earlier row, modulo 2 to the key's width.
+// Where there is no such row it is clear. That takes one load for each bit, where RunningLast, Subtract and Within take ten.
+func (b *Builder) Near(mask, key Value, limit uint64, restart Value) Value {
+	rows := commonRows(mask, key, restart)
+	hasEarlier := b.AndNot(b.Shift(b.RunningOr(mask.Broadcast(rows), restart), 1), restart)
+	if hasEarlier.only() == zero || key.Width() < 64 && limit >= 1<<key.Width()-1 {
+		return hasEarlier
+	}
+	isFar := b.shared(node{op: opNear, rows: rows}, Join(mask, key, Const(limit, key.Width())).wires...)
+	return b.AndNot(hasEarlier, bitValue(rows, isFar))
+}
+
 // RunningSum is the sum of x, modulo 2 to the width.
 func (b *Builder) RunningSum(x, restart Value, width int) Value {
 	rows, carry := commonRows(x, restart), zero

@@ -88,6 +88,9 @@ func (s *schedule) node(id int32, n *node) {
 			h.carry = s.newBuffer(1)
 			s.touch(h.carry, h.stage)
 		}
+	case opNear:
+		h.stage, h.carry = s.join(n.rows, task{node: id, rank: id}, n.args), s.newBuffer(len(n.args)/2)
+		s.touch(h.carry, h.stage)
 	case opOutput:
 		s.copy(n.args[0], n.rows, place{plane: n.ref + 1, first: int(n.index) * n.rows, step: 1}, id)
 	case opStack:

@@ -90,7 +90,7 @@ func (w *weaving) bit(rows int) twin {
 func (w *weaving) step() twin {
 	x := w.values[len(w.values)-1-w.r.IntN(min(6, len(w.values)))]
 	y, z, mask, width := w.pick(x.rows), w.pick(x.rows), w.bit(x.rows), w.r.IntN(12)
-	switch w.r.IntN(23) {
+	switch w.r.IntN(25) {
 	case 0, 1:
 		t := Table(w.r.Uint32())
 		return pair(w.Gate(t, x.Bits(0, width), y.Bits(0, width), z.Bits(0, width)), func(r, l int) (n uint64) {
@@ -157,9 +157,23 @@ func (w *weaving) step() twin {
 		return pair(w.Recur(x.Value, Const(0, width), func(sum, row Value) Value { return w.Add(sum, row, width+1) }), func(r, l int) uint64 {
 			return reduce(x, always, never, r, l, 0, reductions[4])
 		})
+	case 21, 22:
+		return w.near(x, mask)
 	default:
 		return w.loop(x, y, width)
 	}
+}
+
+func (w *weaving) near(x, mask twin) twin {
+	restart, limit := []twin{never, w.bit(x.rows)}[w.r.IntN(2)], w.r.Uint64N(1<<x.Width()+1)
+	return pair(w.Near(mask.Value, x.Value, limit, restart.Value), func(r, l int) uint64 {
+		for earlier := r - 1; earlier >= 0 && restart.get(earlier+1, l) == 0; earlier-- {
+			if mask.get(earlier, l) == 1 {
+				return flagOf((x.get(r, l)-x.get(earlier, l))&(1<<x.Width()-1) <= limit)
+			}
+		}
+		return 0
+	})
 }
 
 // reduce applies a function to the mask's rows from the last restart up to a row.

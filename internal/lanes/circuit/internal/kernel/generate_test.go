@@ -37,7 +37,7 @@ func TestGeneratedCodeIsCurrent(t *testing.T) {
 }
 
 // An assembler writes the kernels of one instruction set. Registers 0 to 7 are the accumulator, and 8 and 9 hold
-// operands. With AVX2, logic uses 10 to 12, and 13 to 15 hold constants.
+// operands. With AVX2, logic uses 10 to 12, and 13 to 15 hold constants. With AVX-512, Near keeps its state from 16 on.
 type assembler struct {
 	strings.Builder
 	name, letter string
@@ -215,6 +215,10 @@ func (a *assembler) routine(op Op, rows int) {
 		}
 		a.proceed()
 		return
+	} else if op >= NearStart {
+		a.near(op, rows)
+		a.proceed()
+		return
 	}
 	walksX, walksY := op != Invert && op != Previous, op < Store && Table(op).Uses(2)
 	stride := func(walks bool, register string) string { return map[bool]string{true: register}[walks && rows > 1] }
@@ -303,6 +307,71 @@ func (a *assembler) routine(op Op, rows int) {
 	a.proceed()
 }
 
+// near writes NearStart, NearEnd or a Near. With AVX2, R9 is the first cursor's tile.
+func (a *assembler) near(op Op, rows int) {
+	var in Instruction
+	state := func(tile, row, part int) string {
+		if a.parts == 1 {
+			return a.reg(16 + tile*TileRows + row)
+		}
+		return fmt.Sprintf("%d(R9)", ((1+tile)*TileRows+row)*VectorBytes+32*part)
+	}
+	if a.parts > 1 {
+		a.do("MOVQ $0, AX")
+		a.do("MOVQ %d(DI)(AX*8), R9", unsafe.Offsetof(Cursor{}.tile))
+	}
+	if op == NearStart {
+		a.clear(a.reg(8))
+	} else if op >= Near {
+		a.operand(unsafe.Offsetof(in.YCursor), unsafe.Offsetof(in.Y), "CX", "")
+	}
+	for part := range a.parts {
+		if op >= Near {
+			a.operand(unsafe.Offsetof(in.XCursor), unsafe.Offsetof(in.X), "BX", "R8")
+			a.move(at("(CX)", part), a.reg(8))
+		}
+		for row := range rows {
+			switch acc, borrow, excess := a.reg(row*a.parts+part), state(0, row, part), state(1, row, part); op {
+			case NearStart:
+				a.move(a.reg(8), borrow)
+				a.move(a.reg(8), excess)
+			case NearEnd:
+				a.move(excess, acc)
+			default:
+				a.move(at("(BX)", part), a.reg(9))
+				a.do("ADDQ R8, BX")
+				a.nearBit(op-Near, acc, borrow, excess)
+			}
+		}
+		if op >= Near {
+			a.move(a.reg(8), at("(CX)", part))
+		}
+	}
+}
+
+// nearBit has the key's bit in register 9, and that of the mask's last row in 8.
+func (a *assembler) nearBit(kind Op, mask, borrow, excess string) {
+	isLimit, isInverted := kind&NearLimit != 0, kind&NearInverted != 0
+	if a.parts == 1 {
+		a.do("VPXORQ Z8, Z9, Z10")
+		a.logic(map[bool]Table{true: A & (B ^ C), false: A | (B ^ C)}[isLimit], excess, "Z10", borrow)
+		a.logic(B&map[bool]Table{true: ^C, false: C}[isInverted]|A&^B, borrow, "Z10", "Z8")
+		a.logic(B&C|A&^B, "Z8", mask, "Z9")
+		return
+	}
+	a.do("VPXOR Y8, Y9, Y10")
+	a.do("VPXOR %s, Y10, Y11", borrow)
+	a.do("%s %s, Y11, Y12", map[bool]string{true: "VPAND", false: "VPOR"}[isLimit], excess)
+	a.move("Y12", excess)
+	// Where the bits differ, the borrow is the earlier key's bit.
+	a.do("VPANDN Y11, Y10, Y11")
+	a.do("VPAND %s, Y10, Y12", map[bool]string{true: "Y9", false: "Y8"}[isInverted])
+	a.do("VPOR Y12, Y11, Y11")
+	a.move("Y11", borrow)
+	a.do("VPAND %s, Y10, Y10", mask)
+	a.do("VPXOR Y10, Y8, Y8")
+}
+
 // gateWithOneVector writes a gate on a full tile for the case that an operand has no stride, and so needs one load.
 func (a *assembler) gateWithOneVector(label string, t Table, vector, walker, stride string) {
 	a.label(label)
@@ -366,8 +435,8 @@ func (a *assembler) swapLanes(r, first, upper string, bit int) {
 }
 
 // exchange swaps the vectors at two addresses in the lanes that the first registers mark.
-// If it compares, it first marks the lanes in which the first is greater, unless the next registers mark them
-// as decided, and then marks there the lanes in which the two differ.
+// If it compares, it first marks the lanes in which the first is greater, unless the next registers mark them as decided,
+// and then marks there the lanes in which the two differ. With AVX-512 it may also mark undecided lanes, where a swap changes nothing.
 func (a *assembler) exchange(x, y string, compares bool) {
 	for part := range a.parts {
 		where, decided, first, second, spare := a.reg(part), a.reg(2+part), a.reg(4), a.reg(5), a.reg(6)
@@ -375,8 +444,7 @@ func (a *assembler) exchange(x, y string, compares bool) {
 		a.move(at(y, part), second)
 		if a.parts == 1 {
 			if compares {
-				a.do("VPANDNQ %s, %s, %s", first, second, spare)
-				a.logic(A|B&^C, where, spare, decided)
+				a.logic(B&A|C&^B, where, decided, first)
 				a.logic(A|(B^C), decided, first, second)
 			}
 			a.move(first, spare)
@@ -435,6 +503,9 @@ func (a *assembler) sort() {
 		}
 		a.exchangeRows(true)
 		for part := range a.parts {
+			if a.parts == 1 {
+				a.logic(A&B, a.reg(0), a.reg(2), a.reg(2))
+			}
 			a.move(a.reg(part), at("(DX)", part))
 		}
 		a.do("ADDQ $8, SI")

@@ -81,8 +81,20 @@ const (
 	Running Op = SwapLanes + LaneBits
 	// Fold+n replaces the one vector Y, row after row, by FoldTables[n] of Y, the accumulator and X.
 	Fold = Running + Op(len(RunningTables))
-	ops  = Fold + Op(len(FoldTables))
+	// NearStart, then a Near for each bit of a key from the lowest on, and then NearEnd take a mask in the accumulator. They leave
+	// the rows whose key, less that of the mask's last earlier row, is over a limit. Near has a bit of the key in X, and that of
+	// the mask's last row before the tile in the one vector Y. They may overwrite the NearTiles after the first cursor's first tile.
+	NearStart = Fold + Op(len(FoldTables))
+	NearEnd   = NearStart + 1
+	Near      = NearEnd + 1 // plus NearLimit if the limit has the bit, and NearInverted if the key has the opposite of X
+	ops       = Near + NearLimit + NearInverted + 1
 )
+
+// What may be added to Near.
+const NearLimit, NearInverted = 1, 2
+
+// NearTiles hold the borrows and the excesses, where there are too few registers.
+const NearTiles = 2
 
 // LaneBits is the number of bits in a lane's number.
 const LaneBits = 9

@@ -53,7 +53,7 @@ func column(first *Vector, step int) Cursor {
 func TestEveryOperationEqualsItsTwin(t *testing.T) {
 	eachSet(t, func(t *testing.T, set *Set) {
 		r := rand.New(rand.NewPCG(1, 1))
-		for op := range ops {
+		for op := range NearStart {
 			if op == End || op < Store && !Table(op).Canonical() {
 				continue
 			}
@@ -81,6 +81,24 @@ func TestEveryOperationEqualsItsTwin(t *testing.T) {
 					}
 				})
 			}
+		}
+	})
+}
+
+func TestNearEqualsItsTwin(t *testing.T) {
+	eachSet(t, func(t *testing.T, set *Set) {
+		r := rand.New(rand.NewPCG(5, 5))
+		for range 300 {
+			rows, step := 1+r.IntN(23), r.IntN(3)-1
+			code := []Instruction{{Op: Load, XCursor: CursorScale}, {Op: NearStart}}
+			for bit := range 1 + r.Uint32N(6) {
+				code = append(code, Instruction{Near + Op(r.IntN(4)), 2 * CursorScale, 3 * CursorScale, bit * 30 * VectorBytes, bit * VectorBytes})
+			}
+			code = append(code, Instruction{Op: NearEnd}, Instruction{Op: Store, XCursor: CursorScale}, Instruction{Op: End})
+			compare(t, fmt.Sprint(code), set, randomVectors(r, 300), func(set *Set, memory []Vector) {
+				tiles := Cursor{Origin: unsafe.Pointer(&make([]Vector, (1+NearTiles)*TileRows)[0]), Stride: VectorBytes}
+				set.Tiles(&code[0], []Cursor{tiles, column(&memory[0], 1), column(&memory[80], step), column(&memory[290], 0)}, 0, rows)
+			})
 		}
 	})
 }

@@ -20,6 +20,7 @@ func (o operand) row(r int) *Vector { return o.first.plus(r * o.stride) }
 
 func tilesGo(code *Instruction, cursors []Cursor, from, to int) {
 	var tile [TileRows]Vector
+	var near nearState
 	for ; from < to; from += TileRows {
 		acc := tile[:min(TileRows, to-from)]
 		for in := code; in.Op != End; in = (*Instruction)(unsafe.Add(unsafe.Pointer(in), unsafe.Sizeof(*in))) {
@@ -27,9 +28,35 @@ func tilesGo(code *Instruction, cursors []Cursor, from, to int) {
 			if in.Op == Prefetch {
 				continue
 			}
-			execute(in.Op, acc,
-				operand{(*Vector)(unsafe.Add(x.Origin, int(in.X)+x.Offset+from*x.Advance)), x.Stride},
-				operand{(*Vector)(unsafe.Add(y.Origin, int(in.Y)+y.Offset+from*y.Advance)), y.Stride})
+			first := operand{(*Vector)(unsafe.Add(x.Origin, int(in.X)+x.Offset+from*x.Advance)), x.Stride}
+			second := operand{(*Vector)(unsafe.Add(y.Origin, int(in.Y)+y.Offset+from*y.Advance)), y.Stride}
+			if in.Op >= NearStart {
+				near.execute(in.Op, acc, first, second.first)
+			} else {
+				execute(in.Op, acc, first, second)
+			}
+		}
+	}
+}
+
+// A nearState has, for the bits so far, each row's borrow in the subtraction, and whether its difference is over the limit.
+type nearState struct{ borrows, excesses [TileRows]Vector }
+
+func (s *nearState) execute(op Op, acc []Vector, key operand, last *Vector) {
+	switch op {
+	case NearStart:
+		*s = nearState{}
+	case NearEnd:
+		copy(acc, s.excesses[:])
+	default:
+		limit, inverted := -uint64((op-Near)&NearLimit), -uint64((op-Near)/NearInverted)
+		for r := range acc {
+			for w, word := range key.row(r) {
+				differs, borrow, excess := word^last[w], s.borrows[r][w], s.excesses[r][w]
+				s.excesses[r][w] = excess&(differs^borrow) | (excess|(differs^borrow))&^limit
+				s.borrows[r][w] = differs&(last[w]^inverted) | borrow&^differs
+				last[w] ^= differs & acc[r][w]
+			}
 		}
 	}
 }
