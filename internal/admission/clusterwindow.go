@@ -18,6 +18,8 @@ const (
 	// leastScanPerHolder keeps the usher's calls to about a thousand a second. A plain scan that takes less for
 	// each core of a group's holders needs no place, since the cluster could answer more of those.
 	leastScanPerHolder = 2 * time.Millisecond
+	// leastWaitForPlace is how long a job may queue, even if its caller offers less. Just under the peak, a chance burst makes a queue of over a second.
+	leastWaitForPlace = 3 * time.Second
 	// A job asks so many ushers in turn, if they fail. It then goes ahead without a place.
 	mostUshers = 3
 	// A place lapses after placeLease, unless its job renews it. A charged job does that after each renewalTime.
@@ -105,7 +107,7 @@ func (w *ClusterWindow) TryEnter(ctx context.Context, job Demand) (_ *Place, isF
 
 // Enter is TryEnter for a job that waits its turn. It fails with the context's cause, or with ErrClusterFull once the context may queue no longer.
 func (w *ClusterWindow) Enter(ctx context.Context, job Demand) (*Place, error) {
-	ctx, cancel := whileQueueing(ctx, ErrClusterFull)
+	ctx, cancel := whileQueueing(ctx, leastWaitForPlace, ErrClusterFull)
 	defer cancel()
 	if place, _ := w.take(ctx, takeInTurn, job); place != nil {
 		return place, nil

@@ -101,10 +101,13 @@ func TestAPlaceLapsesUnlessItsJobIsCharged(t *testing.T) {
 
 func TestAJobIsRefusedOnceItMayQueueNoLonger(t *testing.T) {
 	withUshers(t, func(u *ushers) {
-		u.fill()
+		for _, place := range u.fill() {
+			place.Keep(u.t.Context())
+			defer place.Leave()
+		}
 		began := time.Now()
 		ctx := context.WithValue(u.t.Context(), callerKey{}, &caller{user: 1, queueUntil: began.Add(time.Second)})
-		if place, err := u.windows[0].Enter(ctx, cohortJob); place != nil || !errors.Is(err, ErrClusterFull) || time.Since(began) != time.Second {
+		if place, err := u.windows[0].Enter(ctx, cohortJob); place != nil || !errors.Is(err, ErrClusterFull) || time.Since(began) != leastWaitForPlace {
 			u.t.Errorf("after %v the job has the place %v, and %v", time.Since(began), place, err)
 		}
 	})
@@ -169,4 +172,47 @@ func TestALightUserPassesAFloodAndNewJobsPassItsBacklog(t *testing.T) {
 			u.t.Errorf("a new job of a heavy user waited for %v", waited)
 		}
 	})
+}
+
+func TestSlowShortJobsKeepTheWindowNarrow(t *testing.T) {
+	withUshers(t, func(u *ushers) {
+		for range 3 {
+			var jobs sync.WaitGroup
+			for _, place := range u.fill() {
+				jobs.Go(func() {
+					NoteQueue(place.Keep(u.t.Context()), 0)
+					time.Sleep(slowTime)
+					place.Leave()
+				})
+			}
+			jobs.Wait()
+			time.Sleep(time.Second)
+		}
+		if width := len(u.fill()); width >= leastWidth {
+			u.t.Errorf("the window has %d places", width)
+		}
+	})
+}
+
+func TestABacklogDrainsQuicklyOnlyWhileQueuesAreShort(t *testing.T) {
+	for _, queue := range []int64{lullQueue, lullQueue + 1} {
+		withUshers(t, func(u *ushers) {
+			const jobs, seconds = 100 * leastWidth, 20
+			var backlog sync.WaitGroup
+			var late atomic.Int64
+			ctx, cancel := context.WithTimeout(u.t.Context(), lateTime+seconds*time.Second)
+			defer cancel()
+			for user := range uint32(jobs) {
+				backlog.Go(func() {
+					if u.run(ctx, user, queue) > lateTime && ctx.Err() == nil {
+						late.Add(1)
+					}
+				})
+			}
+			backlog.Wait()
+			if paced := int64(seconds * time.Second / longestLullWait); late.Load() < paced/2 || late.Load() > paced != (queue == lullQueue) {
+				u.t.Errorf("%d latecomers got in past queues of %d", late.Load(), queue)
+			}
+		})
+	}
 }

@@ -57,10 +57,10 @@ func callerOf(ctx context.Context) caller {
 	return caller{user: Strangers}
 }
 
-// whileQueueing returns a context that ends with a refusal once its caller may queue no longer.
-func whileQueueing(ctx context.Context, refusal *Error) (context.Context, context.CancelFunc) {
+// whileQueueing returns a context that ends with a refusal once its caller may queue no longer, and the least time has passed.
+func whileQueueing(ctx context.Context, least time.Duration, refusal *Error) (context.Context, context.CancelFunc) {
 	if until := callerOf(ctx).queueUntil; !until.IsZero() {
-		return context.WithDeadlineCause(ctx, until, refusal)
+		return context.WithTimeoutCause(ctx, max(least, time.Until(until)), refusal)
 	}
 	return context.WithCancel(ctx)
 }

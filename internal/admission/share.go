@@ -113,7 +113,7 @@ func (s *share) rest(ctx context.Context, duration time.Duration) error {
 // requests never hold up their work that has begun. It fails as Pool.Take does.
 func (s *share) admit(ctx context.Context, cost time.Duration) error {
 	if len(s.line) > 0 || s.spend(time.Now(), 0) > 0 {
-		ctx, cancel := whileQueueing(ctx, ErrOverloaded)
+		ctx, cancel := whileQueueing(ctx, 0, ErrOverloaded)
 		defer cancel()
 		select {
 		case s.line <- struct{}{}:
