@@ -182,6 +182,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Limits on a patient's rows in a year, and in all](rows-per-year.md)
 - [Taking an OMOP folder as it is](omop.md)
 - [Who chooses the years of a load of spans](years-of-spans.md)
+- [Trying a folder's tables for less](cheap-dry-runs.md)
 - [Stating what files are like](stating-what-files-are-like.md)
 
 ## The cluster and its disks

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // Apply returns the State after one more load. It writes files only if the load has too many rows to hold in memory.
@@ -25,7 +26,7 @@ func (s *State) Apply(load Load, files Files) (*State, error) {
 }
 
 // Try returns a Tally for each of a load's days, or for each table if it Merges. The tallies don't depend on the seed.
-// It also returns the State that Apply would, or nil if it could not read rows that the load replaces. Like Apply, it may write files.
+// It also returns the State that Apply would, or nil if it could not read rows that the load replaces, or under OnlyTallies. Like Apply, it may write files.
 func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
 	if load.Kind == Prepare {
 		return s.tryPreparing(load, files)
@@ -41,7 +42,7 @@ func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if a.forgot {
+	if a.forgot || load.OnlyTallies {
 		return nil, a.tallies, nil
 	}
 	return a.state, a.tallies, nil
@@ -58,12 +59,13 @@ type applier struct {
 
 	mostIdleRows int
 
-	record  *record
-	chooser *chooser
-	tallies []Tally    // by day, in a trial
-	forgot  bool       // the trial could not read some rows that Apply would not try to
-	steps   uint64     // calls of admit so far, each of which draws afresh
-	seen    []numbered // some of the patients whom the load has named, in order
+	record   *record
+	chooser  *chooser
+	tallies  []Tally    // by day, in a trial
+	forgot   bool       // the trial could not read some rows that Apply would not try to
+	discards bool       // it forgets each run once that is tallied, and so builds no segment
+	steps    uint64     // calls of admit so far, each of which draws afresh
+	seen     []numbered // some of the patients whom the load has named, in order
 
 	// Room that each run uses again:
 	rolls [2]*roll
@@ -123,7 +125,7 @@ func (a *applier) apply(before *State) error {
 	if a.tallies == nil || a.arrivals != nil {
 		return a.applyRuns()
 	}
-	a.chooser.departed = newDepartures()
+	a.chooser.departed, a.discards = newDepartures(), a.mayDiscardRuns()
 	if err := a.applyRuns(); err != nil {
 		return err
 	}
@@ -134,6 +136,14 @@ func (a *applier) apply(before *State) error {
 		return err
 	}
 	return a.countCrowdedOut()
+}
+
+// mayDiscardRuns reports whether no tally needs a run's rows again. Only spans reach from one run into the next,
+// and countCrowdedOut reads only days that have had rows.
+func (a *applier) mayDiscardRuns() bool {
+	load := &a.load
+	reach := day.Range{First: load.Days.First - schema.YearDays, Last: load.Days.Last + schema.YearDays}
+	return load.OnlyTallies && load.Table.HasEvents() && !a.hasStoredRows() && (load.Emptied == nil || len(load.Emptied(reach)) == 0)
 }
 
 // A loadedRun is a load's rows of one run, on their way through applyRuns.
@@ -294,8 +304,9 @@ func (a *applier) storeRun(admitted loadedRun) error {
 	if a.load.Kind == Adopt && a.load.Table.Unit.ProtectsPatient() {
 		a.state.setUnrecorded(run, lost) // a block was its day's record too
 	}
-	e.setLost(lost)
-	e.finishLoad(a.load.Stamp)
+	if e.setLost(lost); !a.discards {
+		e.finishLoad(a.load.Stamp)
+	}
 	return nil
 }
 

@@ -51,6 +51,7 @@ func (c *chooser) listKeys(keys *Range, files Files) (copies []keyCopy, _ error)
 	for _, listed := range c.load.Parcels {
 		p, err := readParcel(c.load.Table, listed.Name, files)
 		if err == nil {
+			p.skipsCodes = !c.load.Table.HasSpans()
 			err = p.eachDay(c.load.Days, list)
 		}
 		if err != nil {

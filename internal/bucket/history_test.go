@@ -125,8 +125,12 @@ func (h *history) load() error {
 	if err := errors.Join(trial.apply(h.hurried), commit.apply(h.hurried)); err != nil {
 		return err
 	}
-	h.hurried = commit.state
-	for i, one := range slices.Concat(tallies, trial.tallies) {
+	cut.OnlyTallies = true
+	_, dry, err := h.hurried.Try(cut, h.files)
+	if h.hurried = commit.state; err != nil {
+		return err
+	}
+	for i, one := range slices.Concat(tallies, trial.tallies, dry) {
 		got := twinTally{int(one.Stored), int(one.Repeated), one.BeyondRows.Len(), one.BeyondDays.Len(), one.Erased, one.Changed, one.Removed, one.Unplaced}
 		if got != want[i%len(want)] {
 			return fmt.Errorf("a load of kind %d has the tally %+v, and the twin's is %+v", load.Kind, got, want[i%len(want)])

@@ -87,6 +87,8 @@ type Load struct {
 	ShortDays []day.Range
 	// Ranks is needed only for a table of patients. It may be of any version from the load's on.
 	Ranks OldIDRanks
+	// OnlyTallies is for a trial whose State nobody needs.
+	OnlyTallies bool
 	// Reread is needed only in a trial. It returns the columns whose files may be read otherwise than when a day got its rows.
 	Reread func(day.Day) []int
 	// Emptied is needed only in a trial. It returns the days, among some, from which earlier loads may have removed rows that still count against their patients.

@@ -80,6 +80,8 @@ type parcel struct {
 	ParcelHeader
 	nulls []uint32
 	body  decoder
+	// skipsCodes has eachDay give only patients and keys.
+	skipsCodes bool
 }
 
 func readParcel(table *schema.Schema, name Name, files Files) (*parcel, error) {
@@ -140,6 +142,10 @@ func (p *parcel) decodeDay(d *decoder, rows *DayRows) error {
 	count, columns := len(rows.Patients), int(d.uint32())
 	if columns > len(p.nulls) || count > 0 && columns < len(p.nulls) || rows.Keys != nil && len(rows.Keys) != count {
 		return fmt.Errorf("the parcel's rows of %s lack columns or keys", rows.Day)
+	}
+	if p.skipsCodes {
+		d.rest = nil
+		return d.finish()
 	}
 	rows.Codes = make([][]uint32, columns)
 	for c := range rows.Codes {

@@ -80,7 +80,7 @@ type Load struct {
 	Steward string // who committed it
 	// Delivery has no parcels if the load was of day blocks.
 	Delivery
-	// These two are set only for an erasure's trial: whether it will never be committed, and how many pairs of IDs it merges.
+	// These two are set only for a trial: whether no commit will rest on it, and how many pairs of IDs an erasure merges.
 	IsDryRun bool  `json:",omitempty"`
 	Pairs    int32 `json:",omitempty"`
 

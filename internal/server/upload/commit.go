@@ -291,6 +291,7 @@ func (s *Service) tryAlone(ctx context.Context, c *candidate) (reply apitypes.Lo
 	}
 	view := s.catalog.View()
 	c.follow(view)
+	c.load.IsDryRun = true
 	dataset := view.DatasetByID(c.Dataset)
 	tried, err := s.try(ctx, dataset, c)
 	if err != nil {

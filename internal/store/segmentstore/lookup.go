@@ -47,7 +47,7 @@ func (s *Store) LookUp(ctx context.Context, dataset *catalog.Dataset, asked buck
 				if request.Data, err = encodeGob(partOfLookup(asked, b)); err != nil {
 					return err
 				}
-				reply, err := s.tryBucket(ctx, p.keepers(b), request, false, false)
+				reply, err := s.tryBucket(ctx, p.keepers(b), request, new(catalog.Load)) // as for a small load
 				if err == nil {
 					found[i], err = decodeFindings(reply.Data)
 				}
