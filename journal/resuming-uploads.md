@@ -20,15 +20,17 @@ Otherwise, as in a store that 0.6.0 wrote, the leader sends a snapshot.
 Rule 3 is the only new deletion. It must never delete a part of a snapshot that a record names, now or later. A leader L deletes a snapshot's parts only if all of these hold:
 
 - L may replace the record, and neither that record nor L's own draft or upload has the snapshot.
-- Two listings show the same number of its parts, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
+- Two listings show the same highest part, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
 - After the second listing, its highest part is a full one. A snapshot ends with a short part, so this one is unfinished, and no record has named it yet.
 
 Only the snapshot's own writer W could still finish it, and name it.
 
 - **W is not a later leader of the same Raft group.** Its parts would then have been listed after L was deposed, and Raft ends a deposed leader's term within two election timeouts, which is far less than 10 seconds of turns.
-- **W is not of a later epoch,** or L would have read the order in those 10 seconds, and been fenced.
+- **W is not of a later epoch,** since L reads the record after the second listing, and deletes nothing if its epoch is later.
 - **If W is an earlier leader,** then it has been paused or hung for those 10 seconds, or it would have stepped down too. Once any record has an entry of L's term, W lacks the head and can never swap.
   In a cluster that ships, that is the end of the proof.
+
+A group that was rolled back while the true one still runs has two leaders, but that too ends with the first entry that either ships.
 
 What is left is a group that has shipped nothing in L's term, because it is idle or the vault is full. W must wake, finish its upload, list its parts and land its swap, all before it hears of the new term.
 Its listing fails if L has deleted anything. So L must also be paused, just between reading the highest part and its first deletion, for all that time. A writer of release 0.6.0 makes no such listing, so there W's pause is enough.

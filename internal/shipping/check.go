@@ -71,15 +71,23 @@ func filesOf(files Files, r Reading) (names []string, isReported bool, _ error) 
 	if err != nil {
 		return nil, false, err
 	}
-	for part := range r.Snapshot.Parts {
-		name := r.Group.partName(r.Snapshot, part)
-		if _, isListed := slices.BinarySearch(listed, name); !isListed {
-			return nil, false, fmt.Errorf("%w: %s", ErrLacksFiles, name)
-		}
-		names = append(names, name)
+	if names, err = partsAmong(listed, r.Group, r.Snapshot); err != nil {
+		return nil, false, err
 	}
 	chunks, err := chunksOf(files, r)
 	return append(names, chunks...), slices.Contains(listed, r.Group.reportName(r.Snapshot)), err
+}
+
+// partsAmong returns the names of a snapshot's parts, if a listing has them all.
+func partsAmong(listed []string, group Group, snapshot *Snapshot) (names []string, _ error) {
+	for part := range snapshot.Parts {
+		name := group.partName(snapshot, part)
+		if _, isListed := slices.BinarySearch(listed, name); !isListed {
+			return nil, fmt.Errorf("%w: %s", ErrLacksFiles, name)
+		}
+		names = append(names, name)
+	}
+	return names, nil
 }
 
 // IsWhole reads all of a record's files, and reports whether the vault has a sound copy of each.

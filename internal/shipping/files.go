@@ -34,7 +34,15 @@ func (g Group) chunkName(start, end *Position) string {
 }
 
 func (g Group) partName(snapshot *Snapshot, part uint32) string {
-	return fmt.Sprintf("%s%s-%016x-%d", g.snapshotFolder(), snapshot.At.label(), snapshot.Id, part)
+	return fmt.Sprint(g.stemOf(snapshot), part)
+}
+
+// stemOf returns how the names of a snapshot's files begin, or "" for none.
+func (g Group) stemOf(snapshot *Snapshot) string {
+	if snapshot == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s%s-%016x-", g.snapshotFolder(), snapshot.At.label(), snapshot.Id)
 }
 
 // indexIn returns the index that a label starts with, if it is one.
@@ -42,33 +50,6 @@ func indexIn(label string) (index uint64, ok bool) {
 	digits, _, _ := strings.Cut(label, ".")
 	index, err := strconv.ParseUint(digits, 10, 64)
 	return index, err == nil
-}
-
-// writeSnapshot uploads a state one part at a time, counts the parts in snapshot, and closes the export.
-func writeSnapshot(files Files, group Group, snapshot *Snapshot, state Export, partBytes int) (err error) {
-	part, size := new(Part), 0
-	flush := func() error {
-		data := encode(part)
-		name := group.partName(snapshot, snapshot.Parts)
-		snapshot.Parts, snapshot.Bytes = snapshot.Parts+1, snapshot.Bytes+uint64(len(data))
-		part, size = new(Part), 0
-		return files.Put(name, data)
-	}
-	for key, value := range state.Pairs() {
-		if key[0] == ownPrefix {
-			continue
-		}
-		part.Keys, part.Values = append(part.Keys, slices.Clone(key)), append(part.Values, slices.Clone(value))
-		if size += len(key) + len(value); size >= partBytes {
-			if err = flush(); err != nil {
-				break
-			}
-		}
-	}
-	if err := errors.Join(err, state.Close()); err != nil {
-		return err
-	}
-	return flush()
 }
 
 func fetch(files Files, name string, message proto.Message) error {
@@ -118,12 +99,23 @@ func chunksOf(files Files, r Reading) (chunks []string, err error) {
 func trim(files Files, group Group, snapshot *Snapshot) error {
 	deleteBefore := func(folder string, limit uint64) error {
 		names, err := files.List(folder)
-		for _, name := range names {
-			if index, ok := indexIn(strings.TrimPrefix(name, folder)); ok && index < limit && err == nil {
-				err = files.Delete(name)
-			}
-		}
-		return err
+		return errors.Join(err, deleteAll(files, slices.DeleteFunc(names, func(name string) bool {
+			index, ok := indexIn(strings.TrimPrefix(name, folder))
+			return !ok || index >= limit
+		})))
 	}
 	return errors.Join(deleteBefore(group.snapshotFolder(), snapshot.At.Index), deleteBefore(group.chunkFolder(), snapshot.At.Index+1))
+}
+
+// deleteAll goes in order. It repeats a failed call once, so that a rare failure costs no new listing.
+func deleteAll(files Files, names []string) error {
+	for _, name := range names {
+		if files.Delete(name) == nil {
+			continue
+		}
+		if err := files.Delete(name); err != nil {
+			return err
+		}
+	}
+	return nil
 }

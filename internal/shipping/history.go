@@ -16,8 +16,11 @@ const ownPrefix = 0
 
 var progressKey = []byte{ownPrefix, 'p'}
 
-func hashKey(index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{ownPrefix, 'h'}, index)
+// After ownPrefix, these begin the keys of an entry that is not known to be shipped. Its index follows.
+const hashTag, entryTag = 'h', 'e'
+
+func keyOf(tag byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{ownPrefix, tag}, index)
 }
 
 // IsNote reports whether a Raft entry is a Note, and so not the machine's.
@@ -79,6 +82,8 @@ func (r *run) positionAfter(count int) *Position {
 	return r.links[count-1].at
 }
 
+func (r *run) end() *Position { return r.positionAfter(len(r.links)) }
+
 func (r *run) dropThrough(index uint64) {
 	count := r.countThrough(index)
 	for _, l := range r.links[:count] {
@@ -98,35 +103,34 @@ func entriesOf(links []link) []*Entry {
 }
 
 // history is what every replica remembers, so that it can take shipping over if it comes to lead.
-// The vault's head is the last noted one, or a later entry. So a replica keeps the hash of each later
-// entry, to see whether its log contains the head. It keeps their data only in memory, and only
-// up to a limit: a leader that lacks some ships a snapshot.
+// The vault's head is the last noted one, or a later entry. So a replica keeps each later entry, and
+// its hash, to see whether its log contains the head. The newest are in memory, and the rest in the store.
 type history struct {
 	*Progress
 	store    kv.Store
 	maxBytes int
-	recent   run    // it ends at Applied
-	stored   uint64 // the store has the hashes after the noted head, up to this index
+	recent   run // it ends at Applied
+	// The store has the entries after the noted head up to stored, and none before forgotten.
+	stored, forgotten uint64
 }
 
 func openHistory(store kv.Store, maxBytes int) *history {
 	progress := loadProgress(store)
-	return &history{progress, store, maxBytes, run{start: progress.Applied}, progress.Applied.GetIndex()}
+	return &history{Progress: progress, store: store, maxBytes: maxBytes, recent: run{start: progress.Applied}, stored: progress.Applied.GetIndex()}
 }
 
-func (h *history) add(entry *Entry) link {
+func (h *history) add(entry *Entry) {
 	h.Applied = h.Applied.then(entry)
-	added := link{entry, h.Applied}
-	for h.recent.add(added); h.recent.bytes > h.maxBytes; {
-		h.storeHashes()
+	for h.recent.add(link{entry, h.Applied}); h.recent.bytes > h.maxBytes; {
+		h.storeRecent()
 		h.recent.dropThrough(h.recent.links[0].at.Index)
 	}
-	return added
 }
 
-func (h *history) storeHashes() {
+func (h *history) storeRecent() {
 	for _, l := range h.recent.links[h.recent.countThrough(h.stored):] {
-		h.store.Set(hashKey(l.at.Index), l.at.Hash)
+		h.store.Set(keyOf(hashTag, l.at.Index), l.at.Hash)
+		h.store.Set(keyOf(entryTag, l.at.Index), encode(l.entry))
 		h.stored = l.at.Index
 	}
 }
@@ -136,33 +140,60 @@ func (h *history) note(note *Note) {
 	if h.Fence = note.Fence; h.Fence != "" {
 		return
 	}
-	if from := h.Noted.GetHead().GetIndex(); h.stored > from {
-		var keys [][]byte
-		for key := range h.store.Range(hashKey(from), hashKey(note.Head.Index+1)) {
-			keys = append(keys, slices.Clone(key))
-		}
-		for _, key := range keys {
-			h.store.Delete(key)
-		}
+	if h.stored > h.Noted.GetHead().GetIndex() {
+		h.forgetThrough(note.Head.Index)
 	}
 	h.Noted = note
 	h.recent.dropThrough(note.Head.Index)
 }
 
-// after returns the entries that follow a position, if they are all in memory.
-func (h *history) after(position *Position) (_ []link, known bool) {
+// forgetThrough begins at 0 in each process, since release 0.6.0 never deletes the entries that it is sent with a store.
+func (h *history) forgetThrough(index uint64) {
+	var keys [][]byte
+	for _, tag := range []byte{hashTag, entryTag} {
+		for key := range h.store.Range(keyOf(tag, min(h.forgotten, index)), keyOf(tag, index+1)) {
+			keys = append(keys, slices.Clone(key))
+		}
+	}
+	for _, key := range keys {
+		h.store.Delete(key)
+	}
+	h.forgotten = min(index, h.stored)
+}
+
+// inMemoryAfter returns the entries that follow a position, if they are all in memory.
+func (h *history) inMemoryAfter(position *Position) (_ []link, known bool) {
 	count := h.recent.countThrough(position.GetIndex())
 	return h.recent.links[count:], position.is(h.recent.positionAfter(count))
 }
 
+// after returns the first of the entries that follow a position, of which it reads about mostBytes.
+// It returns none if it lacks them, as in a store that release 0.6.0 wrote.
+func (h *history) after(position *Position, mostBytes int) []link {
+	if links, known := h.inMemoryAfter(position); known {
+		return links
+	}
+	read := run{start: position}
+	for _, value := range h.store.Range(keyOf(entryTag, position.Index+1), keyOf(entryTag+1, 0)) {
+		entry := decode(value, new(Entry))
+		if read.add(link{entry, read.end().then(entry)}); read.bytes >= mostBytes {
+			break
+		}
+	}
+	if !h.contains(read.end()) {
+		return nil
+	}
+	return read.links
+}
+
 func (h *history) contains(head *Position) bool {
-	_, recent := h.after(head)
-	return recent || head.is(h.Noted.GetHead()) || bytes.Equal(h.store.Get(hashKey(head.Index)), head.Hash)
+	_, recent := h.inMemoryAfter(head)
+	return recent || head.is(h.Noted.GetHead()) || bytes.Equal(h.store.Get(keyOf(hashTag, head.Index)), head.Hash)
 }
 
 func (h *history) savepoint() {
 	if h.Applied != nil {
-		h.storeHashes()
+		h.storeRecent()
 		h.store.Set(progressKey, encode(h.Progress))
 	}
 }

@@ -57,7 +57,7 @@ type Sizes struct {
 	Tail   int // of entries in the record, before they are moved to a chunk
 	File   int // of a chunk, a record or a snapshot's part; its last item may pass this
 	Log    int // of chunks, at least, before a snapshot replaces them
-	Memory int // of unshipped entries that a replica keeps
+	Memory int // of unshipped entries that a replica keeps in memory
 }
 
 var defaultSizes = Sizes{Tail: 32 << 10, File: 4 << 20, Log: 32 << 20, Memory: 32 << 20}
@@ -128,9 +128,9 @@ func (s *Shipper) Apply(term, index uint64, data []byte) {
 	if s.history.Applied == nil && !s.Machine.Attached() {
 		return
 	}
-	added := s.history.add(&Entry{Index: index, Term: term, Data: data})
+	s.history.add(&Entry{Index: index, Term: term, Data: data})
 	if s.leader != nil {
-		s.leader.extendDraft(added)
+		s.leader.extendDraft()
 	}
 }
 
@@ -148,6 +148,9 @@ func (s *Shipper) Lead() {
 
 // Follow ends it. Calls that are under way may still land.
 func (s *Shipper) Follow() {
+	if s.leader != nil {
+		s.leader.endSending()
+	}
 	s.leader = nil
 	s.reportAsFollower()
 }
@@ -232,9 +235,7 @@ func (l *leader) turn(now time.Time) []byte {
 	for _, then := range finished {
 		then()
 	}
-	if l.known != nil && l.history.Applied != nil {
-		l.upload()
-	}
+	l.upload(sinceLastTurn)
 	if !l.calling {
 		l.callRecord()
 	}
@@ -255,7 +256,7 @@ func (l *leader) callRecord() {
 		if l.passed(retryPause, l.calledAt) {
 			l.read()
 		}
-	case l.known != nil && l.draft.isReady(l.Sizes) && l.swapIfChanged():
+	case l.known != nil && l.isDraftReady() && l.swapIfChanged():
 	case l.passed(idleInterval, l.calledAt):
 		l.read()
 	}

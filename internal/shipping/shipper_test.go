@@ -27,6 +27,9 @@ type memoryFiles struct {
 	readOnly bool
 	late     []func()
 	calls    int
+	// refuses, if set, is asked about each write of so many bytes.
+	refuses  func(name string, sizeBytes int) bool
+	putBytes int
 }
 
 func (f *memoryFiles) fails() bool {
@@ -65,6 +68,10 @@ func tagOf(data []byte) string {
 }
 
 func (f *memoryFiles) Put(name string, data []byte) error {
+	if f.refuses != nil && f.refuses(name, len(data)) {
+		return errInjected
+	}
+	f.putBytes += len(data)
 	return f.write(func() error { f.content[name] = data; return nil })
 }
 
@@ -73,6 +80,9 @@ func (f *memoryFiles) Delete(name string) error {
 }
 
 func (f *memoryFiles) Swap(name, old string, data []byte) (string, error) {
+	if f.refuses != nil && f.refuses(name, len(data)) {
+		return "", errInjected
+	}
 	return tagOf(data), f.write(func() error {
 		if tagOf(f.content[name]) != old {
 			return errors.New("the file has changed")

@@ -11,25 +11,33 @@ type draft struct {
 	snapshot   *Snapshot // nil while the first is being uploaded
 	from       uint64    // the index of the snapshot, even then
 	chunkBytes uint64
-	tail       run // it starts where the chunks end, and ends at the last applied entry
+	tail       run // it starts where the chunks end, and ends at the last applied entry unless that takes too much memory
 }
 
-func (d *draft) isReady(sizes Sizes) bool {
-	return d != nil && d.snapshot != nil && d.tail.bytes <= sizes.File
+func (l *leader) isDraftReady() bool {
+	d := l.draft
+	return d != nil && d.snapshot != nil && d.tail.bytes <= l.Sizes.File && d.tail.end().is(l.history.Applied)
 }
 
 // uploads is a leader's work on the files beside the record. No reply waits for it, but for a first snapshot.
 type uploads struct {
-	draft                           *draft // nil if a snapshot must come first
+	draft                           *draft   // nil if a snapshot must come first
+	sending                         *sending // nil unless a snapshot is under way
 	snapshotting, sealing, trimming chore
 	trimmed                         uint64 // the index of the last snapshot whose older files are gone
 	uploadFault                     string
+	// led is for how long the leader has had turns, which leaves its pauses out.
+	led time.Duration
+	// restsUntil is the led before which only a snapshot that the group cannot do without begins.
+	restsUntil time.Duration
 	checks
+	sweeps
 }
 
 // A chore is a kind of upload. One of each kind runs at a time, and a pause follows a failure.
 type chore struct {
 	running  bool
+	failures int // in a row
 	failedAt time.Time
 }
 
@@ -39,11 +47,11 @@ func (l *leader) start(c *chore, work func(Files) error, succeeded func()) {
 	c.running = true
 	l.call(work, func(err error) {
 		if c.running = false; err != nil {
-			c.failedAt, l.uploadFault = l.now, err.Error()
+			c.failures, c.failedAt, l.uploadFault = c.failures+1, l.now, err.Error()
 			l.noteFailure()
 			return
 		}
-		l.uploadFault = ""
+		c.failures, l.uploadFault = 0, ""
 		succeeded()
 	})
 }
@@ -57,33 +65,36 @@ func (l *leader) adoptFiles(record *Record) {
 	if record.GetHead() == nil || l.draft != nil && l.draft.from >= record.Snapshot.At.Index {
 		return
 	}
-	unshipped, known := l.history.after(record.Head)
-	if l.draft = nil; !known {
-		return
-	}
 	l.draft = &draft{snapshot: record.Snapshot, from: record.Snapshot.At.Index, chunkBytes: record.ChunkBytes, tail: run{start: record.Sealed}}
-	at := record.Sealed
 	for _, entry := range record.Tail {
-		at = at.then(entry)
-		l.draft.tail.add(link{entry, at})
+		l.draft.tail.add(link{entry, l.draft.tail.end().then(entry)})
 	}
-	l.draft.tail.add(unshipped...)
+	l.extendDraft()
 }
 
-func (l *leader) extendDraft(added link) {
-	if l.draft == nil {
-		return
-	}
-	if l.draft.tail.add(added); l.draft.tail.bytes > l.Sizes.Memory {
-		l.draft = nil
+// extendDraft adds to the tail what has been applied since its end, as far as there is room.
+func (l *leader) extendDraft() {
+	for d := l.draft; d != nil && d.tail.bytes <= l.Sizes.Memory && !d.tail.end().is(l.history.Applied); d = l.draft {
+		if next := l.history.after(d.tail.end(), l.Sizes.File); len(next) > 0 {
+			d.tail.add(next...)
+		} else {
+			l.draft = nil
+		}
 	}
 }
 
 // upload starts the chores that are due.
-func (l *leader) upload() {
+func (l *leader) upload(sinceLastTurn time.Duration) {
+	l.led += min(sinceLastTurn.Abs(), longestTurnGap)
+	l.extendDraft()
+	l.giveUpIfStuck()
+	if l.known == nil || l.history.Applied == nil {
+		return
+	}
 	l.checkFiles()
-	if l.isFree(l.snapshotting) && l.needsSnapshot() {
-		l.snapshot()
+	l.sweep()
+	if l.isFree(l.snapshotting) && (l.sending != nil || l.needsSnapshot()) {
+		l.sendSnapshot()
 	}
 	if l.isFree(l.sealing) && l.draft != nil && l.draft.tail.bytes >= l.Sizes.Tail {
 		l.seal()
@@ -93,24 +104,16 @@ func (l *leader) upload() {
 	}
 }
 
+// lacksSnapshot reports whether the draft has none that a restore could use.
+func (l *leader) lacksSnapshot() bool {
+	return l.draft == nil || l.draft.snapshot == nil || l.spoiled != nil && l.draft.snapshot.Id == l.spoiled.Id
+}
+
 // needsSnapshot lets the chunks grow as large as the state, so snapshots at most double what is uploaded.
 func (l *leader) needsSnapshot() bool {
 	d := l.draft
-	return d == nil || d.snapshot == nil || l.spoiled != nil && d.snapshot.Id == l.spoiled.Id || d.chunkBytes > max(uint64(l.Sizes.Log), d.snapshot.Bytes) ||
-		!d.snapshot.At.is(l.history.Applied) && l.passed(maxSnapshotAge, time.UnixMilli(d.snapshot.UnixMillis))
-}
-
-func (l *leader) snapshot() {
-	if l.draft == nil {
-		l.draft = &draft{from: l.history.Applied.Index, tail: run{start: l.history.Applied}}
-	}
-	l.Machine.Savepoint()
-	d, replacedBytes, state := l.draft, l.draft.chunkBytes, l.Export()
-	snapshot := &Snapshot{At: l.history.Applied, Id: l.Env.Random(), UnixMillis: l.now.UnixMilli()}
-	l.start(&l.snapshotting, func(files Files) error { return writeSnapshot(files, l.Group, snapshot, state, l.Sizes.File) }, func() {
-		d.snapshot, d.from, d.chunkBytes = snapshot, snapshot.At.Index, d.chunkBytes-replacedBytes
-		d.tail.dropThrough(snapshot.At.Index)
-	})
+	return l.lacksSnapshot() || l.led >= l.restsUntil && (d.chunkBytes > max(uint64(l.Sizes.Log), d.snapshot.Bytes) ||
+		!d.snapshot.At.is(l.history.Applied) && l.passed(maxSnapshotAge, time.UnixMilli(d.snapshot.UnixMillis)))
 }
 
 // seal moves the start of the tail to a chunk.

@@ -1,0 +1,96 @@
+package shipping
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A leader that ends in the middle of a snapshot leaves its parts behind, and those can fill the vault before any trimming is due.
+// So a leader deletes each unfinished snapshot that has stood still while it has led. journal/resuming-uploads.md argues why that is safe.
+
+// sweepPatience is far longer than a leader that is not paused takes to learn that it was deposed or fenced.
+const sweepPatience = 10 * time.Second
+
+// sweeps is what a leader knows of other snapshots than its own.
+type sweeps struct {
+	sweeping chore
+	isSwept  bool // the last listing left nothing to do
+	// strays has the numbers of the parts that the last listing showed, by their stem and in order.
+	strays   map[string][]int
+	listedAt time.Duration // the leader's led
+}
+
+// sweep lists the snapshots at the start of a term, and then for as long as there is reason to.
+func (l *leader) sweep() {
+	if l.isSwept && !l.failed || !l.isFree(l.sweeping) || l.strays != nil && l.led-l.listedAt < sweepPatience {
+		return
+	}
+	own := []string{l.Group.stemOf(l.known.GetSnapshot())}
+	if l.draft != nil {
+		own = append(own, l.Group.stemOf(l.draft.snapshot))
+	}
+	if l.sending != nil {
+		own = append(own, l.Group.stemOf(l.sending.snapshot))
+	}
+	earlier, epoch, isSwept := l.strays, l.history.Epoch, true
+	var strays map[string][]int
+	l.start(&l.sweeping, func(files Files) error {
+		names, err := files.List(l.Group.snapshotFolder())
+		strays = partsByStem(names)
+		for _, stem := range slices.Sorted(maps.Keys(strays)) {
+			switch {
+			case err != nil:
+			case slices.Contains(own, stem):
+				delete(strays, stem)
+			case len(earlier[stem]) > 0 && slices.Max(earlier[stem]) == slices.Max(strays[stem]):
+				err = l.deleteIfAbandoned(files, epoch, stem, strays[stem])
+			default:
+				isSwept = false
+			}
+		}
+		return err
+	}, func() { l.strays, l.listedAt, l.isSwept = strays, l.led, isSwept })
+}
+
+func partsByStem(names []string) map[string][]int {
+	parts := map[string][]int{}
+	for _, name := range names {
+		stem := name[:strings.LastIndex(name, "-")+1]
+		if number, err := strconv.Atoi(name[len(stem):]); err == nil {
+			parts[stem] = append(parts[stem], number)
+		}
+	}
+	for _, numbers := range parts {
+		slices.Sort(numbers)
+	}
+	return parts
+}
+
+// deleteIfAbandoned deletes the highest part last, since only that one shows that a snapshot is unfinished.
+func (c *Config) deleteIfAbandoned(files Files, epoch uint64, stem string, numbers []int) error {
+	record, err := Read(files, c.Group)
+	if err != nil || record.GetEpoch() > epoch || c.Group.stemOf(record.GetSnapshot()) == stem {
+		return err
+	}
+	var names []string
+	for _, number := range numbers {
+		names = append(names, stem+strconv.Itoa(number))
+	}
+	highest, size := new(Part), 0
+	if err := fetch(files, names[len(names)-1], highest); errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for i, key := range highest.Keys {
+		size += len(key) + len(highest.Values[i])
+	}
+	if size < c.Sizes.File {
+		return nil
+	}
+	return deleteAll(files, names)
+}
