@@ -50,7 +50,7 @@ func (t *trio) states() (states []StoreState) {
 			state.Condition = Joins
 		case now.unusable(store) != nil:
 			state.Condition = Lost
-		case now.isBehind(store) || t.missed[store].Load() > 0:
+		case now.isBehind(store) || t.missed[store].exist():
 			state.Condition = Behind
 		}
 		states = append(states, state)
@@ -71,13 +71,16 @@ func (t *trio) publish(ctx context.Context) error {
 	}
 	for store := range t.members {
 		isUnsaid := func(label storeLabel) bool { return label.Store != store && label.Lives[store] < now.lives[store] }
-		missed := t.missed[store].Load()
+		missed, answers := t.missed[store].load()
+		if !t.narrows.Load() {
+			answers = allAnswers
+		}
 		if missed == 0 && !slices.ContainsFunc(now.labels(), isUnsaid) {
 			continue
 		}
 		_, err := t.editLabels(ctx, now.born, func(label *storeLabel) {
 			if label.Lives[store] = max(label.Lives[store], now.lives[store]); missed > 0 {
-				label.Lags[store].Wanted = label.Lags[store].Begun + 1
+				label.Lags[store].want(answers)
 			}
 		})
 		if err == nil && !now.isBehind(store) {
@@ -86,7 +89,7 @@ func (t *trio) publish(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.missed[store].Add(-missed)
+		t.missed[store].forget(missed)
 	}
 	return nil
 }
@@ -110,6 +113,8 @@ func (t *trio) catchUp(ctx context.Context, nodes Care) (hasWorked bool, err err
 		return true, t.shareRecords(ctx)
 	}
 	err = t.noteMounts(ctx)
+	hasWorked, failure := t.fillAllBehind(ctx)
+	err = errors.Join(err, failure)
 	for store, m := range t.members {
 		now := t.now()
 		others := now.usableBeside(t.members, store)
@@ -119,8 +124,6 @@ func (t *trio) catchUp(ctx context.Context, nodes Care) (hasWorked bool, err err
 		switch seen := now.seen[store]; {
 		case now.unusable(store) == nil && seen.label.Joins && (now.hasWhole(others) || len(others) == register.Majority):
 			failure = t.endJoining(working, now, m, others, nodes.Backfill)
-		case now.unusable(store) == nil && !seen.label.Joins && now.isBehind(store) && len(others) > 0:
-			failure = t.fill(working, now, m, others)
 		case now.unusable(store) == nil || len(others) < register.Majority:
 			continue
 		case now.unreachable(store) == nil:
@@ -212,34 +215,98 @@ func isLeftOver(label storeLabel, fault error) bool {
 	return (errors.Is(fault, errOtherPlace) || fault == errRebuilt) && label.Joins && label.Life == 0
 }
 
-// fill catches up a store that is behind. It deletes nothing, since only a file's owner knows whether a lone copy is needed.
-func (t *trio) fill(ctx context.Context, now standing, m *member, sources []*member) error {
-	begun, err := t.editLabels(ctx, now.born, func(label *storeLabel) { label.Lags[m.index].Begun = label.Lags[m.index].Wanted })
-	if err != nil {
-		return err
+// fillAllBehind catches up the stores that are behind, which after a crash are all three.
+func (t *trio) fillAllBehind(ctx context.Context) (hasWorked bool, _ error) {
+	now := t.now()
+	usable := now.usableBeside(t.members, -1)
+	behind := slices.DeleteFunc(slices.Clone(usable), func(m *member) bool { return now.seen[m.index].label.Joins || !now.isBehind(m.index) })
+	if len(behind) == 0 || len(usable) < register.Majority {
+		return false, nil
 	}
-	if err := t.copyFiles(ctx, m, sources); err != nil {
-		return err
+	working, stop := t.whileInReach(Thorough(ctx), usable)
+	defer stop()
+	err := t.fill(working, now, behind, usable, noAnswers)
+	for _, m := range behind {
+		t.look(ctx, m)
 	}
-	err = t.forEachRegister(ctx, sources, func(name string) error {
+	return true, err
+}
+
+// fill gives some stores what they lack of the others' files. It covers at least a span, and all that their lags name.
+// It deletes nothing, since only a file's owner knows whether a lone copy is needed.
+func (t *trio) fill(ctx context.Context, now standing, behind, usable []*member, least span) error {
+	c := t.unfinished.take(purposeOf(now, filling, behind, usable))
+	if c.begun == nil {
+		begun, err := t.editLabels(ctx, now.born, func(label *storeLabel) {
+			for _, m := range behind {
+				label.Lags[m.index].begin()
+			}
+		})
+		if err != nil {
+			return err
+		}
+		c.begun = slices.DeleteFunc(begun, outcome[storeLabel].hasFailed)
+	}
+	answers := least
+	for _, then := range c.begun {
+		for _, m := range behind {
+			answers = answers.with(then.value.Lags[m.index].unended())
+		}
+	}
+	filled, refusal, err := t.copyToEach(ctx, c.done, answers, behind, usable)
+	if err == nil {
+		err = t.spreadRecords(ctx, usable)
+	}
+	if err == nil {
+		_, err = t.editLabels(ctx, now.born, func(label *storeLabel) { label.endLags(filled, c.begun) })
+		t.refresh(0)
+	}
+	if err != nil && len(filled) == len(behind) {
+		t.unfinished.keep(c)
+	}
+	return errors.Join(refusal, err)
+}
+
+// copyToEach goes on without a store that refuses a file, as long as another is left. It returns those that are, and why others are not.
+func (t *trio) copyToEach(ctx context.Context, done checklist, answers span, targets, usable []*member) (left []*member, refusal, _ error) {
+	left = slices.Clone(targets)
+	err := done.forEachBatch(ctx, usable, copiedPrefixes(answers), func(listed batch) error {
+		for _, m := range slices.Clone(left) {
+			err := t.copyLacking(ctx, listed, m, without(usable, m))
+			if err != nil && (len(left) == 1 || ctx.Err() != nil) {
+				return atStore(m.index, err)
+			} else if err != nil {
+				left, refusal = without(left, m), errors.Join(refusal, atStore(m.index, err))
+			}
+		}
+		return nil
+	})
+	return left, refusal, err
+}
+
+func without(stores []*member, m *member) []*member {
+	return slices.DeleteFunc(slices.Clone(stores), func(each *member) bool { return each == m })
+}
+
+func (t *trio) spreadRecords(ctx context.Context, stores []*member) error {
+	return t.forEachRegister(ctx, stores, func(name string) error {
 		o, err := t.operate(ctx, name)
 		if err != nil {
 			return err
 		}
 		return o.Spread(o)
 	})
-	if err != nil {
-		return err
-	}
-	_, err = t.editLabels(ctx, now.born, func(label *storeLabel) {
-		for _, then := range begun {
-			if lag := &label.Lags[m.index]; then.err == nil && then.store == label.Store {
+}
+
+// endLags ends what a catch-up of some stores began in this label, if it began in this one.
+func (l *storeLabel) endLags(filled []*member, begun []outcome[storeLabel]) {
+	for _, then := range begun {
+		for _, m := range filled {
+			if lag := &l.Lags[m.index]; then.store == l.Store {
 				lag.Ended = max(lag.Ended, then.value.Lags[m.index].Begun)
 			}
 		}
-	})
-	t.refresh(0)
-	return err
+	}
 }
 
 // lifeShift leaves a life's low bits to chance, so that two processes never give a store the same one.
@@ -263,31 +330,46 @@ func (t *trio) revive(ctx context.Context, m *member, sources []*member) error {
 			return err
 		}
 	}
+	c := t.unfinished.take(purposeOf(now, reviving, []*member{m}, sources))
+	if c.life != seen.label.Revival { // the store has been struck since the last try
+		clear(c.done)
+	}
 	// If the store is struck again meanwhile, this label goes too.
 	model.Joins = now.seen[sources[0].index].label.Joins || now.seen[sources[1].index].label.Joins
+	model.Revival, c.life = life, life
 	err := m.labelAsLost(ctx, model, true)
-	if err == nil && now.hasWhole(sources) {
-		err = t.deleteStrays(ctx, m, sources)
-	}
 	if err == nil {
-		err = t.replaceDamaged(ctx, m, sources)
-	}
-	if err == nil {
-		err = t.copyFiles(ctx, m, sources)
+		err = c.done.forEachBatch(ctx, t.members[:], copiedPrefixes(allAnswers), func(listed batch) error {
+			return t.reviveFiles(ctx, listed, m, sources, now.hasWhole(sources))
+		})
 	}
 	if err == nil {
 		err = t.forEachRegister(ctx, t.members[:], func(name string) error { return t.reviveCell(ctx, m, name, life) })
 	}
+	if err == nil {
+		_, err = m.editLabel(ctx, now.born, func(label *storeLabel) {
+			if label.Lives[m.index] == life {
+				// Some process may have sent it no files yet, and will never know. So the stores are compared once more.
+				label.Life, label.Lags[m.index] = life, lag{Wanted: label.Lags[m.index].Begun + 1, Begun: label.Lags[m.index].Begun}
+			}
+		})
+	}
 	if err != nil {
+		t.unfinished.keep(c)
+	}
+	return err
+}
+
+func (t *trio) reviveFiles(ctx context.Context, listed batch, m *member, sources []*member, areWhole bool) error {
+	if areWhole {
+		if err := t.deleteStrays(ctx, listed, m, sources); err != nil {
+			return err
+		}
+	}
+	if err := t.replaceDamaged(ctx, listed, m, sources); err != nil {
 		return err
 	}
-	_, err = m.editLabel(ctx, now.born, func(label *storeLabel) {
-		if label.Lives[m.index] == life {
-			// Some process may have sent it no files yet, and will never know. So the stores are compared once more.
-			label.Life, label.Lags[m.index] = life, lag{Wanted: label.Lags[m.index].Begun + 1, Begun: label.Lags[m.index].Begun}
-		}
-	})
-	return err
+	return t.copyLacking(ctx, listed, m, sources)
 }
 
 func (t *trio) reviveCell(ctx context.Context, m *member, name string, life uint64) error {
@@ -318,7 +400,7 @@ const parallelCopies = 16
 func (t *trio) forEachRegister(ctx context.Context, stores []*member, do func(name string) error) error {
 	names := []string{ringName}
 	for _, m := range stores {
-		listed, err := listAll(ctx, m.plain, recordsFolder)
+		listed, err := listAll(ctx, Patient(m.plain), recordsFolder)
 		if err != nil {
 			return err
 		}

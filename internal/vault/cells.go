@@ -140,7 +140,7 @@ func (o *operation) Ask(manner register.Manner, visit func(int, register.File) (
 	if manner.Leads {
 		how.ended = func(store int, err error) {
 			if now := o.trio.now(); err != nil && now.unreachable(store) != nil {
-				o.trio.missed[store].Add(1)
+				o.trio.missed[store].add(noAnswers)
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 	"io/fs"
 	"slices"
 	"strings"
@@ -14,42 +13,13 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A nameSet has hashes, which take a tenth of the names' memory. If two should collide, the scrub brings the file.
-type nameSet map[uint64]bool
-
-var nameSeed = maphash.MakeSeed()
-
-func (s nameSet) add(name string) (isNew bool) {
-	hash := maphash.String(nameSeed, name)
-	isNew, s[hash] = !s[hash], true
-	return isNew
-}
-
-func nameSetOf(ctx context.Context, stores ...*member) (nameSet, error) {
-	names := nameSet{}
-	for _, m := range stores {
-		for name, err := range m.copiedNames(ctx) {
-			if err != nil {
-				return nil, err
-			}
-			names.add(name)
-		}
-	}
-	return names, nil
-}
-
 // copyTimeout ends a copy that hangs. It suffices for 5 GiB at 3 MB/s.
 const copyTimeout = 30 * time.Minute
 
-// copyFiles gives a store each file that it lacks, and that one of some others has.
-func (t *trio) copyFiles(ctx context.Context, to *member, sources []*member) error {
-	present, err := nameSetOf(ctx, to)
-	for _, source := range sources {
-		if err == nil {
-			err = forEachFileOf(ctx, source, present.add, func(ctx context.Context, name string) error { return t.copyFromAny(ctx, name, sources, to) })
-		}
-	}
-	return err
+// copyLacking gives a store each file of a batch that it lacks, and that one of some others has.
+func (t *trio) copyLacking(ctx context.Context, listed batch, to *member, sources []*member) error {
+	lacking := slices.DeleteFunc(listed.inAny(sources), func(name string) bool { return listed.has(to, name) })
+	return forEachFile(ctx, lacking, func(ctx context.Context, name string) error { return t.copyFromAny(ctx, name, sources, to) })
 }
 
 // copyFromAny passes over a file that has been deleted, or has no sound copy.
@@ -70,7 +40,7 @@ func (t *trio) copyFile(ctx context.Context, name string, data []byte, from, to 
 	if err == nil {
 		err = to.plain.Put(ctx, name, file)
 	}
-	if err != nil {
+	if err != nil || !mayBeDeleted(name) {
 		return err
 	}
 	if isKept, err := from.has(ctx, name); isKept || err != nil {
@@ -78,6 +48,8 @@ func (t *trio) copyFile(ctx context.Context, name string, data []byte, from, to 
 	}
 	return to.plain.Delete(ctx, name)
 }
+
+func mayBeDeleted(name string) bool { return !strings.HasPrefix(name, answersFolder) }
 
 func (m *member) has(ctx context.Context, name string) (bool, error) {
 	if store, isFolder := m.plain.(*folder); isFolder { // whose listing would read the file's whole folder
@@ -100,38 +72,34 @@ func weightOf(name string) int64 {
 	return parallelPacks / parallelCopies
 }
 
-// forEachFileOf goes through the files of a store that are alike in all three, several at once.
-func forEachFileOf(ctx context.Context, m *member, isChosen func(name string) bool, do func(ctx context.Context, name string) error) error {
+// forEachFile does something for several files at once, and repeats it if it fails.
+func forEachFile(ctx context.Context, names []string, do func(ctx context.Context, name string) error) error {
 	calls, calling := errgroup.WithContext(ctx)
 	room := semaphore.NewWeighted(parallelPacks)
-	for name, err := range m.copiedNames(calling) {
-		if err != nil || calling.Err() != nil {
+	for _, name := range names {
+		if err := room.Acquire(calling, weightOf(name)); err != nil {
 			return cmp.Or(context.Cause(ctx), calls.Wait(), err)
 		}
-		if isChosen(name) {
-			if err := room.Acquire(calling, weightOf(name)); err != nil {
-				return cmp.Or(context.Cause(ctx), calls.Wait(), err)
-			}
-			calls.Go(func() error {
-				defer room.Release(weightOf(name))
-				ctx, cancel := context.WithTimeout(calling, copyTimeout)
-				defer cancel()
-				return repeat(ctx, patientTries, func() error { return do(ctx, name) })
-			})
-		}
+		calls.Go(func() error {
+			defer room.Release(weightOf(name))
+			ctx, cancel := context.WithTimeout(calling, copyTimeout)
+			defer cancel()
+			return repeat(ctx, patientTries, func() error { return do(ctx, name) })
+		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // deleteStrays deletes a lost store's files that both other stores lack, since a backup may have rows that were erased later.
 // It leaves what the cluster did not write, and answers, which are never deleted.
-func (t *trio) deleteStrays(ctx context.Context, m *member, others []*member) error {
-	kept, err := nameSetOf(ctx, others...)
-	if err != nil {
-		return err
-	}
-	isStray := func(name string) bool { return !strings.HasPrefix(name, answersFolder) && kept.add(name) }
-	return forEachFileOf(ctx, m, isStray, func(ctx context.Context, name string) error {
+func (t *trio) deleteStrays(ctx context.Context, listed batch, m *member, others []*member) error {
+	strays := slices.DeleteFunc(slices.Clone(listed[m.index]), func(name string) bool {
+		return !mayBeDeleted(name) || slices.ContainsFunc(others, func(other *member) bool { return listed.has(other, name) })
+	})
+	return forEachFile(ctx, strays, func(ctx context.Context, name string) error {
 		if _, _, err := t.getFrom(ctx, m, name); err != nil {
 			return unlessLost(err)
 		}
@@ -145,8 +113,8 @@ func (t *trio) deleteStrays(ctx context.Context, m *member, others []*member) er
 }
 
 // replaceDamaged reads all that a lost store has kept, since whatever struck its records may have struck its files.
-func (t *trio) replaceDamaged(ctx context.Context, m *member, sources []*member) error {
-	return forEachFileOf(ctx, m, isCopied, func(ctx context.Context, name string) error {
+func (t *trio) replaceDamaged(ctx context.Context, listed batch, m *member, sources []*member) error {
+	return forEachFile(ctx, listed[m.index], func(ctx context.Context, name string) error {
 		if _, _, err := t.getFrom(ctx, m, name); !IsLost(err) {
 			return err
 		}

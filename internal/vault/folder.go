@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"math/rand/v2"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -243,38 +245,81 @@ func (f *folder) Get(ctx context.Context, name string) ([]byte, Tag, error) {
 
 // List syncs what it has read, since nobody writes a listed file again, or deletes an unlisted one.
 func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return inOrder(func() ([]string, error) {
-		return inFolder(ctx, f, func(root openRoot) (names []string, err error) {
-			var folders []string
-			err = fs.WalkDir(root.FS(), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
-				switch progressOf(ctx)(); {
-				case err != nil:
-					return ignoreMissing(err)
-				case name == draftsFolder && prefix != Drafts || name == "lost+found":
-					return fs.SkipDir
-				case entry.IsDir() && name != path.Dir(prefix) && !strings.HasPrefix(name, prefix):
-					return fs.SkipDir
-				case entry.IsDir():
-					folders = append(folders, name)
-				case strings.HasPrefix(name, prefix):
-					names = append(names, name)
-				}
-				return nil
-			})
+	return func(yield func(string, error) bool) {
+		for walk := (&folderWalk{prefix, []string{path.Dir(prefix) + "/"}}); len(walk.left) > 0; {
+			names, err := inFolder(ctx, f, func(root openRoot) ([]string, error) { return walk.nextPage(ctx, root) })
 			if err != nil {
-				return nil, err
+				yield("", err)
+				return
 			}
-			var syncs errgroup.Group
-			syncs.SetLimit(parallelSyncs)
-			for _, name := range folders {
-				syncs.Go(func() error {
-					defer progressOf(ctx)()
-					return ignoreMissing(root.syncFolder(name))
-				})
+			for _, name := range names {
+				if !yield(name, nil) {
+					return
+				}
 			}
-			return names, errors.Join(syncWay(root, path.Dir(prefix)), syncs.Wait())
+		}
+	}
+}
+
+// A folderWalk finds the names that start with a prefix, in order.
+type folderWalk struct {
+	prefix string
+	left   []string // with the next one last; a folder's name ends with a slash
+}
+
+// pageNames is how many names a walk finds, or reads from a folder, at a time.
+const pageNames = 1000
+
+func (w *folderWalk) nextPage(ctx context.Context, root openRoot) (names []string, err error) {
+	var syncs errgroup.Group
+	syncs.SetLimit(parallelSyncs)
+	for len(w.left) > 0 && len(names) < pageNames && err == nil {
+		next := w.left[len(w.left)-1]
+		w.left = w.left[:len(w.left)-1]
+		name, isFolder := strings.CutSuffix(next, "/")
+		if progressOf(ctx)(); !isFolder {
+			names = append(names, name)
+			continue
+		}
+		err = ignoreMissing(w.enter(root, name))
+		syncs.Go(func() error {
+			defer progressOf(ctx)()
+			if name == path.Dir(w.prefix) {
+				return errors.Join(syncWay(root, name), ignoreMissing(root.syncFolder(name)))
+			}
+			return ignoreMissing(root.syncFolder(name))
 		})
-	})
+	}
+	return names, errors.Join(err, syncs.Wait())
+}
+
+// enter adds what a folder has under the prefix to what is left.
+func (w *folderWalk) enter(root openRoot, folder string) error {
+	file, err := root.FS().Open(folder)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var found []string
+	for reader, isFolder := file.(fs.ReadDirFile); isFolder && err == nil; {
+		var entries []fs.DirEntry
+		entries, err = reader.ReadDir(pageNames)
+		for _, entry := range entries {
+			switch name := path.Join(folder, entry.Name()); {
+			case !strings.HasPrefix(name, w.prefix), name == draftsFolder && w.prefix != Drafts, name == "lost+found":
+			case entry.IsDir():
+				found = append(found, name+"/")
+			default:
+				found = append(found, name)
+			}
+		}
+	}
+	slices.Sort(found)
+	slices.Reverse(found)
+	if w.left = append(w.left, found...); err == io.EOF {
+		return nil
+	}
+	return err
 }
 
 // Delete also clears away the folder that it empties, and the drafts that crashes have left.

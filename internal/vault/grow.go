@@ -174,16 +174,8 @@ func (t *trio) endSoleStore(ctx context.Context) error {
 	}
 	ctx, stop := t.whileInReach(ctx, t.members[:])
 	defer stop()
-	for range 2 { // the second round is short, and leaves few files that only the first store has
-		err := t.eachStore(func(m *member) error {
-			if now := t.now(); m.index == 0 || now.unreachable(m.index) != nil {
-				return now.unreachable(m.index)
-			}
-			return t.copyFiles(ctx, m, t.members[:1])
-		})
-		if err != nil {
-			return err
-		}
+	if err := t.copyFromSoleStore(ctx); err != nil {
+		return err
 	}
 	now, err := t.checkAll(ctx)
 	old, tag, unread := t.members[0].readLabel(ctx)
@@ -196,6 +188,24 @@ func (t *trio) endSoleStore(ctx context.Context) error {
 		label.Joiners[store] = now.seen[store].label.Joiners[store]
 	}
 	return t.members[0].writeLabel(ctx, tag, label)
+}
+
+// copyFromSoleStore only saves time later, since the new stores are compared again before they stop joining.
+func (t *trio) copyFromSoleStore(ctx context.Context) error {
+	now := t.now()
+	if err := t.eachStore(func(m *member) error { return now.unreachable(m.index) }); err != nil {
+		return err
+	}
+	copyToBoth := func(listed batch) error {
+		return t.eachStore(func(m *member) error { return t.copyLacking(ctx, listed, m, t.members[:1]) })
+	}
+	c := t.unfinished.take(purposeOf(now, growing, t.members[1:], t.members[:1]))
+	err := c.done.forEachBatch(ctx, t.members[:], copiedPrefixes(allAnswers), copyToBoth)
+	if err == nil { // the second round is short, and leaves few files that only the first store has
+		err = checklist{}.forEachBatch(ctx, t.members[:], copiedPrefixes(spanSince(c.began)), copyToBoth)
+	}
+	t.unfinished.keep(c) // for if the label can't be changed yet
+	return err
 }
 
 // hasOnlyFiles reports whether a label is still the one with which its store was to join a vault of one.
@@ -293,7 +303,7 @@ func (t *trio) endJoining(ctx context.Context, now standing, m *member, sources 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := t.fill(ctx, now, m, sources); err != nil {
+	if err := t.fill(ctx, now, []*member{m}, append(sources, m), allAnswers); err != nil {
 		return err
 	}
 	// A source that was emptied meanwhile has listed too little.

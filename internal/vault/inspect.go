@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"ration/internal/vault/register"
 )
 
@@ -55,7 +53,7 @@ func (t *trio) inspect(ctx context.Context, name string, lacks inspection) ([]by
 		case lacks != nil:
 			lacks(o.store, name)
 		case t.copyFile(ctx, name, data, t.members[outcomes[sound].store], t.members[o.store]) != nil:
-			t.missed[o.store].Add(1)
+			t.missed[o.store].add(spanOf(name))
 		default:
 			copies++
 		}
@@ -68,33 +66,29 @@ func (t *trio) inspect(ctx context.Context, name string, lacks inspection) ([]by
 
 var errOneCopy = errors.New("only one of the vault's stores has a file, and no other takes it")
 
-// Mend reads every copy of each log and answer in three stores, and replaces those that are missing or damaged.
-// It goes by names, after the one that it is given, and returns how far it got.
-func (v *Vault) Mend(ctx context.Context, after string) (string, error) {
+// A Mender reads every copy of each log and answer in three stores, and replaces those that are missing or damaged.
+// Its zero value begins with the first. It is for one goroutine.
+type Mender struct{ done checklist }
+
+// Mend returns nil once that is done. After an error, the next call carries on.
+func (m *Mender) Mend(ctx context.Context, v *Vault) error {
 	if _, err := v.checked(ctx); err != nil || !v.usesThree() {
-		return after, err
+		return err
 	}
-	for _, prefix := range []string{answersFolder, recordsFolder} { // in order
-		names, err := listAll(ctx, Patient(v), prefix)
-		if err != nil {
-			return after, err
-		}
-		names = slices.DeleteFunc(names, func(name string) bool { return name <= after || !isCopied(name) })
-		for batch := range slices.Chunk(names, parallelCopies) {
-			var reads errgroup.Group
-			for _, name := range batch {
-				reads.Go(func() error {
-					ctx, cancel := context.WithTimeout(Scrubbing(ctx), copyTimeout)
-					defer cancel()
-					_, _, err := Patient(v).Get(ctx, name)
-					return unlessLost(err)
-				})
-			}
-			if err := reads.Wait(); err != nil {
-				return after, err
-			}
-			after = batch[len(batch)-1]
-		}
+	now, err := v.three.majority(ctx)
+	if err != nil {
+		return err
 	}
-	return after, nil
+	if m.done == nil {
+		m.done = checklist{}
+	}
+	stores := now.usableBeside(v.three.members, -1)
+	ctx, stop := v.three.whileInReach(ctx, stores)
+	defer stop()
+	return m.done.forEachBatch(ctx, stores, []string{answersFolder, recordsFolder}, func(listed batch) error {
+		return forEachFile(ctx, listed.inAny(stores), func(ctx context.Context, name string) error {
+			_, _, err := v.Get(Scrubbing(ctx), name)
+			return unlessLost(err)
+		})
+	})
 }

@@ -38,12 +38,11 @@ type storeLabel struct {
 	Joins bool
 	// Joiners has a random number for each of those two, which tells it from a store that was given its place.
 	Joiners [register.Stores]uint64 `json:",omitzero"`
+	// Revival is the life for which a revival last wrote the whole label.
+	Revival uint64 `json:",omitzero"`
 	// isAlone says that the file is the label of a vault of one store, which has only the ID.
 	isAlone bool
 }
-
-// A lag counts the catch-ups of one store. One that has begun may miss later writes, so those ask for another.
-type lag struct{ Wanted, Begun, Ended uint64 }
 
 func isStoreLabel(content []byte) bool { return len(content) > 0 && content[0] == '{' }
 

@@ -1,9 +1,7 @@
 package vault
 
 import (
-	"context"
 	"fmt"
-	"iter"
 	"regexp"
 	"strings"
 )
@@ -13,8 +11,10 @@ import (
 
 const answersFolder = "answers/"
 
-// copiedPrefixes are those of the files that are alike in all three stores.
-var copiedPrefixes = []string{recordsFolder, "segments/", "vocabularies/", answersFolder, scrubFolder, unfilledName}
+// copiedPrefixes returns those of the files that are alike in all three stores, but for the answers outside a span.
+func copiedPrefixes(answers span) []string {
+	return append([]string{recordsFolder, "segments/", "vocabularies/", scrubFolder, unfilledName}, answers.prefixes()...)
+}
 
 var copiedName = regexp.MustCompile(`^(?:(?:groups|segments|answers)/\d+/|vocabularies/[0-9a-f]+$|scrub/[a-z]+$|unfilled$)`)
 
@@ -27,17 +27,4 @@ func checkWritable(name string) error {
 		return nil
 	}
 	return fmt.Errorf("%s is no name for a plain file in a vault of three stores", name)
-}
-
-// copiedNames yields the names of a store's files that are alike in all three. An error ends it.
-func (m *member) copiedNames(ctx context.Context) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		for _, prefix := range copiedPrefixes {
-			for name, err := range m.plain.List(ctx, prefix) {
-				if (err != nil || isCopied(name)) && !yield(name, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
 }

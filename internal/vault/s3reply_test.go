@@ -2,9 +2,12 @@ package vault
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,5 +65,24 @@ func TestACallIsRepeatedInTheRegionThatItsRefusalNames(t *testing.T) {
 		if server.Close(); !errors.Is(err, ErrNotFound) {
 			t.Errorf("after %s: %v", code, err)
 		}
+	}
+}
+
+func TestAListingAsksAgainForEachLaterPageThatFails(t *testing.T) {
+	const pages = 5
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1)%2 == 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		page, _ := strconv.Atoi(r.URL.Query().Get("continuation-token"))
+		fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%v</IsTruncated><NextContinuationToken>%d</NextContinuationToken>"+
+			"<Contents><Key>%d</Key></Contents></ListBucketResult>", page+1 < pages, page+1, page)
+	}))
+	defer server.Close()
+	store := must(openStore(Place{URL: "s3://bucket?region=eu-west-1&endpoint=" + server.URL, Keys: Keys{AccessKeyID: "a", SecretAccessKey: "b"}}, 0))
+	if names, err := listAll(t.Context(), store, ""); len(names) != pages {
+		t.Errorf("listed %v: %v", names, err)
 	}
 }

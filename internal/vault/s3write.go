@@ -3,8 +3,10 @@ package vault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
@@ -31,8 +33,26 @@ func newS3Transport(isSecure bool) (s3Transport, error) {
 	return s3Transport{transport, new(atomic.Bool)}, nil
 }
 
-// RoundTrip passes on no success but S3's own.
-func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+// RoundTrip asks again for a later page of a listing, since the library would give up all the pages before it.
+func (t s3Transport) RoundTrip(request *http.Request) (reply *http.Response, err error) {
+	if request.Method != http.MethodGet || !strings.Contains(request.URL.RawQuery, "continuation-token=") {
+		return t.tryOnce(request)
+	}
+	err = repeat(request.Context(), patientTries, func() error {
+		reply, err = t.tryOnce(request)
+		if err == nil && (reply.StatusCode >= http.StatusInternalServerError || reply.StatusCode == http.StatusTooManyRequests) {
+			err = errors.Join(errors.New("a page of a listing failed with "+reply.Status), reply.Body.Close())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// tryOnce passes on no success but S3's own.
+func (t s3Transport) tryOnce(request *http.Request) (*http.Response, error) {
 	reply, err := t.send(request)
 	if err != nil {
 		return nil, err

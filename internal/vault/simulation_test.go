@@ -20,7 +20,7 @@ import (
 	"time"
 )
 
-// Real Vaults run here on simulated stores and a simulated clock. A vault of one grows to three while processes write to it. Calls fail,
+// Real Vaults run here on simulated stores and a simulated clock. A vault of one grows to three while processes write rows, and answers of any age. Calls fail,
 // land after they have failed, and land twice. Processes die, and stores go down, are emptied, rolled back and replaced.
 // Whenever every process calls all stores sound, each two of them must have all that was confirmed.
 //
@@ -32,6 +32,7 @@ var (
 )
 
 func TestAnyOneOfThreeSoundStoresCanBeLost(t *testing.T) {
+	withBatchesOf(t, 100)
 	for seed := *firstSeed; seed < *firstSeed+*simulatedSeeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			onOneThread(t, func(t *testing.T) { simulate(t, uint64(seed)) })
@@ -202,7 +203,8 @@ func (w *world) start(index int) {
 	}
 	alive, kill := context.WithCancel(context.Background())
 	v := w.open(alive, w.stores)
-	v.Compare()
+	v.Narrow()
+	v.Compare(time.Now())
 	w.processes[index] = process{v, kill}
 	every := func(pause time.Duration, do func(context.Context)) {
 		w.running.Go(func() {
@@ -233,8 +235,10 @@ func (w *world) writeFile(ctx context.Context, v *Vault) {
 	w.mutex.Lock()
 	w.written++
 	name, old := fmt.Sprintf("segments/1/%06d", w.written), ""
-	if len(w.files) > mostFiles {
-		old = slices.Min(slices.Collect(maps.Keys(w.files)))
+	if w.written%4 == 0 {
+		name = answerAt(time.Now().Add(-w.calls.upTo(time.Second<<w.calls.below(24))), w.written)
+	} else if rows := slices.DeleteFunc(slices.Collect(maps.Keys(w.files)), func(name string) bool { return !mayBeDeleted(name) }); len(rows) > mostFiles {
+		old = slices.Min(rows)
 		delete(w.files, old)
 	}
 	w.mutex.Unlock()
@@ -315,7 +319,7 @@ func (w *world) check() {
 		}
 		stores[lost] = NewMemory()
 		v := newVault(stores, "", keyOf(1))
-		listed, err := listAll(w.t.Context(), v, "segments/")
+		listed, err := listAll(w.t.Context(), v, "")
 		for _, name := range names {
 			if _, isListed := slices.BinarySearch(listed, name); !isListed {
 				w.t.Fatalf("at %s, without store %d, %s is lost: %v", time.Now().Format(time.TimeOnly), lost+1, name, err)

@@ -24,8 +24,10 @@ type trio struct {
 	registers     registers
 	stragglers    [register.Stores]stragglers
 	orders        [register.Stores]writeOrder
-	// missed counts the writes of this process that each store has missed, and that the labels do not yet ask it to catch up on.
-	missed [register.Stores]atomic.Int64
+	missed        [register.Stores]misses
+	// narrows says that every process keeps the spans in a label, so that this one may write them.
+	narrows    atomic.Bool
+	unfinished comparisons
 }
 
 // A cipherBox seals and opens files, and stores none.
@@ -62,7 +64,7 @@ func (t *trio) Delete(ctx context.Context, name string) error {
 	return t.write(ctx, Delete, name, 0, func(ctx context.Context, store Store) error { return store.Delete(ctx, name) })
 }
 
-// writeTries lets a write pass a failure, which would otherwise cost a comparison of the whole vault.
+// writeTries lets a write pass a failure, which would otherwise cost a comparison of the stores.
 const writeTries = 3
 
 // write reaches each store, or has it catch up. That also holds if the write fails, since others may come to see the file.
@@ -79,7 +81,7 @@ func (t *trio) write(ctx context.Context, operation Operation, name string, size
 	}
 	ended := func(store int, err error) {
 		if err != nil && isCopied(name) {
-			t.missed[store].Add(1)
+			t.missed[store].add(spanOf(name))
 		}
 		t.orders[store].end(name, turns[store])
 	}

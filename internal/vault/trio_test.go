@@ -432,7 +432,7 @@ func TestAFileWhoseWriterDiedIsNotTakenForStoredAndIsCopied(t *testing.T) {
 	const name = "answers/1/half"
 	for way, mend := range map[string]func(*folders) error{
 		"a comparison": func(f *folders) error {
-			f.Compare()
+			f.Compare(time.Time{})
 			f.catchUp()
 			return nil
 		},
@@ -442,8 +442,7 @@ func TestAFileWhoseWriterDiedIsNotTakenForStoredAndIsCopied(t *testing.T) {
 		},
 		"a rebuild": func(f *folders) error {
 			plant(f.t, f.paths[1], name) // which no listing tells from a sound copy
-			_, err := f.Mend(f.t.Context(), "")
-			return err
+			return new(Mender).Mend(f.t.Context(), f.Vault)
 		},
 	} {
 		t.Run(way, func(t *testing.T) {
@@ -477,7 +476,7 @@ func TestARebuildPassesOverRecordsThatReappearedInEmptiedStores(t *testing.T) {
 func TestAStoreThatMissedTheEndOfARebuildHasItRepeated(t *testing.T) {
 	f := foundFolders(t)
 	expect(t, "leaving the note", f.three.members[2].common.Put(t.Context(), unfilledName, nil), nil)
-	f.Compare()
+	f.Compare(time.Time{})
 	if f.catchUp(); !f.Unfilled() {
 		t.Error("nobody will delete the note, so every drill fails")
 	}

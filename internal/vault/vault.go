@@ -267,9 +267,17 @@ func (v *Vault) Publish(ctx context.Context) error {
 }
 
 // Compare has each of three stores count as behind until it has the others' files. It is for when a writer may have died.
-func (v *Vault) Compare() {
+// It leaves out the answers from before a moment, since that writer can hardly have been writing those. The zero time leaves out none.
+func (v *Vault) Compare(since time.Time) {
 	for store := range v.Stores() {
-		v.three.missed[store].Add(1)
+		v.three.missed[store].add(spanSince(since))
+	}
+}
+
+// Narrow lets this process say in the labels which answers a store has missed. No process of release 0.6.0 may run any more.
+func (v *Vault) Narrow() {
+	if v.three != nil {
+		v.three.narrows.Store(true)
 	}
 }
 
@@ -287,7 +295,7 @@ func (v *Vault) Settle(ctx context.Context) error {
 	}
 	err := v.Publish(ctx)
 	for store := range v.Stores() {
-		if v.three.missed[store].Load() > 0 {
+		if v.three.missed[store].exist() {
 			return cmp.Or(err, ErrStoreBehind)
 		}
 	}

@@ -115,7 +115,7 @@ type vaultLink struct {
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
 	hasStrayRows            atomic.Bool           // until the next tidying begins
-	owesComparison          atomic.Bool           // of three stores, until it is safe
+	comparison              owedComparison        // of three stores, until it is safe
 	catchUpFault            atomic.Pointer[error] // of this node's last try, as the catalog's leader
 	scrubs                  scrubs
 }

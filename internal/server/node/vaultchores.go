@@ -50,6 +50,7 @@ func (n *node) tendVault(ctx context.Context) {
 	stores.backfill = func(ctx context.Context) error { return n.catalog.StartBackfill(ctx, catalog.ClusterActor) }
 	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.publish(ctx) }) })
 	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.catchUp(ctx) }) })
+	loops.Go(func() { repair.Repeat(ctx, aliveInterval, n.vault.noteAlive) })
 	n.watchVault(ctx)
 }
 
@@ -88,20 +89,20 @@ func (n *node) backfiller(ctx context.Context) chore {
 	var logs logCheck
 	var vocabularies *vocabularystore.VaultKeeper
 	var started uint64
-	var mended string // the last of the logs and answers that were read in each store
+	var mender vault.Mender
 	return func(view *catalog.View) error {
 		if !view.Vault.Backfilling {
 			return nil
 		}
 		if started != view.Vault.BackfillStarted {
 			answers, rows, logs, started = n.answers.NewBackfill(), vault.Stretch{}, newLogCheck(), view.Vault.BackfillStarted
-			vocabularies, mended = n.vocabularies.NewVaultKeeper(), ""
+			vocabularies, mender = n.vocabularies.NewVaultKeeper(), vault.Mender{}
 		}
 		if !rows.IsLast && started != view.Vault.Attached {
 			opened := n.vault.current()
 			err := opened.err
 			if err == nil {
-				mended, err = opened.vault.Mend(ctx, mended)
+				err = mender.Mend(ctx, opened.vault)
 			}
 			if err != nil {
 				return err

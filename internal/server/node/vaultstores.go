@@ -38,6 +38,7 @@ func (t *storeTender) publish(ctx context.Context) {
 	} else {
 		t.link.keyring.Defer(ringPatience + time.Duration(t.self)*ringSpacing)
 	}
+	t.link.compareIfOwed(t.view()) // also for a vault that has been opened anew
 	peers := len(t.view().Peers())
 	if peers < t.peers && t.leadsCatalog() { // the node that has left may have died in a write
 		t.link.compare()
@@ -55,7 +56,7 @@ func (t *storeTender) publish(ctx context.Context) {
 	_ = opened.vault.Publish(ctx) // the status shows an outage
 }
 
-// longestCatchUpPause follows a catch-up that took long, since each lists the whole vault.
+// longestCatchUpPause follows a catch-up that took long, since each lists all of the vault's rows.
 const longestCatchUpPause = time.Minute
 
 // catchUp is the part of the catalog's leader.

@@ -18,19 +18,15 @@ import (
 // their stripe, and its hash. So listing one folder for each level of periods finds any answer.
 const (
 	packFormat  = 1
-	vaultFolder = "answers/"
 	packPattern = "%d_%d_%d_" // and then the hash
 	// mixedStripes stands for the stripe of a pack that has several.
-	mixedStripes = stripes
-	// A folder for each of the shortest periods would hold hardly more than one pack.
-	lowestPackLevel = 1
+	mixedStripes    = stripes
+	lowestPackLevel = vault.LowestAnswerLevel
 
 	packTimeout = time.Minute
 	// parallelPacks is how many packs are read at once.
 	parallelPacks = 32
 )
-
-func folderOf(p tally.Period) string { return fmt.Sprintf("%s%d/%d/", vaultFolder, p.Level, p.Number) }
 
 func samePeriod(level int, a, b record) bool {
 	return tally.PeriodOf(level, uint64(a.key().millis)) == tally.PeriodOf(level, uint64(b.key().millis))
@@ -63,7 +59,7 @@ func packName(records []record, pack []byte) string {
 	if slices.ContainsFunc(records, func(r record) bool { return r.key().stripe() != stripe }) {
 		stripe = mixedStripes
 	}
-	return folderOf(tally.PeriodOf(level, uint64(first.key().millis))) + fmt.Sprintf(packPattern+"%x", first.key().millis, last.key().millis, stripe, sum[:16])
+	return vault.AnswersOf(tally.PeriodOf(level, uint64(first.key().millis))) + fmt.Sprintf(packPattern+"%x", first.key().millis, last.key().millis, stripe, sum[:16])
 }
 
 // mayHold reports whether a pack of this name could have an answer.
@@ -92,7 +88,7 @@ func readPack(ctx context.Context, store vault.Store, name string) ([]record, er
 // findPack returns the records of a pack that has an answer, or vault.ErrNotFound.
 func findPack(ctx context.Context, store vault.Store, key recordKey) ([]record, error) {
 	for level := lowestPackLevel; level <= tally.TopLevel; level++ {
-		for name, err := range store.List(ctx, folderOf(tally.PeriodOf(level, uint64(key.millis)))) {
+		for name, err := range store.List(ctx, vault.AnswersOf(tally.PeriodOf(level, uint64(key.millis)))) {
 			var records []record
 			if err == nil && mayHold(name, key) {
 				records, err = readPack(ctx, store, name)

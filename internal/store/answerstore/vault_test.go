@@ -66,7 +66,7 @@ func TestABackfillCopiesEveryOlderAnswer(t *testing.T) {
 	c.isolate(3, false)
 	c.eventually("it has finished", func() bool { return backfill.Run(t.Context(), nil) == nil })
 	packed := map[recordKey]bool{}
-	for name, err := range c.vault.List(t.Context(), vaultFolder) {
+	for name, err := range c.vault.List(t.Context(), "answers/") {
 		must(t, err)
 		records, err := readPack(t.Context(), c.vault, name)
 		must(t, err)
@@ -90,7 +90,7 @@ func TestAnswersThatTheVaultHasLostOrDamagedAreFoundAndPutBack(t *testing.T) {
 		func(name string) error { return c.vault.Delete(t.Context(), name) },
 		func(name string) error { return c.vault.Put(t.Context(), name, nil) },
 	} {
-		for name, err := range c.vault.List(t.Context(), vaultFolder) {
+		for name, err := range c.vault.List(t.Context(), "answers/") {
 			must(t, errors.Join(err, spoil(name)))
 		}
 		if missing, err := CheckVault(t.Context(), c.vault, c.list()); missing.Count != len(c.answers) || err != nil {
@@ -191,7 +191,7 @@ func TestAnAnswerWithNoSeedIsInTheVaultFirstAndOnlyOnce(t *testing.T) {
 		t.Fatalf("it is stored as %+v, and then as %+v, with %v", first, again, err)
 	}
 	packs := 0
-	for _, err := range c.vault.List(t.Context(), vaultFolder) {
+	for _, err := range c.vault.List(t.Context(), "answers/") {
 		must(t, err)
 		packs++
 	}

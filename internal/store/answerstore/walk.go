@@ -180,7 +180,7 @@ func (w *VaultWalk) readFolder(ctx context.Context, p tally.Period) (keys []reco
 	var mutex sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
 	w.readBytes.Add(callBytes)
-	for name, err := range w.store.List(listing, folderOf(p)) {
+	for name, err := range w.store.List(listing, vault.AnswersOf(p)) {
 		if err == nil {
 			err = w.readers.Acquire(ctx, 1)
 		}
