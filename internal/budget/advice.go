@@ -171,14 +171,11 @@ func (t *accountTable) WithdrawAll() {
 	for _, r := range t.runs {
 		r.proposed, r.wide.proposed = amounts{}, amounts{}
 		r.reserves.withdrawAll()
-		for _, own := range r.accounts {
-			own.proposed = nil
-		}
 	}
-	for _, own := range t.notes {
-		own.proposed = 0
-		for i := range own.list {
-			own.list[i].proposed = 0
+	for _, own := range t.byAnalyst {
+		own.proposed, own.allProposed = curve{}, 0
+		for i := range own.notes {
+			own.notes[i].proposed = 0
 		}
 	}
 }

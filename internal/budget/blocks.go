@@ -81,7 +81,7 @@ func (t *blockTable) position(number day.Run) int {
 func (t *blockTable) ensureRun(number day.Run) *run {
 	at := t.position(number)
 	if at == len(t.runs) || t.runs[at].number != number {
-		t.runs = slices.Insert(t.runs, at, &run{number: number, accounts: map[Analyst]*account{}})
+		t.runs = slices.Insert(t.runs, at, &run{number: number})
 	}
 	return t.runs[at]
 }

@@ -60,17 +60,15 @@ type run struct {
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
-	accounts map[Analyst]*account
-	growth   int64    // see mostGrowth
-	crowding Crowding // its shard's, in a copy
+	growth   int64               // see mostGrowth
+	crowding Crowding            // its shard's, in a copy
 	queue    queue
 	vaulted
 
 	reserves     *reserves // nil if there are none
 	projectSpent *amounts  // the part of used that projects have spent; nil is none
 
-	changed         bool // its blocks, since the last savepoint
-	changedAccounts []Analyst
+	changed bool // since the last savepoint
 }
 
 // A Book holds the blocks of one dataset that belong to one ledger shard, and
@@ -103,7 +101,7 @@ type Book struct {
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
 	b := &Book{
 		blockTable:   blockTable{cap: cap, shard: shard, shards: shards, newest: math.MinInt32},
-		accountTable: accountTable{notes: map[Analyst]*notes{}},
+		accountTable: accountTable{byAnalyst: map[Analyst]*accounts{}, accountFormat: accountFormat{oldRuns: map[day.Run]bool{}}},
 		allShards:    shards, freshLevel: cap / firstLevelParts,
 		votes: map[uint32][]uint32{}, rates: map[Analyst]uint64{}, counters: newCounters(), changed: true,
 	}
@@ -203,7 +201,7 @@ func (t *accountTable) Spend(analyst Analyst, days day.Range) []privacy.Rho {
 }
 
 // Stretch shows consecutive blocks as one analyst sees them. Its slices are
-// the book's own: they must not be changed, or kept past the book's next change.
+// the book's own: they must not be changed, or kept past the next Stretch.
 type Stretch struct {
 	// Unlocked leaves advances out, so Used may be above it.
 	Unlocked, Used, Own []privacy.Rho

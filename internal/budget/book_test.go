@@ -35,6 +35,17 @@ func TestReloadKeepsSpend(t *testing.T) {
 	}
 }
 
+func saveIn(store map[string][]byte, b *Book) (records int) {
+	b.Savepoint(func(key, value []byte) {
+		if records++; value == nil {
+			delete(store, string(key))
+		} else {
+			store[string(key)] = value
+		}
+	})
+	return records
+}
+
 // TestShardsAgreeWithOneBook drives a book of all days, three shards of it, and
 // a plain tally with the same random calls, hostile steps among them. The shards
 // are restored from their savepoints as they go.
@@ -74,7 +85,10 @@ func TestShardsAgreeWithOneBook(t *testing.T) {
 				each(func(b *Book) { b.Unlock(step) })
 			case action == 2:
 				for i, b := range shards {
-					b.Savepoint(func(key, value []byte) { stores[i][string(key)] = value })
+					if turn > seed*20 {
+						b.Compact()
+					}
+					saveIn(stores[i], b)
 					shards[i] = NewBook(limit, i, len(shards))
 					for key, value := range stores[i] {
 						if err := shards[i].Restore([]byte(key), value); err != nil {

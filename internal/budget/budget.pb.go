@@ -2180,12 +2180,16 @@ type AnalystState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Run     int32                  `protobuf:"zigzag32,1,opt,name=run,proto3" json:"run,omitempty"`
 	Analyst uint32                 `protobuf:"varint,2,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	// Each day's amount less the day before's, which is mostly zero.
+	// Each day's amount less the day before's, which is mostly zero. Zeros at the end may be left out.
+	// Before the first day it is 0, but under keyAccountV2 it is that of the shard's day before.
 	Changes []int64 `protobuf:"zigzag64,3,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	// The same for what the analyst has asked.
 	AskedChanges []int64 `protobuf:"zigzag64,4,rep,packed,name=asked_changes,json=askedChanges,proto3" json:"asked_changes,omitempty"`
 	// The same for the part of their spend that is wide. It is empty if they have none.
 	WideChanges []int64 `protobuf:"zigzag64,5,rep,packed,name=wide_changes,json=wideChanges,proto3" json:"wide_changes,omitempty"`
+	// In a compact book's export, so many more runs have the same account, each stride after the last.
+	Repeats uint32 `protobuf:"varint,6,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	Stride  uint32 `protobuf:"varint,7,opt,name=stride,proto3" json:"stride,omitempty"`
 	// See mostGrowth.
 	Growth        int64 `protobuf:"varint,40,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2255,6 +2259,20 @@ func (x *AnalystState) GetWideChanges() []int64 {
 		return x.WideChanges
 	}
 	return nil
+}
+
+func (x *AnalystState) GetRepeats() uint32 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
+}
+
+func (x *AnalystState) GetStride() uint32 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
 }
 
 func (x *AnalystState) GetGrowth() int64 {
@@ -2457,13 +2475,15 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\breserves\x18F \x03(\v2\x1b.ration.budget.ReserveStateR\breserves\x12#\n" +
 	"\rproject_spent\x18G \x03(\x03R\fprojectSpent\x12\x1a\n" +
 	"\breturned\x18H \x03(\x03R\breturned\x12)\n" +
-	"\x10earlier_returned\x18I \x03(\x03R\x0fearlierReturnedJ\x04\b\x06\x10\a\"\xb4\x01\n" +
+	"\x10earlier_returned\x18I \x03(\x03R\x0fearlierReturnedJ\x04\b\x06\x10\a\"\xe6\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
 	"\achanges\x18\x03 \x03(\x12R\achanges\x12#\n" +
 	"\rasked_changes\x18\x04 \x03(\x12R\faskedChanges\x12!\n" +
-	"\fwide_changes\x18\x05 \x03(\x12R\vwideChanges\x12\x16\n" +
+	"\fwide_changes\x18\x05 \x03(\x12R\vwideChanges\x12\x18\n" +
+	"\arepeats\x18\x06 \x01(\rR\arepeats\x12\x16\n" +
+	"\x06stride\x18\a \x01(\rR\x06stride\x12\x16\n" +
 	"\x06growth\x18( \x01(\x03R\x06growth*7\n" +
 	"\x05Reuse\x12\x10\n" +
 	"\fREUSE_ANYONE\x10\x00\x12\r\n" +

@@ -2310,6 +2310,16 @@ func (m *AnalystState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Stride != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stride))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Repeats != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repeats))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.WideChanges) > 0 {
 		var pksize2 int
 		for _, num := range m.WideChanges {
@@ -3269,6 +3279,12 @@ func (m *AnalystState) SizeVT() (n int) {
 			l += protohelpers.SizeOfZigzag(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Repeats != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Repeats))
+	}
+	if m.Stride != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stride))
 	}
 	if m.Growth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Growth))
@@ -10066,6 +10082,44 @@ func (m *AnalystState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WideChanges", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeats", wireType)
+			}
+			m.Repeats = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repeats |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stride", wireType)
+			}
+			m.Stride = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stride |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 0 {

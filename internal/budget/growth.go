@@ -30,7 +30,7 @@ func (b *Book) OnBase(claim Claim) bool {
 	counted := day.Range{First: (claim.Days.Last.Run() - day.Run(b.allShards-1)).Days().First, Last: claim.Days.Last}
 	for _, r := range b.overlapping(claim.Days.Intersect(counted)) {
 		parts := max(b.crowding, r.crowding).growthParts(isSmall)
-		if own := (postedAccounts{claim.Analyst}).on(r); parts == 0 || parts*own.growth >= mostGrowth-r.growth { // growth is never in a note
+		if parts == 0 || parts*b.peekAccounts(claim.Analyst).growth[r.number] >= mostGrowth-r.growth { // growth is never in a note
 			return true
 		}
 	}
@@ -78,8 +78,6 @@ func (c Claim) on(days day.Range) Claim {
 func (b *Book) addGrowth(analyst Analyst, days day.Range, steps int64) {
 	if runs := b.overlapping(days); steps != 0 && len(runs) > 0 && !b.scratch {
 		r := runs[len(runs)-1]
-		own := r.changeAccount(analyst)
-		steps = max(steps, -own.growth)
-		own.growth, r.growth, r.changed = own.growth+steps, r.growth+steps, true
+		r.growth, r.changed = r.growth+b.grow(analyst, r.number, steps), true
 	}
 }

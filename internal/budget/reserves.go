@@ -388,8 +388,8 @@ func (s *reserves) states() (states []*ReserveState) {
 	}
 	for _, own := range s.list {
 		states = append(states, &ReserveState{
-			Project: own.project, Left: own.all.left.shortChanges(), Held: own.all.held.shortChanges(),
-			WideLeft: own.wide.left.shortChanges(), WideHeld: own.wide.held.shortChanges(),
+			Project: own.project, Left: own.all.left.changes(0), Held: own.all.held.changes(0),
+			WideLeft: own.wide.left.changes(0), WideHeld: own.wide.held.changes(0),
 		})
 	}
 	return states
@@ -407,13 +407,4 @@ func (r *run) absorbProjects(from *RunState, cap privacy.Rho) {
 			wide:    reserveAmounts{left: fromChanges(state.WideLeft), held: fromChanges(state.WideHeld)},
 		}, cap)
 	}
-}
-
-// shortChanges is changes without the zeros at its end, which leaves one number for most runs.
-func (a *amounts) shortChanges() []int64 {
-	changes := a.changes()
-	for len(changes) > 0 && changes[len(changes)-1] == 0 {
-		changes = changes[:len(changes)-1]
-	}
-	return changes
 }

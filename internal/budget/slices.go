@@ -250,7 +250,7 @@ func (c *counters) endSlicedHold(claim Claim) {
 
 // boundOwnCounters applies mostOwnRanges after a movement. It waits until the analyst has no hold to refund.
 func (b *Book) boundOwnCounters(claim Claim, how movement) {
-	own := b.notesOf(claim.Analyst)
+	own := b.ensureAccounts(claim.Analyst)
 	if how.used > 0 {
 		own.ranges += uint32(len(claim.Sliced.Slice.Ranges()))
 	}

@@ -22,6 +22,8 @@ const (
 	// From the ledger's format 4 on:
 	keyCountersV1    = 5 // then a counterKey and a span, as varints
 	keySlicedHoldsV1 = 6
+	// In a compact book, in place of keyAccountV1:
+	keyAccountV2 = 7 // then the analyst and the run
 )
 
 // Savepoint calls put for each record that changed since the last call. The
@@ -48,35 +50,16 @@ func (b *Book) Savepoint(put func(key, value []byte)) {
 		if r.changed {
 			write(binary.BigEndian.AppendUint32([]byte{keyRunV1}, uint32(r.number)), &Snapshot{Runs: []*RunState{r.stored()}})
 		}
-		for _, analyst := range r.changedAccounts {
-			key := binary.BigEndian.AppendUint64([]byte{keyAccountV1}, uint64(uint32(r.number))<<32|uint64(analyst))
-			write(key, &Snapshot{Analysts: []*AnalystState{r.accounts[analyst].state(r.number, analyst)}})
-			r.accounts[analyst].changed = false
-		}
-		r.changed, r.changedAccounts = false, r.changedAccounts[:0]
+		r.changed = false
 	}
-	for _, analyst := range b.changedNotes {
-		own := b.notes[analyst]
-		state := &Notes{Analyst: uint32(analyst), Notes: make([]int64, 0, 3*len(own.list)), Ranges: own.ranges}
-		for _, n := range own.list {
-			state.Notes = append(state.Notes, int64(n.days.First), int64(n.days.Len()), int64(n.used))
-		}
-		if slices.ContainsFunc(own.list, func(n note) bool { return n.wide != 0 }) {
-			for _, n := range own.list {
-				state.Wide = append(state.Wide, int64(n.wide))
-			}
-		}
-		write(binary.BigEndian.AppendUint32([]byte{keyNotesV1}, uint32(analyst)), &Snapshot{Notes: state})
-		own.changed = false
-	}
-	b.changedNotes = b.changedNotes[:0]
+	b.savepointAccounts(write)
 	b.savepointCounters(write)
 }
 
 // Restore reads back one record that Savepoint wrote. Any order will do. After
 // an error, such as a block that is over its cap, the book must not be used.
 func (b *Book) Restore(key, value []byte) error {
-	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keySlicedHoldsV1 {
+	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keyAccountV2 {
 		return fmt.Errorf("budget record %x is of an unknown format", key)
 	}
 	var record Snapshot
@@ -92,16 +75,9 @@ func (b *Book) Restore(key, value []byte) error {
 	}
 	b.absorbRuns(&record)
 	b.absorbCounters(&record)
-	if state := record.Notes; state != nil {
-		own := b.notesOf(Analyst(state.Analyst))
-		own.ranges = state.Ranges
-		for n := range slices.Chunk(state.Notes, 3) {
-			own.list = append(own.list, note{days: day.Range{First: day.Day(n[0]), Last: day.Day(n[0] + n[1] - 1)}, used: privacy.Rho(n[2])})
-			own.claimed = min(b.cap, own.claimed+max(0, privacy.Rho(n[2])))
-		}
-		for i, wide := range state.Wide {
-			own.list[i].wide = privacy.Rho(wide)
-		}
+	b.restoreAccounts(record.Analysts, key[0] == keyAccountV2)
+	if record.Notes != nil {
+		b.restoreNotes(record.Notes)
 	}
 	for _, state := range record.Runs {
 		r := b.ensureRun(day.Run(state.Run))
@@ -119,11 +95,9 @@ func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 	snapshot := b.header(analysts)
 	for _, r := range b.overlapping(days) {
 		snapshot.Runs = append(snapshot.Runs, b.exported(r))
-		for _, analyst := range analysts {
-			if own, exists := r.peek(analyst, b.notes[analyst]); exists {
-				snapshot.Analysts = append(snapshot.Analysts, own.state(r.number, analyst))
-			}
-		}
+	}
+	for _, analyst := range analysts {
+		snapshot.Analysts = append(snapshot.Analysts, b.exportAccounts(analyst, b.overlapping(days))...)
 	}
 	return snapshot
 }
@@ -157,6 +131,9 @@ func Assemble(snapshots ...*Snapshot) *Book {
 		b.newest = max(b.newest, day.Day(snapshot.Newest))
 		b.allShards = max(b.allShards, int(snapshot.Shards))
 		b.absorbRuns(snapshot)
+		for _, state := range snapshot.Analysts {
+			b.absorbAccount(state)
+		}
 		b.absorbCounters(snapshot)
 		b.absorbQueue(snapshot)
 	}
@@ -207,15 +184,6 @@ func (b *Book) absorbRuns(s *Snapshot) {
 			}
 		}
 	}
-	for _, state := range s.Analysts {
-		own := &account{used: fromChanges(state.Changes), asked: fromChanges(state.AskedChanges), growth: state.Growth}
-		if state.WideChanges != nil {
-			own.wide = new(fromChanges(state.WideChanges))
-		}
-		b.ensureRun(day.Run(state.Run)).accounts[Analyst(state.Analyst)] = own
-		bounds := b.notesOf(Analyst(state.Analyst))
-		bounds.restored = max(bounds.restored, slices.Max(own.used[:]))
-	}
 }
 
 func (r *run) state() *RunState {
@@ -226,30 +194,6 @@ func (r *run) state() *RunState {
 		Shared: r.shared.listIfAny(), WideUsed: r.wide.used.listIfAny(), WideHeld: r.wide.held.listIfAny(), WideLevels: r.wide.levels.listIfAny(),
 		Reserves: r.reserves.states(), ProjectSpent: r.projectSpent.listIfAny(),
 	}
-}
-
-func (a *account) state(number day.Run, analyst Analyst) *AnalystState {
-	state := &AnalystState{Run: int32(number), Analyst: uint32(analyst), Changes: a.used.changes(), AskedChanges: a.asked.changes(), Growth: a.growth}
-	if a.wide != nil {
-		state.WideChanges = a.wide.changes()
-	}
-	return state
-}
-
-func (a *amounts) changes() []int64 {
-	changes := a.list()
-	for i := len(changes) - 1; i > 0; i-- {
-		changes[i] -= changes[i-1]
-	}
-	return changes
-}
-
-func fromChanges(changes []int64) amounts {
-	a := toAmounts(changes)
-	for i := 1; i < len(a); i++ {
-		a[i] += a[i-1]
-	}
-	return a
 }
 
 func (a *amounts) list() []int64 {

@@ -104,11 +104,9 @@ func (b *Book) recordAsk(claim Claim) {
 	if claim.Cost <= 0 || claim.Cost > b.MaxAdvance() {
 		return
 	}
-	for _, r := range b.overlapping(claim.Charged()) {
-		own := r.changeAccount(claim.Analyst)
-		for i, end := offsets(r.number, claim.Charged()); i < end; i++ {
-			own.asked[i] = min(b.cap, own.asked[i]+claim.CostOn(r.day(i))-claim.Sliced.Cost)
-		}
+	charged := claim.Charged()
+	for _, days := range []day.Range{{First: charged.First, Last: claim.Days.First - 1}, claim.Days, {First: claim.Days.Last + 1, Last: charged.Last}} {
+		b.ask(claim.Analyst, days.Intersect(charged), claim.CostOn(days.Intersect(charged).First)-claim.Sliced.Cost)
 	}
 }
 

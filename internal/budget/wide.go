@@ -160,8 +160,8 @@ func (t *wideTerms) fits(portion Claim) bool {
 		return false
 	}
 	plainlyInShare := t.wideLimit - t.wideLimit/keptShareParts - t.wideCost
+	var accounts *postedAccounts
 	for _, r := range slices.Backward(runs) {
-		var own *account
 		for i, end := offsets(r.number, portion.Days); i < end; i++ {
 			open := t.cap
 			if r.isLoaded(i) {
@@ -170,10 +170,10 @@ func (t *wideTerms) fits(portion Claim) bool {
 			if t.limit >= t.cap && !r.outage && t.cost <= r.unreserved(i, open)-r.used[i]-r.proposed[i] && r.wide.taken(i)+r.reservedWide(i) <= plainlyInShare {
 				continue
 			}
-			if own == nil {
-				own = t.accountsOf(portion.Analyst).on(r)
+			if accounts == nil {
+				accounts = t.accountsOf(portion.Analyst)
 			}
-			if t.roomOn(r, i, own) < t.cost || t.roomInShare(r, i, own, r.wide.taken(i)) < t.wideCost {
+			if own := accounts.on(r); t.roomOn(r, i, own) < t.cost || t.roomInShare(r, i, own, r.wide.taken(i)) < t.wideCost {
 				return false
 			}
 		}

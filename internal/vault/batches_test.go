@@ -61,8 +61,7 @@ func inOldVault(t *testing.T, test func(*oldVault)) {
 		v := &oldVault{t: t, stores: []*Memory{NewMemory(), NewMemory(), NewMemory()}}
 		v.Vault = newVault([]Store{v.stores[0], v.stores[1], v.stores[2]}, "", keyOf(1))
 		expect(t, "founding", v.three.found(t.Context(), ""), nil)
-		time.Sleep(time.Second) // a reading of the labels must be later than the last
-		v.Survey(t.Context())
+		v.survey()
 		v.Narrow()
 		for hours := range oldAnswers {
 			v.write(time.Duration(hours) * time.Hour)
@@ -98,6 +97,12 @@ func (v *oldVault) count(store *Memory, operation Operation, prefix string) {
 	}
 }
 
+// survey first lets time pass, since no call takes any here, and an earlier reading of a label would pass for a new one.
+func (v *oldVault) survey() {
+	time.Sleep(time.Millisecond)
+	v.Survey(v.t.Context())
+}
+
 func (v *oldVault) failIf(fails func(Operation, string) bool) { v.fails.Store(&fails) }
 
 func (v *oldVault) write(age time.Duration) {
@@ -111,10 +116,10 @@ func (v *oldVault) heal() {
 		if time.Sleep(emptyPatience); tries > 200 {
 			v.t.Fatalf("the stores stay %v", v.Stores())
 		}
-		v.Survey(v.t.Context())
 		_ = v.Publish(v.t.Context())
+		v.survey()
 		_, _ = v.CatchUp(v.t.Context(), Care{MayRefill: func(int) bool { return true }})
-		v.Survey(v.t.Context())
+		v.survey()
 	}
 	answersIn := func(store *Memory) []string {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys((&simulatedStore{Memory: store}).snapshot())), mayBeDeleted)
@@ -148,6 +153,7 @@ func TestAMissDuringACatchUpKeepsItsOwnSpan(t *testing.T) {
 	inOldVault(t, func(v *oldVault) {
 		v.miss(time.Minute)
 		expect(v.t, "publishing", v.Publish(v.t.Context()), nil)
+		v.survey()
 		v.failIf(func(operation Operation, _ string) bool { return operation == Put })
 		if _, err := v.CatchUp(v.t.Context(), Care{}); err == nil {
 			v.t.Fatal("the catch-up has ended")

@@ -175,6 +175,9 @@ func (s *Shard) Savepoint() {
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
+		if s.knowsMeanings() {
+			d.book.Compact()
+		}
 		d.book.Savepoint(func(key, value []byte) {
 			if key = append(numberedKey(prefixBook, id), key...); value == nil {
 				s.store.Delete(key)
