@@ -79,6 +79,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [A vault of three stores](three-stores.md)
 - [Growing a vault from one store to three](growing-a-vault.md)
+- [Shipping only what the vault lacks, and clearing up after a failed snapshot](resuming-uploads.md)
+- [Comparing only what a store may lack](narrow-catch-ups.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)
 - [Checking the vault](checking-the-vault.md)

@@ -15,4 +15,4 @@
 
 **Tests.** `TestAFileWhoseWriterDiedIsNotTakenForStoredAndIsCopied`, `TestAWriteThatItsCallerGivesUpStillReachesEachStore`, `TestAFileInOneStoreIsCopiedAfterACrashAndByARebuild`, and the simulation in `TestAnyOneOfThreeSoundStoresCanBeLost`.
 
-**Cost.** After a crash, the three stores are `behind` until each has been listed three times, and an erasure waits for that. Jobs do not. A node's stop may take 2 seconds longer. Its `data_dir` then has the empty file `vault.settled`.
+**Cost.** After a crash, the three stores are `behind` until they have been [compared](../narrow-catch-ups.md), and an erasure waits for that. Jobs do not. A node's stop may take 2 seconds longer. Its `data_dir` then has the empty file `vault.settled`.
